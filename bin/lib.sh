@@ -1,0 +1,201 @@
+# shellcheck shell=bash
+# Shared by the scripts in bin/: finds the tools, and builds what is missing or stale.
+#
+# A build never touches standard input or output, which belong to the program being started.
+# TESSERA_NO_BUILD=1 skips every staleness check and runs what was built last.
+
+set -euo pipefail
+
+ROOT=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd -P)
+readonly ROOT
+readonly NPM_PACKAGES=(runtime ordo checks)
+readonly BUILDS_KEPT=8
+
+fail() {
+  echo "${0##*/}: $*" >&2
+  exit 1
+}
+
+need() {
+  command -v "$1" >/dev/null || fail "$1 was not found. Install $2 and try again."
+}
+
+# Prints the comment that opens the calling script, if the argument asks for help.
+help_if_asked() {
+  if [[ ${1:-} == --help || ${1:-} == -h ]]; then
+    sed -n '2,/^$/s/^# \{0,1\}//p' "$0"
+    exit 0
+  fi
+}
+
+# Reads the JDK's release file, because starting a JVM to ask would slow every launch.
+is_jdk_25() {
+  [[ -x $1/bin/javac && -r $1/release && $(<"$1/release") == *'JAVA_VERSION="25'[.\"]* ]]
+}
+
+# Exports JAVA_HOME.
+find_jdk() {
+  if is_jdk_25 "${JAVA_HOME:-}"; then
+    export JAVA_HOME
+    return
+  fi
+  local candidates=() java home
+  if java=$(command -v java) && java=$(readlink -f "$java"); then
+    candidates+=("${java%/bin/java}")
+  fi
+  candidates+=(/usr/lib/jvm/*)
+  if [[ -x /usr/libexec/java_home ]]; then
+    candidates+=("$(/usr/libexec/java_home -v 25 2>/dev/null || true)")
+  fi
+  for home in "${candidates[@]}"; do
+    if is_jdk_25 "$home"; then
+      export JAVA_HOME=$home
+      return
+    fi
+  done
+  fail "JDK 25 was not found. Install one, or point JAVA_HOME at it."
+}
+
+# locked NAME COMMAND...: runs a build step, one at a time for each name.
+locked() {
+  local name=$1
+  shift
+  mkdir -p "$ROOT/target/locks"
+  (
+    # macOS has no flock; there, builds must not overlap.
+    if command -v flock >/dev/null; then
+      flock 9
+    fi
+    "$@" 9>&-
+  ) 9>"$ROOT/target/locks/$name" </dev/null >&2
+}
+
+# is_stale STAMP FIND_ARGUMENTS...: folders count too, so that a deleted file is noticed.
+is_stale() {
+  local stamp=$1
+  shift
+  [[ ! -e $stamp || -n $(find "$@" -newer "$stamp" -print -quit) ]]
+}
+
+java_is_stale() {
+  local sources=("$ROOT/pom.xml" "$ROOT"/kestrel/*/pom.xml "$ROOT"/kestrel/*/src/main)
+  if [[ $1 == lab ]]; then
+    sources+=("$ROOT/lab/pom.xml" "$ROOT/lab/src/main")
+  fi
+  is_stale "$ROOT/target/programs/$1/current" "${sources[@]}"
+}
+
+# Each build's jars go to a folder named by their content, and the file `current` names the newest,
+# so a rebuild never changes a jar under a running process.
+build_java() {
+  local program=$1 module=$1
+  local builds=$ROOT/target/programs/$program
+  java_is_stale "$program" || return 0
+  if [[ $program == kestrel ]]; then
+    module=kestrel/node
+  fi
+
+  echo "Building $program..."
+  mkdir -p "$builds"
+  # The stamp dates from before the build, so that an edit made during it is seen next time.
+  touch "$builds/started"
+  "$ROOT/bin/mvn" --quiet --threads 1C -Dquick --projects "$module" --also-make package ||
+    fail "$program did not build."
+
+  local output=$ROOT/$module/target/quick jars stamp
+  IFS=: read -r -a jars <<<"$(<"$output/classpath")"
+  jars+=("$output"/*[0-9].jar)
+  stamp=$(cat "${jars[@]}" | cksum | tr ' ' -)
+  if [[ ! -d $builds/$stamp ]]; then
+    rm -rf "$builds/partial"
+    mkdir "$builds/partial"
+    cp "${jars[@]}" "$builds/partial"
+    mv "$builds/partial" "$builds/$stamp"
+  fi
+  touch "$builds/$stamp"
+  echo "$stamp" >"$builds/next"
+  touch -r "$builds/started" "$builds/next"
+  mv "$builds/next" "$builds/current"
+
+  # shellcheck disable=SC2012 # The names are checksums, and only ls sorts by age everywhere.
+  (cd "$builds" && ls -dt -- */ | tail -n "+$((BUILDS_KEPT + 1))" | xargs rm -rf)
+}
+
+# ensure_java kestrel|lab
+ensure_java() {
+  if [[ ${TESSERA_NO_BUILD:-} != 1 ]] && java_is_stale "$1"; then
+    locked maven build_java "$1"
+  fi
+}
+
+# exec_java kestrel|lab JAVA_ARGUMENTS...
+exec_java() {
+  local builds=$ROOT/target/programs/$1
+  [[ -r $builds/current ]] || fail "$1 has not been built. Run again without TESSERA_NO_BUILD."
+  shift
+  find_jdk
+  exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED -XX:-DontCompileHugeMethods \
+    -XX:+UseCompactObjectHeaders -cp "$builds/$(<"$builds/current")/*" "$@"
+}
+
+# The stamp lives among the outputs, so that deleting them brings a rebuild.
+npm_stamp() {
+  if [[ $1 == runtime ]]; then
+    echo "$ROOT/runtime/build/.built"
+  else
+    echo "$ROOT/$1/dist/.built"
+  fi
+}
+
+npm_needs_install() {
+  is_stale "$ROOT/$1/node_modules/.package-lock.json" "$ROOT/$1/package-lock.json"
+}
+
+npm_is_stale() {
+  npm_needs_install "$1" || is_stale "$(npm_stamp "$1")" "$ROOT/$1" -mindepth 1 \
+    \( -name node_modules -o -name dist -o -name build -o -name '*.md' \) -prune -o
+}
+
+install_npm() {
+  need npm "Node.js 20 or later"
+  if npm_needs_install "$1"; then
+    (cd "$ROOT/$1" && npm ci --ignore-scripts --no-audit --no-fund) ||
+      fail "the dependencies of $1 did not install."
+  fi
+}
+
+build_npm() {
+  local started=$ROOT/target/locks/$1.started stamp
+  npm_is_stale "$1" || return 0
+  echo "Building $1..."
+  touch "$started"
+  install_npm "$1"
+  (cd "$ROOT/$1" && npm run --silent build) || fail "$1 did not build."
+  stamp=$(npm_stamp "$1")
+  mkdir -p "${stamp%/*}"
+  mv "$started" "$stamp"
+}
+
+has_npm_package() {
+  [[ -f $ROOT/$1/package.json ]]
+}
+
+# ensure_npm runtime|ordo|checks
+ensure_npm() {
+  local package=${1#"$ROOT"/}
+  has_npm_package "$package" || fail "$ROOT/$package/package.json is missing."
+  if [[ ${TESSERA_NO_BUILD:-} != 1 ]] && npm_is_stale "$package"; then
+    locked "$package" build_npm "$package"
+  fi
+}
+
+ensure_everything() {
+  local package
+  ensure_java kestrel
+  ensure_java lab
+  for package in "${NPM_PACKAGES[@]}"; do
+    if has_npm_package "$package"; then
+      ensure_npm "$package"
+    fi
+  done
+}

@@ -1,0 +1,2 @@
+/** SCALE, and the headers, blocks and votes that are written in it. */
+package kestrel.codec;

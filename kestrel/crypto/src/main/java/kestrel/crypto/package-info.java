@@ -1,0 +1,2 @@
+/** BLAKE2b and Ed25519. */
+package kestrel.crypto;

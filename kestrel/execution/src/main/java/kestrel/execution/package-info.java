@@ -1,0 +1,2 @@
+/** Host functions, importing and building blocks, and the transaction pool. */
+package kestrel.execution;

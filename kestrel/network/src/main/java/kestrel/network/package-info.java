@@ -1,0 +1,2 @@
+/** The transport between peers. */
+package kestrel.network;

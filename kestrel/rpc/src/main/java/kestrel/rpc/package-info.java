@@ -1,0 +1,2 @@
+/** JSON-RPC, metrics and the status page. */
+package kestrel.rpc;

@@ -1,0 +1,2 @@
+/** Validates WebAssembly, compiles it, and runs it within fuel, stack and memory limits. */
+package kestrel.sandbox;

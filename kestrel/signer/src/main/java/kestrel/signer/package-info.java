@@ -1,0 +1,2 @@
+/** Keys and the signing log: the only module that can sign. */
+package kestrel.signer;

@@ -1,0 +1,2 @@
+/** Blocks, state, history and unfinalized layers, kept in RocksDB. */
+package kestrel.store;

@@ -1,0 +1,2 @@
+/** The state trie: nodes, roots and proofs. */
+package kestrel.trie;

@@ -1,0 +1,2 @@
+/** Genesis, networks, load, faults, differential runs, simulation and benchmarks. */
+package lab;
