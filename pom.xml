@@ -10,8 +10,8 @@
   <packaging>pom</packaging>
 
   <modules>
-    <module>kestrel/codec</module>
     <module>kestrel/crypto</module>
+    <module>kestrel/codec</module>
     <module>kestrel/trie</module>
     <module>kestrel/sandbox</module>
     <module>kestrel/store</module>

@@ -12,4 +12,11 @@
   </parent>
 
   <artifactId>kestrel-codec</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.tessera</groupId>
+      <artifactId>kestrel-crypto</artifactId>
+    </dependency>
+  </dependencies>
 </project>

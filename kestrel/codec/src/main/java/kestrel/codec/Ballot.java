@@ -1,0 +1,16 @@
+package kestrel.codec;
+
+/** What a vote says. Its encoding is the 53 bytes that a validator signs (E8). */
+public record Ballot(Position position, VoteKind kind, BlockId target) implements Encodable {
+  public static Ballot read(Reader in) {
+    VoteKind kind = VoteKind.read(in);
+    BlockId target = BlockId.read(in);
+    long round = Position.readRound(in);
+    return new Ballot(new Position(Position.readSetId(in), round), kind, target);
+  }
+
+  @Override
+  public void write(Writer out) {
+    out.put(kind).put(target).u64(position.round()).u64(position.setId());
+  }
+}

@@ -1,0 +1,43 @@
+package kestrel.codec;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Signature;
+import org.jspecify.annotations.Nullable;
+
+/** All of a header but its seal: what a builder makes and the signer signs. */
+public record UnsealedHeader(
+    Hash parentHash,
+    long number,
+    Hash stateRoot,
+    Hash bodyRoot,
+    long slot,
+    int rank,
+    @Nullable ValidatorSet announcement) {
+
+  /** What the author signs (E8). */
+  public byte[] sealMessage() {
+    return new Writer().ascii("tessera/seal").hash(Hash.of(encodeWith(items()))).toBytes();
+  }
+
+  public Header seal(Signature seal) {
+    List<byte[]> items = items();
+    items.add(Digest.sealItem(seal));
+    return new Header(this, seal, null, items);
+  }
+
+  List<byte[]> items() {
+    List<byte[]> items = new ArrayList<>();
+    items.add(Digest.slotItem(slot, rank));
+    if (announcement != null) {
+      items.add(Digest.announcementItem(announcement));
+    }
+    return items;
+  }
+
+  byte[] encodeWith(List<byte[]> items) {
+    Writer out = new Writer().hash(parentHash).compact(number).hash(stateRoot).hash(bodyRoot);
+    return out.list(items, Writer::raw).toBytes();
+  }
+}
