@@ -1,0 +1,164 @@
+/** Headers, transactions and blocks (E4 to E6, X9). Each type has a codec of the same name. */
+
+import { blake2b, hashOf, type KeyPair } from "../crypto.js";
+import * as scale from "./scale.js";
+import { checked, ensure, mapped, prefixed, ranged, struct, vec, wrapped } from "./scale.js";
+import { u32, u64, u8, type Codec, type Decoded, type Hex } from "./scale.js";
+
+export type Hash = Hex;
+export const Hash = scale.fixedHex(32);
+export type Key = Hex;
+export const Key = scale.fixedHex(32);
+export const Signature = scale.fixed(64);
+export const Slot = ranged(u64, 0, 2 ** 48 - 1);
+
+export const ZERO_HASH: Hash = scale.toHex(Buffer.alloc(32));
+export const EMPTY_BODY_ROOT = bodyRoot([]);
+
+const below48Bits = Slot;
+export type Params = Decoded<typeof Params>;
+export const Params = struct({
+  genesisMillis: below48Bits,
+  slotMillis: ranged(u32, 60, Infinity),
+  ranks: ranged(u8, 1, 3),
+  maxTransactions: ranged(u32, 0, 65_535),
+  maxBodyBytes: ranged(u32, 1, 2 ** 24),
+  beginFuel: below48Bits,
+  admitFuel: below48Bits,
+  endFuel: below48Bits,
+  blockFuel: below48Bits,
+});
+
+export function isValidSet(keys: Key[]): boolean {
+  return keys.length >= 1 && keys.length <= 1000 && new Set(keys).size === keys.length;
+}
+
+const Member = mapped(
+  struct({ key: Key, weight: ranged(u64, 1, 1) }),
+  (member) => member.key,
+  (key) => ({ key, weight: 1 }),
+);
+const SetChange = mapped(
+  struct({ keys: checked(vec(Member, 1000), isValidSet, "bad set"), delay: ranged(u32, 0, 0) }),
+  (change) => change.keys,
+  (keys) => ({ keys, delay: 0 }),
+);
+const AnnouncementItem = prefixed("\x04FRNK", wrapped(prefixed("\x01", SetChange)));
+const SlotItem = prefixed("\x06TSRA", wrapped(struct({ slot: Slot, rank: u8 })));
+const SealItem = prefixed("\x05TSRA", wrapped(Signature));
+const ParamsItem = prefixed("\x04TSRA", wrapped(Params));
+const Preamble = struct({
+  parentHash: Hash,
+  number: scale.compact,
+  stateRoot: Hash,
+  bodyRoot: Hash,
+});
+
+/** What an author seals. Genesis has slot 0 and rank 0. */
+export interface UnsealedHeader extends Decoded<typeof Preamble> {
+  readonly slot: number;
+  readonly rank: number;
+  readonly announcement: Key[] | null;
+}
+
+interface HeaderFields extends UnsealedHeader {
+  /** Null only in genesis. */
+  readonly seal: Buffer | null;
+  /** Null except in genesis. */
+  readonly params: Params | null;
+}
+
+export interface Header extends HeaderFields {
+  readonly hash: Hash;
+  readonly bytes: Buffer;
+}
+
+export const Header: Codec<Header> = {
+  read(reader) {
+    const start = reader.offset;
+    const preamble = Preamble.read(reader);
+    const digest = preamble.number === 0 ? readGenesisDigest(reader) : readDigest(reader);
+    const blank = preamble.parentHash === ZERO_HASH && preamble.bodyRoot === EMPTY_BODY_ROOT;
+    ensure(preamble.number > 0 || blank, "genesis has a parent or a body");
+    const bytes = Buffer.from(reader.source.subarray(start, reader.offset));
+    return { ...preamble, ...digest, bytes, hash: hashOf(bytes) };
+  },
+  write: (writer, header) => writer.put(header.bytes),
+};
+
+function readDigest(reader: scale.Reader) {
+  const items = ranged(scale.compact, 2, 3).read(reader);
+  const { slot, rank } = SlotItem.read(reader);
+  const announcement = items === 3 ? AnnouncementItem.read(reader) : null;
+  // A copy, so that a header does not keep alive the message that it came in.
+  return { slot, rank, announcement, seal: Buffer.from(SealItem.read(reader)), params: null };
+}
+
+function readGenesisDigest(reader: scale.Reader) {
+  ensure(reader.compact() === 2, "genesis needs two digest items");
+  const params = ParamsItem.read(reader);
+  return { slot: 0, rank: 0, announcement: AnnouncementItem.read(reader), seal: null, params };
+}
+
+/** The whole encoding of each digest item. */
+export function digestItems(header: HeaderFields): Buffer[] {
+  const { params, announcement, seal } = header;
+  const items = [params ? scale.encode(ParamsItem, params) : scale.encode(SlotItem, header)];
+  if (announcement) items.push(scale.encode(AnnouncementItem, announcement));
+  if (seal) items.push(scale.encode(SealItem, seal));
+  return items;
+}
+
+function encodeFields(header: HeaderFields): Buffer {
+  const items = digestItems(header);
+  const count = scale.encode(scale.compact, items.length);
+  return Buffer.concat([scale.encode(Preamble, header), count, ...items]);
+}
+
+/** What a seal signs (E8). */
+export function sealMessage(header: UnsealedHeader): Buffer {
+  const unsealed = encodeFields({ ...header, seal: null, params: null });
+  return Buffer.concat([Buffer.from("tessera/seal"), blake2b(unsealed)]);
+}
+
+export function sealHeader(header: UnsealedHeader, author: Pick<KeyPair, "sign">): Header {
+  const seal = author.sign(sealMessage(header));
+  return scale.decode(Header, encodeFields({ ...header, seal, params: null }));
+}
+
+export function genesisHeader(params: Params, stateRoot: Hash, set: Key[]): Header {
+  const preamble = { parentHash: ZERO_HASH, number: 0, stateRoot, bodyRoot: EMPTY_BODY_ROOT };
+  const digest = { slot: 0, rank: 0, announcement: set, seal: null, params };
+  return scale.decode(Header, encodeFields({ ...preamble, ...digest }));
+}
+
+/** Always with its length prefix, so that its hash is `hashOf(transaction)`. */
+export type Transaction = Buffer;
+export const Transaction: Codec<Transaction> = {
+  read(reader) {
+    const start = reader.offset;
+    reader.skip(reader.compact());
+    return reader.source.subarray(start, reader.offset);
+  },
+  write: (writer, transaction) => writer.put(transaction),
+};
+
+export type Body = Transaction[];
+export const Body = vec(Transaction, 65_535);
+
+export type Block = Decoded<typeof Block>;
+export const Block = struct({ header: Header, body: Body });
+
+export function bodyRoot(body: Body): Hash {
+  return hashOf(Buffer.concat(body.map((transaction) => blake2b(transaction))));
+}
+
+/** X8 */
+export type Witness = Decoded<typeof Witness>;
+export const Witness = struct({
+  genesis: Header,
+  parent: Header,
+  block: Block,
+  author: Key,
+  nodes: vec(scale.bytes()),
+});

@@ -1,0 +1,266 @@
+/**
+ * SCALE (E1, E2). A codec is a pair of functions, and larger codecs are put together from smaller
+ * ones, so that a type's declaration reads like its line in the spec.
+ */
+
+/** Lower-case `0x` hex. Such strings work as map keys, and `<` orders them as E3 does. */
+export type Hex = string;
+
+export const EMPTY = Buffer.alloc(0);
+
+export function toHex(bytes: Buffer): Hex {
+  return "0x" + bytes.toString("hex");
+}
+
+export function fromHex(text: unknown): Buffer {
+  if (typeof text === "string" && text.startsWith("0x")) {
+    const bytes = Buffer.from(text.slice(2), "hex");
+    // Node stops at the first bad digit, and looks only at the low byte of a wide character.
+    if (bytes.length * 2 + 2 === Buffer.byteLength(text)) return bytes;
+  }
+  throw new Error("expected 0x hex");
+}
+
+export class DecodeError extends Error {}
+
+export function ensure(condition: boolean, problem: string): asserts condition {
+  if (!condition) throw new DecodeError(problem);
+}
+
+export class Reader {
+  constructor(
+    readonly source: Buffer,
+    public offset = 0,
+  ) {}
+
+  get remaining(): number {
+    return this.source.length - this.offset;
+  }
+
+  /** Moves past `length` bytes, and returns where they start. */
+  skip(length: number): number {
+    ensure(length <= this.remaining, "the input ends too soon");
+    this.offset += length;
+    return this.offset - length;
+  }
+
+  /** The result is a view: keeping it keeps the whole source. */
+  take(length: number): Buffer {
+    return this.source.subarray(this.skip(length), this.offset);
+  }
+
+  byte(): number {
+    return this.source[this.skip(1)];
+  }
+
+  compact(): number {
+    const first = this.byte();
+    const mode = first & 3;
+    if (mode === 0) return first >> 2;
+    ensure(mode < 3 || first === 3, "a Compact is 2^32 or more");
+    const value =
+      mode === 3
+        ? this.source.readUInt32LE(this.skip(4))
+        : this.source.readUIntLE(this.skip(2 * mode - 1) - 1, 2 * mode) >>> 2;
+    ensure(compactLength(value) === (mode === 3 ? 5 : 2 * mode), "a Compact is padded");
+    return value;
+  }
+}
+
+export function compactLength(value: number): number {
+  return value < 2 ** 6 ? 1 : value < 2 ** 14 ? 2 : value < 2 ** 30 ? 4 : 5;
+}
+
+export class Writer {
+  private target: Buffer;
+  length = 0;
+
+  constructor(capacity = 128) {
+    this.target = Buffer.allocUnsafe(capacity);
+  }
+
+  private reserve(length: number): number {
+    if (this.length + length > this.target.length) {
+      const larger = Buffer.allocUnsafe(2 * this.length + length);
+      this.target.copy(larger, 0, 0, this.length);
+      this.target = larger;
+    }
+    this.length += length;
+    return this.length - length;
+  }
+
+  put(bytes: Uint8Array): this {
+    const at = this.reserve(bytes.length);
+    this.target.set(bytes, at);
+    return this;
+  }
+
+  uint(value: number, size: number): this {
+    const at = this.reserve(size);
+    this.target.writeUIntLE(value, at, size);
+    return this;
+  }
+
+  compact(value: number): this {
+    const length = compactLength(value);
+    if (length === 5) return this.uint(3, 1).uint(value, 4);
+    return this.uint(4 * value + (length >> 1), length);
+  }
+
+  finish(): Buffer {
+    return this.target.subarray(0, this.length);
+  }
+}
+
+export interface Codec<T> {
+  read(reader: Reader): T;
+  write(writer: Writer, value: T): void;
+}
+
+/** The type that a codec decodes to. */
+export type Decoded<C> = C extends Codec<infer T> ? T : never;
+
+export function encode<T>(codec: Codec<T>, value: T): Buffer {
+  const writer = new Writer();
+  codec.write(writer, value);
+  return writer.finish();
+}
+
+export function decode<T>(codec: Codec<T>, source: Buffer): T {
+  const reader = new Reader(source);
+  const value = codec.read(reader);
+  ensure(reader.remaining === 0, "bytes are left over");
+  return value;
+}
+
+export function tryDecode<T>(codec: Codec<T>, source: Buffer): T | undefined {
+  try {
+    return decode(codec, source);
+  } catch (error) {
+    if (error instanceof DecodeError) return undefined;
+    throw error;
+  }
+}
+
+function uint(size: number): Codec<number> {
+  return {
+    read: (reader) => reader.source.readUIntLE(reader.skip(size), size),
+    write: (writer, value) => writer.uint(value, size),
+  };
+}
+
+export const u8 = uint(1);
+export const u16 = uint(2);
+export const u32 = uint(4);
+
+/** Exact below 2^53. Greater values are rounded, but still compare above every smaller one. */
+export const u64: Codec<number> = {
+  read: (reader) => u32.read(reader) + u32.read(reader) * 2 ** 32,
+  write: (writer, value) => writer.uint(value % 2 ** 32, 4).uint(Math.floor(value / 2 ** 32), 4),
+};
+
+export const compact: Codec<number> = {
+  read: (reader) => reader.compact(),
+  write: (writer, value) => writer.compact(value),
+};
+
+/** The same bytes under another type. `from` may refuse a value by calling `ensure`. */
+export function mapped<A, B>(codec: Codec<A>, from: (a: A) => B, to: (b: B) => A): Codec<B> {
+  return {
+    read: (reader) => from(codec.read(reader)),
+    write: (writer, value) => codec.write(writer, to(value)),
+  };
+}
+
+export function checked<T>(codec: Codec<T>, ok: (value: T) => boolean, problem: string): Codec<T> {
+  const check = (value: T) => {
+    ensure(ok(value), problem);
+    return value;
+  };
+  return { read: (reader) => check(codec.read(reader)), write: codec.write };
+}
+
+/** Both ends are included. */
+export function ranged(codec: Codec<number>, least: number, most: number): Codec<number> {
+  return checked(codec, (value) => value >= least && value <= most, "a number is out of range");
+}
+
+export const bool = mapped(ranged(u8, 0, 1), Boolean, Number);
+
+export function fixed(length: number): Codec<Buffer> {
+  return { read: (reader) => reader.take(length), write: (writer, value) => writer.put(value) };
+}
+
+export function fixedHex(length: number): Codec<Hex> {
+  return mapped(fixed(length), toHex, fromHex);
+}
+
+export function bytes(most = Infinity): Codec<Buffer> {
+  const length = ranged(compact, 0, most);
+  return {
+    read: (reader) => reader.take(length.read(reader)),
+    write: (writer, value) => writer.compact(value.length).put(value),
+  };
+}
+
+/** `Bytes(T)` */
+export function wrapped<T>(codec: Codec<T>): Codec<T> {
+  return mapped(
+    bytes(),
+    (inner) => decode(codec, inner),
+    (value) => encode(codec, value),
+  );
+}
+
+/** Constant bytes, given one a character, and then T. */
+export function prefixed<T>(prefix: string, codec: Codec<T>): Codec<T> {
+  const expected = Buffer.from(prefix, "latin1");
+  return {
+    read(reader) {
+      ensure(reader.take(expected.length).equals(expected), "a tag is not the expected one");
+      return codec.read(reader);
+    },
+    write: (writer, value) => codec.write(writer.put(expected), value),
+  };
+}
+
+export function option<T>(codec: Codec<T>): Codec<T | null> {
+  return {
+    read: (reader) => (bool.read(reader) ? codec.read(reader) : null),
+    write(writer, value) {
+      bool.write(writer, value !== null);
+      if (value !== null) codec.write(writer, value);
+    },
+  };
+}
+
+export function vec<T>(codec: Codec<T>, most = Infinity): Codec<T[]> {
+  return {
+    read(reader) {
+      const count = reader.compact();
+      ensure(count <= most && count <= reader.remaining, "a list is too long");
+      const items: T[] = [];
+      while (items.length < count) items.push(codec.read(reader));
+      return items;
+    },
+    write(writer, items) {
+      writer.compact(items.length);
+      for (const item of items) codec.write(writer, item);
+    },
+  };
+}
+
+/** Fields are encoded in the order in which they are written here. */
+export function struct<T extends object>(fields: { [K in keyof T]: Codec<T[K]> }): Codec<T> {
+  const names = Object.keys(fields) as (keyof T)[];
+  return {
+    read(reader) {
+      const value = {} as T;
+      for (const name of names) value[name] = fields[name].read(reader);
+      return value;
+    },
+    write(writer, value) {
+      for (const name of names) fields[name].write(writer, value[name]);
+    },
+  };
+}

@@ -1,0 +1,50 @@
+/** Votes, heartbeats and justifications, and the messages that are signed for them (E8). */
+
+import { Hash, Header, Key, Signature, Slot } from "./block.js";
+import { encode, prefixed, ranged, struct, u32, u64, u8, vec, type Decoded } from "./scale.js";
+
+export const PREVOTE = 0;
+export const PRECOMMIT = 1;
+export const PROPOSAL = 2;
+
+export const Kind = ranged(u8, PREVOTE, PROPOSAL);
+export const Round = ranged(u64, 1, 2 ** 48 - 1);
+export const SetId = ranged(u64, 0, 2 ** 49 - 1);
+
+const ballot = { kind: Kind, targetHash: Hash, targetNumber: u32, round: Round, setId: SetId };
+
+/** A vote before it is signed. Its encoding is the signed message. */
+export type Ballot = Decoded<typeof Ballot>;
+export const Ballot = struct(ballot);
+
+export type Vote = Decoded<typeof Vote>;
+export const Vote = struct({ ...ballot, key: Key, signature: Signature });
+
+const beat = { setId: SetId, round: Round, slot: Slot };
+
+export type Heartbeat = Decoded<typeof Heartbeat>;
+export const Heartbeat = struct({ ...beat, key: Key, signature: Signature });
+
+export type Justification = Decoded<typeof Justification>;
+export const Justification = struct({
+  round: Round,
+  targetHash: Hash,
+  targetNumber: u32,
+  precommits: vec(struct({ hash: Hash, number: u32, signature: Signature, key: Key })),
+  ancestry: vec(Header),
+});
+
+const BeatMessage = prefixed("tessera/beat", struct({ genesisHash: Hash, ...beat }));
+const PeerMessage = prefixed("tessera/peer", struct({ genesisHash: Hash, identity: Key }));
+
+export function voteMessage(vote: Ballot): Buffer {
+  return encode(Ballot, vote);
+}
+
+export function heartbeatMessage(genesisHash: Hash, beat: Omit<Heartbeat, "key" | "signature">) {
+  return encode(BeatMessage, { genesisHash, ...beat });
+}
+
+export function peerMessage(genesisHash: Hash, identity: Key): Buffer {
+  return encode(PeerMessage, { genesisHash, identity });
+}
