@@ -1,0 +1,61 @@
+import { Account } from "./accounts";
+import { Amount } from "./amount";
+import { ACCOUNT_ID_SIZE } from "./bytes";
+import { limitOf } from "./calls";
+import { Context } from "./context";
+import { feeFor } from "./fees";
+import { Span } from "./host";
+import { Reader } from "./reader";
+import { ABSENT } from "./storage";
+import { Transaction } from "./transaction";
+import { Writer } from "./writer";
+
+/** Well under the full preset's `block_fuel`, so that whatever a pool holds fits some block. */
+const MAX_LIMIT: u64 = 1_000_000_000;
+
+const ACCEPTED: u32 = 0;
+const REFUSED: u32 = 1;
+const MAX_ANSWER_SIZE: u32 = 64;
+const NOTE_SIZE: u32 = ACCOUNT_ID_SIZE + 16;
+
+export const enum Purpose {
+  Block,
+  Pool,
+}
+
+/** One path for blocks and pools, so that a pool holds only what a block could admit (spec X7). */
+export function admit(input: Reader, purpose: Purpose): Span {
+  const context = new Context(input);
+  const transaction = new Transaction(input);
+  const limit = limitOf(input);
+  if (input.failed || input.remaining() > 0) return refuse("malformed");
+  if (limit > MAX_LIMIT) return refuse("fuel");
+
+  const eraHash = transaction.eraHash(context);
+  if (eraHash == ABSENT) return refuse("era");
+  if (!transaction.isSigned(context.genesisHash, eraHash)) return refuse("signature");
+
+  const account = new Account(transaction.sender);
+  if (!account.exists) return refuse("account");
+  if (transaction.nonce < account.nonce) return refuse("stale");
+  if (transaction.nonce > account.nonce && purpose == Purpose.Block) return refuse("future");
+
+  const fee = Amount.of(feeFor(transaction.length, limit, transaction.tip));
+  if (fee.exceeds(account.spendable())) return refuse("fee");
+
+  const answer = new Writer(MAX_ANSWER_SIZE).u8(ACCEPTED);
+  if (purpose == Purpose.Pool) {
+    answer.accountId(account.id).u64(transaction.nonce).u64(account.nonce).u64(transaction.tip);
+    return answer.written();
+  }
+
+  account.nonce += 1;
+  account.free.subtract(fee);
+  account.save();
+  answer.u64(limit).compact(NOTE_SIZE).accountId(account.id).u64(fee.low).u64(transaction.tip);
+  return answer.written();
+}
+
+function refuse(reason: string): Span {
+  return new Writer(MAX_ANSWER_SIZE).u8(REFUSED).compact(reason.length).ascii(reason).written();
+}

@@ -1,0 +1,52 @@
+import { Span } from "./host";
+
+/** The address of a 32-byte Ed25519 public key. */
+export type AccountId = usize;
+
+export const ACCOUNT_ID_SIZE: u32 = 32;
+export const HASH_SIZE: u32 = 32;
+
+export function span(address: usize, length: u32): Span {
+  return (u64(length) << 32) | u64(address);
+}
+
+export function addressOf(bytes: Span): usize {
+  return usize(bytes);
+}
+
+export function lengthOf(bytes: Span): u32 {
+  return u32(bytes >> 32);
+}
+
+export function copy(to: usize, from: usize, length: u32): void {
+  const end = from + length;
+  for (; end - from >= 8; from += 8, to += 8) {
+    store<u64>(to, load<u64>(from));
+  }
+  for (; from < end; from++, to++) {
+    store<u8>(to, load<u8>(from));
+  }
+}
+
+export function startsWith(bytes: Span, prefix: Span): bool {
+  if (lengthOf(bytes) < lengthOf(prefix)) return false;
+  let left = addressOf(bytes);
+  let right = addressOf(prefix);
+  const end = right + lengthOf(prefix);
+  for (; end - right >= 8; left += 8, right += 8) {
+    if (load<u64>(left) != load<u64>(right)) return false;
+  }
+  for (; right < end; left++, right++) {
+    if (load<u8>(left) != load<u8>(right)) return false;
+  }
+  return true;
+}
+
+export function sameAccount(left: AccountId, right: AccountId): bool {
+  return (
+    load<u64>(left) == load<u64>(right) &&
+    load<u64>(left, 8) == load<u64>(right, 8) &&
+    load<u64>(left, 16) == load<u64>(right, 16) &&
+    load<u64>(left, 24) == load<u64>(right, 24)
+  );
+}

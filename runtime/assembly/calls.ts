@@ -1,0 +1,147 @@
+// The calls' encoding. Admission walks a call with `limitOf`, which checks every byte, so `dispatch`
+// can read the same bytes without checks.
+
+import { transfer, transferAll } from "./balances";
+import { AccountId, lengthOf } from "./bytes";
+import { compute } from "./compute";
+import { Event, Events, Result } from "./events";
+import { Reader } from "./reader";
+import { bond, unbond } from "./staking";
+import { clearPrefix, put, remove } from "./store";
+import { schedule } from "./upgrade";
+
+/** A pallet's index, then the call's. */
+const enum Call {
+  TransferAllowDeath = 0x0100,
+  TransferKeepAlive = 0x0103,
+  TransferAll = 0x0104,
+  Put = 0x0300,
+  Delete = 0x0301,
+  ClearPrefix = 0x0302,
+  Compute = 0x0400,
+  BatchAll = 0x0502,
+  Bond = 0x0600,
+  Unbond = 0x0601,
+  Schedule = 0x0700,
+}
+
+/** With the prefix and the owner, the host's 512 (spec H2). */
+const MAX_KEY_SIZE: u32 = 448;
+const MAX_VALUE_SIZE: u32 = 65_536;
+const MAX_CLEARED: u32 = 64;
+const MAX_BATCH: u32 = 16;
+const MAX_CODE_SIZE: u32 = 262_144;
+
+// Each limit leaves slack over the call's worst case, so that its outcome never depends on fuel.
+const TRANSFER_FUEL: u64 = 800_000;
+const WRITE_FUEL: u64 = 200_000;
+const WRITE_FUEL_PER_BYTE: u64 = 60;
+/** Mostly room for `next_key` to skip 1,000 keys that the block has removed (spec H3). */
+const CLEAR_FUEL: u64 = 52_000_000;
+const CLEAR_FUEL_PER_KEY: u64 = 250_000;
+const BATCH_FUEL: u64 = 100_000;
+const STAKING_FUEL: u64 = 600_000;
+const UPGRADE_FUEL: u64 = 500_000;
+const UPGRADE_FUEL_PER_BYTE: u64 = 300;
+
+function readCall(call: Reader): Call {
+  const pallet = call.u8();
+  return (pallet << 8) | call.u8();
+}
+
+/** Reads one call, and fails the reader if it is malformed. */
+export function limitOf(call: Reader, inBatch: bool = false): u64 {
+  switch (readCall(call)) {
+    case Call.TransferAllowDeath:
+    case Call.TransferKeepAlive:
+      call.address();
+      call.amount();
+      return TRANSFER_FUEL;
+    case Call.TransferAll:
+      call.address();
+      call.bool();
+      return TRANSFER_FUEL;
+    case Call.Put: {
+      const size = lengthOf(call.bytes(MAX_KEY_SIZE)) + lengthOf(call.bytes(MAX_VALUE_SIZE));
+      return WRITE_FUEL + WRITE_FUEL_PER_BYTE * size;
+    }
+    case Call.Delete:
+      call.bytes(MAX_KEY_SIZE);
+      return WRITE_FUEL;
+    case Call.ClearPrefix: {
+      call.bytes(MAX_KEY_SIZE);
+      const count = call.u32();
+      call.require(count <= MAX_CLEARED);
+      return CLEAR_FUEL + CLEAR_FUEL_PER_KEY * count;
+    }
+    case Call.Compute:
+      call.take(sizeof<u32>() + 2 * sizeof<u16>() + sizeof<u32>());
+      return call.u32();
+    case Call.BatchAll:
+      call.require(!inBatch);
+      return limitOfBatch(call);
+    case Call.Bond:
+    case Call.Unbond:
+      call.amount();
+      return STAKING_FUEL;
+    case Call.Schedule: {
+      const size = lengthOf(call.bytes(MAX_CODE_SIZE));
+      call.u32();
+      return UPGRADE_FUEL + UPGRADE_FUEL_PER_BYTE * size;
+    }
+    default:
+      call.require(false);
+      return 0;
+  }
+}
+
+function limitOfBatch(calls: Reader): u64 {
+  let limit = BATCH_FUEL;
+  for (let left = calls.compact(MAX_BATCH); left > 0; left--) {
+    limit += limitOf(calls, true);
+  }
+  return limit;
+}
+
+/** Runs one admitted call in block `number`. Arguments are read in order, left to right. */
+export function dispatch(call: Reader, sender: AccountId, number: u32, events: Events): Result {
+  switch (readCall(call)) {
+    case Call.TransferAllowDeath:
+      return transfer(sender, call.address(), call.amount(), false, events);
+    case Call.TransferKeepAlive:
+      return transfer(sender, call.address(), call.amount(), true, events);
+    case Call.TransferAll:
+      return transferAll(sender, call.address(), call.bool(), events);
+    case Call.Put:
+      return put(sender, call.bytes(), call.bytes());
+    case Call.Delete:
+      return remove(sender, call.bytes());
+    case Call.ClearPrefix:
+      return clearPrefix(sender, call.bytes(), call.u32(), events);
+    case Call.Compute: {
+      const result = compute(call.u32(), call.u16(), call.u16(), call.u32(), events);
+      call.u32(); // The limit, which is the host's to enforce.
+      return result;
+    }
+    case Call.BatchAll:
+      return dispatchBatch(call, sender, number, events);
+    case Call.Bond:
+      return bond(sender, call.amount(), events);
+    case Call.Unbond:
+      return unbond(sender, call.amount(), events);
+    case Call.Schedule:
+      return schedule(sender, call.bytes(), call.u32(), number, events);
+    default:
+      return unreachable();
+  }
+}
+
+/** All or nothing, because the host undoes a dispatch that fails (spec X4). */
+function dispatchBatch(calls: Reader, sender: AccountId, number: u32, events: Events): Result {
+  for (let left = calls.compact(MAX_BATCH); left > 0; left--) {
+    const result = dispatch(calls, sender, number, events);
+    if (result != Result.Ok) return result;
+  }
+  events.emit(Event.BatchCompleted);
+  return Result.Ok;
+}

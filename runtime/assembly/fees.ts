@@ -1,0 +1,55 @@
+// Fees, and the only differences between the two versions of the program.
+
+import { Account } from "./accounts";
+import { Amount } from "./amount";
+import { AccountId, addressOf, span } from "./bytes";
+import { Event, Events } from "./events";
+import { clear, set, Span } from "./host";
+import { ABSENT, get, getOrZeros, Keys } from "./storage";
+
+// The build defines PROGRAM_VERSION.
+const BASE_FEE: u64 = PROGRAM_VERSION == 1 ? 100_000_000 : 150_000_000;
+const FEE_PER_BYTE: u64 = PROGRAM_VERSION == 1 ? 100_000 : 200_000;
+const FEE_PER_FUEL: u64 = PROGRAM_VERSION == 1 ? 100 : 120;
+
+const AMOUNT_SIZE: u32 = 16;
+const TOTALS_SIZE: u32 = 2 * AMOUNT_SIZE;
+const INHERITED_OFFSET: u32 = 0;
+const COLLECTED_OFFSET: u32 = AMOUNT_SIZE;
+
+/** The fee follows the limit, not the fuel used, so a sender knows it before signing. */
+export function feeFor(length: u32, limit: u64, tip: u64): u64 {
+  return BASE_FEE + FEE_PER_BYTE * length + FEE_PER_FUEL * limit + tip;
+}
+
+/** Pays a block's fees to its author. */
+export function settleFees(fees: Amount, author: AccountId, events: Events): void {
+  if (PROGRAM_VERSION == 1) {
+    increase(Keys.feeTotal(), AMOUNT_SIZE, 0, fees);
+  } else {
+    increase(Keys.feeTotals(), TOTALS_SIZE, COLLECTED_OFFSET, fees);
+  }
+
+  const account = new Account(author);
+  if (account.canReceive(fees)) {
+    account.credit(fees, events);
+    events.emitAmount(Event.Deposit, author, fees);
+  } else {
+    events.emitAmount(Event.DustLost, author, fees);
+  }
+}
+
+/** The old value's presence is the trigger, so versions may follow each other in any order. */
+export function migrateFees(): void {
+  if (PROGRAM_VERSION == 1) return;
+  const total = get(Keys.feeTotal());
+  if (total == ABSENT) return;
+  increase(Keys.feeTotals(), TOTALS_SIZE, INHERITED_OFFSET, Amount.at(addressOf(total)));
+  clear(Keys.feeTotal());
+}
+
+function increase(key: Span, size: u32, offset: u32, by: Amount): void {
+  const value = getOrZeros(key, size);
+  Amount.at(value + offset).add(by);
+  set(key, span(value, size));
+}

@@ -1,0 +1,51 @@
+// The six entries of spec X1. Each runs on a fresh instance, so memory is never freed, and whatever
+// the host allocates starts out as zeros.
+
+import { Account } from "./accounts";
+import { admit, Purpose } from "./admission";
+import { beginBlock, endBlock } from "./block";
+import { span } from "./bytes";
+import { dispatch } from "./calls";
+import { Context } from "./context";
+import { Events, Result } from "./events";
+import { Span } from "./host";
+import { Reader } from "./reader";
+import { Transaction } from "./transaction";
+import { Writer } from "./writer";
+
+export { __heap_base };
+
+const FAILED: u32 = 1;
+const FAILURE_SIZE: u32 = 3;
+
+export function Tessera_begin(address: usize, length: u32): Span {
+  beginBlock(new Reader(span(address, length)));
+  return span(address, 0);
+}
+
+export function Tessera_admit(address: usize, length: u32): Span {
+  return admit(new Reader(span(address, length)), Purpose.Block);
+}
+
+export function Tessera_dispatch(address: usize, length: u32): Span {
+  const input = new Reader(span(address, length));
+  const context = new Context(input);
+  const transaction = new Transaction(input);
+  const events = new Events();
+  const result = dispatch(input, transaction.sender, context.number, events);
+  if (result == Result.Ok) return events.finish();
+  return new Writer(FAILURE_SIZE).u8(FAILED).indices(result).written();
+}
+
+export function Tessera_end(address: usize, length: u32): Span {
+  return endBlock(new Reader(span(address, length)));
+}
+
+export function Tessera_validate(address: usize, length: u32): Span {
+  return admit(new Reader(span(address, length)), Purpose.Pool);
+}
+
+export function Tessera_nonce(address: usize, length: u32): Span {
+  const account = new Account(new Reader(span(address, length)).accountId());
+  return new Writer(sizeof<u64>()).u64(account.nextNonce()).written();
+}

@@ -1,0 +1,84 @@
+import { AccountId, HASH_SIZE, lengthOf, span } from "./bytes";
+import { Context } from "./context";
+import { blake2_256, Span, verify } from "./host";
+import { Reader } from "./reader";
+import { ABSENT, get, Keys } from "./storage";
+import { Writer } from "./writer";
+
+/** The longest era, and so the number of block hashes kept. */
+export const MAX_PERIOD: u32 = 4096;
+const MIN_PERIOD: u32 = 4;
+
+const SIGNED_VERSION_4: u32 = 0x84;
+const ED25519: u32 = 0;
+const SIGNATURE_SIZE: u32 = 64;
+const TRANSACTION_VERSION: u32 = 1;
+const MAX_NONCE: u64 = 0xffff_fffe;
+/** Keeps a fee within 64 bits. */
+const MAX_TIP: u64 = 0x3fff_ffff_ffff_ffff;
+const MAX_UNHASHED_PAYLOAD: u32 = 256;
+
+/** A signed extrinsic, version 4. */
+@unmanaged
+export class Transaction {
+  length: u32;
+  sender: AccountId;
+  nonce: u32;
+  tip: u64;
+  call: Span;
+  private signature: usize;
+  /** 0 if it is immortal. */
+  private period: u32;
+  private phase: u32;
+  /** The era, nonce and tip, as they were signed. */
+  private extensions: Span;
+
+  /** Reads up to the call, which is the rest of the input. */
+  constructor(input: Reader) {
+    this.length = input.remaining();
+    input.require(input.compact(u32.MAX_VALUE) == input.remaining());
+    input.require(input.u8() == SIGNED_VERSION_4);
+    this.sender = input.address();
+    input.require(input.u8() == ED25519);
+    this.signature = input.take(SIGNATURE_SIZE);
+
+    const start = input.at;
+    this.readEra(input);
+    this.nonce = u32(input.compact(MAX_NONCE));
+    this.tip = input.compact(MAX_TIP);
+    this.extensions = span(start, u32(input.at - start));
+    this.call = input.rest();
+  }
+
+  /** The hash of the block in which the era began, or `ABSENT` if there is none before this one. */
+  eraHash(context: Context): Span {
+    if (this.period == 0) return context.genesisHash;
+    const age = (context.number - this.phase) & (this.period - 1);
+    if (age == 0 || age > context.number) return ABSENT;
+    // A pool asks before `begin` has stored the parent's hash (spec X7).
+    return age == 1 ? context.parentHash : get(Keys.blockHash(context.number - age));
+  }
+
+  isSigned(genesisHash: Span, eraHash: Span): bool {
+    const size = lengthOf(this.call) + lengthOf(this.extensions) + sizeof<u32>() + 2 * HASH_SIZE;
+    let payload = new Writer(u32(size))
+      .raw(this.call)
+      .raw(this.extensions)
+      .u32(TRANSACTION_VERSION)
+      .raw(genesisHash)
+      .raw(eraHash)
+      .written();
+    if (lengthOf(payload) > MAX_UNHASHED_PAYLOAD) payload = span(blake2_256(payload), HASH_SIZE);
+    return verify(this.signature, payload, this.sender) == 1;
+  }
+
+  private readEra(input: Reader): void {
+    const first = input.u8();
+    if (first == 0) return;
+    const era = first | (input.u8() << 8);
+    this.period = 2 << (era & 15);
+    this.phase = era >> 4;
+    input.require(this.period >= MIN_PERIOD && this.period <= MAX_PERIOD);
+    input.require(this.phase < this.period);
+  }
+}

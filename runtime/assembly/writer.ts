@@ -1,0 +1,79 @@
+import { Amount } from "./amount";
+import { ACCOUNT_ID_SIZE, AccountId, addressOf, copy, lengthOf, span } from "./bytes";
+import { malloc, Span } from "./host";
+
+/** Encodes SCALE into a buffer of fixed capacity. Overrunning it is a bug, and traps. */
+@unmanaged
+export class Writer {
+  start: usize;
+  at: usize;
+  end: usize;
+
+  constructor(capacity: u32) {
+    this.start = malloc(capacity);
+    this.at = this.start;
+    this.end = this.start + capacity;
+  }
+
+  written(): Span {
+    return span(this.start, u32(this.at - this.start));
+  }
+
+  u8(value: u32): Writer {
+    store<u8>(this.reserve(1), value);
+    return this;
+  }
+
+  /** A pallet's index and one of its own, as one constant that reads in byte order. */
+  indices(pair: u32): Writer {
+    return this.u8(pair >> 8).u8(pair);
+  }
+
+  u32(value: u32): Writer {
+    store<u32>(this.reserve(4), value);
+    return this;
+  }
+
+  u64(value: u64): Writer {
+    store<u64>(this.reserve(8), value);
+    return this;
+  }
+
+  u64BigEndian(value: u64): Writer {
+    return this.u64(bswap<u64>(value));
+  }
+
+  amount(value: Amount): Writer {
+    return this.u64(value.low).u64(value.high);
+  }
+
+  /** A `Compact` below 2^30. */
+  compact(value: u32): Writer {
+    if (value < 1 << 6) return this.u8(value << 2);
+    if (value < 1 << 14) return this.u8((value << 2) | 1).u8(value >> 6);
+    return this.u32((value << 2) | 2);
+  }
+
+  accountId(id: AccountId): Writer {
+    return this.raw(span(id, ACCOUNT_ID_SIZE));
+  }
+
+  raw(bytes: Span): Writer {
+    copy(this.reserve(lengthOf(bytes)), addressOf(bytes), lengthOf(bytes));
+    return this;
+  }
+
+  ascii(text: string): Writer {
+    for (let i = 0; i < text.length; i++) {
+      this.u8(text.charCodeAt(i));
+    }
+    return this;
+  }
+
+  reserve(length: u32): usize {
+    const start = this.at;
+    if (length > this.end - start) unreachable();
+    this.at += length;
+    return start;
+  }
+}

@@ -1,0 +1,150 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { compactAddLength, compactStripLength, u8aConcat, u8aToBigInt } from "@polkadot/util";
+import { alice, author, bob, Chain, MIN, RICH } from "./chain.js";
+
+const NONCE_AT = 100;
+
+function story() {
+  const chain = new Chain(alice);
+  return { chain, pay: chain.tx.balances.transferKeepAlive(bob.id, MIN) };
+}
+
+function feeOf(transaction: Uint8Array): bigint {
+  return 100_000_000n + 100_000n * BigInt(transaction.length) + 100n * 800_000n;
+}
+
+/** Replaces bytes after the length prefix, and mends the prefix. */
+function splice(transaction: Uint8Array, at: number, count: number, ...bytes: number[]) {
+  const body = [...compactStripLength(transaction)[1]];
+  body.splice(at, count, ...bytes);
+  return compactAddLength(Uint8Array.from(body));
+}
+
+test("the fee and tip go from the sender to the author, and the fuel figures to the events", () => {
+  const { chain, pay } = story();
+  const transaction = chain.sign(alice, pay, { tip: MIN });
+  chain.block([transaction]);
+  const fee = feeOf(transaction) + MIN;
+  assert.equal(chain.free(alice), RICH - MIN - fee);
+  assert.equal(chain.free(author), fee);
+  assert.equal(chain.read("transactionPayment.total").toBigInt(), fee);
+  const events = chain.events().map(({ event }) => event);
+  assert.deepEqual(
+    events.map((event) => event.method),
+    ["NewAccount", "Transfer", "TransactionFeePaid", "ExtrinsicSuccess", "NewAccount", "Deposit"],
+  );
+  assert.deepEqual(events[2].data.slice(1).map(String), [String(fee), String(MIN)]);
+  assert.deepEqual(events[3].data.toJSON(), [{ admitFuel: 11, dispatchFuel: 22 }]);
+  assert.equal(chain.read("system.lastBlock").beginFuel.toNumber(), 7);
+  assert.equal(chain.read("system.number").toNumber(), 1);
+});
+
+test("fees too small to create the author's account are burned", () => {
+  const { chain, pay } = story();
+  chain.send(alice, pay);
+  assert.equal(chain.free(author), undefined);
+  assert.equal(chain.events().at(-1)!.event.method, "DustLost");
+});
+
+test("a block admits only the next nonce, and a pool also later ones", () => {
+  const { chain, pay } = story();
+  const first = chain.sign(alice, pay);
+  chain.block([first]);
+  assert.equal(chain.refusal(first), "stale");
+  assert.equal(chain.refusal(first, "validate"), "stale");
+  const later = chain.sign(alice, pay, { nonce: 2 ** 31, tip: 9n });
+  assert.equal(chain.refusal(later), "future");
+  const answer = chain.ask("validate", later);
+  assert.deepEqual(answer.subarray(0, 33), u8aConcat([0], alice.id));
+  const numbers = [33, 41, 49].map((at) => u8aToBigInt(answer.subarray(at, at + 8)));
+  assert.deepEqual(numbers, [2n ** 31n, 1n, 9n]);
+});
+
+test("a fee must leave the minimum balance", () => {
+  const { chain, pay } = story();
+  const transaction = chain.sign(bob, pay);
+  assert.equal(chain.refusal(transaction), "account");
+  chain.fund(bob, feeOf(transaction) + MIN - 1n);
+  assert.equal(chain.refusal(transaction), "fee");
+  chain.fund(bob, feeOf(transaction) + MIN);
+  assert.equal(chain.refusal(transaction), undefined);
+});
+
+test("changing or cutting any byte of a transaction gets it refused, without a trap", () => {
+  const { chain, pay } = story();
+  const batch = chain.tx.utility.batchAll([
+    pay,
+    chain.tx.store.put("0x01", "0x" + "ab".repeat(99)),
+  ]);
+  const transaction = chain.sign(alice, batch);
+  assert.equal(chain.refusal(transaction), undefined);
+  for (let at = 0; at < transaction.length; at++) {
+    for (const flip of [0x01, 0x03, 0xff]) {
+      assert.ok(chain.refusal(transaction.with(at, transaction[at] ^ flip)), `byte ${at}`);
+    }
+    if (at < transaction.length - 2) {
+      assert.equal(chain.refusal(splice(transaction, at, Infinity)), "malformed");
+    }
+  }
+});
+
+test("only canonical encodings are admitted", () => {
+  const { chain, pay } = story();
+  const transaction = chain.sign(alice, pay);
+  const paddedZeros = [
+    [1, 0],
+    [2, 0, 0, 0],
+    [3, 0, 0, 0, 0],
+    [7, 0, 0, 0, 0x40, 0],
+  ];
+  for (const padded of paddedZeros) {
+    assert.equal(chain.refusal(splice(transaction, NONCE_AT, 1, ...padded)), "malformed");
+  }
+  assert.equal(chain.refusal(splice(transaction, transaction.length, 0, 0)), "malformed");
+  assert.equal(chain.refusal(new Uint8Array()), "malformed");
+});
+
+test("each bound admits its limit and refuses one more", () => {
+  const { chain, pay } = story();
+  const { store, utility, compute } = chain.tx;
+  const bytes = (size: number) => "0x" + "00".repeat(size);
+  const bounds: [(size: number) => Uint8Array, number, string][] = [
+    [(size) => chain.sign(alice, store.put(bytes(size), "")), 448, "malformed"],
+    [(size) => chain.sign(alice, store.put("", bytes(size))), 65_536, "malformed"],
+    [(size) => chain.sign(alice, store.clearPrefix("", size)), 64, "malformed"],
+    [(size) => chain.sign(alice, utility.batchAll(Array(size).fill(pay))), 16, "malformed"],
+    [(size) => chain.sign(alice, compute.run(0, 0, 0, 0, size)), 1e9, "fuel"],
+    [(size) => chain.sign(alice, pay, { tip: 2n ** 62n - BigInt(1 - size) }), 0, "malformed"],
+    [(nonce) => chain.sign(alice, pay, { nonce }), 2 ** 32 - 2, "malformed"],
+  ];
+  for (const [transaction, limit, reason] of bounds) {
+    assert.equal(chain.refusal(transaction(limit), "validate"), undefined);
+    assert.equal(chain.refusal(transaction(limit + 1), "validate"), reason);
+  }
+  const nested = utility.batchAll([utility.batchAll([])]);
+  assert.equal(chain.refusal(chain.sign(alice, nested)), "malformed");
+});
+
+test("a mortal transaction is good from the block after its birth until its period ends", () => {
+  const { chain, pay } = story();
+  const transaction = chain.sign(alice, pay, { era: { current: 2, period: 4 } });
+  const refusals = [];
+  for (let number = 1; number <= 7; number++) {
+    refusals.push(chain.refusal(transaction) ?? "good");
+    chain.block();
+  }
+  assert.deepEqual(refusals, ["era", "era", "good", "good", "good", "era", "signature"]);
+});
+
+test("a block hash is kept for as long as the longest era", () => {
+  const { chain, pay } = story();
+  const transaction = chain.sign(alice, pay, { era: { current: 0, period: 4096 } });
+  chain.block();
+  chain.number = 4094;
+  chain.block([transaction]);
+  chain.block();
+  assert.ok(chain.read("system.blockHash", 0));
+  chain.block();
+  assert.equal(chain.read("system.blockHash", 0), undefined);
+});

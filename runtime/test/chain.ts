@@ -1,0 +1,200 @@
+// A chain to tell stories on. Calls, keys, values and events all go through polkadot.js and the
+// program's own metadata, so every test also checks that the metadata tells the truth.
+
+import { createPrivateKey, createPublicKey, type KeyObject, sign } from "node:crypto";
+import { expandMetadata, Metadata, TypeRegistry } from "@polkadot/types";
+import type { Call, EventRecord } from "@polkadot/types/interfaces";
+import { unwrapStorageType } from "@polkadot/types/util";
+import {
+  bnToU8a,
+  compactAddLength,
+  compactStripLength,
+  compactToU8a,
+  hexToU8a,
+  stringToHex,
+  u8aConcat,
+  u8aToBigInt,
+  u8aToHex,
+  u8aToString,
+} from "@polkadot/util";
+import { blake2AsU8a } from "@polkadot/util-crypto";
+import { call, compile, program, type State } from "./host.js";
+
+export const MIN = 10n ** 9n;
+export const RICH = 10n ** 24n;
+export const CODE = stringToHex(":code");
+
+const PRIVATE_KEY_DER = hexToU8a("0x302e020100300506032b657004220420");
+const hashOf = (number: number) => blake2AsU8a(`block ${number}`);
+const u32 = (value: number) => bnToU8a(value, { bitLength: 32 });
+const u64 = (value: number) => bnToU8a(value, { bitLength: 64 });
+
+export class Person {
+  readonly id: Uint8Array;
+  private readonly key: KeyObject;
+
+  constructor(name: string) {
+    const der = Buffer.concat([PRIVATE_KEY_DER, blake2AsU8a(name)]);
+    this.key = createPrivateKey({ key: der, format: "der", type: "pkcs8" });
+    const spki = createPublicKey(this.key).export({ format: "der", type: "spki" });
+    this.id = new Uint8Array(spki.subarray(-32));
+  }
+
+  sign(message: Uint8Array): Uint8Array {
+    return u8aConcat([0], sign(null, message, this.key));
+  }
+}
+
+export const [alice, bob, carol, author] = ["alice", "bob", "carol", "author"].map(
+  (name) => new Person(name),
+);
+
+export interface SignOptions {
+  nonce?: number;
+  tip?: bigint;
+  era?: { current: number; period: number };
+}
+
+export class Chain {
+  state: State = new Map();
+  number = 0;
+  readonly registry = new TypeRegistry();
+  private module!: WebAssembly.Module;
+  private api!: ReturnType<typeof expandMetadata>;
+
+  constructor(...funded: Person[]) {
+    this.state.set(CODE, program(1));
+    this.loadCode();
+    funded.forEach((person) => this.fund(person, RICH));
+  }
+
+  get tx() {
+    return this.api.tx;
+  }
+
+  fund(person: Person, free: bigint): void {
+    this.write("system.account", { providers: 1, data: { free } }, person.id);
+  }
+
+  /** The hex key of an item such as `system.account`. */
+  key(item: string, ...args: unknown[]): string {
+    return u8aToHex(compactStripLength(this.entry(item)(...args))[1]);
+  }
+
+  write(item: string, value: unknown, ...args: unknown[]): void {
+    this.state.set(this.key(item, ...args), this.valueOf(item, value).toU8a());
+  }
+
+  /** The value as polkadot.js decodes it, or undefined if it is absent. */
+  read(item: string, ...args: unknown[]): any {
+    const value = this.state.get(this.key(item, ...args));
+    if (!value) return undefined;
+    const decoded = this.valueOf(item, value);
+    if (decoded.encodedLength !== value.length) throw new Error(`${item} has bytes left over`);
+    return decoded;
+  }
+
+  free(person: Person): bigint | undefined {
+    return this.read("system.account", person.id)?.data.free.toBigInt();
+  }
+
+  nonce(person: Person): number {
+    return Number(u8aToBigInt(call(this.module, this.state, "nonce", person.id)));
+  }
+
+  sign(sender: Person, method: Call, options: SignOptions = {}): Uint8Array {
+    const era = this.registry.createType("ExtrinsicEra", options.era);
+    const fields = {
+      method: method.toHex(),
+      era,
+      nonce: options.nonce ?? this.nonce(sender),
+      tip: options.tip ?? 0n,
+      transactionVersion: 1,
+      genesisHash: hashOf(0),
+      blockHash: hashOf(options.era?.current ?? 0),
+    };
+    const payload = this.registry.createType("ExtrinsicPayload", fields, { version: 4 });
+    const bytes = payload.toU8a({ method: true });
+    const signature = sender.sign(bytes.length > 256 ? blake2AsU8a(bytes) : bytes);
+    const extrinsic = this.registry.createType("Extrinsic", method, { version: 4 });
+    return extrinsic.addSignature(sender.id, signature, payload.toHex()).toU8a();
+  }
+
+  /** What an entry answers about a transaction for the next block. Nothing is kept. */
+  ask(entry: "admit" | "validate", transaction: Uint8Array): Uint8Array {
+    return call(this.module, new Map(this.state), entry, u8aConcat(this.context(), transaction));
+  }
+
+  refusal(transaction: Uint8Array, entry: "admit" | "validate" = "admit"): string | undefined {
+    const answer = this.ask(entry, transaction);
+    return answer[0] === 0 ? undefined : u8aToString(answer.subarray(2));
+  }
+
+  /** Runs a block with one transaction, and names the events of its call, or its error. */
+  send(sender: Person, method: Call): string[] {
+    this.block([this.sign(sender, method)]);
+    const events = this.events().filter(({ phase }) => phase.isApplyExtrinsic);
+    const verdict = events.at(-1)!.event;
+    if (verdict.method === "ExtrinsicSuccess") {
+      return events.slice(0, -2).map(({ event }) => event.method);
+    }
+    const error: any = verdict.data[0];
+    return [error.isModule ? this.registry.findMetaError(error.asModule).name : error.type];
+  }
+
+  /** Runs a block as spec X3 does, and returns what `end` did. */
+  block(transactions: Uint8Array[] = []): Uint8Array {
+    const header = u8aConcat(this.context(), u64(this.number + 100), author.id);
+    call(this.module, this.state, "begin", header);
+    const receipts = transactions.map((transaction) => this.apply(transaction));
+    const input = u8aConcat(header, u64(7), compactToU8a(receipts.length), ...receipts);
+    const code = this.state.get(CODE);
+    const output = call(this.module, this.state, "end", input);
+    if (this.state.get(CODE) !== code) this.loadCode();
+    this.number++;
+    return output;
+  }
+
+  events(): EventRecord[] {
+    return [...this.read("system.events")];
+  }
+
+  private apply(transaction: Uint8Array): Uint8Array {
+    const input = u8aConcat(this.context(), transaction);
+    const admitted = call(this.module, this.state, "admit", input);
+    if (admitted[0] !== 0) throw new Error(`refused: ${u8aToString(admitted.subarray(2))}`);
+    const draft = new Map(this.state);
+    let output: Uint8Array = new Uint8Array();
+    let outcome = 2;
+    try {
+      output = call(this.module, draft, "dispatch", input);
+      outcome = output[0];
+    } catch (error) {
+      if (!(error instanceof RangeError)) throw error;
+    }
+    if (outcome === 0) this.state = draft;
+    return u8aConcat(admitted.subarray(9), [outcome], compactAddLength(output), u64(11), u64(22));
+  }
+
+  private context(): Uint8Array {
+    return u8aConcat(hashOf(0), hashOf(this.number), u32(this.number + 1));
+  }
+
+  private entry(item: string) {
+    const [pallet, name] = item.split(".");
+    return this.api.query[pallet][name];
+  }
+
+  private valueOf(item: string, value: unknown) {
+    const type = unwrapStorageType(this.registry, this.entry(item).meta.type);
+    return this.registry.createType(type, value);
+  }
+
+  private loadCode(): void {
+    this.module = compile(this.state.get(CODE)!);
+    const [section] = WebAssembly.Module.customSections(this.module, "tessera_metadata");
+    const metadata = new Metadata(this.registry, new Uint8Array(section));
+    this.registry.setMetadata(metadata);
+    this.api = expandMetadata(this.registry, metadata);
+  }
+}

@@ -1,0 +1,91 @@
+// The least host that can run the program: V8, a Map for state, and no fuel.
+
+import { createPublicKey, verify } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { compactAddLength, hexToU8a, u8aConcat, u8aToHex } from "@polkadot/util";
+import { blake2AsU8a } from "@polkadot/util-crypto";
+
+/** Hex keys sort as their bytes do. */
+export type State = Map<string, Uint8Array>;
+
+const PAGE = 65_536;
+const MAX_PAGES = 256;
+const PUBLIC_KEY_DER = hexToU8a("0x302a300506032b6570032100");
+
+export function program(version: number): Uint8Array<ArrayBuffer> {
+  return new Uint8Array(
+    readFileSync(new URL(`../../build/tessera-v${version}.wasm`, import.meta.url)),
+  );
+}
+
+export function compile(code: Uint8Array): WebAssembly.Module {
+  return new WebAssembly.Module(new Uint8Array(code));
+}
+
+export function call(
+  module: WebAssembly.Module,
+  state: State,
+  entry: string,
+  input: Uint8Array,
+): Uint8Array {
+  const memory = new WebAssembly.Memory({ initial: 1, maximum: MAX_PAGES });
+  let top = 0;
+
+  function allocate(size: number): number {
+    const address = Math.ceil(top / 8) * 8;
+    top = address + (size >>> 0);
+    memory.grow(Math.max(0, Math.ceil((top - memory.buffer.byteLength) / PAGE)));
+    return address;
+  }
+
+  function place(bytes: Uint8Array): number {
+    const address = allocate(bytes.length);
+    new Uint8Array(memory.buffer).set(bytes, address);
+    return address;
+  }
+
+  function placeOption(value?: Uint8Array): bigint {
+    const option = value ? u8aConcat([1], compactAddLength(value)) : Uint8Array.of(0);
+    return (BigInt(option.length) << 32n) | BigInt(place(option));
+  }
+
+  const at = (address: number, length: number) =>
+    new Uint8Array(memory.buffer, address, length).slice();
+  const read = (span: bigint) => at(Number(span & 0xffff_ffffn), Number(span >> 32n));
+  const keyOf = (span: bigint) => u8aToHex(read(span));
+
+  const env = {
+    memory,
+    ext_allocator_malloc_version_1: allocate,
+    ext_hashing_blake2_128_version_1: (data: bigint) => place(blake2AsU8a(read(data), 128)),
+    ext_hashing_blake2_256_version_1: (data: bigint) => place(blake2AsU8a(read(data), 256)),
+    ext_crypto_ed25519_verify_version_1: (signature: number, message: bigint, key: number) =>
+      isValid(at(signature, 64), read(message), at(key, 32)),
+    ext_storage_get_version_1: (key: bigint) => placeOption(state.get(keyOf(key))),
+    ext_storage_set_version_1: (key: bigint, value: bigint) => state.set(keyOf(key), read(value)),
+    ext_storage_clear_version_1: (key: bigint) => state.delete(keyOf(key)),
+    ext_storage_next_key_version_1: (key: bigint) => placeOption(nextKey(state, keyOf(key))),
+  };
+  const { exports } = new WebAssembly.Instance(module, { env });
+  top = (exports.__heap_base as WebAssembly.Global).value;
+  const run = exports[`Tessera_${entry}`] as (address: number, length: number) => bigint;
+  return read(run(place(input), input.length));
+}
+
+function isValid(signature: Uint8Array, message: Uint8Array, key: Uint8Array): boolean {
+  const der = Buffer.concat([PUBLIC_KEY_DER, key]);
+  return verify(
+    null,
+    message,
+    createPublicKey({ key: der, format: "der", type: "spki" }),
+    signature,
+  );
+}
+
+function nextKey(state: State, after: string): Uint8Array | undefined {
+  let least: string | undefined;
+  for (const key of state.keys()) {
+    if (key > after && (least === undefined || key < least)) least = key;
+  }
+  return least === undefined ? undefined : hexToU8a(least);
+}
