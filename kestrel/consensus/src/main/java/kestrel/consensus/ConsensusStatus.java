@@ -1,0 +1,37 @@
+package kestrel.consensus;
+
+import java.util.List;
+import kestrel.codec.BlockId;
+import kestrel.codec.Header;
+import kestrel.codec.Position;
+import kestrel.codec.VoteKind;
+import kestrel.crypto.Key;
+
+/**
+ * What consensus held at one moment. It is immutable, so any thread may read it.
+ *
+ * @param signing false once a write has failed (S3), or the node has diverged
+ * @param tallies the prevotes and precommits of round r
+ * @param tips the live blocks that have no child, best first
+ */
+public record ConsensusStatus(
+    Header head,
+    Checkpoint finalized,
+    Position position,
+    boolean caughtUp,
+    boolean diverged,
+    boolean signing,
+    List<KeyState> keys,
+    List<RoundTally> tallies,
+    List<Tip> tips) {
+
+  public record KeyState(Key key, boolean member, boolean trusted, boolean voting) {}
+
+  /** Who voted for what, most votes first, and who has not voted. */
+  public record RoundTally(VoteKind kind, List<Backing> targets, List<Key> missing) {}
+
+  public record Backing(BlockId target, int members) {}
+
+  /** {@code rejected} if the block, or an ancestor of it, is. */
+  public record Tip(Header header, BlockStatus status, boolean rejected) {}
+}

@@ -1,0 +1,56 @@
+package kestrel.consensus;
+
+import java.util.List;
+import kestrel.codec.Header;
+import kestrel.codec.Justification;
+import kestrel.codec.Position;
+import kestrel.codec.VoteKind;
+import kestrel.crypto.Key;
+
+/**
+ * What the state machines ask of the world. Each says which input answers it.
+ *
+ * <p>{@link Persist}, {@link Sign} and {@link Finalize} are the writes. At most one is outstanding,
+ * and until it is answered no rule but Place fires, so a driver cannot get S3's order wrong.
+ */
+public sealed interface Effect {
+  /**
+   * Execute this block, whose body is held and whose parent is valid; answer with a verdict. A
+   * block that this node has just sealed comes here too, and its build's result may be the answer.
+   */
+  record Execute(Header header) implements Effect {}
+
+  /** Build a block on a valid parent; answer that it was built, or not. One runs at a time. */
+  record Build(Header parent, long slot, int rank, Key author) implements Effect {}
+
+  /**
+   * S3, step 1. Make durable the rounds, replacing the last ones, and these headers, each with its
+   * body if that is held; answer that they are persisted. Headers that an earlier one listed are
+   * left out, and must be kept until F's number reaches theirs.
+   */
+  record Persist(SavedRounds rounds, List<Header> headers) implements Effect {}
+
+  /** S3, steps 2 and 3. Hand the orders to the signer as one batch; answer with its signatures. */
+  record Sign(List<Order> orders) implements Effect {}
+
+  /**
+   * F11. Make durable the new F, its state and its justification; answer that it is finalized. F
+   * moves only then.
+   *
+   * @param chain the newly final blocks, from the old F's child up to the new F
+   * @param signedBySetId the set whose justification this is
+   */
+  record Finalize(
+      Checkpoint checkpoint, List<Header> chain, Justification justification, long signedBySetId)
+      implements Effect {}
+
+  /** D3. The justification's target is the rejected block or descends from it. Needs no answer. */
+  record Diverged(Header rejected, Justification justification, long signedBySetId)
+      implements Effect {}
+
+  /** D2, once for each rejected block: more than f members vote for it. Needs no answer. */
+  record Alarm(Header rejected, Position position, VoteKind kind, int members) implements Effect {}
+
+  /** Keep this proof that a validator signed twice. Needs no answer. */
+  record Equivocated(Evidence evidence) implements Effect {}
+}

@@ -1,0 +1,16 @@
+package kestrel.consensus;
+
+/**
+ * How much a node holds of what anyone can send it (F10). Whatever is dropped can be fetched again.
+ *
+ * @param headerBytes the encoded size of the waiting headers, and again of the dead ones
+ * @param blocksPerAuthor how many blocks of one author and slot become live without being needed
+ * @param futureRounds how many rounds above r+1 hold votes
+ */
+public record Limits(long headerBytes, int blocksPerAuthor, int futureRounds) {
+  /** About 20,000 ordinary headers, and the rounds near those of 40 peers. */
+  public static final Limits NODE = new Limits(4 << 20, 4, 120);
+
+  /** For a conformance target, which drops nothing. */
+  public static final Limits NONE = new Limits(Long.MAX_VALUE, 1 << 20, Integer.MAX_VALUE);
+}

@@ -1,0 +1,21 @@
+package kestrel.consensus;
+
+import kestrel.codec.Header;
+import kestrel.codec.Heartbeat;
+import kestrel.codec.Justification;
+import kestrel.codec.Vote;
+
+/** What consensus has come to hold since it was last asked, for gossip to pass on. */
+public sealed interface News {
+  /** N7. {@code own} if it came from this node's signer. */
+  record VoteHeld(Vote vote, boolean own) implements News {}
+
+  /** N8. */
+  record HeartbeatHeld(Heartbeat heartbeat) implements News {}
+
+  /** N6: the block is live and whole. */
+  record BlockWhole(Header header) implements News {}
+
+  /** F has moved here, durably. */
+  record Finalized(Checkpoint checkpoint, Justification justification) implements News {}
+}
