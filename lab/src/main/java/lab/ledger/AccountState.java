@@ -1,0 +1,36 @@
+package lab.ledger;
+
+import java.math.BigInteger;
+import kestrel.codec.Encodable;
+import kestrel.codec.Reader;
+import kestrel.codec.Writer;
+
+/** The value at {@link Storage#account}. The stake is {@code reserved}. */
+public record AccountState(long nonce, BigInteger free, BigInteger reserved) implements Encodable {
+  /** Reference counts that Polkadot's clients expect, and that never change here. */
+  private static final byte[] COUNTS = new Writer().u32(0).u32(1).u32(0).toBytes();
+
+  private static final byte[] UNUSED = new byte[32];
+
+  public static AccountState funded(long free, long stake) {
+    return new AccountState(0, BigInteger.valueOf(free), BigInteger.valueOf(stake));
+  }
+
+  public static AccountState decode(byte[] bytes) {
+    return Reader.decode(bytes, AccountState::read);
+  }
+
+  private static AccountState read(Reader in) {
+    long nonce = in.u32();
+    in.expect(COUNTS, "an account's reference counts");
+    AccountState account = new AccountState(nonce, Amounts.readU128(in), Amounts.readU128(in));
+    in.expect(UNUSED, "an account's unused fields");
+    return account;
+  }
+
+  @Override
+  public void write(Writer out) {
+    Amounts.writeU128(out.u32(nonce).raw(COUNTS), free);
+    Amounts.writeU128(out, reserved).raw(UNUSED);
+  }
+}

@@ -1,0 +1,91 @@
+package lab.ledger;
+
+import java.util.AbstractList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
+import kestrel.codec.Writer;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.crypto.SigningKey;
+
+/**
+ * A numbered family of key pairs, derived from a name and a seed. Families with different names
+ * share no key. Keys are derived when first used and then kept; any thread may ask.
+ */
+public final class Accounts {
+  private final String family;
+  private final long seed;
+  private final AtomicReferenceArray<SigningKey> derived;
+
+  public Accounts(String family, long seed, int count) {
+    this.family = family;
+    this.seed = seed;
+    this.derived = new AtomicReferenceArray<>(count);
+  }
+
+  /** The accounts that send traffic. */
+  public static Accounts users(long seed, int count) {
+    return new Accounts("user", seed, count);
+  }
+
+  public static Accounts validators(long seed, int count) {
+    return new Accounts("validator", seed, count);
+  }
+
+  /** The one account that may schedule upgrades. */
+  public static SigningKey authority(long seed) {
+    return authorities(seed).signer(0);
+  }
+
+  static Accounts authorities(long seed) {
+    return new Accounts("authority", seed, 1);
+  }
+
+  /** An account whose secret nobody knows. It costs one hash, so there can be very many. */
+  public static Key filler(long seed, long index) {
+    return Key.fromBytes(derive("filler", seed, index));
+  }
+
+  public int count() {
+    return derived.length();
+  }
+
+  /** The Ed25519 seed, for a node's key file or another wallet. */
+  public byte[] secret(int index) {
+    return derive(family, seed, index);
+  }
+
+  public SigningKey signer(int index) {
+    SigningKey signer = derived.get(index);
+    if (signer == null) {
+      signer = SigningKey.fromSeed(secret(index));
+      derived.set(index, signer);
+    }
+    return signer;
+  }
+
+  public Key key(int index) {
+    return signer(index).key();
+  }
+
+  /** Every key, by index. This derives those still missing, on all cores. */
+  public List<Key> keys() {
+    IntStream.range(0, count()).parallel().forEach(this::signer);
+    return new AbstractList<>() {
+      @Override
+      public Key get(int index) {
+        return key(index);
+      }
+
+      @Override
+      public int size() {
+        return count();
+      }
+    };
+  }
+
+  private static byte[] derive(String family, long seed, long index) {
+    return Hash.of(new Writer(64).u64(seed).u64(index).ascii(family).toBytes()).toBytes();
+  }
+}

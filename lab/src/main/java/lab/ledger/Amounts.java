@@ -1,0 +1,48 @@
+package lab.ledger;
+
+import java.math.BigInteger;
+import kestrel.codec.Reader;
+import kestrel.codec.Writer;
+
+/** Money, which unlike any number in the protocol itself can take 128 bits. */
+public final class Amounts {
+  /** The least that an account may hold. */
+  public static final long MINIMUM_BALANCE = 1_000_000_000L;
+
+  public static final long MINIMUM_STAKE = 1_000_000_000_000L;
+  public static final BigInteger MAX = BigInteger.ONE.shiftLeft(128).subtract(BigInteger.ONE);
+
+  private Amounts() {}
+
+  public static Writer writeCompact(Writer out, BigInteger amount) {
+    if (amount.bitLength() <= 30) {
+      return out.compact(amount.longValue());
+    }
+    int length = (amount.bitLength() + 7) / 8;
+    return out.u8(4 * (length - 4) + 3).raw(littleEndian(amount), 0, length);
+  }
+
+  public static Writer writeU128(Writer out, BigInteger amount) {
+    return out.raw(littleEndian(amount));
+  }
+
+  public static BigInteger readU128(Reader in) {
+    return new BigInteger(1, reversed(in.raw(16)));
+  }
+
+  static byte[] bigEndian(BigInteger amount) {
+    return reversed(littleEndian(amount));
+  }
+
+  private static byte[] littleEndian(BigInteger amount) {
+    return new Writer(16).u64(amount.longValue()).u64(amount.shiftRight(64).longValue()).toBytes();
+  }
+
+  private static byte[] reversed(byte[] bytes) {
+    byte[] reversed = new byte[bytes.length];
+    for (int i = 0; i < bytes.length; i++) {
+      reversed[i] = bytes[bytes.length - 1 - i];
+    }
+    return reversed;
+  }
+}

@@ -1,0 +1,42 @@
+package lab.ledger;
+
+import java.math.BigInteger;
+import kestrel.codec.Transaction;
+import kestrel.codec.Writer;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
+import kestrel.crypto.SigningKey;
+
+/** A transaction that lacks only its sender and signature. */
+public record Draft(Hash genesis, Era era, long nonce, long tip, Call call) {
+  private static final int SIGNED_VERSION_4 = 0x84;
+  private static final int TRANSACTION_VERSION = 1;
+  private static final int LONGEST_UNHASHED_MESSAGE = 256;
+
+  /** An immortal transaction with no tip. */
+  public Draft(Hash genesis, long nonce, Call call) {
+    this(genesis, Era.immortal(genesis), nonce, 0, call);
+  }
+
+  public Transaction sign(SigningKey sender) {
+    return withSignature(sender.key(), sender.sign(message()));
+  }
+
+  /** What the sender signs. */
+  public byte[] message() {
+    Writer out = new Writer().put(call);
+    writeTerms(out).u32(TRANSACTION_VERSION).hash(genesis).hash(era.birthHash());
+    byte[] message = out.toBytes();
+    return message.length > LONGEST_UNHASHED_MESSAGE ? Hash.of(message).toBytes() : message;
+  }
+
+  public Transaction withSignature(Key sender, Signature signature) {
+    Writer out = new Writer().u8(SIGNED_VERSION_4).u8(0).key(sender).u8(0).signature(signature);
+    return Transaction.ofContent(writeTerms(out).put(call).toBytes());
+  }
+
+  private Writer writeTerms(Writer out) {
+    return Amounts.writeCompact(out.raw(era.encoded()).compact(nonce), BigInteger.valueOf(tip));
+  }
+}

@@ -1,0 +1,72 @@
+package lab.ledger;
+
+import java.util.List;
+import kestrel.codec.DecodeException;
+import kestrel.codec.Reader;
+
+/**
+ * One record of {@link Storage#EVENTS}.
+ *
+ * @param transaction the index of the transaction that caused it, or {@link #OF_BLOCK}
+ */
+public record Event(int transaction, Kind kind, byte[] fields) {
+  public static final int OF_BLOCK = -1;
+
+  /** Each kind has two index bytes, here as one number, and fields of a known length. */
+  public enum Kind {
+    EXTRINSIC_SUCCESS(0x0000, 16),
+    EXTRINSIC_FAILED(0x0001, 16),
+    CODE_UPDATED(0x0002, 0),
+    NEW_ACCOUNT(0x0003, 32),
+    KILLED_ACCOUNT(0x0004, 32),
+    DUST_LOST(0x0101, 48),
+    TRANSFER(0x0102, 80),
+    DEPOSIT(0x0107, 48),
+    FEE_PAID(0x0200, 64),
+    CLEARED(0x0300, 36),
+    COMPUTED(0x0400, 8),
+    BATCH_COMPLETED(0x0501, 0),
+    BONDED(0x0600, 48),
+    UNBONDED(0x0601, 48),
+    NEW_VALIDATORS(0x0602, 4),
+    SCHEDULED(0x0700, 4);
+
+    private static final List<Kind> ALL = List.of(values());
+
+    private final int index;
+    private final int fieldBytes;
+
+    Kind(int index, int fieldBytes) {
+      this.index = index;
+      this.fieldBytes = fieldBytes;
+    }
+
+    private static Kind read(Reader in) {
+      int index = in.u8() << 8 | in.u8();
+      for (Kind kind : ALL) {
+        if (kind.index == index) {
+          return kind;
+        }
+      }
+      throw new DecodeException("there is no event %04x".formatted(index));
+    }
+  }
+
+  public static List<Event> decodeAll(byte[] events) {
+    return Reader.decode(events, in -> in.list(Event::read));
+  }
+
+  private static Event read(Reader in) {
+    int transaction = in.bool() ? OF_BLOCK : (int) in.u32();
+    Kind kind = Kind.read(in);
+    int start = in.position();
+    // A failure opens with its error: one zero byte for an abort, and otherwise six bytes.
+    if (kind == Kind.EXTRINSIC_FAILED && in.u8() != 0) {
+      in.skip(5);
+    }
+    in.skip(kind.fieldBytes);
+    Event event = new Event(transaction, kind, in.since(start));
+    in.expect(new byte[1], "an event with no topics");
+    return event;
+  }
+}

@@ -1,0 +1,181 @@
+package lab.ledger;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import kestrel.codec.Params;
+import kestrel.codec.Writer;
+import kestrel.crypto.Key;
+
+/**
+ * Builds a chain's first state (X9, X10) from a seed. The state is streamed in key order and never
+ * held, so it can be far larger than memory.
+ *
+ * <p>There are four kinds of account. <b>Validators</b> are funded and staked. <b>Users</b> are
+ * funded and have keys. <b>Fillers</b> have no keys, and only give the state its size. The
+ * <b>authority</b> is funded and may schedule upgrades.
+ */
+public final class Genesis {
+  public static final long FUNDS = 1_000_000_000_000_000_000L;
+
+  /** Validator i's stake is this less i, so that the first election keeps the order. */
+  public static final long STAKE = 1_000_000_000_000_000L;
+
+  static final byte[] ITEM_PREFIX = "item/".getBytes(US_ASCII);
+
+  private static final int PREFIX_BYTES = 32;
+  private static final int PAIRS_PER_CHUNK = 16_384;
+
+  private final long seed;
+  private final Params params;
+  private final Accounts validators;
+  private final Accounts users;
+  private final NavigableMap<byte[], byte[]> chosen = new TreeMap<>(Arrays::compareUnsigned);
+  private int fillers;
+  private int owners;
+  private int itemsEach;
+  private int meanValueBytes;
+
+  public Genesis(long seed, Params params, int validatorCount, int userCount) {
+    this.seed = seed;
+    this.params = params;
+    this.validators = Accounts.validators(seed, validatorCount);
+    this.users = Accounts.users(seed, userCount);
+    Key authority = Accounts.authority(seed).key();
+    put(Storage.CODE.key(), Program.V1.code());
+    put(Storage.AUTHORITY.key(), authority.toBytes());
+    put(Storage.VALIDATORS.key(), new Writer().list(validators.keys(), Writer::key).toBytes());
+    account(authority, FUNDS, 0);
+    for (int i = 0; i < validatorCount; i++) {
+      account(validators.key(i), FUNDS, STAKE - i);
+    }
+  }
+
+  /** The user's key of an account's nth stored item. Traffic goes back to the same keys. */
+  public static byte[] itemKey(int n) {
+    return new Writer().raw(ITEM_PREFIX).u8(n).toBytes();
+  }
+
+  /** Every {@code epochBlocks} blocks, the greatest stakes take the seats. Otherwise none do. */
+  public Genesis elections(int epochBlocks, int seats) {
+    put(Storage.EPOCH_LENGTH.key(), new Writer().u32(epochBlocks).toBytes());
+    return put(Storage.VALIDATOR_COUNT.key(), new Writer().u32(seats).toBytes());
+  }
+
+  /** Adds {@link Accounts#filler} 0 to count - 1. Each takes 160 bytes of keys and values. */
+  public Genesis fillers(int count) {
+    fillers = count;
+    return this;
+  }
+
+  /** Gives items (at most 256 each) to the first {@code owners} of the users, then the fillers. */
+  public Genesis userStorage(int owners, int itemsEach, int meanValueBytes) {
+    this.owners = owners;
+    this.itemsEach = itemsEach;
+    this.meanValueBytes = meanValueBytes;
+    return this;
+  }
+
+  /** Adds an account, or replaces one. The stake is 0 or at least the minimum. */
+  public Genesis account(Key account, long free, long stake) {
+    if (stake > 0) {
+      put(Storage.ranking(account, BigInteger.valueOf(stake)), new byte[0]);
+    }
+    return put(Storage.account(account), AccountState.funded(free, stake).encode());
+  }
+
+  /** Adds any pair, or replaces one. */
+  public Genesis put(byte[] key, byte[] value) {
+    chosen.put(key, value);
+    return this;
+  }
+
+  public long seed() {
+    return seed;
+  }
+
+  public Accounts validators() {
+    return validators;
+  }
+
+  public Accounts users() {
+    return users;
+  }
+
+  public Params params() {
+    return params;
+  }
+
+  /** The state, in ascending key order. */
+  public Iterator<Map.Entry<byte[], byte[]>> pairs() {
+    int accounts = Math.addExact(users.count(), fillers);
+    if (owners > accounts) {
+      throw new IllegalArgumentException(
+          owners + " owners of storage, in " + accounts + " accounts");
+    }
+    Iterator<Map.Entry<byte[], byte[]>> storage =
+        inOrder(new KeyOrder(owners, 0, i -> holder(i).toBytes()), itemsEach, this::items);
+    Iterator<Map.Entry<byte[], byte[]>> balances =
+        inOrder(
+            new KeyOrder(accounts, PREFIX_BYTES, i -> Storage.account(holder(i))),
+            1,
+            this::balance);
+    return new Overlaid(chosen.entrySet().iterator(), new Overlaid(storage, balances));
+  }
+
+  private Key holder(int index) {
+    return index < users.count() ? users.key(index) : Accounts.filler(seed, index - users.count());
+  }
+
+  /** Fillers' balances differ, so that the state does not compress better than a real one. */
+  private List<Map.Entry<byte[], byte[]>> balance(int index) {
+    long free =
+        index < users.count() ? FUNDS : randomOf(index).nextLong(Amounts.MINIMUM_BALANCE, STAKE);
+    return List.of(
+        Map.entry(Storage.account(holder(index)), AccountState.funded(free, 0).encode()));
+  }
+
+  private List<Map.Entry<byte[], byte[]>> items(int index) {
+    Key owner = holder(index);
+    SplittableRandom random = randomOf(index);
+    List<Map.Entry<byte[], byte[]>> items = new ArrayList<>();
+    for (int n = 0; n < itemsEach; n++) {
+      byte[] value =
+          new byte
+              [Math.min(Call.MAX_VALUE_BYTES, (int) (meanValueBytes * random.nextExponential()))];
+      random.nextBytes(value);
+      items.add(Map.entry(Storage.userData(owner, itemKey(n)), value));
+    }
+    return items;
+  }
+
+  private SplittableRandom randomOf(int index) {
+    return new SplittableRandom(new SplittableRandom(seed).nextLong() + index);
+  }
+
+  /** Derives the pairs a chunk at a time, each chunk on all cores. */
+  private static Iterator<Map.Entry<byte[], byte[]>> inOrder(
+      KeyOrder order, int pairsEach, IntFunction<List<Map.Entry<byte[], byte[]>>> pairsOf) {
+    int step = PAIRS_PER_CHUNK / Math.max(1, pairsEach);
+    return Stream.iterate(0L, start -> start < order.count(), start -> start + step)
+        .flatMap(start ->
+            IntStream.range(start.intValue(), (int) Math.min(start + step, order.count()))
+                .parallel()
+                .mapToObj(place -> pairsOf.apply(order.at(place)))
+                .flatMap(List::stream)
+                .toList()
+                .stream())
+        .iterator();
+  }
+}

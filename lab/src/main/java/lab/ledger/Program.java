@@ -1,0 +1,38 @@
+package lab.ledger;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The two versions of the on-chain program, either of which may replace the other. */
+public enum Program {
+  V1("tessera-v1.wasm", 100_000_000, 100_000, 100),
+  V2("tessera-v2.wasm", 150_000_000, 200_000, 120);
+
+  private final String file;
+  private final long baseFee;
+  private final long byteFee;
+  private final long fuelFee;
+
+  Program(String file, long baseFee, long byteFee, long fuelFee) {
+    this.file = file;
+    this.baseFee = baseFee;
+    this.byteFee = byteFee;
+    this.fuelFee = fuelFee;
+  }
+
+  public byte[] code() {
+    Path path = Path.of(System.getProperty("repository.root", "."), "runtime", "build", file);
+    try {
+      return Files.readAllBytes(path);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + path + "; any bin/lab command builds it", e);
+    }
+  }
+
+  /** What admission takes from the sender of a transaction of this encoded length. */
+  public long fee(int length, long limit, long tip) {
+    return baseFee + byteFee * length + fuelFee * limit + tip;
+  }
+}

@@ -1,0 +1,71 @@
+package lab.ledger;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.math.BigInteger;
+import java.util.HexFormat;
+import kestrel.codec.Writer;
+import kestrel.crypto.Blake2b;
+import kestrel.crypto.Key;
+
+/** Where the program keeps things. Each item is one key, or the prefix of a family of keys. */
+public enum Storage {
+  ACCOUNT("26aa394eea5630e07c48ae0c9558cef7b99d880ec681799c0cf30e8886371da9"),
+  REAPED_NONCE("26aa394eea5630e07c48ae0c9558cef78b0c1418943b169d04c986128d8bfaf6"),
+  BLOCK_HASH("26aa394eea5630e07c48ae0c9558cef7a44704b568d21667356a5a050c118746"),
+  NUMBER("26aa394eea5630e07c48ae0c9558cef702a5c1b19ab7a04f536c519aca4983ac"),
+  LAST_BLOCK("26aa394eea5630e07c48ae0c9558cef7f14a0235fb533a56819d689bfe4cf36d"),
+  EVENTS("26aa394eea5630e07c48ae0c9558cef780d41e5e16056765bc8461851072c9d7"),
+  FEE_TOTAL("3f1467a096bcd71a5b6a0c8155e20810f43d6436dec51f09c3b71287a8fc9d48"),
+  FEE_TOTALS("3f1467a096bcd71a5b6a0c8155e20810b6e8d33e59707e1e401e3beccb5f223f"),
+  USER_DATA("086fd2593b48142cda1860d38435034d7850a498d577ef1b372513343d03aee0"),
+  RANKING("5f3e4907f716ac89b6347d15ececedcab4bc022dd2accb88dfee31e318881f38"),
+  VALIDATORS("5f3e4907f716ac89b6347d15ececedca88dcde934c658227ee1dfafcd6e16903"),
+  VALIDATOR_COUNT("5f3e4907f716ac89b6347d15ececedca138e71612491192d68deab7e6f563fe1"),
+  EPOCH_LENGTH("5f3e4907f716ac89b6347d15ececedca9c3fd13ec9ab7a5533b6c5ccca93a44f"),
+  AUTHORITY("82ee77b80d303881dd76a679995fd15d695bfb1da5199b1b0bec6d33ecb7a431"),
+  UPGRADE_AT("82ee77b80d303881dd76a679995fd15d8fd67ef5ae5bdb5ba4cc9d6b38da65dc"),
+  CODE(HexFormat.of().formatHex(":code".getBytes(US_ASCII))),
+  NEXT_CODE(HexFormat.of().formatHex(":code:next".getBytes(US_ASCII)));
+
+  @SuppressWarnings("ImmutableEnumChecker") // Only copies leave.
+  private final byte[] prefix;
+
+  Storage(String hex) {
+    this.prefix = HexFormat.of().parseHex(hex);
+  }
+
+  public byte[] key() {
+    return prefix.clone();
+  }
+
+  public static byte[] account(Key account) {
+    return ACCOUNT.hashed(account);
+  }
+
+  public static byte[] reapedNonce(Key account) {
+    return REAPED_NONCE.hashed(account);
+  }
+
+  public static byte[] blockHash(long number) {
+    return BLOCK_HASH.start().u32(number).toBytes();
+  }
+
+  public static byte[] userData(Key owner, byte[] key) {
+    return USER_DATA.start().key(owner).raw(key).toBytes();
+  }
+
+  public static byte[] ranking(Key staker, BigInteger stake) {
+    byte[] greatestFirst = Amounts.bigEndian(Amounts.MAX.subtract(stake));
+    return RANKING.start().raw(greatestFirst).key(staker).toBytes();
+  }
+
+  private byte[] hashed(Key account) {
+    byte[] bytes = account.toBytes();
+    return start().raw(Blake2b.digest(16, bytes)).raw(bytes).toBytes();
+  }
+
+  private Writer start() {
+    return new Writer(80).raw(prefix);
+  }
+}
