@@ -1,0 +1,142 @@
+/** The op `script` (C5, C6): the node's own state machine, with no disk and no execution. */
+
+import { EMPTY_BODY_ROOT, Header } from "../codec/block.js";
+import { decode, encode, fromHex, toHex, tryDecode, type Codec, type Hex } from "../codec/scale.js";
+import { Heartbeat, Justification, Vote } from "../codec/votes.js";
+import { Consensus, nothingSaved, type Duty, type Saved } from "../consensus/consensus.js";
+import { fire } from "../consensus/rules.js";
+import type { Status } from "../consensus/tree.js";
+import { KeyPair } from "../crypto.js";
+import { SigningLog, type LogJson } from "../signing/log.js";
+import { Signer } from "../signing/signer.js";
+
+export type Step =
+  | { tick: number }
+  | { block: Hex; status: Status }
+  | { votes: Hex[] }
+  | { heartbeats: Hex[] }
+  | { justification: Hex }
+  | { restart: number; chain?: "empty"; logs?: LogJson[] };
+
+export interface Script {
+  genesis: Hex;
+  seeds: Hex[];
+  logs?: LogJson[];
+  auto_resume?: boolean;
+  now: number;
+  steps: Step[];
+}
+
+export type ScriptState = ReturnType<ScriptedNode["settle"]>;
+
+export function runScript(script: Script) {
+  const scripted = new ScriptedNode(script);
+  return { states: [scripted.settle(), ...script.steps.map((step) => scripted.take(step))] };
+}
+
+export class ScriptedNode {
+  private readonly genesis: Header;
+  private node: Consensus;
+  private now = 0;
+
+  constructor(private readonly script: Omit<Script, "steps">) {
+    this.genesis = decode(Header, fromHex(script.genesis));
+    if (!this.genesis.params) throw new Error("genesis is not a genesis header");
+    this.setClock(script.now);
+    this.node = this.start(nothingSaved(this.genesis), script.logs ?? []);
+  }
+
+  take(step: Step): ScriptState {
+    if ("tick" in step) this.setClock(step.tick);
+    if ("restart" in step) this.setClock(step.restart);
+    if (!this.node.diverged) this.apply(step);
+    return this.settle();
+  }
+
+  private setClock(now: number): void {
+    if (!Number.isSafeInteger(now) || now < this.now) throw new Error(`the clock cannot be ${now}`);
+    this.now = now;
+  }
+
+  private apply(step: Step): void {
+    const { node } = this;
+    if ("tick" in step) {
+      node.now = this.now;
+    } else if ("block" in step) {
+      if (!["header", "whole", "valid", "rejected"].includes(step.status)) {
+        throw new Error(`unknown status ${step.status}`);
+      }
+      for (const header of decodable(Header, [step.block])) node.tree.add(header, step.status);
+    } else if ("votes" in step) {
+      for (const vote of decodable(Vote, step.votes)) node.takeVote(vote);
+    } else if ("heartbeats" in step) {
+      for (const beat of decodable(Heartbeat, step.heartbeats)) node.takeHeartbeat(beat);
+    } else if ("justification" in step) {
+      for (const one of decodable(Justification, [step.justification])) node.takeJustification(one);
+    } else if ("restart" in step) {
+      const saved = step.chain === "empty" ? nothingSaved(this.genesis) : survivors(node);
+      this.node = this.start(saved, step.logs ?? node.signers.map(({ log }) => log.toJSON()));
+    } else {
+      throw new Error("unknown step");
+    }
+  }
+
+  private start(saved: Saved, logs: LogJson[]): Consensus {
+    const installed = new Map(logs.map(SigningLog.fromJSON).map((log) => [log.key, log]));
+    const pairs = this.script.seeds.map((seed) => new KeyPair(fromHex(seed)));
+    const signers = [...new Map(pairs.map((pair) => [pair.key, pair])).values()].map((pair) => {
+      const log = installed.get(pair.key) ?? new SigningLog(pair.key);
+      if (this.script.auto_resume === false) log.trusted = false;
+      return new Signer(pair, log, this.now);
+    });
+    return new Consensus(this.genesis, saved, signers, this.now);
+  }
+
+  settle() {
+    const { node } = this;
+    const signed: { header?: Hex; vote?: Hex; heartbeat?: Hex }[] = [];
+    for (const effect of fire(node)) {
+      if (effect.type === "build") effect.duty.built = emptyBlock(effect.duty);
+      if (effect.type === "sealed") signed.push({ header: toHex(effect.header.bytes) });
+      if (effect.type === "voted") signed.push({ vote: toHex(encode(Vote, effect.vote)) });
+      if (effect.type === "beat") {
+        signed.push({ heartbeat: toHex(encode(Heartbeat, effect.heartbeat)) });
+      }
+    }
+    return {
+      head: node.tree.head.header.hash,
+      finalized: node.tree.finalized.header.hash,
+      set: node.set.id,
+      round: node.rounds.current,
+      caught_up: node.caughtUp,
+      diverged: node.diverged,
+      voting: node.signers.filter(({ voting }) => voting).map(({ key }) => key),
+      signed,
+    };
+  }
+}
+
+function decodable<T>(codec: Codec<T>, items: Hex[]): T[] {
+  return items.flatMap((item) => tryDecode(codec, fromHex(item)) ?? []);
+}
+
+function emptyBlock({ parent, slot, rank }: Duty) {
+  const { hash: parentHash, number, stateRoot } = parent.header;
+  const preamble = { parentHash, number: number + 1, stateRoot, bodyRoot: EMPTY_BODY_ROOT };
+  return { ...preamble, slot, rank, announcement: null };
+}
+
+/** What C5 lets a restart keep. */
+function survivors({ tree, rounds, set }: Consensus): Saved {
+  const live = [...tree.live.values()].map(({ header, status }) => {
+    return { header, status: status === "rejected" ? "whole" : status };
+  });
+  const dead = [...tree.dead.values()].map((header) => ({ header, status: "header" as const }));
+  return {
+    finalized: tree.finalized.header,
+    set,
+    round: rounds.current,
+    votes: rounds.held.flatMap((round) => rounds.votes(round)),
+    blocks: [...live, ...dead],
+  };
+}

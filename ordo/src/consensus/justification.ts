@@ -1,0 +1,63 @@
+/** Making and checking justifications (F7). */
+
+import type { Hash, Header } from "../codec/block.js";
+import { PRECOMMIT, voteMessage, type Justification } from "../codec/votes.js";
+import { verify } from "../crypto.js";
+import type { Rounds } from "./rounds.js";
+import type { ValidatorSet } from "./set.js";
+import type { BlockTree, TreeBlock } from "./tree.js";
+
+/** From the held precommits of a round in which t members back `target`. */
+export function justify(tree: BlockTree, rounds: Rounds, round: number, target: TreeBlock) {
+  const poll = rounds.poll(round, PRECOMMIT);
+  const votes = [...poll.byMember.keys()]
+    .flatMap((member) => poll.voteBacking(member, target) ?? [])
+    .sort((a, b) => a.targetNumber - b.targetNumber)
+    .slice(0, rounds.set.t);
+  const ancestry = new Set<Header>();
+  for (const vote of votes) {
+    for (const block of tree.live.get(vote.targetHash)!.chain()) {
+      if (block === target || ancestry.has(block.header)) break;
+      ancestry.add(block.header);
+    }
+  }
+  return {
+    round,
+    targetHash: target.header.hash,
+    targetNumber: target.header.number,
+    precommits: votes.map(({ targetHash: hash, targetNumber: number, signature, key }) => {
+      return { hash, number, signature, key };
+    }),
+    ancestry: [...ancestry],
+  } satisfies Justification;
+}
+
+export function isValidJustification(justification: Justification, set: ValidatorSet): boolean {
+  const { precommits, round } = justification;
+  const signers = new Set(precommits.map(({ key }) => key).filter((key) => set.has(key)));
+  return (
+    precommits.length >= set.t &&
+    signers.size === precommits.length &&
+    hasExactAncestry(justification) &&
+    precommits.every(({ hash: targetHash, number: targetNumber, signature, key }) => {
+      const ballot = { kind: PRECOMMIT, targetHash, targetNumber, round, setId: set.id };
+      return verify(key, voteMessage(ballot), signature);
+    })
+  );
+}
+
+function hasExactAncestry({ targetHash, targetNumber, precommits, ancestry }: Justification) {
+  const headers = new Map(ancestry.map((header) => [header.hash, header]));
+  const leadToTarget = new Map<Hash, number>([[targetHash, targetNumber]]);
+  for (let { hash, number } of precommits) {
+    while (!leadToTarget.has(hash)) {
+      const header = headers.get(hash);
+      if (header?.number !== number) return false;
+      leadToTarget.set(hash, number--);
+      hash = header.parentHash;
+    }
+    if (leadToTarget.get(hash) !== number) return false;
+  }
+  // A repeated header, an unneeded one or the target's own would make `ancestry` longer.
+  return ancestry.length === leadToTarget.size - 1;
+}

@@ -1,0 +1,112 @@
+/** The held votes of the current set (F2), and what each round shows (F4, F5). */
+
+import { PRECOMMIT, PREVOTE, PROPOSAL, type Vote } from "../codec/votes.js";
+import { Poll } from "./poll.js";
+import type { ValidatorSet } from "./set.js";
+import type { BlockTree, TreeBlock } from "./tree.js";
+
+export class Rounds {
+  /** For each round with a held vote, a poll for each kind. */
+  readonly polls = new Map<number, Poll[]>();
+  private readonly emptyPoll: Poll;
+
+  constructor(
+    private readonly tree: BlockTree,
+    readonly set: ValidatorSet,
+    public current: number,
+  ) {
+    this.emptyPoll = new Poll(tree);
+  }
+
+  poll(round: number, kind: number): Poll {
+    return this.polls.get(round)?.[kind] ?? this.emptyPoll;
+  }
+
+  /** Ascending. */
+  get held(): number[] {
+    return [...this.polls.keys()].sort((a, b) => a - b);
+  }
+
+  votes(round: number): Vote[] {
+    return (this.polls.get(round) ?? []).flatMap((poll) => [...poll.byMember.values()].flat());
+  }
+
+  /** All of F2 but the signature, so that a vote that is already held costs no check. */
+  wants(vote: Vote): boolean {
+    const member = this.set.indexOf(vote.key);
+    if (vote.setId !== this.set.id || vote.round < this.current - 1 || member === undefined) {
+      return false;
+    }
+    const poll = this.poll(vote.round, vote.kind);
+    if (vote.kind !== PROPOSAL) return poll.hasRoomFor(member, vote);
+    return vote.key === this.set.primary(vote.round) && poll.byMember.size === 0;
+  }
+
+  hold(vote: Vote): void {
+    if (!this.polls.has(vote.round)) {
+      const polls = [PREVOTE, PRECOMMIT, PROPOSAL].map(() => new Poll(this.tree));
+      this.polls.set(vote.round, polls);
+    }
+    this.poll(vote.round, vote.kind).hold(this.set.indexOf(vote.key)!, vote);
+  }
+
+  enter(round: number): void {
+    this.current = round;
+    for (const held of this.held) if (held < round - 1) this.polls.delete(held);
+  }
+
+  ghost(round: number): TreeBlock | undefined {
+    return this.poll(round, PREVOTE).bestSupportedBy(this.set.t);
+  }
+
+  estimate(round: number): TreeBlock {
+    const precommits = this.poll(round, PRECOMMIT).tally;
+    for (const block of this.ghost(round)?.chain() ?? []) {
+      if (precommits.opposing(block) < this.set.t) return block;
+    }
+    return this.tree.finalized;
+  }
+
+  /** Whether at least `members` oppose each votable child of `block`. */
+  childrenOpposed(block: TreeBlock, round: number, kind: number, members: number): boolean {
+    const { tally } = this.poll(round, kind);
+    return block.children.every((child) => child.cap !== child || tally.opposing(child) >= members);
+  }
+
+  isSettled(round: number, kind: number): boolean {
+    const { t } = this.set;
+    const ghost = this.poll(round, kind).tally.seen >= t && this.ghost(round);
+    return !!ghost && this.childrenOpposed(ghost, round, kind, t);
+  }
+
+  isCompletable(round: number): boolean {
+    return this.isSettled(round, PRECOMMIT);
+  }
+
+  /** F5 */
+  candidate(): TreeBlock | undefined {
+    const base = this.base();
+    if (base.status !== "valid") return undefined;
+    const { head } = this.tree;
+    return (head.reaches(base) ? head : this.tree.bestValidFrom(base)).cap;
+  }
+
+  private base(): TreeBlock {
+    const estimate = this.estimate(this.current - 1);
+    const [target] = this.poll(this.current, PROPOSAL).targets.values();
+    const proposed = target && this.tree.live.get(target.hash);
+    if (proposed?.status !== "valid" || proposed.header.number !== target.number) return estimate;
+    const between = this.ghost(this.current - 1)?.reaches(proposed) && proposed.reaches(estimate);
+    return between ? proposed : estimate;
+  }
+
+  /** D2: more than f members voted, in one round and kind, on a chain that this node rejected. */
+  get alarm(): boolean {
+    return [...this.polls.values()].flat().some((poll) => {
+      const members = [...poll.targets.values()]
+        .filter(({ hash }) => this.tree.live.get(hash)?.firstNotValid?.status === "rejected")
+        .flatMap(({ votes }) => [...votes.keys()]);
+      return new Set(members).size > this.set.f;
+    });
+  }
+}

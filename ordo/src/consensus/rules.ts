@@ -1,0 +1,255 @@
+/**
+ * The rules of F9, one function each. A rule that applies returns its firing, which yields what the
+ * caller must do before the firing can go on: the node waits for its disk there, and a script does
+ * not. Inputs may arrive during such a wait (F10), but only rules move F and the position.
+ */
+
+import { authors } from "../chain/schedule.js";
+import { sealHeader, type Header } from "../codec/block.js";
+import { heartbeatMessage, PRECOMMIT, PREVOTE, PROPOSAL } from "../codec/votes.js";
+import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
+import type { Signer } from "../signing/signer.js";
+import type { Consensus, Duty } from "./consensus.js";
+import { justify } from "./justification.js";
+import { comparePositions } from "./set.js";
+import type { TreeBlock } from "./tree.js";
+
+export type Effect =
+  /** Step 1 of S3. `target` is what the vote about to be signed names. */
+  | { type: "saveProgress"; target?: TreeBlock }
+  /** Steps 2 and 3 of S3. */
+  | { type: "saveLogs" }
+  /** F11. F moves only afterwards. */
+  | { type: "saveFinalized"; block: TreeBlock; justification: Justification }
+  | { type: "diverged"; rejected: TreeBlock; justification: Justification }
+  /** The caller sets `duty.built`, now or later. */
+  | { type: "build"; duty: Duty }
+  | { type: "sealed"; header: Header }
+  | { type: "voted"; vote: Vote }
+  | { type: "beat"; heartbeat: Heartbeat };
+
+type Firing = Iterable<Effect>;
+type Rule = (node: Consensus) => Firing | undefined;
+
+const FIRED: Firing = [];
+const FINALITY: Rule[] = [mark, diverge, finalize, jump];
+const COMING_BACK: Rule[] = [rejoin, beat, resume];
+const RULES = [...FINALITY, ...COMING_BACK, author, wake, propose, prevote, precommit, leave];
+
+/** Fires the first rule that applies, again and again, until none does. */
+export function* fire(node: Consensus): Generator<Effect> {
+  while (!node.diverged) {
+    while (node.logsChanged) yield* saveLogs(node);
+    node.tree.place(node.now);
+    let firing: Firing | undefined;
+    for (const rule of RULES) firing ??= rule(node);
+    if (!firing) return;
+    yield* firing;
+  }
+}
+
+function* saveLogs(node: Consensus): Firing {
+  node.logsChanged = false;
+  yield { type: "saveLogs" };
+}
+
+function mark({ tree, rounds }: Consensus): Firing | undefined {
+  for (const round of rounds.held) {
+    const block = rounds.poll(round, PRECOMMIT).bestBackedBy(rounds.set.t);
+    if (block && block !== tree.finalized && !tree.marks.has(block)) {
+      tree.marks.set(block, justify(tree, rounds, round, block));
+      return FIRED;
+    }
+  }
+}
+
+function diverge(node: Consensus): Firing | undefined {
+  for (const [block, justification] of node.tree.marks) {
+    const rejected = block.firstNotValid;
+    if (rejected?.status === "rejected") {
+      node.diverged = true;
+      return [{ type: "diverged", rejected, justification }];
+    }
+  }
+}
+
+function finalize(node: Consensus): Firing | undefined {
+  const block = node.tree.best(node.tree.marks.keys(), ({ status }) => status === "valid");
+  return block && moveFinalized(node, block);
+}
+
+function* moveFinalized(node: Consensus, block: TreeBlock): Firing {
+  yield { type: "saveFinalized", block, justification: node.tree.marks.get(block)! };
+  node.finalize(block);
+}
+
+function jump(node: Consensus): Firing | undefined {
+  const { rounds } = node;
+  const highest = rounds.held.findLast((q) => q > rounds.current && rounds.isCompletable(q));
+  if (highest === undefined) return undefined;
+  node.enterRound(highest + 1);
+  return FIRED;
+}
+
+/** S5 */
+function rejoin(node: Consensus): Firing | undefined {
+  const isDue = ({ anchor }: Signer) => !!anchor && comparePositions(node.position, anchor) > 0;
+  function* firing(): Firing {
+    yield { type: "saveProgress" };
+    for (const signer of node.signers.filter(isDue)) {
+      signer.log.raiseFloor(signer.anchor!);
+      signer.startVoting();
+    }
+    yield* saveLogs(node);
+  }
+  return node.signers.some(isDue) ? firing() : undefined;
+}
+
+/** S7 */
+function beat(node: Consensus): Firing | undefined {
+  if (!node.isStalled) return undefined;
+  const fields = { ...node.position, slot: node.slot };
+  const due = node.signers.filter(({ key, log, lastBeatSlot }) => {
+    return node.set.has(key) && log.trusted && lastBeatSlot < fields.slot;
+  });
+  if (due.length === 0) return undefined;
+  return due.map((signer) => {
+    const signature = signer.pair.sign(heartbeatMessage(node.genesis.hash, fields));
+    const heartbeat = { ...fields, key: signer.key, signature };
+    signer.lastBeatSlot = fields.slot;
+    node.takeHeartbeat(heartbeat);
+    return { type: "beat", heartbeat };
+  });
+}
+
+/** S8 */
+function resume(node: Consensus): Firing | undefined {
+  const { slots, slot, position } = node;
+  if (slot < 0 || node.now < slots.start(slot) + 2 * slots.T) return undefined;
+  const due = node.signers.filter(({ voting, log, since }) => {
+    if (voting || !log.trusted) return false;
+    const reassuring = [...node.heartbeats.values()].filter((heartbeat) => {
+      return slots.isFresh(heartbeat.slot, since) && comparePositions(heartbeat, position) <= 0;
+    });
+    return reassuring.length >= node.set.t;
+  });
+  for (const signer of due) signer.startVoting();
+  return due.length > 0 ? FIRED : undefined;
+}
+
+/** B7, in two firings: one asks for a block, and the other seals it. */
+function author(node: Consensus): Firing | undefined {
+  if (node.duty?.built) return seal(node, node.duty);
+  const { slot, tree } = node;
+  if (node.duty?.slot === slot || slot <= tree.head.header.slot) return undefined;
+  for (const [rank, key] of authors(node.genesis, tree.head.nextAuthors, slot).entries()) {
+    const signer = node.signers.find((own) => own.key === key);
+    const duty = signer && { signer, parent: tree.head, slot, rank };
+    if (duty && mayAuthor(node, duty)) {
+      node.duty = duty;
+      return [{ type: "build", duty }];
+    }
+  }
+}
+
+function mayAuthor({ tree, slots, now }: Consensus, { signer, slot, rank }: Duty): boolean {
+  const head = tree.head.header;
+  const isRival = (block: TreeBlock) =>
+    block.header.slot === slot && tree.isBetter(block.header, head) && block.isReady;
+  return (
+    slot === slots.at(now) &&
+    now >= slots.window(slot, rank) &&
+    slots.isFresh(slot, signer.since) &&
+    slot > signer.log.lastSlot &&
+    head.slot < slot &&
+    ![...tree.live.values()].some(isRival)
+  );
+}
+
+function* seal(node: Consensus, duty: Duty): Firing {
+  node.duty = undefined;
+  if (!mayAuthor(node, duty) || !node.tree.get(duty.parent.header.hash)) return;
+  duty.signer.log.lastSlot = duty.slot;
+  yield* saveLogs(node);
+  const header = sealHeader(duty.built!, duty.signer.pair);
+  yield { type: "sealed", header };
+  node.tree.add(header, "valid");
+}
+
+function wake(node: Consensus): Firing | undefined {
+  if (node.wakeMillis !== undefined) return undefined;
+  const candidate = node.rounds.candidate();
+  if (!candidate || candidate === node.tree.finalized) return undefined;
+  node.wakeMillis = node.now;
+  return FIRED;
+}
+
+function propose(node: Consensus): Firing | undefined {
+  const { rounds, tree } = node;
+  const primary = voters(node, PROPOSAL).filter((signer) => {
+    return signer.key === node.set.primary(rounds.current) && !hasPrevoted(node, signer);
+  });
+  if (primary.length === 0 || node.wakeMillis === undefined) return undefined;
+  const estimate = rounds.estimate(rounds.current - 1);
+  if (estimate === tree.finalized || estimate.status !== "valid") return undefined;
+  return vote(node, primary, PROPOSAL, estimate);
+}
+
+function prevote(node: Consensus): Firing | undefined {
+  const { rounds, tree } = node;
+  const signers = voters(node, PREVOTE);
+  const candidate = signers.length > 0 && rounds.candidate();
+  if (!candidate) return undefined;
+  const isAdvancing = tree.finalized.header.number > node.heights[2];
+  const isDue =
+    rounds.isCompletable(rounds.current) ||
+    hasWaited(node, 2) ||
+    (isAdvancing && candidate !== rounds.estimate(rounds.current - 1));
+  return isDue ? vote(node, signers, PREVOTE, candidate) : undefined;
+}
+
+function precommit(node: Consensus): Firing | undefined {
+  const { rounds, tree } = node;
+  const round = rounds.current;
+  const signers = voters(node, PRECOMMIT).filter((signer) => hasPrevoted(node, signer));
+  const ghost = signers.length > 0 ? rounds.ghost(round) : undefined;
+  if (ghost?.status !== "valid" || !ghost.reaches(rounds.estimate(round - 1))) return undefined;
+  const isAdvancing = tree.finalized.header.number > node.heights[1];
+  const isDue =
+    rounds.isCompletable(round) ||
+    rounds.isSettled(round, PREVOTE) ||
+    hasWaited(node, 4) ||
+    (isAdvancing && rounds.childrenOpposed(ghost, round, PREVOTE, node.set.f + 1));
+  return isDue ? vote(node, signers, PRECOMMIT, ghost) : undefined;
+}
+
+function leave(node: Consensus): Firing | undefined {
+  if (!node.rounds.isCompletable(node.rounds.current)) return undefined;
+  node.enterRound(node.rounds.current + 1);
+  return FIRED;
+}
+
+function voters({ signers, set, position }: Consensus, kind: number): Signer[] {
+  const next = { ...position, kind };
+  return signers.filter(({ key, voting, log }) => voting && set.has(key) && log.allows(next));
+}
+
+function hasPrevoted(node: Consensus, signer: Signer): boolean {
+  return !!signer.log.find({ ...node.position, kind: PREVOTE });
+}
+
+function hasWaited({ now, wakeMillis, slots }: Consensus, periods: number): boolean {
+  return wakeMillis !== undefined && now >= wakeMillis + periods * slots.T;
+}
+
+/** S3, in its order. S6 may silence a key during either wait. */
+function* vote(node: Consensus, signers: Signer[], kind: number, target: TreeBlock): Firing {
+  const { hash: targetHash, number: targetNumber } = target.header;
+  const ballot = { kind, targetHash, targetNumber, ...node.position };
+  yield { type: "saveProgress", target };
+  for (const signer of signers) if (signer.voting) signer.log.record(ballot);
+  yield* saveLogs(node);
+  const votes = signers.filter(({ voting }) => voting).map((signer) => signer.sign(ballot));
+  for (const signed of votes) node.hold(signed);
+  for (const signed of votes) yield { type: "voted", vote: signed };
+}

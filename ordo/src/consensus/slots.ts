@@ -1,0 +1,35 @@
+/** Slots and windows (B1), the timer unit T (F1) and freshness (S2). */
+
+import type { Params } from "../codec/block.js";
+
+const FRESH_MILLIS = 2000;
+
+/** F is stale, and the chain stalled, once F is this many slots old (S7, N5). */
+export const STALL_SLOTS = 5;
+
+export class Slots {
+  readonly millis: number;
+  readonly T: number;
+
+  constructor(private readonly params: Params) {
+    this.millis = params.slotMillis;
+    this.T = Math.floor(this.millis / 6);
+  }
+
+  start(slot: number): number {
+    return this.params.genesisMillis + slot * this.millis;
+  }
+
+  /** Negative before genesis. */
+  at(now: number): number {
+    return Math.floor((now - this.params.genesisMillis) / this.millis);
+  }
+
+  window(slot: number, rank: number): number {
+    return this.start(slot) + Math.floor((rank * this.millis) / 3);
+  }
+
+  isFresh(slot: number, since: number): boolean {
+    return this.start(slot) > since + FRESH_MILLIS;
+  }
+}

@@ -1,0 +1,220 @@
+/** The blocks above F: where each header belongs (B4), its status (B5) and fork choice (B6). */
+
+import { authorIfPasses } from "../chain/schedule.js";
+import type { Hash, Header, Key } from "../codec/block.js";
+import type { Justification } from "../codec/votes.js";
+import type { Slots } from "./slots.js";
+
+export type Status = "header" | "whole" | "valid" | "rejected";
+
+export class TreeBlock {
+  status: Status = "header";
+  /** A verdict that was given before B5 could apply it. */
+  verdict?: "valid" | "rejected";
+  /** Absent in F, and while the header waits. */
+  parent?: TreeBlock;
+  children: TreeBlock[] = [];
+  author: Key = "";
+  /** The set that authors this block's children (B2). */
+  nextAuthors: Key[] = [];
+  /** The highest votable block on this block's chain (F3). */
+  cap: TreeBlock = this;
+
+  constructor(readonly header: Header) {}
+
+  /** This block and its ancestors, down to F. */
+  *chain(): Generator<TreeBlock> {
+    for (let block: TreeBlock | undefined = this; block; block = block.parent) yield block;
+  }
+
+  /** The spec's "this ≥ ancestor". */
+  reaches(ancestor: TreeBlock): boolean {
+    let block: TreeBlock | undefined = this;
+    while (block && block.header.number > ancestor.header.number) block = block.parent;
+    return block === ancestor;
+  }
+
+  /** The lowest block of this chain that is not valid, if there is one. */
+  get firstNotValid(): TreeBlock | undefined {
+    if (this.status === "valid") return undefined;
+    let block: TreeBlock = this;
+    while (block.parent!.status !== "valid") block = block.parent!;
+    return block;
+  }
+
+  get isReady(): boolean {
+    for (const block of this.chain()) if (block.status !== "whole") return block.status === "valid";
+    return false;
+  }
+}
+
+export class BlockTree {
+  finalized: TreeBlock;
+  head: TreeBlock;
+  /** Parents come before their children. */
+  readonly live = new Map<Hash, TreeBlock>();
+  readonly waiting = new Map<Hash, TreeBlock>();
+  readonly dead = new Map<Hash, Header>();
+  readonly marks = new Map<TreeBlock, Justification>();
+  /** Grows whenever a vote might come to stand for another block. */
+  version = 0;
+  /** No waiting header can be placed before this time. */
+  private nextPlaceMillis = Infinity;
+
+  constructor(
+    private readonly genesis: Header,
+    private readonly slots: Slots,
+    finalized: Header,
+    set: Key[],
+  ) {
+    this.head = this.finalized = new TreeBlock(finalized);
+    this.finalized.status = "valid";
+    this.finalized.nextAuthors = set;
+  }
+
+  /** F or a live block. */
+  get(hash: Hash): TreeBlock | undefined {
+    return hash === this.finalized.header.hash ? this.finalized : this.live.get(hash);
+  }
+
+  header(hash: Hash): Header | undefined {
+    return (this.get(hash) ?? this.waiting.get(hash))?.header ?? this.dead.get(hash);
+  }
+
+  /** Takes in a header, or moves on the status of one that is already here. */
+  add(header: Header, status: Status): void {
+    if (header.number <= this.finalized.header.number || this.dead.has(header.hash)) return;
+    let block = this.live.get(header.hash) ?? this.waiting.get(header.hash);
+    if (!block) {
+      block = new TreeBlock(header);
+      this.waiting.set(header.hash, block);
+      this.nextPlaceMillis = -Infinity;
+    }
+    if (status !== "header" && block.status === "header") block.status = "whole";
+    if (status === "valid" || status === "rejected") block.verdict ??= status;
+    this.applyVerdicts(block);
+  }
+
+  /** B4, for every waiting header. Lowest first, so that one pass places a whole chain. */
+  place(now: number): void {
+    if (now < this.nextPlaceMillis) return;
+    this.nextPlaceMillis = Infinity;
+    const waiting = [...this.waiting.values()].sort((a, b) => a.header.number - b.header.number);
+    for (const block of waiting) {
+      if (this.discardOrBury(block.header) || this.attach(block, now)) {
+        this.waiting.delete(block.header.hash);
+      }
+    }
+  }
+
+  /** Cases 1 and 2 of B4. */
+  private discardOrBury(header: Header): boolean {
+    const { number, hash } = this.finalized.header;
+    if (header.number <= number) return true;
+    const isDead =
+      (header.number === number + 1 && header.parentHash !== hash) ||
+      this.dead.get(header.parentHash)?.number === header.number - 1;
+    if (isDead) {
+      this.dead.set(header.hash, header);
+      this.version++;
+    }
+    return isDead;
+  }
+
+  /** Cases 3 and 4 of B4. Returns false if the header still waits. */
+  private attach(block: TreeBlock, now: number): boolean {
+    const { header } = block;
+    const parent = this.get(header.parentHash);
+    if (!parent) return false;
+    block.author ||= authorIfPasses(this.genesis, parent.nextAuthors, parent.header, header) ?? "";
+    if (!block.author) return true;
+    const opens = this.slots.window(header.slot, header.rank);
+    if (now < opens) {
+      this.nextPlaceMillis = Math.min(this.nextPlaceMillis, opens);
+      return false;
+    }
+    block.parent = parent;
+    block.nextAuthors = header.announcement ?? parent.nextAuthors;
+    block.cap = this.capOf(block);
+    parent.children.push(block);
+    this.live.set(header.hash, block);
+    this.version++;
+    this.applyVerdicts(block);
+    return true;
+  }
+
+  capOf(block: TreeBlock): TreeBlock {
+    const { parent } = block;
+    if (!parent || parent === this.finalized) return block;
+    return parent.cap === parent && !parent.header.announcement ? block : parent.cap;
+  }
+
+  private applyVerdicts(first: TreeBlock): void {
+    const pending = [first];
+    for (const block of pending) {
+      if (block.status !== "whole" || !block.verdict || block.parent?.status !== "valid") continue;
+      block.status = block.verdict;
+      if (block.status === "valid" && this.isBetter(block.header, this.head.header)) {
+        this.head = block;
+      }
+      pending.push(...block.children);
+    }
+  }
+
+  /** B6 */
+  isBetter(a: Header, b: Header): boolean {
+    const order = a.number - b.number || b.slot - a.slot || b.rank - a.rank;
+    return order === 0 ? a.hash < b.hash : order > 0;
+  }
+
+  best(blocks: Iterable<TreeBlock>, accepts: (block: TreeBlock) => boolean) {
+    let best: TreeBlock | undefined;
+    for (const block of blocks) {
+      if ((!best || this.isBetter(block.header, best.header)) && accepts(block)) best = block;
+    }
+    return best;
+  }
+
+  /** The best valid block at or above `base`, which is valid. */
+  bestValidFrom(base: TreeBlock): TreeBlock {
+    const valid = [base];
+    for (const block of valid) {
+      for (const child of block.children) if (child.status === "valid") valid.push(child);
+    }
+    return this.best(valid, () => true)!;
+  }
+
+  /** F3 */
+  standsFor(hash: Hash, number: number): TreeBlock | undefined {
+    const { finalized } = this;
+    if (number <= finalized.header.number || this.dead.get(hash)?.number === number) {
+      return finalized;
+    }
+    const target = this.live.get(hash);
+    return target?.header.number === number ? target.cap : undefined;
+  }
+
+  /** Moves F to a valid live block, and sorts the other headers anew (B4). */
+  finalize(target: TreeBlock): void {
+    const dead = [...this.dead.values()];
+    const live = [...this.live.values()];
+    this.dead.clear();
+    this.live.clear();
+    this.marks.delete(target);
+    this.finalized = target.cap = target;
+    target.parent = undefined;
+    for (const block of live) {
+      if (block.parent && this.get(block.parent.header.hash)) {
+        block.cap = this.capOf(block);
+        this.live.set(block.header.hash, block);
+      } else {
+        dead.push(block.header);
+        this.marks.delete(block);
+      }
+    }
+    for (const header of dead.sort((a, b) => a.number - b.number)) this.discardOrBury(header);
+    this.head = this.bestValidFrom(target);
+    this.nextPlaceMillis = -Infinity;
+    this.version++;
+  }
+}

@@ -1,0 +1,110 @@
+/** What one key has signed (S1, S3), in memory and in the exchange format (S11). */
+
+import { Hash, Key } from "../codec/block.js";
+import { decode, fromHex } from "../codec/scale.js";
+import { PRECOMMIT, PREVOTE, PROPOSAL, type Ballot } from "../codec/votes.js";
+import { comparePositions, type Position } from "../consensus/set.js";
+
+const STAGES = [PROPOSAL, PREVOTE, PRECOMMIT];
+
+/** How far a key has got, as the mirror keeps it (S10). */
+export interface Progress extends Position {
+  readonly stage: number;
+}
+
+export function compareProgress(a: Progress, b: Progress): number {
+  return comparePositions(a, b) || a.stage - b.stage;
+}
+
+export interface LogJson {
+  key: Key;
+  trusted: boolean;
+  retired: boolean;
+  last_slot: number;
+  floor: { set: number; round: number };
+  votes: { set: number; round: number; kind: number; hash: Hash; number: number }[];
+}
+
+export class SigningLog {
+  trusted = false;
+  retired = false;
+  lastSlot = 0;
+  floor: Position = { setId: 0, round: 0 };
+  votes: Ballot[] = [];
+
+  constructor(readonly key: Key) {}
+
+  /** The vote of that position and kind. */
+  find(vote: Position & { kind: number }): Ballot | undefined {
+    return this.votes.find((own) => own.kind === vote.kind && comparePositions(own, vote) === 0);
+  }
+
+  holds(vote: Ballot): boolean {
+    const own = this.find(vote);
+    return own?.targetHash === vote.targetHash && own.targetNumber === vote.targetNumber;
+  }
+
+  isAboveFloor(position: Position): boolean {
+    return comparePositions(position, this.floor) > 0;
+  }
+
+  /** S3 */
+  allows(vote: Position & { kind: number }): boolean {
+    const hasHigher = this.votes.some((own) => comparePositions(own, vote) > 0);
+    return this.isAboveFloor(vote) && !hasHigher && !this.find(vote);
+  }
+
+  record({ kind, targetHash, targetNumber, round, setId }: Ballot): void {
+    this.votes.push({ kind, targetHash, targetNumber, round, setId });
+    this.raiseFloor({ setId, round: Math.max(round - 2, 0) });
+  }
+
+  raiseFloor(position: Position): void {
+    if (this.isAboveFloor(position)) this.floor = position;
+    this.votes = this.votes.filter((vote) => this.isAboveFloor(vote));
+  }
+
+  /** The floor bars every vote at its position, so it counts as the last stage there. */
+  get progress(): Progress {
+    return this.votes
+      .map(({ setId, round, kind }) => ({ setId, round, stage: STAGES.indexOf(kind) }))
+      .reduce((a, b) => (compareProgress(a, b) > 0 ? a : b), { ...this.floor, stage: 2 });
+  }
+
+  toJSON(): LogJson {
+    return {
+      key: this.key,
+      trusted: this.trusted,
+      retired: this.retired,
+      last_slot: this.lastSlot,
+      floor: { set: this.floor.setId, round: this.floor.round },
+      votes: this.votes.map(({ setId, round, kind, targetHash, targetNumber }) => {
+        return { set: setId, round, kind, hash: targetHash, number: targetNumber };
+      }),
+    };
+  }
+
+  static fromJSON(json: LogJson): SigningLog {
+    const log = new SigningLog(decode(Key, fromHex(json.key)));
+    log.trusted = json.trusted === true;
+    log.retired = json.retired === true;
+    log.lastSlot = natural(json.last_slot, 2 ** 48);
+    log.votes = json.votes.map((vote) => ({
+      ...position(vote),
+      kind: natural(vote.kind, STAGES.length),
+      targetHash: decode(Hash, fromHex(vote.hash)),
+      targetNumber: natural(vote.number, 2 ** 32),
+    }));
+    log.raiseFloor(position(json.floor));
+    return log;
+  }
+}
+
+function position({ set, round }: LogJson["floor"]): Position {
+  return { setId: natural(set, 2 ** 49), round: natural(round, 2 ** 48) };
+}
+
+function natural(value: number, below: number): number {
+  if (Number.isInteger(value) && value >= 0 && value < below) return value;
+  throw new Error(`a signing log has ${value} where a whole number below ${below} belongs`);
+}
