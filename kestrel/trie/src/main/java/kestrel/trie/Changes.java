@@ -1,0 +1,86 @@
+package kestrel.trie;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Writes to a state, in key order, one for each key. The arrays are shared, never copied. */
+public final class Changes {
+  /** A key's new value, or null to clear it. */
+  public record Change(byte[] key, byte @Nullable [] value) {}
+
+  private static final Comparator<Change> BY_KEY =
+      Comparator.comparing(Change::key, State.KEY_ORDER);
+
+  private final List<Change> sorted;
+
+  private Changes(List<Change> sorted) {
+    this.sorted = sorted;
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /** A null value clears its key. */
+  public static Changes of(Map<byte[], byte @Nullable []> writes) {
+    Builder builder = builder();
+    writes.forEach(builder::put);
+    return builder.build();
+  }
+
+  public static Changes setting(Collection<Pair> pairs) {
+    Builder builder = builder();
+    pairs.forEach(pair -> builder.put(pair.key(), pair.value()));
+    return builder.build();
+  }
+
+  public int size() {
+    return sorted.size();
+  }
+
+  public Change get(int index) {
+    return sorted.get(index);
+  }
+
+  public List<Change> list() {
+    return sorted;
+  }
+
+  /** Takes writes in any order, though ascending is quickest. The last write to a key wins. */
+  public static final class Builder {
+    private final List<Change> writes = new ArrayList<>();
+    private boolean ascending = true;
+
+    private Builder() {}
+
+    /** A null value clears the key. */
+    public Builder put(byte[] key, byte @Nullable [] value) {
+      Change change = new Change(key, value);
+      ascending = ascending && (writes.isEmpty() || BY_KEY.compare(writes.getLast(), change) < 0);
+      writes.add(change);
+      return this;
+    }
+
+    public Builder clear(byte[] key) {
+      return put(key, null);
+    }
+
+    public Changes build() {
+      if (ascending) {
+        return new Changes(List.copyOf(writes));
+      }
+      writes.sort(BY_KEY);
+      List<Change> last = new ArrayList<>(writes.size());
+      for (int i = 0; i < writes.size(); i++) {
+        if (i + 1 == writes.size() || BY_KEY.compare(writes.get(i), writes.get(i + 1)) != 0) {
+          last.add(writes.get(i));
+        }
+      }
+      return new Changes(List.copyOf(last));
+    }
+  }
+}

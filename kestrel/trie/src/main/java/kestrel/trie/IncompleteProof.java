@@ -1,0 +1,10 @@
+package kestrel.trie;
+
+import kestrel.crypto.Hash;
+
+/** A proof lacks an entry that was needed, and so shows nothing (T5). */
+public final class IncompleteProof extends LocalFault {
+  IncompleteProof(Hash missing) {
+    super("the proof has no entry with hash " + missing);
+  }
+}

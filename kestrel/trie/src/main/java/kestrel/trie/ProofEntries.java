@@ -1,0 +1,80 @@
+package kestrel.trie;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import kestrel.codec.DecodeException;
+import kestrel.crypto.Hash;
+import org.jspecify.annotations.Nullable;
+
+/** T5: a proof's entries, found by their hashes and decoded only when they are visited. */
+final class ProofEntries {
+  private final Map<Hash, byte[]> entries = new HashMap<>();
+
+  ProofEntries(Collection<byte[]> proof) {
+    for (byte[] entry : proof) {
+      entries.put(Hash.of(entry), entry);
+    }
+  }
+
+  @Nullable Subtree top(Hash root) {
+    return root.equals(State.EMPTY_ROOT) ? null : new ProvenSubtree(root.toBytes());
+  }
+
+  private byte[] entry(Hash hash) {
+    byte[] entry = entries.get(hash);
+    if (entry == null) {
+      throw new IncompleteProof(hash);
+    }
+    return entry;
+  }
+
+  private final class ProvenSubtree extends Subtree {
+    private volatile @Nullable Node decoded;
+
+    ProvenSubtree(byte[] reference) {
+      super(reference);
+    }
+
+    @Override
+    public Node open() {
+      Node node = decoded;
+      if (node == null) {
+        node = decode(isHashed() ? entry(hash()) : reference());
+        decoded = node;
+      }
+      return node;
+    }
+
+    private Node decode(byte[] encoding) {
+      try {
+        return NodeCodec.decode(encoding, ProvenSubtree::new, ProvenValue::new);
+      } catch (DecodeException e) {
+        throw new LocalFault("the proof holds a malformed node: " + e.getMessage(), e);
+      }
+    }
+  }
+
+  private final class ProvenValue implements Value {
+    private final Hash hash;
+
+    ProvenValue(Hash hash) {
+      this.hash = hash;
+    }
+
+    @Override
+    public boolean isHashed() {
+      return true;
+    }
+
+    @Override
+    public Hash hash() {
+      return hash;
+    }
+
+    @Override
+    public byte[] bytes() {
+      return entry(hash);
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package kestrel.trie;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import kestrel.crypto.Hash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an answer to GetState proved (N10): every pair from the range's start up to {@code rest},
+ * which is where to ask next, or null if the range is done. No pairs and a {@code rest} mean that
+ * the answer was useless.
+ */
+public record StateRange(List<Pair> pairs, byte @Nullable [] rest) {
+  /** Equal subtrees share their entries, so a proof's size does not bound the keys in it. */
+  private static final int MAX_PAIRS = 1 << 18;
+
+  /** A proof of the keys from {@code from} on, below {@code until}, a little over the size. */
+  public static List<byte[]> prove(
+      State state, byte[] from, byte @Nullable [] until, long maxBytes) {
+    ProofBuilder proof = new ProofBuilder(state);
+    proof.addValue(from);
+    Cursor cursor = new Cursor(state, from, true, until, proof::addNode);
+    for (int count = 1; cursor.advance(); count++) {
+      proof.add(cursor.unfetchedValue());
+      if (proof.entryBytes() > maxBytes || count == MAX_PAIRS) {
+        return proof.build();
+      }
+    }
+    if (until != null) {
+      proof.addPath(until);
+    }
+    return proof.build();
+  }
+
+  /** Walks the trie under a trusted root until an entry is missing, so it cannot be lied to. */
+  public static StateRange read(
+      Hash root, byte[] from, byte @Nullable [] until, Collection<byte[]> proof) {
+    Cursor cursor = new Cursor(State.ofProof(root, proof), from, until);
+    List<Pair> pairs = new ArrayList<>();
+    try {
+      while (pairs.size() < MAX_PAIRS) {
+        if (!cursor.advance()) {
+          return new StateRange(pairs, null);
+        }
+        pairs.add(new Pair(cursor.key(), cursor.value()));
+      }
+    } catch (IncompleteProof _) {
+      // The usual end of an answer: the rest is for the next request.
+    }
+    return new StateRange(pairs, pairs.isEmpty() ? from : Cursor.successor(pairs.getLast().key()));
+  }
+}
