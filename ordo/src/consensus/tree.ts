@@ -97,12 +97,14 @@ export class BlockTree {
 
   /** B4, for every waiting header. Lowest first, so that one pass places a whole chain. */
   place(now: number): void {
-    if (now < this.nextPlaceMillis) return;
-    this.nextPlaceMillis = Infinity;
-    const waiting = [...this.waiting.values()].sort((a, b) => a.header.number - b.header.number);
-    for (const block of waiting) {
-      if (this.discardOrBury(block.header) || this.attach(block, now)) {
-        this.waiting.delete(block.header.hash);
+    while (now >= this.nextPlaceMillis) {
+      this.nextPlaceMillis = Infinity;
+      const waiting = [...this.waiting.values()].sort((a, b) => a.header.number - b.header.number);
+      for (const block of waiting) {
+        if (this.discardOrBury(block.header) || this.attach(block, now)) {
+          this.waiting.delete(block.header.hash);
+          this.nextPlaceMillis = -Infinity;
+        }
       }
     }
   }

@@ -1,0 +1,147 @@
+/** The messages of the wire protocol (N2). */
+
+import { Body, Hash, Header, Key, Signature, Transaction, Witness } from "../codec/block.js";
+import { bool, bytes, checked, ensure, fixedHex, option, ranged } from "../codec/scale.js";
+import { struct, u16, u32, u64, u8, vec, type Codec, type Decoded } from "../codec/scale.js";
+import { Heartbeat, Justification, Kind, Round, SetId } from "../codec/votes.js";
+
+export const VERSION = 1;
+export const MAX_MESSAGE_BYTES = [262_144, 33_554_432];
+export const MAX_TRANSACTIONS = 4096;
+export const MAX_BLOCKS = 256;
+export const MAX_JUSTIFICATIONS = 64;
+export const MAX_ADDRESSES = 128;
+
+/** Tag 0 then A, or tag 1 then B. */
+function either<A, B>(a: Codec<A>, b: Codec<B>, isA: (value: A | B) => boolean): Codec<A | B> {
+  return {
+    read: (reader) => (bool.read(reader) ? b.read(reader) : a.read(reader)),
+    write(writer, value) {
+      bool.write(writer, !isA(value));
+      if (isA(value)) a.write(writer, value as A);
+      else b.write(writer, value as B);
+    },
+  };
+}
+
+const isHex = (value: unknown) => typeof value === "string";
+const isAscending = (list: number[]) => list.every((item, i) => i === 0 || list[i - 1] < item);
+
+const ShortId = fixedHex(8);
+const Address = bytes(128);
+
+export function shortId(hash: Hash): string {
+  return hash.slice(0, 2 + 16);
+}
+
+/** In the order of their tags. */
+const FIELDS = {
+  hello: struct({
+    version: ranged(u8, VERSION, VERSION),
+    genesisHash: Hash,
+    client: bytes(64),
+    address: Address,
+    proofs: vec(struct({ key: Key, signature: Signature }), 1000),
+  }),
+  status: struct({
+    head: Hash,
+    headNumber: u32,
+    finalized: Hash,
+    finalizedNumber: u32,
+    setId: SetId,
+    round: ranged(u64, 0, 2 ** 48 - 1),
+  }),
+  announce: struct({
+    header: Header,
+    entries: option(vec(either(ShortId, Transaction, isHex), 65_535)),
+  }),
+  votes: struct({
+    setId: SetId,
+    round: Round,
+    kind: Kind,
+    targetHash: Hash,
+    targetNumber: u32,
+    have: bytes(),
+    included: bytes(),
+    signatures: vec(Signature),
+  }),
+  heartbeats: struct({ heartbeats: vec(Heartbeat, 1000) }),
+  haveTransactions: struct({ ids: vec(ShortId, MAX_TRANSACTIONS) }),
+  wantTransactions: struct({ ids: vec(ShortId, MAX_TRANSACTIONS) }),
+  transactions: struct({ transactions: vec(Transaction, MAX_TRANSACTIONS) }),
+  getPeers: struct({}),
+  peers: struct({
+    peers: vec(struct({ address: Address, validator: option(Key) }), MAX_ADDRESSES),
+  }),
+  getBlocks: struct({
+    id: u32,
+    from: either(Hash, u32, isHex),
+    count: ranged(u16, 1, MAX_BLOCKS),
+    bodies: bool,
+  }),
+  blocks: struct({
+    id: u32,
+    blocks: vec(
+      struct({ header: Header, body: option(Body), justification: option(Justification) }),
+    ),
+  }),
+  getMissing: struct({
+    id: u32,
+    block: Hash,
+    indices: checked(vec(u16), isAscending, "indices do not ascend"),
+  }),
+  missing: struct({ id: u32, transactions: vec(Transaction) }),
+  getJustifications: struct({ id: u32, setId: SetId }),
+  justifications: struct({
+    id: u32,
+    justified: vec(struct({ header: Header, justification: Justification }), MAX_JUSTIFICATIONS),
+  }),
+  getState: struct({
+    id: u32,
+    block: Hash,
+    from: bytes(513),
+    until: option(bytes(513)),
+    maxBytes: u32,
+  }),
+  state: struct({ id: u32, nodes: vec(bytes()) }),
+  getWitness: struct({ id: u32, block: Hash }),
+  witness: struct({ id: u32, witness: option(Witness) }),
+};
+
+export type MessageType = keyof typeof FIELDS;
+export type Message<T extends MessageType = MessageType> = {
+  [K in T]: { type: K } & Decoded<(typeof FIELDS)[K]>;
+}[T];
+
+const TYPES = Object.keys(FIELDS) as MessageType[];
+const LANE_1_TAGS = new Set([5, 6, 7, 9, 11, 13, 15, 17, 19]);
+
+export function laneOf(tag: number): number {
+  return LANE_1_TAGS.has(tag) ? 1 : 0;
+}
+
+export const Message: Codec<Message> = {
+  read(reader) {
+    const tag = reader.byte();
+    ensure(tag < TYPES.length, `unknown tag ${tag}`);
+    ensure(reader.source.length <= MAX_MESSAGE_BYTES[laneOf(tag)], "the message is too large");
+    return { type: TYPES[tag], ...FIELDS[TYPES[tag]].read(reader) } as Message;
+  },
+  write(writer, message) {
+    u8.write(writer, TYPES.indexOf(message.type));
+    (FIELDS[message.type] as Codec<object>).write(writer, message);
+  },
+};
+
+/** The answer to each request (N10). */
+export interface Answers {
+  getBlocks: "blocks";
+  getMissing: "missing";
+  getJustifications: "justifications";
+  getState: "state";
+  getWitness: "witness";
+}
+
+export function answerType(request: keyof Answers): MessageType {
+  return TYPES[TYPES.indexOf(request) + 1];
+}
