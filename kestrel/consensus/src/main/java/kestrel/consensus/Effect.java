@@ -1,10 +1,16 @@
 package kestrel.consensus;
 
 import java.util.List;
+import kestrel.codec.Block;
 import kestrel.codec.Header;
 import kestrel.codec.Justification;
 import kestrel.codec.Position;
+import kestrel.codec.Transaction;
 import kestrel.codec.VoteKind;
+import kestrel.codec.wire.Address;
+import kestrel.codec.wire.Message;
+import kestrel.consensus.net.Check;
+import kestrel.consensus.net.Query;
 import kestrel.crypto.Key;
 
 /**
@@ -53,4 +59,28 @@ public sealed interface Effect {
 
   /** Keep this proof that a validator signed twice. Needs no answer. */
   record Equivocated(Evidence evidence) implements Effect {}
+
+  /**
+   * Keep this block, whose header is live and whose body matches. It need not be durable, but every
+   * later effect must find it. Needs no answer.
+   */
+  record Store(Block block) implements Effect {}
+
+  /** Connect to this address; answer that it is connected, or that the dial failed. */
+  record Dial(Address address) implements Effect {}
+
+  /** Queue this message, behind earlier ones of its lane. Needs no answer. */
+  record Send(PeerId peer, Message message) implements Effect {}
+
+  /** Close the connection. {@code misbehaved} if the peer broke a rule of N4. Needs no answer. */
+  record Disconnect(PeerId peer, String reason, boolean misbehaved) implements Effect {}
+
+  /** Run the check on another thread; answer with the event that it returns. */
+  record Verify(Check check) implements Effect {}
+
+  /** On another thread, send the peer the query's answer; then answer that it is served. */
+  record Serve(PeerId peer, Query query) implements Effect {}
+
+  /** Offer a peer's transactions to the pool, or drop them if it is too busy. Needs no answer. */
+  record Admit(List<Transaction> transactions) implements Effect {}
 }

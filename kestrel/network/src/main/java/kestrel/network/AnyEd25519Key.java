@@ -1,15 +1,15 @@
 package kestrel.network;
 
-import java.util.Arrays;
-import kestrel.crypto.Hex;
-import kestrel.crypto.Key;
-
 import java.net.Socket;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
+import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
+
 /** N1: only a certificate's key matters, and TLS itself proves that the peer holds the secret. */
 final class AnyEd25519Key extends X509ExtendedTrustManager {
   private static final byte[] X509_PREFIX = Hex.decode("0x302a300506032b6570032100");

@@ -1,19 +1,21 @@
 package kestrel.network;
 
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import java.util.function.Consumer;
-import kestrel.codec.DecodeException;
-import java.util.concurrent.Future;
-import kestrel.codec.wire.Message;
-import org.jspecify.annotations.Nullable;
-import kestrel.consensus.PeerId;
-import java.util.concurrent.TimeUnit;
-import io.netty.buffer.Unpooled;
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import kestrel.codec.DecodeException;
+import kestrel.codec.wire.Message;
+import kestrel.consensus.Event;
+import kestrel.consensus.PeerId;
+import org.jspecify.annotations.Nullable;
+
 /** One peer, after the handshake: what waits to go to it, and what it has sent that waits. */
 final class Connection extends SimpleChannelInboundHandler<byte[]> {
   /** Reading pauses while the engine has this much from the peer still to handle. */

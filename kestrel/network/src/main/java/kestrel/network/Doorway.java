@@ -1,11 +1,11 @@
 package kestrel.network;
 
-import kestrel.consensus.net.BoundedMap;
 import io.netty.channel.Channel;
 import java.net.InetAddress;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import kestrel.consensus.net.BoundedMap;
 import kestrel.consensus.net.TokenBucket;
 
 /** Limits what strangers can cost before they have proved an identity. */

@@ -2,16 +2,16 @@ package kestrel.network;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
-import kestrel.codec.DecodeException;
-import java.util.EnumMap;
-import java.io.IOException;
-import kestrel.codec.wire.Lane;
-import java.util.List;
-import java.util.Map;
-import kestrel.codec.wire.Tag;
-
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import kestrel.codec.DecodeException;
+import kestrel.codec.wire.Lane;
+import kestrel.codec.wire.Tag;
+
 /** Joins frames into the bytes of whole messages, and refuses what breaks N2. */
 final class Inbox extends ByteToMessageDecoder {
   private final Map<Lane, ByteArrayOutputStream> partial = new EnumMap<>(Lane.class);

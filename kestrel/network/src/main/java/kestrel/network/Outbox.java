@@ -1,12 +1,12 @@
 package kestrel.network;
 
-import java.util.ArrayDeque;
 import io.netty.buffer.ByteBuf;
-import kestrel.codec.wire.Lane;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import kestrel.codec.wire.Lane;
 
-import io.netty.buffer.ByteBufAllocator;
 /** A connection's unsent messages, handed out frame by frame, the urgent lane first (N2). */
 final class Outbox {
   static final int HEADER_BYTES = 3;

@@ -1,8 +1,8 @@
 package kestrel.network;
 
+import java.util.concurrent.atomic.AtomicLongArray;
 import kestrel.codec.wire.Tag;
 
-import java.util.concurrent.atomic.AtomicLongArray;
 /** Counts the bytes of messages by tag, before framing and TLS. Any thread may read it. */
 public final class Traffic {
   private final AtomicLongArray sent = new AtomicLongArray(Tag.values().length);

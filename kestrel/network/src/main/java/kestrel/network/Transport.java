@@ -1,29 +1,15 @@
 package kestrel.network;
 
-import kestrel.codec.wire.Address;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import java.util.function.Consumer;
-import io.netty.channel.EventLoopGroup;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.HashMap;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import kestrel.crypto.Key;
-import java.util.Map;
-import kestrel.codec.wire.Message;
-import org.jspecify.annotations.Nullable;
-import kestrel.consensus.PeerId;
-import java.util.concurrent.TimeUnit;
-
-import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
@@ -32,9 +18,24 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import kestrel.codec.wire.Address;
+import kestrel.codec.wire.Message;
+import kestrel.consensus.Event;
+import kestrel.consensus.PeerId;
+import kestrel.crypto.Key;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A node's sockets. Any thread may call it, and no method but {@link #close} blocks.
  *
@@ -83,7 +84,8 @@ public final class Transport implements AutoCloseable {
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       close();
-      throw new IOException("cannot listen for peers at " + listen + ": " + describe(binding.cause()));
+      throw new IOException(
+          "cannot listen for peers at " + listen + ": " + describe(binding.cause()));
     }
     this.bound = (InetSocketAddress) binding.channel().localAddress();
   }
@@ -99,11 +101,10 @@ public final class Transport implements AutoCloseable {
   /** Ends in one {@code Connected} or one {@code DialFailed}. */
   public void dial(Address address) {
     // Looking up a name blocks, which the thread that carries votes must never do.
-    Thread.startVirtualThread(
-        () -> {
-          InetSocketAddress remote = new InetSocketAddress(address.host(), address.port());
-          onLoop(() -> connect(address, remote));
-        });
+    Thread.startVirtualThread(() -> {
+      InetSocketAddress remote = new InetSocketAddress(address.host(), address.port());
+      onLoop(() -> connect(address, remote));
+    });
   }
 
   public void send(PeerId peer, Message message) {
@@ -112,16 +113,15 @@ public final class Transport implements AutoCloseable {
 
   /** Also runs {@code whenGone} once the message has left the queue, sent or not. */
   public void send(PeerId peer, Message message, Runnable whenGone) {
-    onLoop(
-        () -> {
-          Connection connection = connections.get(peer);
-          if (connection == null) {
-            whenGone.run();
-          } else {
-            connection.send(message, whenGone);
-            shedIfOverfull();
-          }
-        });
+    onLoop(() -> {
+      Connection connection = connections.get(peer);
+      if (connection == null) {
+        whenGone.run();
+      } else {
+        connection.send(message, whenGone);
+        shedIfOverfull();
+      }
+    });
   }
 
   /** Writes bytes into the TLS stream as they are, for tests of how a peer takes garbage. */
@@ -179,31 +179,30 @@ public final class Transport implements AutoCloseable {
       dialler.localAddress(bound.getAddress(), 0);
     }
     ChannelFuture connecting = dialler.connect(remote);
-    connecting.addListener(
-        _ -> {
-          if (connecting.isSuccess()) {
-            shakeHands((SocketChannel) connecting.channel(), address);
-          } else {
-            events.accept(new Event.DialFailed(address, describe(connecting.cause())));
-          }
-        });
+    connecting.addListener(_ -> {
+      if (connecting.isSuccess()) {
+        shakeHands((SocketChannel) connecting.channel(), address);
+      } else {
+        events.accept(new Event.DialFailed(address, describe(connecting.cause())));
+      }
+    });
   }
 
   private void shakeHands(SocketChannel channel, @Nullable Address dialled) {
     channel.config().setTcpNoDelay(true);
-    SslHandler tls = (dialled == null ? listenerTls : diallerTls).newHandler(channel.alloc(), worker);
+    SslHandler tls =
+        (dialled == null ? listenerTls : diallerTls).newHandler(channel.alloc(), worker);
     tls.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS);
     tls.setCloseNotifyFlushTimeoutMillis(200);
     tls.handshakeFuture()
-        .addListener(
-            handshake -> {
-              doorway.leave(channel);
-              if (handshake.isSuccess()) {
-                open(channel, tls, dialled);
-              } else {
-                refuse(channel, dialled, handshake.cause());
-              }
-            });
+        .addListener(handshake -> {
+          doorway.leave(channel);
+          if (handshake.isSuccess()) {
+            open(channel, tls, dialled);
+          } else {
+            refuse(channel, dialled, handshake.cause());
+          }
+        });
     channel.pipeline().addLast(tls, new CloseOnError());
   }
 
@@ -247,13 +246,12 @@ public final class Transport implements AutoCloseable {
   }
 
   private void with(PeerId peer, Consumer<Connection> action) {
-    onLoop(
-        () -> {
-          Connection connection = connections.get(peer);
-          if (connection != null) {
-            action.accept(connection);
-          }
-        });
+    onLoop(() -> {
+      Connection connection = connections.get(peer);
+      if (connection != null) {
+        action.accept(connection);
+      }
+    });
   }
 
   private void onLoop(Runnable task) {
