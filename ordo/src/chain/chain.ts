@@ -1,0 +1,85 @@
+/** Runs the program over the stored chain: for blocks (X3, X5), the pool (X7) and clients. */
+
+import { Key, type Block, type Header, type Transaction, type Witness } from "../codec/block.js";
+import { decode, fromHex, prefixed, struct, tryDecode, u64, type Decoded } from "../codec/scale.js";
+import { Overlay } from "../sandbox/overlay.js";
+import { Program } from "../sandbox/program.js";
+import { contextAfter, Execution, reasonForRefusal } from "./execution.js";
+import type { Draft, Rejected, Setting, TracedCall, Verdict } from "./execution.js";
+import type { ChainStore } from "./store.js";
+import { makeWitness } from "./witness.js";
+
+export type { Draft, Rejected, Verdict };
+
+export type Validity = Decoded<typeof Validity>;
+const Validity = prefixed(
+  "\x00",
+  struct({ sender: Key, nonce: u64, accountNonce: u64, priority: u64 }),
+);
+
+export class Chain {
+  constructor(readonly store: ChainStore) {}
+
+  /** Executes a block that passed B3 and E6, on a valid parent, and stores it if it is valid. */
+  import(block: Block, author: Key, trace?: TracedCall[]): Verdict {
+    const setting = this.setting(this.parentOf(block), block.header.slot, author);
+    const verdict = new Execution({ ...setting, trace }).check(block);
+    if (verdict.verdict === "valid") this.store.putValid(block, verdict.entries);
+    return verdict;
+  }
+
+  build(
+    parent: Header,
+    slot: number,
+    rank: number,
+    author: Key,
+    candidates: Iterable<Transaction>,
+  ): Draft | Rejected {
+    return new Execution(this.setting(parent, slot, author)).build(rank, candidates);
+  }
+
+  /** Stores a draft as valid, under its sealed header. */
+  commit(draft: Draft, header: Header): void {
+    this.store.putValid({ header, body: draft.body }, draft.entries);
+  }
+
+  witness(block: Block, author: Key): Witness {
+    const parent = this.parentOf(block);
+    const { genesis } = this.store;
+    return makeWitness({ genesis, parent, block, author }, this.store.state(parent));
+  }
+
+  validate(at: Header, transaction: Transaction): Validity | { refused: string } {
+    const input = Buffer.concat([contextAfter(this.store.genesis, at), transaction]);
+    const outcome = this.ask(at, "Tessera_validate", input);
+    return tryDecode(Validity, outcome.output) ?? { refused: reasonForRefusal(outcome) };
+  }
+
+  nonce(at: Header, account: Key): number {
+    return decode(u64, this.ask(at, "Tessera_nonce", fromHex(account)).output);
+  }
+
+  /** P12 */
+  customSection(at: Header, name: string): Buffer | undefined {
+    return Program.inState(this.store.state(at)).module.customSections.get(name);
+  }
+
+  /** The program is the parent's for the whole block, whatever the block writes (X2). */
+  setting(parent: Header, slot: number, author: Key): Setting {
+    const state = new Overlay(this.store.state(parent));
+    const program = Program.inState(state.parent);
+    return { genesis: this.store.genesis, parent, slot, author, program, state };
+  }
+
+  private ask(at: Header, entry: string, input: Buffer) {
+    const state = new Overlay(this.store.state(at));
+    const fuel = this.store.params.admitFuel;
+    return Program.inState(state.parent).call({ entry, input, fuel, state });
+  }
+
+  private parentOf({ header }: Block): Header {
+    const parent = this.store.header(header.parentHash);
+    if (!parent) throw new Error(`the parent of block ${header.hash} is not stored`);
+    return parent;
+  }
+}

@@ -1,0 +1,236 @@
+/**
+ * A block is executed by calling the program in its parent's state: `begin`, `admit` and `dispatch`
+ * for each transaction, and `end` (X1 to X5). Nothing here touches a disk, so the same steps serve
+ * importing, building and witnesses.
+ */
+
+import { bodyRoot, Hash, isValidSet, Key } from "../codec/block.js";
+import type { Block, Body, Header, Transaction, UnsealedHeader } from "../codec/block.js";
+import { bytes, checked, compactLength, encode, option, prefixed } from "../codec/scale.js";
+import { struct, tryDecode, u32, u64, u8, vec, type Decoded } from "../codec/scale.js";
+import type { HostCall } from "../sandbox/machine.js";
+import type { Overlay } from "../sandbox/overlay.js";
+import type { Outcome, Program } from "../sandbox/program.js";
+import { Edit, type Update } from "../trie/edit.js";
+
+const MAX_TRANSACTION_BYTES = 278_528;
+const MAX_ADMISSION_BYTES = 256;
+const MAX_DISPATCH_OUTPUT_BYTES = 4096;
+
+export const SUCCEEDED = 0;
+export const FAILED = 1;
+export const ABORTED = 2;
+
+export type Receipt = Decoded<typeof Receipt>;
+const Receipt = struct({
+  note: bytes(),
+  outcome: u8,
+  output: bytes(),
+  admitUsed: u64,
+  dispatchUsed: u64,
+});
+const Context = struct({ genesisHash: Hash, parentHash: Hash, number: u32 });
+const Authorship = struct({ slot: u64, author: Key });
+const Summary = struct({ beginUsed: u64, receipts: vec(Receipt) });
+const Admission = prefixed("\x00", struct({ limit: u64, note: bytes() }));
+const Election = option(checked(vec(Key), isValidSet, "bad set"));
+const Refusal = prefixed("\x01", bytes());
+
+export type Rule =
+  "limits" | "begin" | "admit" | "block_fuel" | "end" | "set_change" | "state_root";
+
+export interface Rejected {
+  verdict: "rejected";
+  rule: Rule;
+  reason: string;
+  /** The computed root, if the rule is `state_root`. */
+  root?: Hash;
+}
+
+export interface Valid extends Update {
+  verdict: "valid";
+  announcement: Key[] | null;
+  beginUsed: number;
+  endUsed: number;
+  receipts: Receipt[];
+}
+
+/** A local fault is not here: it is thrown, and judges no block (X6). */
+export type Verdict = Valid | Rejected;
+
+/** A block that lacks only its seal. */
+export interface Draft extends Valid {
+  header: UnsealedHeader;
+  body: Body;
+  /** The candidates that `admit` refused. */
+  refused: Transaction[];
+}
+
+/** C3 */
+export interface TracedCall {
+  entry: string;
+  transaction: number | null;
+  aborted: boolean;
+  fuel: number;
+  host: HostCall[];
+}
+
+/** All that the calls of a block depend on, apart from its transactions. */
+export interface Setting {
+  genesis: Header;
+  parent: Header;
+  slot: number;
+  author: Key;
+  program: Program;
+  state: Overlay;
+  trace?: TracedCall[];
+}
+
+/** The `Context` of a child of `parent`. */
+export function contextAfter(genesis: Header, parent: Header): Buffer {
+  const number = parent.number + 1;
+  return encode(Context, { genesisHash: genesis.hash, parentHash: parent.hash, number });
+}
+
+export function reasonForRefusal({ aborted, output }: Outcome): string {
+  return aborted ? "aborted" : (tryDecode(Refusal, output)?.toString() ?? "refused");
+}
+
+function rejected(rule: Rule, reason: string): Rejected {
+  return { verdict: "rejected", rule, reason };
+}
+
+/** One pass over one block. */
+export class Execution {
+  private readonly params;
+  private readonly context: Buffer;
+  private readonly receipts: Receipt[] = [];
+  private beginUsed = 0;
+  private fuelUsed = 0;
+
+  constructor(readonly setting: Setting) {
+    this.params = setting.genesis.params!;
+    this.context = contextAfter(setting.genesis, setting.parent);
+  }
+
+  /** X3 */
+  check({ header, body }: Block): Verdict {
+    const size = body.reduce((sum, transaction) => sum + transaction.length, 0);
+    const tooLarge = body.some((transaction) => transaction.length > MAX_TRANSACTION_BYTES);
+    if (tooLarge || !this.fits(body.length, size)) return rejected("limits", "too large a body");
+    let rejection = this.begin();
+    for (const transaction of body) rejection ??= this.include(transaction);
+    if (rejection) return rejection;
+
+    const ending = this.end();
+    if (!ending) return rejected("end", "end aborted, or its output is malformed");
+    if (ending.announcement?.join() !== header.announcement?.join()) {
+      return rejected("set_change", "the header does not announce what end returned");
+    }
+    const valid = this.conclude(ending);
+    if (valid.root === header.stateRoot) return valid;
+    return { ...rejected("state_root", "the header has another root"), root: valid.root };
+  }
+
+  /** X5 */
+  build(rank: number, candidates: Iterable<Transaction>): Draft | Rejected {
+    const { parent, slot, state } = this.setting;
+    const failure = this.begin();
+    if (failure) return failure;
+    const { body, refused } = this.fill(candidates);
+    const ending = this.end();
+    if (!ending) {
+      if (body.length === 0) return rejected("end", "end fails even with no transactions");
+      state.undoTo(0);
+      return new Execution(this.setting).build(rank, body.slice(0, body.length >> 1));
+    }
+    const valid = this.conclude(ending);
+    const place = { parentHash: parent.hash, number: parent.number + 1, slot, rank };
+    const roots = { stateRoot: valid.root, bodyRoot: bodyRoot(body) };
+    const header = { ...place, ...roots, announcement: valid.announcement };
+    return { ...valid, header, body, refused };
+  }
+
+  private fill(candidates: Iterable<Transaction>) {
+    const body: Body = [];
+    const refused: Transaction[] = [];
+    let size = 0;
+    for (const candidate of candidates) {
+      if (body.length === this.params.maxTransactions) break;
+      if (candidate.length > MAX_TRANSACTION_BYTES) continue;
+      if (!this.fits(body.length + 1, size + candidate.length)) continue;
+      const rejection = this.include(candidate);
+      if (rejection?.rule === "admit") refused.push(candidate);
+      if (rejection) continue;
+      body.push(candidate);
+      size += candidate.length;
+    }
+    return { body, refused };
+  }
+
+  private fits(count: number, size: number): boolean {
+    const { maxTransactions, maxBodyBytes } = this.params;
+    return count <= maxTransactions && compactLength(count) + size <= maxBodyBytes;
+  }
+
+  private begin(): Rejected | undefined {
+    const input = Buffer.concat([this.context, encode(Authorship, this.setting)]);
+    const { aborted, fuel } = this.call("Tessera_begin", input, this.params.beginFuel);
+    this.beginUsed = fuel;
+    return aborted ? rejected("begin", "begin aborted") : undefined;
+  }
+
+  /** Admits and dispatches a transaction, or changes nothing. */
+  private include(transaction: Transaction): Rejected | undefined {
+    const { state } = this.setting;
+    const input = Buffer.concat([this.context, transaction]);
+    const checkpoint = state.checkpoint();
+    const admit = this.call("Tessera_admit", input, this.params.admitFuel);
+    const short = admit.output.length <= MAX_ADMISSION_BYTES;
+    const admission = short ? tryDecode(Admission, admit.output) : undefined;
+    if (!admission || this.fuelUsed + admit.fuel + admission.limit > this.params.blockFuel) {
+      state.undoTo(checkpoint);
+      const which = `transaction ${this.receipts.length}`;
+      if (admission) return rejected("block_fuel", `${which} may need more fuel than is left`);
+      return rejected("admit", `${which}: ${reasonForRefusal(admit)}`);
+    }
+
+    const admitted = state.checkpoint();
+    const { aborted, output, fuel } = this.call("Tessera_dispatch", input, admission.limit);
+    const outcome = aborted ? ABORTED : output[0] === 0 ? SUCCEEDED : FAILED;
+    if (!this.keepsWrites(outcome)) state.undoTo(admitted);
+    this.fuelUsed += admit.fuel + fuel;
+    const { note } = admission;
+    this.receipts.push({ note, outcome, output, admitUsed: admit.fuel, dispatchUsed: fuel });
+    return undefined;
+  }
+
+  keepsWrites(outcome: number): boolean {
+    return outcome === SUCCEEDED;
+  }
+
+  private end() {
+    const summary = encode(Summary, { beginUsed: this.beginUsed, receipts: this.receipts });
+    const input = Buffer.concat([this.context, encode(Authorship, this.setting), summary]);
+    const end = this.call("Tessera_end", input, this.params.endFuel + 200 * input.length);
+    const announcement = tryDecode(Election, end.output);
+    return announcement === undefined ? undefined : { announcement, endUsed: end.fuel };
+  }
+
+  private conclude(ending: Pick<Valid, "announcement" | "endUsed">): Valid {
+    const { parent, writes } = this.setting.state;
+    const { beginUsed, receipts } = this;
+    return { verdict: "valid", ...ending, ...new Edit(parent).apply(writes), beginUsed, receipts };
+  }
+
+  call(entry: string, input: Buffer, fuel: number): Outcome {
+    const { program, state, trace } = this.setting;
+    const isDispatch = entry === "Tessera_dispatch";
+    const maxOutputBytes = isDispatch ? MAX_DISPATCH_OUTPUT_BYTES : undefined;
+    const host = trace && [];
+    const outcome = program.call({ entry, input, fuel, state, maxOutputBytes, trace: host });
+    const transaction = isDispatch || entry === "Tessera_admit" ? this.receipts.length : null;
+    trace?.push({ entry, transaction, aborted: outcome.aborted, fuel: outcome.fuel, host: host! });
+    return outcome;
+  }
+}

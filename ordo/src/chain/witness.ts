@@ -1,0 +1,61 @@
+/** Witnesses (X8): a block with just enough of its parent's state to execute it. */
+
+import { bodyRoot, type Witness } from "../codec/block.js";
+import { CODE, NEXT_CODE, Overlay } from "../sandbox/overlay.js";
+import { Program } from "../sandbox/program.js";
+import type { Nibbles } from "../trie/node.js";
+import { provenTrie, Recording } from "../trie/proof.js";
+import type { Trie } from "../trie/trie.js";
+import { Execution, type TracedCall, type Verdict } from "./execution.js";
+
+type Claim = Omit<Witness, "nodes">;
+
+/** Reads all that X8 lets another executor need, which is more than Ordo's own does. */
+class ThoroughOverlay extends Overlay {
+  readonly cleared = new Set<Nibbles>();
+
+  override write(key: Nibbles, value: Buffer | null): void {
+    this.parent.find(key);
+    if (!value) this.cleared.add(key);
+    super.write(key, value);
+  }
+
+  override nextKey(after: Nibbles, chargeSkip: () => void): Nibbles | undefined {
+    const next = super.nextKey(after, chargeSkip);
+    for (const key of this.parent.scan(after)) {
+      if (key !== after && this.writes.get(key) !== null) break;
+    }
+    return next;
+  }
+}
+
+function execute(claim: Claim, state: Overlay, trace?: TracedCall[]): Verdict {
+  const { genesis, parent, block, author } = claim;
+  const code = state.get(CODE);
+  if (!code) throw new Error("the state has no program at :code");
+  const program = Program.of(code);
+  const { slot } = block.header;
+  return new Execution({ genesis, parent, slot, author, program, state, trace }).check(block);
+}
+
+export function makeWitness(claim: Claim, parentState: Trie): Witness {
+  const recording = new Recording(parentState);
+  const state = new ThoroughOverlay(recording.trie);
+  execute(claim, state);
+  // Setting it to an invalid program gets past the charge, but never reaches the overlay.
+  recording.trie.find(NEXT_CODE);
+  for (const key of state.cleared) recording.addLoneSiblings(key);
+  return { ...claim, nodes: recording.proof() };
+}
+
+export function executeWitness(witness: Witness, trace?: TracedCall[]): Verdict {
+  const { genesis, parent, block, nodes } = witness;
+  if (genesis.number !== 0) throw new Error("the witness does not start with a genesis header");
+  if (block.header.parentHash !== parent.hash || block.header.number !== parent.number + 1) {
+    throw new Error("the witness's block is not a child of its parent");
+  }
+  if (block.header.bodyRoot !== bodyRoot(block.body)) {
+    throw new Error("the witness's body is not that of its header");
+  }
+  return execute(witness, new Overlay(provenTrie(parent.stateRoot, nodes)), trace);
+}

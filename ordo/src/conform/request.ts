@@ -1,0 +1,51 @@
+/** Reading a request's fields (C1), and writing a result (C3). A bad field throws. */
+
+import type { Hash, Header } from "../codec/block.js";
+import { fromHex, toHex } from "../codec/scale.js";
+import type { TracedCall, Verdict } from "../chain/execution.js";
+
+export type Request = Record<string, unknown>;
+
+export function listOf<T>(value: unknown, item: (value: unknown) => T): T[] {
+  if (!Array.isArray(value)) throw new Error("expected an array");
+  return value.map((each) => item(each));
+}
+
+export function natural(value: unknown): number {
+  if (Number.isSafeInteger(value) && (value as number) >= 0) return value as number;
+  throw new Error("expected a whole number from 0 to 2^53 - 1");
+}
+
+export function text(value: unknown): string {
+  if (typeof value !== "string") throw new Error("expected a string");
+  return value;
+}
+
+export function hashIn(value: unknown): Hash {
+  const bytes = fromHex(value);
+  if (bytes.length !== 32) throw new Error("expected a hash of 32 bytes");
+  return toHex(bytes);
+}
+
+/** Somewhere to collect a trace, if the request asks for one. */
+export function traceFor<T>(request: Request): T[] | undefined {
+  return request.trace === true ? [] : undefined;
+}
+
+export function result(header: Header, verdict: Verdict, calls?: TracedCall[]): object {
+  if (verdict.verdict === "rejected") return { ...verdict, calls };
+  return {
+    verdict: "valid",
+    hash: header.hash,
+    root: verdict.root,
+    begin_fuel: verdict.beginUsed,
+    end_fuel: verdict.endUsed,
+    receipts: verdict.receipts.map((receipt) => ({
+      outcome: receipt.outcome,
+      admit_fuel: receipt.admitUsed,
+      dispatch_fuel: receipt.dispatchUsed,
+      output: toHex(receipt.output),
+    })),
+    calls,
+  };
+}

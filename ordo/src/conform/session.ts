@@ -1,0 +1,173 @@
+/** The operations on a chain (C4). */
+
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { Chain } from "../chain/chain.js";
+import type { TracedCall } from "../chain/execution.js";
+import { authorIfPasses, authors } from "../chain/schedule.js";
+import { ChainStore } from "../chain/store.js";
+import { Block, bodyRoot, sealHeader, Transaction, Witness } from "../codec/block.js";
+import type { Hash, Header, Key } from "../codec/block.js";
+import { decode, EMPTY, encode, fromHex, toHex, tryDecode } from "../codec/scale.js";
+import { KeyPair } from "../crypto.js";
+import { prove } from "../trie/proof.js";
+import { hashIn, listOf, natural, result, text, traceFor, type Request } from "./request.js";
+
+interface Origin {
+  genesis: string | Buffer;
+  directory: string;
+  temporary: boolean;
+  pairs: Map<Key, KeyPair>;
+}
+
+/** One `init`, and all that follows it. */
+export class Session {
+  private chain!: Chain;
+  /** Blocks already seen to descend from F, so that a long branch is walked only once. */
+  private readonly aboveFinalized = new Set<Hash>();
+
+  private constructor(private readonly origin: Origin) {}
+
+  static async open(request: Request): Promise<Session> {
+    const genesis = request.genesis == null ? text(request.genesis_file) : fromHex(request.genesis);
+    const pairs = listOf(request.seeds, (seed) => new KeyPair(fromHex(seed)));
+    const temporary = request.dir == null;
+    const session = new Session({
+      genesis,
+      temporary,
+      directory: temporary ? mkdtempSync(join(tmpdir(), "ordo-")) : text(request.dir),
+      pairs: new Map(pairs.map((pair) => [pair.key, pair])),
+    });
+    await session.openStore().catch((error) => {
+      session.removeTemporary();
+      throw error;
+    });
+    return session;
+  }
+
+  get store(): ChainStore {
+    return this.chain.store;
+  }
+
+  async close(): Promise<void> {
+    await this.store.close().finally(() => this.removeTemporary());
+  }
+
+  async reopen() {
+    await this.store.close();
+    await this.openStore();
+    return {};
+  }
+
+  build(request: Request) {
+    const parent = this.extensible(hashIn(request.parent));
+    const slot = natural(request.slot);
+    const rank = natural(request.rank);
+    const candidates = listOf(request.transactions, (it) => decode(Transaction, fromHex(it)));
+    if (!parent) throw new Error("the parent is not known, or is below the last finalized block");
+    if (slot <= parent.slot || slot >= 2 ** 48) throw new Error("the slot is out of range");
+    const pair = this.origin.pairs.get(this.author(parent, slot, rank));
+    if (!pair) throw new Error("the author's seed was not given");
+
+    const draft = this.chain.build(parent, slot, rank, pair.key, candidates);
+    if (draft.verdict === "rejected") return draft;
+    const block = { header: sealHeader(draft.header, pair), body: draft.body };
+    this.chain.commit(draft, block.header);
+    // A trace is that of importing, without the candidates that were left out.
+    const calls = traceFor<TracedCall>(request);
+    const verdict = calls ? this.chain.import(block, pair.key, calls) : draft;
+    return { ...result(block.header, verdict, calls), block: toHex(encode(Block, block)) };
+  }
+
+  import(request: Request) {
+    const calls = traceFor<TracedCall>(request);
+    const rejected = (rule: string) => ({ verdict: "rejected", rule, calls });
+    const block = tryDecode(Block, fromHex(request.block));
+    if (!block) return rejected("decode");
+    const parent = this.extensible(block.header.parentHash);
+    if (!parent) return rejected("parent");
+    const set = this.store.authorSet(parent.hash);
+    const author = authorIfPasses(this.store.genesis, set, parent, block.header);
+    if (!author) return rejected("header");
+    if (bodyRoot(block.body) !== block.header.bodyRoot) return rejected("body");
+    return result(block.header, this.chain.import(block, author, calls), calls);
+  }
+
+  finalize(request: Request) {
+    this.store.finalize(hashIn(request.hash));
+    this.aboveFinalized.clear();
+    return {};
+  }
+
+  read(request: Request) {
+    const state = this.store.state(this.known(request.at));
+    const values = listOf(request.keys, fromHex).map((key) => state.get(key));
+    return { values: values.map((value) => value && toHex(value)) };
+  }
+
+  keys(request: Request) {
+    const count = natural(request.count);
+    const from =
+      request.after == null ? EMPTY : Buffer.concat([fromHex(request.after), Buffer.of(0)]);
+    const keys = [];
+    for (const key of this.store.state(this.known(request.at)).keys(from)) {
+      if (keys.length === count) break;
+      keys.push(toHex(key));
+    }
+    return { keys };
+  }
+
+  prove(request: Request) {
+    const state = this.store.state(this.known(request.at));
+    return { proof: prove(state, listOf(request.keys, fromHex)).map(toHex) };
+  }
+
+  witness(request: Request) {
+    const block = decode(Block, fromHex(request.block));
+    const { parentHash, slot, rank } = block.header;
+    const author = this.author(this.known(parentHash), slot, rank);
+    return { witness: toHex(encode(Witness, this.chain.witness(block, author))) };
+  }
+
+  private author(parent: Header, slot: number, rank: number): Key {
+    const author = authors(this.store.genesis, this.store.authorSet(parent.hash), slot).at(rank);
+    if (!author) throw new Error("there is no such rank");
+    return author;
+  }
+
+  private known(field: unknown): Header {
+    const hash = hashIn(field);
+    const header = this.store.header(hash);
+    if (header && this.store.finalizedHash(header.number) === hash) return header;
+    if (this.extensible(hash)) return header!;
+    throw new Error(`block ${hash} is not known`);
+  }
+
+  /** The block, if it is F or descends from it. A session stores only valid blocks. */
+  private extensible(hash: Hash): Header | undefined {
+    const { store, aboveFinalized } = this;
+    let ancestor = store.header(hash);
+    while (
+      ancestor &&
+      ancestor.hash !== store.finalized.hash &&
+      !aboveFinalized.has(ancestor.hash)
+    ) {
+      ancestor =
+        ancestor.number > store.finalized.number ? store.header(ancestor.parentHash) : undefined;
+    }
+    if (!ancestor || !store.isValid(hash)) return undefined;
+    aboveFinalized.add(hash);
+    return store.header(hash);
+  }
+
+  private async openStore(): Promise<void> {
+    this.chain = new Chain(
+      await ChainStore.open(this.origin.directory, this.origin.genesis, false),
+    );
+  }
+
+  private removeTemporary(): void {
+    if (this.origin.temporary) rmSync(this.origin.directory, { recursive: true, force: true });
+  }
+}

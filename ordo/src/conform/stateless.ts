@@ -1,0 +1,87 @@
+/** The operations that need no chain (C1, C2). */
+
+import type { TracedCall } from "../chain/execution.js";
+import { executeWitness } from "../chain/witness.js";
+import { Block, Header, Witness } from "../codec/block.js";
+import { compact, decode, fromHex, toHex, tryDecode, type Codec } from "../codec/scale.js";
+import { Heartbeat, Justification, Vote } from "../codec/votes.js";
+import { verify } from "../crypto.js";
+import { Message } from "../network/messages.js";
+import type { HostCall } from "../sandbox/machine.js";
+import { flawIn } from "../sandbox/module.js";
+import { MAX_KEY_BYTES, MAX_VALUE_BYTES, Overlay } from "../sandbox/overlay.js";
+import { Program } from "../sandbox/program.js";
+import { trieInMemory, type Writes } from "../trie/edit.js";
+import { provenTrie } from "../trie/proof.js";
+import { hashIn, listOf, natural, result, text, traceFor, type Request } from "./request.js";
+
+const TYPES = new Map<unknown, Codec<unknown>>([
+  ["compact", compact],
+  ["header", Header],
+  ["block", Block],
+  ["vote", Vote],
+  ["heartbeat", Heartbeat],
+  ["justification", Justification],
+  ["message", Message],
+]);
+
+function pairsIn(value: unknown, maxKeyBytes = Infinity, maxValueBytes = Infinity): Writes {
+  const pairs: Writes = new Map();
+  for (const pair of listOf(value, (pair) => listOf(pair, fromHex))) {
+    if (pair.length !== 2) throw new Error("a pair is a key and a value");
+    if (pair[0].length > maxKeyBytes || pair[1].length > maxValueBytes) {
+      throw new Error("a key or a value is too large");
+    }
+    const key = pair[0].toString("hex");
+    if (pairs.has(key)) throw new Error("a key is repeated");
+    pairs.set(key, pair[1]);
+  }
+  return pairs;
+}
+
+export const STATELESS = {
+  trie_root: (request: Request) => ({ root: trieInMemory(pairsIn(request.pairs)).root }),
+
+  verify: ({ key, message, signature }: Request) => ({
+    valid: verify(fromHex(key), fromHex(message), fromHex(signature)),
+  }),
+
+  check_code(request: Request) {
+    const reason = flawIn(fromHex(request.code));
+    return { valid: reason === undefined, reason };
+  },
+
+  decode(request: Request) {
+    const codec = TYPES.get(request.type);
+    if (!codec) throw new Error("there is no such type");
+    return { valid: tryDecode(codec, fromHex(request.bytes)) !== undefined };
+  },
+
+  read_proof({ root, proof, key }: Request) {
+    const value = provenTrie(hashIn(root), listOf(proof, fromHex)).get(fromHex(key));
+    return { value: value && toHex(value) };
+  },
+
+  call(request: Request) {
+    const pairs = pairsIn(request.pairs ?? [], MAX_KEY_BYTES, MAX_VALUE_BYTES);
+    const state = new Overlay(trieInMemory(pairs));
+    const host = traceFor<HostCall>(request);
+    const { aborted, fuel, output } = Program.of(fromHex(request.code)).call({
+      entry: text(request.entry),
+      input: fromHex(request.input),
+      fuel: natural(request.fuel),
+      state,
+      trace: host,
+    });
+    const writes = [...state.writes]
+      .sort(([a], [b]) => (a < b ? -1 : 1))
+      .map(([key, value]) => ["0x" + key, value && toHex(value)]);
+    return { aborted, fuel, output: toHex(output), writes, host };
+  },
+
+  execute_witness(request: Request) {
+    const witness = decode(Witness, fromHex(request.witness));
+    const calls = traceFor<TracedCall>(request);
+    return result(witness.block.header, executeWitness(witness, calls), calls);
+  },
+};

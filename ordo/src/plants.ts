@@ -1,0 +1,159 @@
+/**
+ * Bugs to plant, for proving that a harness would notice them. Each is patched over the honest
+ * code at start, so that the honest code holds no trace of it.
+ */
+
+import { Chain } from "./chain/chain.js";
+import { Execution, FAILED } from "./chain/execution.js";
+import { verifiers } from "./crypto.js";
+import { Abort } from "./sandbox/host.js";
+import { Machine } from "./sandbox/machine.js";
+import { stack } from "./sandbox/meter.js";
+import { Overlay } from "./sandbox/overlay.js";
+import { Program } from "./sandbox/program.js";
+import { Edit } from "./trie/edit.js";
+import { layout } from "./trie/node.js";
+
+interface Plant {
+  about: string;
+  /** Takes the N of a name that ends in `@N`. */
+  apply(n: number): void;
+}
+
+type Method = (...args: never[]) => unknown;
+
+/** Replaces a method. The replacement gets the honest one, bound, then `this` and the arguments. */
+export function patch<K extends string, T extends Record<K, Method>>(
+  prototype: T,
+  name: K,
+  replacement: (honest: T[K], self: T, ...args: Parameters<T[K]>) => ReturnType<T[K]>,
+): void {
+  const honest = prototype[name];
+  prototype[name] = function (this: T, ...args: Parameters<T[K]>) {
+    return replacement(honest.bind(this) as T[K], this, ...args);
+  } as Method as T[K];
+}
+
+export const PLANTS: Record<string, Plant> = {
+  "map-order": {
+    about: "next_key takes a block's own writes in the order they were made, not in key order",
+    apply: () =>
+      patch(Overlay.prototype, "firstSetAfter", (_, { writes }, after) =>
+        [...writes.keys()].find((key) => key > after && writes.get(key)),
+      ),
+  },
+  "allocator-kept": {
+    about: "an instance that is used again keeps the allocator's top from its last call",
+    apply: () =>
+      patch(Machine.prototype, "reset", (honest, machine) => {
+        const { top } = machine;
+        honest();
+        machine.top = top;
+      }),
+  },
+  "fuel-off-by-one": {
+    about: "a call that needs exactly its fuel limit aborts",
+    apply: () =>
+      patch(Program.prototype, "call", (honest, _, call) => {
+        const outcome = honest({ ...call, fuel: call.fuel - 1 });
+        return outcome.aborted ? { ...outcome, fuel: call.fuel } : outcome;
+      }),
+  },
+  "stack-off-by-one": {
+    about: "frames that sum to exactly the stack limit abort",
+    apply: () => stack.limit--,
+  },
+  "memory-off-by-one": {
+    about: "allocating the very last byte of the 256th page aborts",
+    apply: () =>
+      patch(Machine.prototype, "allocate", (honest, machine, length) => {
+        const address = honest(length);
+        if (machine.top === 2 ** 24) throw new Abort();
+        return address;
+      }),
+  },
+  "inline-node-boundary": {
+    about: "a child of exactly 31 bytes is referenced by its hash",
+    apply: () => layout.hashedNodeBytes--,
+  },
+  "hashed-value-boundary": {
+    about: "a value of exactly 32 bytes is hashed",
+    apply: () => layout.hashedValueBytes--,
+  },
+  "long-partial-key": {
+    about: "the length of a partial key goes on in steps of 254, which shows from 269 nibbles",
+    apply: () => layout.lengthStep--,
+  },
+  "unmerged-branch": {
+    about: "a branch left with no value and one child is not merged if that child is a branch",
+    apply: () =>
+      patch(Edit.prototype, "merge", (honest, _, branch) => {
+        const merged = honest(branch);
+        return merged.children.some(Boolean) ? branch : merged;
+      }),
+  },
+  "stale-code-after-reorg": {
+    about: "programs are cached by block number, so a fork runs the code of the first branch",
+    apply() {
+      const programs = new Map<string, Program>();
+      patch(Chain.prototype, "setting", (honest, _, parent, ...rest) => {
+        const setting = honest(parent, ...rest);
+        const height = `${setting.genesis.hash}/${parent.number}`;
+        if (!programs.has(height)) programs.set(height, setting.program);
+        return { ...setting, program: programs.get(height)! };
+      });
+    },
+  },
+  "stale-value-after-reorg": {
+    about: "a key created by the block executed last can still be read on another branch",
+    apply() {
+      let last: { genesis: string; number: number; state: Overlay } | undefined;
+      patch(Chain.prototype, "setting", (honest, _, parent, ...rest) => {
+        const setting = honest(parent, ...rest);
+        const { state, genesis } = setting;
+        if (last?.genesis === genesis.hash && last.number > parent.number) {
+          const stale = last.state.writes;
+          patch(state, "get", (get, { writes }, key) =>
+            writes.has(key) ? get(key) : (get(key) ?? stale.get(key) ?? null),
+          );
+        }
+        last = { genesis: genesis.hash, number: parent.number + 1, state };
+        return setting;
+      });
+    },
+  },
+  "strict-signatures": {
+    about: "libsodium has the last word, so signatures that only ZIP-215 accepts are refused",
+    apply: () => verifiers.pop(),
+  },
+  "failed-writes-kept": {
+    about: "the writes of a dispatch that fails without aborting are kept",
+    apply: () =>
+      patch(Execution.prototype, "keepsWrites", (honest, _, it) => honest(it) || it === FAILED),
+  },
+  "next-key-skip-free": {
+    about: "next_key does not charge for the keys that it skips",
+    apply: () => patch(Overlay.prototype, "nextKey", (honest, _, after) => honest(after, () => {})),
+  },
+  "wrong-root@N": {
+    about: "from block N on, begin and every dispatch cost one more unit of fuel",
+    apply: (first) =>
+      patch(Execution.prototype, "call", (honest, { setting }, entry, input, fuel) => {
+        const charged = entry === "Tessera_begin" || entry === "Tessera_dispatch";
+        const extra = charged && setting.parent.number + 1 >= first ? 1 : 0;
+        const outcome = honest(entry, input, fuel - extra);
+        return { ...outcome, fuel: outcome.fuel + extra };
+      }),
+  },
+};
+
+/** The empty name plants nothing. */
+export function plant(name: string): void {
+  if (name === "") return;
+  const [stem, n] = name.split("@");
+  const listed = n === undefined ? stem : `${stem}@N`;
+  if (!Object.hasOwn(PLANTS, listed) || !/^\d+$/.test(n ?? "0")) {
+    throw new Error(`there is no plant named ${name}. See ordo plants.`);
+  }
+  PLANTS[listed].apply(Number(n));
+}

@@ -1,0 +1,151 @@
+/** One instance of a program: its fuel, memory and allocator (P7, P11). */
+
+import { EMPTY, toHex, type Hex } from "../codec/scale.js";
+import { Abort, HOST_FUNCTIONS } from "./host.js";
+import type { Controls } from "./meter.js";
+import { PAGE_BYTES, type HostName, type Module } from "./module.js";
+import type { Overlay } from "./overlay.js";
+
+const MAX_PAGES = 256;
+const PAGE_FUEL = 8000;
+
+/** C2 */
+export interface HostCall {
+  name: HostName;
+  fuel: number;
+  args: Hex[];
+}
+
+export interface Call {
+  entry: string;
+  input: Buffer;
+  fuel: number;
+  state: Overlay;
+  /** A longer output counts as aborting (X4). */
+  maxOutputBytes?: number;
+  /** Where to note the host functions that complete. */
+  trace?: HostCall[];
+}
+
+/** Splits and joins spans without BigInt arithmetic. Ordo needs a little-endian processor. */
+const span = new BigUint64Array(1);
+const spanHalves = new Uint32Array(span.buffer);
+
+export class Machine {
+  private readonly memory: WebAssembly.Memory;
+  private readonly controls: Controls;
+  private bytes: Buffer;
+  private call!: Call;
+  private tracedArguments: Hex[] = [];
+  top: number;
+
+  constructor(
+    private readonly module: Module,
+    compiled: WebAssembly.Module,
+  ) {
+    this.memory = new WebAssembly.Memory({ initial: module.pages, maximum: MAX_PAGES });
+    this.bytes = Buffer.from(this.memory.buffer);
+    this.top = module.heapBase!;
+    const env = {
+      ...Object.fromEntries(module.imports.map((name) => [name, this.bind(name)])),
+      grow: (pages: number) => this.grow(pages >>> 0),
+      memory: this.memory,
+    };
+    this.controls = new WebAssembly.Instance(compiled, { env }).exports as unknown as Controls;
+  }
+
+  get state(): Overlay {
+    return this.call.state;
+  }
+
+  get fuelUsed(): number {
+    return this.call.fuel - this.controls.fuelLeft();
+  }
+
+  /** A memory cannot shrink, but all else can be put back, so that the instance is as new. */
+  get reusable(): boolean {
+    return this.bytes.length === this.module.pages * PAGE_BYTES;
+  }
+
+  reset(): void {
+    this.bytes.fill(0);
+    for (const { offset, bytes } of this.module.data) this.bytes.set(bytes, offset);
+    this.controls.reset();
+    this.top = this.module.heapBase!;
+  }
+
+  /** Returns the output, or throws an Abort or a trap. */
+  run(call: Call, entry: number): Buffer {
+    this.call = call;
+    this.reset();
+    this.controls.setFuelLeft(call.fuel);
+    const dataBytes = this.module.data.reduce((sum, { bytes }) => sum + bytes.length, 0);
+    this.charge(5000 + PAGE_FUEL * this.module.pages + dataBytes + call.input.length);
+    const output = this.span(this.controls[entry](this.place(call.input), call.input.length));
+    this.charge(20 * output.length);
+    if (output.length > (call.maxOutputBytes ?? Infinity)) throw new Abort();
+    return output.length > 0 ? Buffer.from(output) : EMPTY;
+  }
+
+  charge(fuel: number): void {
+    const left = this.controls.fuelLeft() - fuel;
+    if (left < 0) throw new Abort();
+    this.controls.setFuelLeft(left);
+  }
+
+  /** A view of an argument, good until memory next grows. */
+  range(address: number, length: number): Buffer {
+    const end = (address >>> 0) + length;
+    if (end > this.bytes.length) throw new Abort();
+    const view = this.bytes.subarray(end - length, end);
+    if (this.call.trace) this.tracedArguments.push(toHex(view));
+    return view;
+  }
+
+  span(value: bigint): Buffer {
+    span[0] = value;
+    return this.range(spanHalves[0], spanHalves[1]);
+  }
+
+  allocate(length: number): number {
+    const address = Math.ceil(this.top / 8) * 8;
+    this.top = address + length;
+    const lacking = this.top - this.bytes.length;
+    if (lacking > 0) this.grow(Math.ceil(lacking / PAGE_BYTES));
+    return address;
+  }
+
+  place(result: Buffer): number {
+    const address = this.allocate(result.length);
+    this.bytes.set(result, address);
+    return address;
+  }
+
+  placeSpan(result: Buffer): bigint {
+    spanHalves[0] = this.place(result);
+    spanHalves[1] = result.length;
+    return span[0];
+  }
+
+  private grow(pages: number): number {
+    const before = this.bytes.length / PAGE_BYTES;
+    if (before + pages > MAX_PAGES) throw new Abort();
+    this.charge(PAGE_FUEL * pages);
+    if (pages > 0) {
+      this.memory.grow(pages);
+      this.bytes = Buffer.from(this.memory.buffer);
+    }
+    return before;
+  }
+
+  private bind(name: HostName) {
+    const host = HOST_FUNCTIONS[name];
+    return (first: never, second: never, third: never) => {
+      if (!this.call.trace) return host(this, first, second, third);
+      this.tracedArguments = [];
+      const result = host(this, first, second, third);
+      this.call.trace.push({ name, fuel: this.fuelUsed, args: this.tracedArguments });
+      return result;
+    };
+  }
+}

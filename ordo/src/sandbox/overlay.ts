@@ -1,0 +1,76 @@
+/** What a program sees of the state: its parent's, under the writes made so far (H2, H3). */
+
+import type { Writes } from "../trie/edit.js";
+import type { Nibbles } from "../trie/node.js";
+import type { Trie } from "../trie/trie.js";
+
+export const MAX_KEY_BYTES = 512;
+export const MAX_VALUE_BYTES = 4_194_304;
+export const CODE: Nibbles = Buffer.from(":code").toString("hex");
+export const NEXT_CODE: Nibbles = Buffer.from(":code:next").toString("hex");
+
+export class Overlay {
+  readonly writes: Writes = new Map();
+  private readonly journal: { key: Nibbles; before: Buffer | null | undefined }[] = [];
+  /** The keys that `writes` sets, ascending. Most blocks never ask, so it is made on first use. */
+  private sorted: Nibbles[] | undefined;
+
+  constructor(readonly parent: Trie) {}
+
+  get(key: Nibbles): Buffer | null {
+    const written = this.writes.get(key);
+    return written === undefined ? this.parent.read(key) : written;
+  }
+
+  write(key: Nibbles, value: Buffer | null): void {
+    this.journal.push({ key, before: this.writes.get(key) });
+    this.change(key, value);
+  }
+
+  checkpoint(): number {
+    return this.journal.length;
+  }
+
+  undoTo(checkpoint: number): void {
+    for (const { key, before } of this.journal.splice(checkpoint).reverse()) {
+      this.change(key, before);
+    }
+  }
+
+  nextKey(after: Nibbles, chargeSkip: () => void): Nibbles | undefined {
+    const written = this.firstSetAfter(after);
+    for (const key of this.parent.scan(after)) {
+      if (key === after) continue;
+      if (written !== undefined && written <= key) break;
+      if (this.writes.get(key) !== null) return key;
+      chargeSkip();
+    }
+    return written;
+  }
+
+  firstSetAfter(after: Nibbles): Nibbles | undefined {
+    this.sorted ??= [...this.writes.keys()].filter((key) => this.writes.get(key)).sort();
+    return this.sorted.at(countUpTo(this.sorted, after));
+  }
+
+  private change(key: Nibbles, value: Buffer | null | undefined): void {
+    if (this.sorted && Boolean(value) !== Boolean(this.writes.get(key))) {
+      const place = countUpTo(this.sorted, key);
+      if (value) this.sorted.splice(place, 0, key);
+      else this.sorted.splice(place - 1, 1);
+    }
+    if (value === undefined) this.writes.delete(key);
+    else this.writes.set(key, value);
+  }
+}
+
+/** How many of the sorted keys are at most `key`. */
+function countUpTo(sorted: Nibbles[], key: Nibbles): number {
+  let low = 0;
+  for (let high = sorted.length; low < high;) {
+    const middle = (low + high) >>> 1;
+    if (sorted[middle] <= key) low = middle + 1;
+    else high = middle;
+  }
+  return low;
+}

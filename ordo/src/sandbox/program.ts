@@ -1,0 +1,60 @@
+/** A compiled program, and the outcome of calling it (P8). */
+
+import { EMPTY } from "../codec/scale.js";
+import { Recent } from "../recent.js";
+import { digest } from "../trie/node.js";
+import type { Trie } from "../trie/trie.js";
+import { Abort } from "./host.js";
+import { Machine, type Call } from "./machine.js";
+import { Meter } from "./meter.js";
+import { Module } from "./module.js";
+import { CODE } from "./overlay.js";
+
+export interface Outcome {
+  aborted: boolean;
+  fuel: number;
+  output: Buffer;
+}
+
+/** By the hash of their code, so no fork or upgrade can make an entry stale. */
+const programs = new Recent<Program>(4);
+
+export class Program {
+  readonly module: Module;
+  private readonly compiled: WebAssembly.Module;
+  private machine: Machine | undefined;
+
+  /** Throws unless the code is a valid program. */
+  static of(code: Buffer): Program {
+    return programs.obtain(digest(code), () => new Program(code));
+  }
+
+  static inState(state: Trie): Program {
+    const code = state.find(CODE);
+    if (!code?.hashed) throw new Error("the state has no program at :code");
+    return programs.obtain(code.bytes, () => new Program(state.nodes.value(code)));
+  }
+
+  private constructor(code: Buffer) {
+    this.module = new Module(code);
+    this.compiled = new WebAssembly.Module(new Meter(this.module).write());
+  }
+
+  call(call: Call): Outcome {
+    const entry = this.module.entries.get(call.entry);
+    if (entry === undefined) throw new Error(`the program has no entry ${call.entry}`);
+    const machine = (this.machine ??= new Machine(this.module, this.compiled));
+    const checkpoint = call.state.checkpoint();
+    try {
+      const output = machine.run(call, entry);
+      return { aborted: false, fuel: machine.fuelUsed, output };
+    } catch (error) {
+      // Anything else, such as V8's RangeError for its own stack or memory, is a local fault (X6).
+      if (!(error instanceof Abort || error instanceof WebAssembly.RuntimeError)) throw error;
+      call.state.undoTo(checkpoint);
+      return { aborted: true, fuel: call.fuel, output: EMPTY };
+    } finally {
+      if (!machine.reusable) this.machine = undefined;
+    }
+  }
+}

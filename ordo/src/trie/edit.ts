@@ -1,0 +1,116 @@
+/** Writing a state: changed nodes are copied, changed in memory, and hashed once at the end. */
+
+import type { Hash } from "../codec/block.js";
+import { toHex } from "../codec/scale.js";
+import { digest, encodeNode, fromBinary, layout, nibbleAt, toBinary } from "./node.js";
+import type { Binary, Nibbles, Node, Value } from "./node.js";
+import { EMPTY_ROOT, EMPTY_TRIE, Nodes, Trie } from "./trie.js";
+
+/** The last write to each key, with null for a clear. */
+export type Writes = Map<Nibbles, Buffer | null>;
+
+/** A new state: its root, and the entries that it adds to its parent's. */
+export interface Update {
+  root: Hash;
+  entries: Map<Binary, Buffer>;
+}
+
+export interface Draft extends Node<Binary | Draft> {}
+
+export class Edit {
+  private readonly entries = new Map<Binary, Buffer>();
+
+  constructor(private readonly base: Trie) {}
+
+  apply(writes: Writes): Update {
+    let top: Draft | undefined = this.base.top && copy(this.base.top);
+    // Sets go first, so that a branch is merged only if it must be: a witness holds no more (X8).
+    for (const [key, value] of writes) {
+      if (value) top = this.set(top, key, 0, this.hold(value));
+    }
+    for (const [key, value] of writes) {
+      if (!value) top = top && this.clear(top, key, 0);
+    }
+    const root = top ? toHex(fromBinary(this.keep(this.encode(top)))) : EMPTY_ROOT;
+    return { root, entries: this.entries };
+  }
+
+  open(child: Binary | Draft): Draft {
+    return typeof child === "string" ? copy(this.base.nodes.child(child)) : child;
+  }
+
+  private set(node: Draft | undefined, key: Nibbles, at: number, value: Value): Draft {
+    if (!node) return { partial: key.slice(at), value, children: [] };
+    if (!key.startsWith(node.partial, at)) node = split(node, key, at);
+    at += node.partial.length;
+    if (at === key.length) {
+      node.value = value;
+      return node;
+    }
+    const nibble = nibbleAt(key, at);
+    const child = node.children[nibble];
+    node.children[nibble] = this.set(child ? this.open(child) : undefined, key, at + 1, value);
+    return node;
+  }
+
+  private clear(node: Draft, key: Nibbles, at: number): Draft | undefined {
+    if (!key.startsWith(node.partial, at)) return node;
+    at += node.partial.length;
+    if (at === key.length) {
+      node.value = undefined;
+    } else {
+      const nibble = nibbleAt(key, at);
+      const child = node.children[nibble];
+      if (child) node.children[nibble] = this.clear(this.open(child), key, at + 1);
+    }
+    const children = node.children.filter(Boolean).length;
+    if (node.value || children > 1) return node;
+    return children === 1 ? this.merge(node) : undefined;
+  }
+
+  /** A branch with no value and one child becomes part of that child's partial key (T1). */
+  merge(branch: Draft): Draft {
+    const nibble = branch.children.findIndex(Boolean);
+    const child = this.open(branch.children[nibble]!);
+    return { ...child, partial: branch.partial + nibble.toString(16) + child.partial };
+  }
+
+  private hold(value: Buffer): Value {
+    const hashed = value.length >= layout.hashedValueBytes;
+    return { hashed, bytes: hashed ? this.keep(value) : toBinary(value) };
+  }
+
+  private encode({ partial, value, children }: Draft): Buffer {
+    const references = children.map((child) => {
+      if (typeof child !== "object") return child;
+      const encoding = this.encode(child);
+      return encoding.length >= layout.hashedNodeBytes ? this.keep(encoding) : toBinary(encoding);
+    });
+    return encodeNode({ partial, value, children: references });
+  }
+
+  private keep(entry: Buffer): Binary {
+    const hash = digest(entry);
+    this.entries.set(hash, entry);
+    return hash;
+  }
+}
+
+function copy({ partial, value, children }: Node): Draft {
+  return { partial, value, children: children.slice() };
+}
+
+/** Puts a branch above `node`, where its partial key and the rest of `key` part ways. */
+function split(node: Draft, key: Nibbles, at: number): Draft {
+  let shared = 0;
+  while (node.partial[shared] === key[at + shared]) shared++;
+  const branch: Draft = { partial: node.partial.slice(0, shared), value: undefined, children: [] };
+  branch.children[nibbleAt(node.partial, shared)] = node;
+  node.partial = node.partial.slice(shared + 1);
+  return branch;
+}
+
+export function trieInMemory(pairs: Writes): Trie {
+  const { root, entries } = new Edit(EMPTY_TRIE).apply(pairs);
+  return new Trie(root, new Nodes((hash) => entries.get(hash)));
+}
