@@ -1,9 +1,11 @@
 package kestrel.consensus;
 
+import java.util.Comparator;
 import java.util.List;
 import kestrel.codec.BlockId;
 import kestrel.codec.Header;
 import kestrel.codec.Position;
+import kestrel.codec.ValidatorSet;
 import kestrel.codec.VoteKind;
 import kestrel.crypto.Key;
 
@@ -28,10 +30,30 @@ public record ConsensusStatus(
   public record KeyState(Key key, boolean member, boolean trusted, boolean voting) {}
 
   /** Who voted for what, most votes first, and who has not voted. */
-  public record RoundTally(VoteKind kind, List<Backing> targets, List<Key> missing) {}
+  public record RoundTally(VoteKind kind, List<Backing> targets, List<Key> missing) {
+    static RoundTally of(HeldVotes votes, VoteKind kind) {
+      Tally tally = votes.tally(votes.position().round(), kind);
+      ValidatorSet set = votes.set();
+      return new RoundTally(
+          kind,
+          tally.targets().stream()
+              .map(target -> new Backing(target.ballot().target(), target.size()))
+              .sorted(Comparator.comparingInt(Backing::members).reversed())
+              .toList(),
+          set.members().stream().filter(key -> !tally.hasVoted(set.indexOf(key))).toList());
+    }
+  }
 
   public record Backing(BlockId target, int members) {}
 
   /** {@code rejected} if the block, or an ancestor of it, is. */
-  public record Tip(Header header, BlockStatus status, boolean rejected) {}
+  public record Tip(Header header, BlockStatus status, boolean rejected) {
+    static List<Tip> allOf(BlockTree tree) {
+      return tree.blocks().stream()
+          .filter(block -> block.children.isEmpty() && !block.isFinalized())
+          .sorted(LiveBlock.BEST_FIRST)
+          .map(block -> new Tip(block.header, block.status, block.rejected != null))
+          .toList();
+    }
+  }
 }

@@ -1,0 +1,207 @@
+package kestrel.consensus;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import kestrel.codec.BlockId;
+import kestrel.codec.Header;
+import kestrel.crypto.Hash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * F and the live blocks, with their verdicts (B5) and the head (B6). Only moving F and giving a
+ * rejection cost time in proportion to the tree.
+ */
+final class BlockTree {
+  /** Parents come before their children, and F is first. */
+  private final Map<Hash, LiveBlock> blocks = new LinkedHashMap<>();
+
+  private final Map<Long, List<LiveBlock>> bySlot = new HashMap<>();
+  private final NavigableSet<LiveBlock> validTips = new TreeSet<>(LiveBlock.BEST_FIRST);
+  private final Set<LiveBlock> bodiless = new LinkedHashSet<>();
+  private final List<LiveBlock> changeBlocks = new ArrayList<>();
+  private final Deque<LiveBlock> executable = new ArrayDeque<>();
+  private LiveBlock finalized;
+  private LiveBlock bestVotable;
+  private boolean hasRejected;
+  private long version;
+
+  BlockTree(Checkpoint checkpoint) {
+    finalized = new LiveBlock(checkpoint.header(), checkpoint.set());
+    finalized.status = BlockStatus.VALID;
+    bestVotable = finalized;
+    index(finalized);
+  }
+
+  LiveBlock finalized() {
+    return finalized;
+  }
+
+  /** B6. */
+  LiveBlock head() {
+    return validTips.first();
+  }
+
+  LiveBlock bestVotable() {
+    return bestVotable;
+  }
+
+  /** The best valid block at or above a valid one. That is always a tip. */
+  LiveBlock bestValidAbove(LiveBlock base) {
+    for (LiveBlock tip : validTips) {
+      if (tip.isAtOrAbove(base)) {
+        return tip;
+      }
+    }
+    throw new IllegalStateException(base.header + " is not valid");
+  }
+
+  /** F, or a live block. */
+  @Nullable LiveBlock find(Hash hash) {
+    return blocks.get(hash);
+  }
+
+  /** The live block with this hash and number. */
+  @Nullable LiveBlock live(BlockId id) {
+    LiveBlock block = blocks.get(id.hash());
+    return block != null && block != finalized && block.number() == id.number() ? block : null;
+  }
+
+  Collection<LiveBlock> blocks() {
+    return blocks.values();
+  }
+
+  List<LiveBlock> inSlot(long slot) {
+    return bySlot.getOrDefault(slot, List.of());
+  }
+
+  Collection<LiveBlock> bodiless() {
+    return bodiless;
+  }
+
+  /** The live ones. */
+  List<LiveBlock> changeBlocks() {
+    return changeBlocks;
+  }
+
+  boolean hasRejected() {
+    return hasRejected;
+  }
+
+  /** Rises whenever a block becomes live or F moves. */
+  long version() {
+    return version;
+  }
+
+  LiveBlock add(Header header, LiveBlock parent) {
+    LiveBlock block = new LiveBlock(header, parent.nextAuthors);
+    block.linkTo(parent);
+    block.rejected = parent.rejected;
+    parent.children.add(block);
+    index(block);
+    return block;
+  }
+
+  void makeWhole(LiveBlock block) {
+    block.status = BlockStatus.WHOLE;
+    bodiless.remove(block);
+    if (block.parent().isValid()) {
+      executable.add(block);
+    }
+  }
+
+  /** B5: a whole block whose parent is valid. Each is given once. */
+  @Nullable LiveBlock takeExecutable() {
+    return executable.poll();
+  }
+
+  /** B5. A verdict on a block that is no longer live, or was not to be executed, is ignored. */
+  void giveVerdict(Hash hash, boolean valid) {
+    LiveBlock block = blocks.get(hash);
+    if (block == null || block.status != BlockStatus.WHOLE || !block.parent().isValid()) {
+      return;
+    }
+    executable.remove(block);
+    if (valid) {
+      accept(block);
+    } else {
+      reject(block);
+    }
+  }
+
+  /** Moves F, and returns the headers that are no longer live. */
+  List<Header> finalizeAt(LiveBlock target) {
+    List<LiveBlock> before = List.copyOf(blocks.values());
+    blocks.clear();
+    bySlot.clear();
+    validTips.clear();
+    bodiless.clear();
+    changeBlocks.clear();
+    hasRejected = false;
+    finalized = target;
+    bestVotable = target;
+    target.becomeFinalized();
+    index(target);
+    List<Header> left = new ArrayList<>();
+    for (LiveBlock block : before) {
+      if (block.number() > target.number() && blocks.containsKey(block.header.parentHash())) {
+        block.linkTo(block.parent());
+        index(block);
+      } else if (block != target) {
+        left.add(block.header);
+      }
+    }
+    executable.removeIf(block -> block == target || !blocks.containsKey(block.header.hash()));
+    return left;
+  }
+
+  private void accept(LiveBlock block) {
+    block.status = BlockStatus.VALID;
+    validTips.remove(block.parent());
+    validTips.add(block);
+    for (LiveBlock child : block.children) {
+      if (child.status == BlockStatus.WHOLE) {
+        executable.add(child);
+      }
+    }
+  }
+
+  private void reject(LiveBlock block) {
+    block.status = BlockStatus.REJECTED;
+    hasRejected = true;
+    Deque<LiveBlock> descendants = new ArrayDeque<>(List.of(block));
+    while (!descendants.isEmpty()) {
+      LiveBlock next = descendants.pop();
+      next.rejected = block;
+      descendants.addAll(next.children);
+    }
+  }
+
+  private void index(LiveBlock block) {
+    version++;
+    blocks.put(block.header.hash(), block);
+    bySlot.computeIfAbsent(block.header.slot(), _ -> new ArrayList<>(1)).add(block);
+    if (block.isVotable() && block.isBetterThan(bestVotable)) {
+      bestVotable = block;
+    }
+    if (block != finalized && block.header.announcement() != null) {
+      changeBlocks.add(block);
+    }
+    hasRejected |= block.rejected != null;
+    if (block.status == BlockStatus.HEADER) {
+      bodiless.add(block);
+    } else if (block.isValid()) {
+      validTips.remove(block.parent());
+      validTips.add(block);
+    }
+  }
+}

@@ -1,0 +1,359 @@
+package kestrel.consensus;
+
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import kestrel.codec.BlockId;
+import kestrel.codec.Header;
+import kestrel.codec.Heartbeat;
+import kestrel.codec.Position;
+import kestrel.codec.UnsealedHeader;
+import kestrel.codec.ValidatorSet;
+import kestrel.codec.Vote;
+import kestrel.codec.VoteKind;
+import kestrel.crypto.Hash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's consensus. A driver gives it inputs, which are only taken in; calls {@link #settle},
+ * which fires F9's rules; carries out the effects; and gives their answers as further inputs.
+ *
+ * <p>Signatures on votes and heartbeats must have been checked. Bodies stay with the driver. One
+ * thread owns all of it.
+ */
+public final class Consensus {
+  private final Header genesis;
+  private final long startedMillis;
+  private final Outbox outbox = new Outbox();
+  private final BlockTree tree;
+  private final Placement placement;
+  private final HeldVotes votes;
+  private final HeldHeartbeats heartbeats;
+  private final Writes writes;
+  private final OwnKeys keys;
+  private final Authoring authoring;
+  private final Finalizing finalizing;
+  private Voting voting;
+  private long nowMillis;
+  private boolean caughtUp;
+
+  public Consensus(Start start, Limits limits) {
+    Checkpoint checkpoint = start.finalized();
+    SavedRounds saved = start.rounds();
+    if (saved == null || saved.position().setId() != checkpoint.setId()) {
+      saved = new SavedRounds(new Position(checkpoint.setId(), 1), List.of());
+    }
+    genesis = start.genesis();
+    startedMillis = start.startedMillis();
+    nowMillis = startedMillis;
+    caughtUp = OwnKeys.isFresh(genesis.params(), 0, startedMillis);
+    tree = new BlockTree(checkpoint);
+    placement = new Placement(genesis, limits, tree, outbox);
+    votes = new HeldVotes(checkpoint.set(), saved.position(), limits, tree, placement, outbox);
+    heartbeats = new HeldHeartbeats(genesis.params(), votes, outbox);
+    writes = new Writes(checkpoint.header().number(), votes, placement, outbox);
+    keys = new OwnKeys(start, votes, heartbeats, writes);
+    authoring = new Authoring(genesis, tree, keys, outbox);
+    finalizing = new Finalizing(checkpoint, tree, votes, writes, outbox);
+    voting = new Voting(genesis.params(), tree, votes, keys);
+    votes(saved.votes());
+    keys.repeatLoggedVotes();
+  }
+
+  // Inputs.
+
+  /** Give the time before other inputs: S6 and S7 read it. */
+  public void tick(long nowMillis) {
+    this.nowMillis = nowMillis;
+  }
+
+  public void header(Header header) {
+    if (!isDiverged()) {
+      placement.receive(header);
+    }
+  }
+
+  /** The driver holds the body of a header that it has given. */
+  public void body(Hash hash) {
+    BlockStatus status = placement.statusOf(hash);
+    if (status == BlockStatus.WAITING || status == BlockStatus.HEADER) {
+      placement.receiveBody(hash);
+      writes.bodyArrived(hash);
+    }
+  }
+
+  public void votes(List<Vote> batch) {
+    hold(batch, false);
+  }
+
+  public void heartbeats(List<Heartbeat> batch) {
+    batch.forEach(heartbeat -> heartbeats.hold(heartbeat, nowMillis));
+  }
+
+  /** F8: it is ignored unless its target is live, so give it again once that is so. */
+  public void justification(ValidJustification justification) {
+    finalizing.receive(justification);
+  }
+
+  /** Exempts a justification's target and its ancestors from the {@link Limits}, for this round. */
+  public void want(BlockId target) {
+    placement.need(target.hash());
+  }
+
+  /** F10: drops the votes of those rounds above r+1 that are not wanted (N7). */
+  public void dropRoundsUnless(LongPredicate wanted) {
+    votes.dropFutureRoundsUnless(wanted);
+  }
+
+  // Answers to effects.
+
+  /** A local fault is no verdict, and is not reported here. */
+  public void executed(Hash hash, boolean valid) {
+    if (!isDiverged()) {
+      tree.giveVerdict(hash, valid);
+    }
+  }
+
+  public void built(UnsealedHeader header) {
+    authoring.built(header);
+  }
+
+  public void buildFailed() {
+    authoring.buildFailed();
+  }
+
+  public void persisted() {
+    writes.persisted();
+  }
+
+  public void signed(Signatures signatures) {
+    writes.signed();
+    hold(signatures.repeated(), true);
+    hold(signatures.cast(), true);
+    heartbeats(signatures.heartbeats());
+    for (Header header : signatures.sealed()) {
+      placement.need(header.hash());
+      header(header);
+      body(header.hash());
+    }
+  }
+
+  /** S3: answers a Persist or a Sign that failed. The node goes on as one without keys. */
+  public void signingFailed() {
+    keys.fail();
+    writes.signingFailed();
+  }
+
+  /** The second half of F9's Finalize. */
+  public void finalized() {
+    Position mark = finalizing.finish(placement);
+    Header block = checkpoint().header();
+    caughtUp |= OwnKeys.isFresh(genesis.params(), block.slot(), startedMillis);
+    keys.noteMark(block.slot(), mark);
+    if (block.announcement() != null) {
+      votes.enterSet(checkpoint());
+      heartbeats.clear();
+      voting = new Voting(genesis.params(), tree, votes, keys);
+      keys.repeatLoggedVotes();
+    }
+  }
+
+  // The rules.
+
+  /** Fires rules until none applies or a write must be waited for. */
+  public List<Effect> settle(long nowMillis) {
+    tick(nowMillis);
+    boolean fired;
+    do {
+      fired = fireRule();
+    } while (fired);
+    finalizing.raiseAlarms();
+    return takeEffects();
+  }
+
+  /**
+   * F9: fires the first rule that applies, and says whether one did. A driver that answers every
+   * effect before the next call gets exactly the spec's order; {@link #settle} is as late as F10
+   * allows.
+   */
+  public boolean fireRule() {
+    if (isDiverged()) {
+      return false;
+    }
+    return place() || (writes.isIdle() && (writes.flush() || fireLaterRule()));
+  }
+
+  private boolean fireLaterRule() {
+    return finalizing.mark()
+        || finalizing.diverge()
+        || finalizing.begin()
+        || voting.jump()
+        || keys.rejoin()
+        || keys.beat(checkpoint().header().slot(), nowMillis)
+        || keys.resume(nowMillis)
+        || authoring.author(nowMillis)
+        || voting.wake(nowMillis)
+        || voting.propose()
+        || voting.prevote(nowMillis)
+        || voting.precommit(nowMillis)
+        || voting.leave();
+  }
+
+  /** Rule 1, which never waits for the disk. Says whether it has asked for a verdict. */
+  private boolean place() {
+    placement.place(nowMillis);
+    LiveBlock block = tree.takeExecutable();
+    if (block != null && finalizing.willStayLive(block)) {
+      outbox.ask(new Effect.Execute(block.header));
+    }
+    return block != null;
+  }
+
+  private void hold(List<Vote> batch, boolean own) {
+    for (Vote vote : batch) {
+      if (!isDiverged() && votes.hold(vote, own)) {
+        keys.noteHeld(vote, nowMillis);
+      }
+    }
+  }
+
+  // Outputs.
+
+  public List<Effect> takeEffects() {
+    return outbox.takeEffects();
+  }
+
+  public List<News> takeNews() {
+    return outbox.takeNews();
+  }
+
+  /** When time alone may next make a rule apply: after now, and {@code Long.MAX_VALUE} if never. */
+  public long wakeMillis() {
+    if (isDiverged()) {
+      return Long.MAX_VALUE;
+    }
+    if (keys.isEmpty()) {
+      return placement.nextWindowMillis();
+    }
+    long resumeMillis = keys.resumeMillis(nowMillis);
+    return Math.min(
+        Math.min(placement.nextWindowMillis(), authoring.nextWindowMillis(nowMillis)),
+        Math.min(
+            voting.nextTimerMillis(nowMillis),
+            resumeMillis > nowMillis ? resumeMillis : Long.MAX_VALUE));
+  }
+
+  // Queries.
+
+  public Header genesis() {
+    return genesis;
+  }
+
+  /** F and the current set. It is always durable. */
+  public Checkpoint checkpoint() {
+    return finalizing.checkpoint();
+  }
+
+  public Header head() {
+    return tree.head().header;
+  }
+
+  public Position position() {
+    return votes.position();
+  }
+
+  /** S9. */
+  public boolean isCaughtUp() {
+    return caughtUp;
+  }
+
+  public boolean isDiverged() {
+    return finalizing.hasDiverged();
+  }
+
+  /** F's header, or a live, dead or waiting one. */
+  public @Nullable Header findHeader(Hash hash) {
+    return placement.findHeader(hash);
+  }
+
+  public BlockStatus statusOf(Hash hash) {
+    return placement.statusOf(hash);
+  }
+
+  /** The block of this number from F to the head. */
+  public @Nullable Header headChainAt(long number) {
+    LiveBlock block = tree.head().ancestorAt(number);
+    return block.number() == number ? block.header : null;
+  }
+
+  /** B2: the set that authors the children of F or of a live block. */
+  public @Nullable ValidatorSet authorsAfter(Hash hash) {
+    LiveBlock block = tree.find(hash);
+    return block == null ? null : block.nextAuthors;
+  }
+
+  /** The sets that valid blocks above F announce (N5). */
+  public List<ValidatorSet> announcedSets() {
+    return tree.changeBlocks().stream()
+        .filter(LiveBlock::isValid)
+        .map(block -> block.nextAuthors)
+        .toList();
+  }
+
+  /** Whether the vote is worth checking. */
+  public boolean wouldHold(Vote vote) {
+    return !isDiverged() && votes.wouldHold(vote);
+  }
+
+  public boolean wouldHold(Heartbeat heartbeat) {
+    return heartbeats.wouldHold(heartbeat, nowMillis);
+  }
+
+  /** One round of the current set, by kind and target. */
+  public List<TargetVotes> heldVotes(long round) {
+    return votes.targets(round);
+  }
+
+  public List<Heartbeat> heldHeartbeats() {
+    return heartbeats.all();
+  }
+
+  /** N6: the targets of held votes, and the parents of waiting headers, that are not held. */
+  public List<BlockId> missingHeaders() {
+    return Stream.concat(votes.named().stream(), placement.missingParents().stream())
+        .filter(id -> id.number() > tree.finalized().number() && findHeader(id.hash()) == null)
+        .distinct()
+        .toList();
+  }
+
+  /** N6: live blocks without a body, parents first. */
+  public List<Header> missingBodies(int max) {
+    return tree.bodiless().stream().limit(max).map(block -> block.header).toList();
+  }
+
+  /** The position with the votes of every held round, which is what C5's restart keeps. */
+  public SavedRounds allHeldRounds() {
+    return votes.save(Long.MAX_VALUE);
+  }
+
+  public List<Header> liveAndDeadHeaders() {
+    Stream<Header> live = tree.blocks().stream().skip(1).map(block -> block.header);
+    return Stream.concat(live, placement.deadHeaders().stream()).toList();
+  }
+
+  /** Takes time in proportion to the tree and the set, so it is not for every input. */
+  public ConsensusStatus status() {
+    return new ConsensusStatus(
+        head(),
+        checkpoint(),
+        position(),
+        caughtUp,
+        isDiverged(),
+        !keys.hasFailed() && !isDiverged(),
+        keys.states(),
+        List.of(
+            ConsensusStatus.RoundTally.of(votes, VoteKind.PREVOTE),
+            ConsensusStatus.RoundTally.of(votes, VoteKind.PRECOMMIT)),
+        ConsensusStatus.Tip.allOf(tree));
+  }
+}

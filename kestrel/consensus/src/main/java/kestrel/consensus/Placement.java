@@ -1,0 +1,292 @@
+package kestrel.consensus;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import kestrel.codec.BlockId;
+import kestrel.codec.Header;
+import kestrel.codec.Schedule;
+import kestrel.codec.ValidatorSet;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import org.jspecify.annotations.Nullable;
+
+/** B4: takes headers in, and decides whether each waits, is dead, is live, or is discarded. */
+final class Placement {
+  /** An unexecuted block may announce any keys, so strangers share one allowance a slot. */
+  private static final int ALLOWANCES_FOR_STRANGERS = 8;
+
+  private final Header genesis;
+  private final Limits limits;
+  private final BlockTree tree;
+  private final Outbox outbox;
+  private final WaitingHeaders waiting;
+  private final Shelf dead;
+
+  /** What votes and justifications name, whether held or not. */
+  private final Set<Hash> named = new LinkedHashSet<>();
+
+  /** The named, and their ancestors as far as those are waiting or dead. */
+  private final Set<Hash> needed = new HashSet<>();
+
+  private final Map<Hash, BlockId> missingParents = new LinkedHashMap<>();
+  private long deadVersion;
+
+  Placement(Header genesis, Limits limits, BlockTree tree, Outbox outbox) {
+    this.genesis = genesis;
+    this.limits = limits;
+    this.tree = tree;
+    this.outbox = outbox;
+    this.waiting = new WaitingHeaders(genesis.params(), limits.headerBytes());
+    this.dead = new Shelf(limits.headerBytes());
+  }
+
+  @Nullable Header findHeader(Hash hash) {
+    LiveBlock block = tree.find(hash);
+    return block != null ? block.header : findUnchecked(hash);
+  }
+
+  BlockStatus statusOf(Hash hash) {
+    LiveBlock block = tree.find(hash);
+    if (block != null) {
+      return block.status;
+    }
+    if (dead.find(hash) != null) {
+      return BlockStatus.DEAD;
+    }
+    return waiting.find(hash) != null ? BlockStatus.WAITING : BlockStatus.UNKNOWN;
+  }
+
+  /** F3: the block that a vote for this target stands for, if any yet. */
+  @Nullable LiveBlock standIn(BlockId target) {
+    Header lost = dead.find(target.hash());
+    if (target.number() <= tree.finalized().number()
+        || (lost != null && lost.number() == target.number())) {
+      return tree.finalized();
+    }
+    LiveBlock block = tree.live(target);
+    return block == null ? null : block.highestVotable();
+  }
+
+  /** Rises whenever {@link #standIn}, or the shape of the tree, may have changed. */
+  long version() {
+    return tree.version() + deadVersion;
+  }
+
+  List<Header> deadHeaders() {
+    return dead.headers();
+  }
+
+  Collection<BlockId> missingParents() {
+    return missingParents.values();
+  }
+
+  long nextWindowMillis() {
+    return waiting.nextWindowMillis();
+  }
+
+  void receive(Header header) {
+    if (header.number() <= tree.finalized().number() || findHeader(header.hash()) != null) {
+      return;
+    }
+    waiting.add(header);
+    missingParents.remove(header.hash());
+    if (needed.contains(header.hash())) {
+      needChain(header.parentHash());
+    }
+  }
+
+  void receiveBody(Hash hash) {
+    LiveBlock block = tree.find(hash);
+    if (block == null) {
+      waiting.makeWhole(hash);
+    } else if (block.status == BlockStatus.HEADER) {
+      tree.makeWhole(block);
+      outbox.tell(new News.BlockWhole(block.header));
+    }
+  }
+
+  /** Exempts a block and its ancestors from the limits. */
+  void need(Hash hash) {
+    named.add(hash);
+    needChain(hash);
+  }
+
+  void needOnly(Collection<Hash> hashes) {
+    named.clear();
+    needed.clear();
+    hashes.forEach(this::need);
+  }
+
+  /** Applies B4 wherever it now applies. */
+  void place(long nowMillis) {
+    for (Header next = waiting.takeDue(nowMillis);
+        next != null;
+        next = waiting.takeDue(nowMillis)) {
+      place(next, nowMillis);
+    }
+    if (waiting.isOverfull() || dead.isOverfull()) {
+      trim();
+    }
+  }
+
+  /** F has moved. Blocks leave the tree only for cases 1 and 2, so those above F are dead. */
+  void afterFinalizing(List<Header> noLongerLive) {
+    long number = tree.finalized().number();
+    dead.headers().stream().filter(header -> header.number() <= number).forEach(dead::remove);
+    noLongerLive.stream().filter(header -> header.number() > number).forEach(dead::add);
+    missingParents.clear();
+    waiting.lookAgain(waiting.headers());
+  }
+
+  private void place(Header header, long nowMillis) {
+    LiveBlock parent = tree.find(header.parentHash());
+    if (header.number() <= tree.finalized().number()) {
+      leave(header);
+    } else if (isOnDeadFork(header)) {
+      leave(header);
+      dead.add(header);
+      deadVersion++;
+      waiting.lookAgain(waiting.childrenOf(header.hash()));
+    } else if (parent == null) {
+      noteMissingParent(header);
+    } else if (!Schedule.passes(genesis, parent.nextAuthors, parent.header, header)) {
+      leave(header);
+    } else if (!hasOpened(header, nowMillis)) {
+      waiting.lookAgainAtWindow(header);
+    } else {
+      admit(header, parent, nowMillis);
+    }
+  }
+
+  private boolean isOnDeadFork(Header header) {
+    Header finalized = tree.finalized().header;
+    Header deadParent = dead.find(header.parentHash());
+    return (header.number() == finalized.number() + 1
+            && !header.parentHash().equals(finalized.hash()))
+        || (deadParent != null && header.number() == deadParent.number() + 1);
+  }
+
+  private boolean hasOpened(Header header, long nowMillis) {
+    return genesis.params().windowMillis(header.slot(), header.rank()) <= nowMillis;
+  }
+
+  private void noteMissingParent(Header header) {
+    Header parent = waiting.find(header.parentHash());
+    if (parent != null) {
+      // The parent may be one block too many from its author, which a child can speak for.
+      if (tree.find(parent.parentHash()) != null) {
+        waiting.lookAgain(List.of(parent));
+      }
+    } else if (dead.find(header.parentHash()) == null) {
+      missingParents.put(
+          header.parentHash(), new BlockId(header.parentHash(), header.number() - 1));
+    }
+  }
+
+  /**
+   * An author's blocks beyond its allowance go on waiting, unless a vote needs them or a block
+   * within its own author's allowance builds on them.
+   */
+  private void admit(Header header, LiveBlock parent, long nowMillis) {
+    if (needed.contains(header.hash()) || isWithinAllowance(header, parent.nextAuthors)) {
+      makeLive(header, parent);
+      return;
+    }
+    ValidatorSet authors = Objects.requireNonNullElse(header.announcement(), parent.nextAuthors);
+    for (Header child : waiting.childrenOf(header.hash())) {
+      if (hasOpened(child, nowMillis)
+          && Schedule.passes(genesis, authors, header, child)
+          && isWithinAllowance(child, authors)) {
+        makeLive(child, makeLive(header, parent));
+        return;
+      }
+    }
+  }
+
+  private boolean isWithinAllowance(Header header, ValidatorSet authors) {
+    List<LiveBlock> rivals = tree.inSlot(header.slot());
+    if (rivals.size() < limits.blocksPerAuthor()) {
+      return true;
+    }
+    Key author = authorOf(header, authors);
+    return blocksBy(author, header.slot()).size() < limits.blocksPerAuthor()
+        && (tree.finalized().nextAuthors.contains(author)
+            || rivals.size() < limits.blocksPerAuthor() * ALLOWANCES_FOR_STRANGERS);
+  }
+
+  private LiveBlock makeLive(Header header, LiveBlock parent) {
+    if (!tree.inSlot(header.slot()).isEmpty()) {
+      Key author = authorOf(header, parent.nextAuthors);
+      List<Header> earlier = blocksBy(author, header.slot());
+      if (earlier.size() == 1) {
+        outbox.ask(
+            new Effect.Equivocated(new Evidence.DoubleBlock(author, earlier.getFirst(), header)));
+      }
+    }
+    boolean whole = waiting.isWhole(header);
+    leave(header);
+    LiveBlock block = tree.add(header, parent);
+    waiting.lookAgain(waiting.childrenOf(header.hash()));
+    if (whole) {
+      receiveBody(header.hash());
+    }
+    return block;
+  }
+
+  private List<Header> blocksBy(Key author, long slot) {
+    return tree.inSlot(slot).stream()
+        .filter(block -> !block.isFinalized())
+        .filter(block -> authorOf(block.header, block.parent().nextAuthors).equals(author))
+        .map(block -> block.header)
+        .toList();
+  }
+
+  private Key authorOf(Header header, ValidatorSet authors) {
+    return Schedule.authors(genesis, authors, header.slot()).get(header.rank());
+  }
+
+  private void leave(Header header) {
+    waiting.remove(header);
+    if (waiting.childrenOf(header.parentHash()).isEmpty()) {
+      missingParents.remove(header.parentHash());
+    }
+  }
+
+  private @Nullable Header findUnchecked(Hash hash) {
+    Header header = waiting.find(hash);
+    return header != null ? header : dead.find(hash);
+  }
+
+  private void needChain(Hash tip) {
+    Hash hash = tip;
+    while (needed.add(hash)) {
+      Header header = findUnchecked(hash);
+      if (header == null) {
+        return;
+      }
+      if (waiting.find(hash) != null && tree.find(header.parentHash()) != null) {
+        waiting.lookAgain(List.of(header));
+      }
+      hash = header.parentHash();
+    }
+  }
+
+  private void trim() {
+    waiting.trim(needed);
+    dead.trim(needed);
+    deadVersion++;
+    needOnly(List.copyOf(named));
+    missingParents.clear();
+    for (Header header : waiting.headers()) {
+      if (tree.find(header.parentHash()) == null) {
+        noteMissingParent(header);
+      }
+    }
+  }
+}
