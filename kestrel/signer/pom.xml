@@ -26,5 +26,9 @@
       <groupId>org.tessera</groupId>
       <artifactId>kestrel-consensus</artifactId>
     </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
   </dependencies>
 </project>

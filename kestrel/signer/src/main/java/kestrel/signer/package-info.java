@@ -1,2 +1,12 @@
-/** Keys and the signing log: the only module that can sign. */
+/**
+ * Keys and the signing log: the only module that can sign.
+ *
+ * <p>A validator that signs two votes for one round, or two blocks for one slot, is faulty. So
+ * {@link kestrel.signer.Signer} checks each order against the key's log, whatever consensus
+ * believes, and has the log synced before a signature leaves (S3, S4).
+ *
+ * <p>A log restored from a backup looks just like a current one. The {@code Mirror}, a second note
+ * of the latest vote kept in another place, shows the difference (S10). {@link
+ * kestrel.signer.SigningLogs} holds both, and is also what an operator's commands act on (S11).
+ */
 package kestrel.signer;

@@ -1,0 +1,140 @@
+package kestrel.signer;
+
+import java.util.List;
+import java.util.stream.Stream;
+import kestrel.codec.Ballot;
+import kestrel.codec.BlockId;
+import kestrel.codec.DecodeException;
+import kestrel.codec.Encodable;
+import kestrel.codec.Position;
+import kestrel.codec.Reader;
+import kestrel.codec.VoteKind;
+import kestrel.codec.Writer;
+import kestrel.consensus.KeyLog;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Logs as they are stored, and as they move between nodes in S11's file. */
+public record History(Hash genesisHash, List<Entry> logs) implements Encodable {
+  private static final String FORMAT = "tessera-history-1";
+
+  /** A log, and whether it was exported, after which its node signs nothing with the key. */
+  public record Entry(KeyLog log, boolean retired) implements Encodable {
+    static Entry read(Reader in) {
+      KeyLog log =
+          new KeyLog(
+              in.key(),
+              in.bool(),
+              in.u64(),
+              new Position(in.u64(), in.u64()),
+              in.list(Ballot::read));
+      return new Entry(log, in.bool());
+    }
+
+    @Override
+    public void write(Writer out) {
+      out.key(log.key()).bool(log.trusted()).u64(log.lastSlot()).put(log.floor());
+      out.list(log.votes(), Writer::put).bool(retired);
+    }
+
+    /**
+     * @throws IllegalArgumentException if it is not a log in S11's form
+     */
+    public static Entry fromJson(JsonNode json) {
+      try {
+        KeyLog log =
+            new KeyLog(
+                Key.fromHex(json.required("key").stringValue()),
+                json.required("trusted").booleanValue(),
+                number(json, "last_slot", 0, 48),
+                position(json.required("floor"), 0),
+                items(json, "votes").map(Entry::ballot).toList());
+        return new Entry(log, json.path("retired").booleanValue(false));
+      } catch (JacksonException | DecodeException e) {
+        throw new IllegalArgumentException("a log is malformed: " + e.getMessage(), e);
+      }
+    }
+
+    public ObjectNode toJson() {
+      ObjectNode json = JsonNodeFactory.instance.objectNode().put("key", log.key().toString());
+      json.put("trusted", log.trusted()).put("retired", retired).put("last_slot", log.lastSlot());
+      put(json.putObject("floor"), log.floor());
+      ArrayNode votes = json.putArray("votes");
+      for (Ballot vote : log.votes()) {
+        put(votes.addObject(), vote.position())
+            .put("kind", vote.kind().tag())
+            .put("hash", vote.target().hash().toString())
+            .put("number", vote.target().number());
+      }
+      return json;
+    }
+
+    private static Ballot ballot(JsonNode json) {
+      Hash hash = Hash.fromHex(json.required("hash").stringValue());
+      return new Ballot(
+          position(json, 1),
+          VoteKind.fromTag(json.required("kind").intValue()),
+          new BlockId(hash, number(json, "number", 0, 32)));
+    }
+
+    private static Position position(JsonNode json, long leastRound) {
+      return new Position(number(json, "set", 0, 49), number(json, "round", leastRound, 48));
+    }
+
+    private static ObjectNode put(ObjectNode json, Position position) {
+      return json.put("set", position.setId()).put("round", position.round());
+    }
+
+    private static long number(JsonNode json, String field, long least, int bits) {
+      long value = json.required(field).longValue();
+      if (value < least || value >>> bits != 0) {
+        throw new IllegalArgumentException("a log's " + field + " cannot be " + value);
+      }
+      return value;
+    }
+  }
+
+  static History read(Reader in) {
+    in.expect(new Writer().ascii(FORMAT).toBytes(), FORMAT);
+    return new History(in.hash(), in.list(Entry::read));
+  }
+
+  @Override
+  public void write(Writer out) {
+    out.ascii(FORMAT).hash(genesisHash).list(logs, Writer::put);
+  }
+
+  public static History fromJson(String text) throws SignerException {
+    try {
+      JsonNode json = JsonMapper.shared().readTree(text);
+      if (!FORMAT.equals(json.required("format").stringValue())) {
+        throw new IllegalArgumentException("its format is " + json.get("format"));
+      }
+      return new History(
+          Hash.fromHex(json.required("genesis").stringValue()),
+          items(json, "logs").map(Entry::fromJson).toList());
+    } catch (JacksonException | IllegalArgumentException e) {
+      throw new SignerException("this is not a " + FORMAT + " file: " + e.getMessage(), e);
+    }
+  }
+
+  public String toJson() {
+    ObjectNode json = JsonNodeFactory.instance.objectNode();
+    json.put("format", FORMAT).put("genesis", genesisHash.toString());
+    json.putArray("logs").addAll(logs.stream().map(Entry::toJson).toList());
+    return json.toPrettyString() + "\n";
+  }
+
+  private static Stream<JsonNode> items(JsonNode json, String field) {
+    if (!json.required(field).isArray()) {
+      throw new IllegalArgumentException(field + " must be a list");
+    }
+    return json.required(field).valueStream();
+  }
+}

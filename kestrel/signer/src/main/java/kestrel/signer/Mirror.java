@@ -1,0 +1,110 @@
+package kestrel.signer;
+
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import kestrel.codec.DecodeException;
+import kestrel.codec.Position;
+import kestrel.codec.Reader;
+import kestrel.codec.Writer;
+import kestrel.consensus.KeyLog;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * S10: each key's highest vote, kept outside the data folder.
+ *
+ * <p>Many nodes may share the folder. Each writes one file, named after its chain and its keys, so
+ * that a batch is one sync; and reads them all, so that adding a key does not lose the others'.
+ */
+final class Mirror {
+  private static final String SUFFIX = ".mirror";
+
+  private final RecordFile file;
+  private final Map<Key, Reach> reached = new TreeMap<>();
+
+  Mirror(Disk disk, Hash genesisHash, Collection<Key> keys) throws IOException {
+    String chain = shortName(genesisHash) + "-";
+    Hash keysHash = Hash.of(new Writer().list(new TreeSet<>(keys), Writer::key).toBytes());
+    String name = chain + shortName(keysHash) + SUFFIX;
+    file = new RecordFile(disk, name);
+    for (String other : disk.names()) {
+      if (other.startsWith(chain) && other.endsWith(SUFFIX)) {
+        boolean readable = load(new RecordFile(disk, other), keys);
+        if (!readable && other.equals(name)) {
+          // Another file's word on these keys may be out of date.
+          reached.clear();
+          return;
+        }
+      }
+    }
+  }
+
+  /** Null if the key's mirror is missing or unreadable. */
+  @Nullable Reach find(Key key) {
+    return reached.get(key);
+  }
+
+  /** Makes sure that each log has a mirror, and that none is behind. */
+  void rewrite(Collection<KeyLog> logs) throws IOException {
+    raiseInMemory(logs);
+    file.rewrite(encode(reached));
+  }
+
+  void raise(Collection<KeyLog> logs) throws IOException {
+    Map<Key, Reach> raised = raiseInMemory(logs);
+    if (!raised.isEmpty()) {
+      file.append(encode(raised), () -> encode(reached));
+    }
+  }
+
+  private Map<Key, Reach> raiseInMemory(Collection<KeyLog> logs) {
+    Map<Key, Reach> raised = new TreeMap<>();
+    for (KeyLog log : logs) {
+      Reach before = reached.get(log.key());
+      Reach now = Reach.recordedIn(log);
+      if (before == null || now.isAheadOf(before)) {
+        raised.put(log.key(), now);
+      }
+    }
+    reached.putAll(raised);
+    return raised;
+  }
+
+  private boolean load(RecordFile source, Collection<Key> keys) {
+    try {
+      List<byte[]> records = Objects.requireNonNullElse(source.read(), List.of());
+      for (byte[] record : records) {
+        for (Map.Entry<Key, Reach> entry : Reader.decode(record, in -> in.list(Mirror::read))) {
+          if (keys.contains(entry.getKey())) {
+            reached.merge(entry.getKey(), entry.getValue(), Reach::max);
+          }
+        }
+      }
+      return !records.isEmpty();
+    } catch (IOException | DecodeException unreadable) {
+      return false;
+    }
+  }
+
+  private static Map.Entry<Key, Reach> read(Reader in) {
+    return Map.entry(in.key(), new Reach(new Position(in.u64(), in.u64()), in.u8()));
+  }
+
+  private static byte[] encode(Map<Key, Reach> entries) {
+    return new Writer()
+        .list(
+            entries.entrySet(),
+            (out, e) -> out.key(e.getKey()).put(e.getValue().position()).u8(e.getValue().stage()))
+        .toBytes();
+  }
+
+  private static String shortName(Hash hash) {
+    return hash.toString().substring(2, 26);
+  }
+}

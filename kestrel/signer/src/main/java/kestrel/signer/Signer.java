@@ -1,0 +1,172 @@
+package kestrel.signer;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import kestrel.codec.Ballot;
+import kestrel.codec.Header;
+import kestrel.codec.Heartbeat;
+import kestrel.codec.Position;
+import kestrel.codec.UnsealedHeader;
+import kestrel.codec.Vote;
+import kestrel.codec.wire.Hello;
+import kestrel.consensus.KeyLog;
+import kestrel.consensus.Order;
+import kestrel.consensus.Signatures;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
+import kestrel.crypto.SigningKey;
+import org.jspecify.annotations.Nullable;
+
+/** Holds the secret keys, and signs only what their logs allow. One thread uses it at a time. */
+public final class Signer implements AutoCloseable {
+  private final Map<Key, SigningKey> secrets;
+  private final SigningLogs logs;
+  private @Nullable SignerException failure;
+
+  private Signer(Map<Key, SigningKey> secrets, SigningLogs logs) {
+    this.secrets = secrets;
+    this.logs = logs;
+  }
+
+  /** Locks the logs and applies S10. The time S2 calls "since" is when this returns. */
+  public static Signer open(
+      Hash genesisHash, List<byte[]> seeds, Disk logDisk, Disk mirrorDisk, boolean autoResume)
+      throws SignerException {
+    Map<Key, SigningKey> secrets = new TreeMap<>();
+    seeds.stream().map(SigningKey::fromSeed).forEach(secret -> secrets.put(secret.key(), secret));
+    return new Signer(
+        secrets, SigningLogs.open(genesisHash, secrets.keySet(), logDisk, mirrorDisk, autoResume));
+  }
+
+  /** The public key of a seed. */
+  public static Key keyOf(byte[] seed) {
+    return SigningKey.fromSeed(seed).key();
+  }
+
+  /** The logs of the keys that may sign, for consensus to start from. */
+  public List<KeyLog> logs() {
+    return logs.active();
+  }
+
+  /** What opening the logs found that the operator should hear of. */
+  public List<String> warnings() {
+    return logs.warnings();
+  }
+
+  /**
+   * Checks every order, makes all their changes durable together, and only then signs.
+   *
+   * @throws SignerException if any order is refused, which changes nothing; or if a write fails,
+   *     after which every call throws
+   */
+  public Signatures carryOut(List<Order> orders) throws SignerException {
+    requireWorking();
+    Map<Key, KeyLog> changed = new TreeMap<>();
+    for (Order order : orders) {
+      KeyLog before = changed.getOrDefault(order.key(), activeLog(order.key()));
+      String objection = objectionTo(order, before);
+      if (objection != null) {
+        throw new SignerException("refused " + order + ": " + objection);
+      }
+      KeyLog after = before.after(order);
+      if (!after.equals(before)) {
+        changed.put(order.key(), after);
+      }
+    }
+    if (!changed.isEmpty()) {
+      record(changed.values());
+    }
+    return sign(orders);
+  }
+
+  /** N3: each key's word that it runs on the node with this identity, in key order. */
+  public List<Hello.Proof> peerProofs(Key identity) throws SignerException {
+    requireWorking();
+    byte[] message = Hello.Proof.message(logs.genesisHash(), identity);
+    return logs().stream()
+        .map(log -> new Hello.Proof(log.key(), sign(log.key(), message)))
+        .toList();
+  }
+
+  @Override
+  public void close() throws SignerException {
+    failure = new SignerException("the signer is closed");
+    logs.close();
+  }
+
+  private void requireWorking() throws SignerException {
+    if (failure != null) {
+      throw new SignerException(
+          "signing has stopped until a restart: " + failure.getMessage(), failure);
+    }
+  }
+
+  private KeyLog activeLog(Key key) throws SignerException {
+    if (!secrets.containsKey(key) || logs.entry(key).retired()) {
+      throw new SignerException("refused to sign with " + key + ", which is unknown or retired");
+    }
+    return logs.entry(key).log();
+  }
+
+  private @Nullable String objectionTo(Order order, KeyLog log) {
+    return switch (order) {
+      case Order.Cast _, Order.Beat _ when !log.trusted() -> "the log is untrusted";
+      case Order.Cast(_, Ballot vote) when !log.maySign(vote.position(), vote.kind()) ->
+          "the log has such a vote, or a later one (S3)";
+      case Order.Cast(_, Ballot vote) when logs.mayHaveForgotten(log, vote) ->
+          "the mirror has such a vote, or a later one (S10)";
+      case Order.Repeat(_, Ballot vote) when !log.votes().contains(vote) ->
+          "the log has no such vote";
+      case Order.Seal(_, UnsealedHeader header) when header.slot() <= log.lastSlot() ->
+          "the key has authored in slot " + log.lastSlot() + " (S4)";
+      default -> null;
+    };
+  }
+
+  /** After a failed sync nobody knows what the disk holds, so there is no second try. */
+  private void record(Collection<KeyLog> changed) throws SignerException {
+    failure = new SignerException("a write was interrupted");
+    try {
+      logs.record(changed);
+    } catch (SignerException e) {
+      failure = e;
+      throw e;
+    }
+    failure = null;
+  }
+
+  private Signatures sign(List<Order> orders) {
+    List<Vote> cast = new ArrayList<>();
+    List<Vote> repeated = new ArrayList<>();
+    List<Header> sealed = new ArrayList<>();
+    List<Heartbeat> heartbeats = new ArrayList<>();
+    for (Order order : orders) {
+      switch (order) {
+        case Order.Cast(Key key, Ballot ballot) -> cast.add(vote(key, ballot));
+        case Order.Repeat(Key key, Ballot ballot) -> repeated.add(vote(key, ballot));
+        case Order.Seal(Key key, UnsealedHeader header) ->
+            sealed.add(header.seal(sign(key, header.sealMessage())));
+        case Order.Beat(Key key, Position position, long slot) -> {
+          byte[] message = Heartbeat.message(logs.genesisHash(), position, slot);
+          heartbeats.add(new Heartbeat(position, slot, key, sign(key, message)));
+        }
+        case Order.Trust _, Order.Distrust _ -> {}
+      }
+    }
+    return new Signatures(cast, repeated, sealed, heartbeats);
+  }
+
+  private Vote vote(Key key, Ballot ballot) {
+    return new Vote(ballot, key, sign(key, ballot.encode()));
+  }
+
+  private Signature sign(Key key, byte[] message) {
+    return requireNonNull(secrets.get(key)).sign(message);
+  }
+}

@@ -1,0 +1,278 @@
+package kestrel.signer;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import kestrel.codec.Ballot;
+import kestrel.codec.DecodeException;
+import kestrel.codec.Position;
+import kestrel.codec.Reader;
+import kestrel.consensus.KeyLog;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable logs of one node's keys (S1) with their mirror (S10), and an operator's commands on
+ * them (S11). It holds no secret. Opening it takes the lock, so the commands need the node stopped.
+ *
+ * <p>Damage to the newest change looks like a write torn by a power cut, and is dropped like one.
+ * That is safe because a lost vote shows in the mirror, a lost slot is no longer fresh (S4), and a
+ * change that takes trust away is always written as a snapshot.
+ */
+public final class SigningLogs implements AutoCloseable {
+  static final String FILE = "signing.log";
+
+  private final Hash genesisHash;
+  private final Set<Key> keys;
+  private final Disk disk;
+  private final RecordFile file;
+  private final Mirror mirror;
+  private final Map<Key, History.Entry> entries = new TreeMap<>();
+  private final List<String> warnings = new ArrayList<>();
+
+  private SigningLogs(Hash genesisHash, Set<Key> keys, Disk disk, Disk mirrorDisk)
+      throws IOException {
+    this.genesisHash = genesisHash;
+    this.keys = keys;
+    this.disk = disk;
+    this.file = new RecordFile(disk, FILE);
+    this.mirror = new Mirror(mirrorDisk, genesisHash, keys);
+  }
+
+  /** Locks the logs, creates those that are missing, and applies S10. */
+  public static SigningLogs open(
+      Hash genesisHash, Collection<Key> keys, Disk disk, Disk mirrorDisk, boolean autoResume)
+      throws SignerException {
+    try {
+      if (!disk.lock()) {
+        throw new SignerException(
+            "another process has locked the signing log in " + disk + "; stop it first");
+      }
+      try {
+        SigningLogs logs = new SigningLogs(genesisHash, new TreeSet<>(keys), disk, mirrorDisk);
+        logs.load();
+        logs.keys.forEach(key -> logs.checkAtStart(key, autoResume));
+        logs.rewrite();
+        return logs;
+      } catch (IOException | SignerException e) {
+        disk.close();
+        throw e;
+      }
+    } catch (IOException e) {
+      throw new SignerException(
+          "cannot open the signing log in " + disk + " or its mirror in " + mirrorDisk + ": " + e,
+          e);
+    }
+  }
+
+  /** The logs of the keys that may sign: those that are not retired. */
+  public List<KeyLog> active() {
+    return own().filter(entry -> !entry.retired()).map(History.Entry::log).toList();
+  }
+
+  /** What opening found that the operator should hear of, a sentence each. */
+  public List<String> warnings() {
+    return List.copyOf(warnings);
+  }
+
+  /** S11: durably retires the keys, and then gives their history. */
+  public History export() throws SignerException {
+    replace(own().map(entry -> new History.Entry(entry.log(), true)).toList());
+    return new History(genesisHash, own().toList());
+  }
+
+  /** S11. Every key in the file must be one of this node's, or its mirror could not be checked. */
+  public void importHistory(History history) throws SignerException {
+    if (!history.genesisHash().equals(genesisHash)) {
+      throw new SignerException("the history is of another chain, " + history.genesisHash());
+    }
+    Map<Key, History.Entry> merged = new TreeMap<>();
+    for (History.Entry theirs : history.logs()) {
+      Key key = theirs.log().key();
+      if (!keys.contains(key)) {
+        throw new SignerException("this node does not have the key " + key + "; add it first");
+      }
+      KeyLog ours = merged.getOrDefault(key, entry(key)).log();
+      merged.put(key, new History.Entry(merge(ours, theirs), false));
+    }
+    replace(merged.values());
+  }
+
+  /**
+   * S10's explicit command, which can cause double signing; it is also how a key that was just
+   * generated gets its trusted log (S1). The floor rises over whatever only the mirror remembers.
+   */
+  public void trust(Collection<Key> trusted) throws SignerException {
+    List<History.Entry> changed = new ArrayList<>();
+    for (Key key : trusted) {
+      KeyLog log = entry(key).log();
+      Position floor = isBehindMirror(log) ? mirrored(key).position() : log.floor();
+      changed.add(new History.Entry(log.withFloor(floor).withTrust(true), entry(key).retired()));
+    }
+    replace(changed);
+  }
+
+  /** C5: puts logs in place as they are. */
+  public void install(Collection<KeyLog> logs) throws SignerException {
+    replace(logs.stream().map(log -> new History.Entry(log, false)).toList());
+  }
+
+  @Override
+  public void close() throws SignerException {
+    try {
+      disk.close();
+    } catch (IOException e) {
+      throw new SignerException("cannot unlock the signing log in " + disk + ": " + e, e);
+    }
+  }
+
+  Hash genesisHash() {
+    return genesisHash;
+  }
+
+  History.Entry entry(Key key) {
+    return requireNonNull(entries.get(key), "no log for this key");
+  }
+
+  /** Whether this vote, or a later one, was signed by a run that only the mirror remembers. */
+  boolean mayHaveForgotten(KeyLog log, Ballot vote) {
+    return isBehindMirror(log) && !Reach.of(vote).isAheadOf(mirrored(log.key()));
+  }
+
+  /** S3, steps 2 and 3: one sync of the log, then one of the mirror. */
+  void record(Collection<KeyLog> logs) throws SignerException {
+    List<History.Entry> changed = logs.stream().map(log -> new History.Entry(log, false)).toList();
+    if (logs.stream().anyMatch(log -> !log.trusted() && entry(log.key()).log().trusted())) {
+      replace(changed);
+      return;
+    }
+    put(changed);
+    try {
+      file.append(new History(genesisHash, changed).encode(), this::snapshot);
+      mirror.raise(logs);
+    } catch (IOException e) {
+      throw writeFailure(e);
+    }
+  }
+
+  private void load() throws IOException, SignerException {
+    List<byte[]> records = file.read();
+    if (records == null) {
+      return;
+    }
+    try {
+      if (records.isEmpty()) {
+        throw new DecodeException("its checksum is wrong");
+      }
+      for (byte[] record : records) {
+        History history = Reader.decode(record, History::read);
+        if (!history.genesisHash().equals(genesisHash)) {
+          throw new SignerException(file + " belongs to another chain, " + history.genesisHash());
+        }
+        put(history.logs());
+      }
+    } catch (DecodeException e) {
+      throw new SignerException(
+          "%s is damaged (%s). Unless its keys were moved to another node, delete it: they will then vote once a new block is final"
+              .formatted(file, e.getMessage()),
+          e);
+    }
+  }
+
+  /** S1 and S10. */
+  private void checkAtStart(Key key, boolean autoResume) {
+    History.Entry entry = entries.get(key);
+    if (entry == null) {
+      entries.put(key, new History.Entry(KeyLog.empty(key, false), false));
+      warnings.add("key " + key.brief() + " had no signing log, and gets an untrusted one");
+      return;
+    }
+    if (entry.retired()) {
+      warnings.add("key " + key.brief() + " was exported, and signs nothing here");
+    }
+    String doubt = doubtAbout(entry.log(), autoResume);
+    if (doubt != null && entry.log().trusted()) {
+      entries.put(key, new History.Entry(entry.log().withTrust(false), entry.retired()));
+      warnings.add("the signing log of key " + key.brief() + " is now untrusted: " + doubt);
+    }
+  }
+
+  private @Nullable String doubtAbout(KeyLog log, boolean autoResume) {
+    if (mirror.find(log.key()) == null) {
+      return "its mirror is missing or unreadable";
+    }
+    if (isBehindMirror(log)) {
+      return "its mirror is ahead of it, so it is an old copy";
+    }
+    return autoResume ? null : "auto_resume is off";
+  }
+
+  private KeyLog merge(KeyLog ours, History.Entry imported) throws SignerException {
+    KeyLog theirs = imported.log();
+    List<Ballot> votes = new ArrayList<>(ours.votes());
+    for (Ballot vote : theirs.votes()) {
+      if (!ours.has(vote.position(), vote.kind())) {
+        votes.add(vote);
+      } else if (!votes.contains(vote)) {
+        throw new SignerException(
+            "the history conflicts with the log of key " + ours.key() + " at " + vote.position());
+      }
+    }
+    boolean trusted =
+        theirs.trusted()
+            && imported.retired()
+            && !Reach.coveredBy(ours).isAheadOf(Reach.coveredBy(theirs))
+            && !isBehindMirror(theirs);
+    long lastSlot = Math.max(ours.lastSlot(), theirs.lastSlot());
+    return new KeyLog(ours.key(), trusted, lastSlot, ours.floor(), votes).withFloor(theirs.floor());
+  }
+
+  private boolean isBehindMirror(KeyLog log) {
+    return mirrored(log.key()).isAheadOf(Reach.coveredBy(log));
+  }
+
+  private Reach mirrored(Key key) {
+    return Objects.requireNonNullElse(mirror.find(key), Reach.NONE);
+  }
+
+  private Stream<History.Entry> own() {
+    return keys.stream().map(this::entry);
+  }
+
+  private void put(Collection<History.Entry> changed) {
+    changed.forEach(entry -> entries.put(entry.log().key(), entry));
+  }
+
+  private void replace(Collection<History.Entry> changed) throws SignerException {
+    put(changed);
+    try {
+      rewrite();
+    } catch (IOException e) {
+      throw writeFailure(e);
+    }
+  }
+
+  /** The log comes first: a mirror made before its log was marked untrusted would vouch for it. */
+  private void rewrite() throws IOException {
+    file.rewrite(snapshot());
+    mirror.rewrite(own().map(History.Entry::log).toList());
+  }
+
+  private byte[] snapshot() {
+    return new History(genesisHash, List.copyOf(entries.values())).encode();
+  }
+
+  private SignerException writeFailure(IOException cause) {
+    return new SignerException("cannot write " + file + " or its mirror: " + cause, cause);
+  }
+}
