@@ -1,0 +1,178 @@
+package kestrel.sandbox;
+
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Label;
+import java.lang.classfile.instruction.SwitchCase;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns WebAssembly's nested blocks into jumps. A value that a branch carries travels in one local,
+ * the carry, from which the block's end picks it up.
+ */
+final class ControlFlow {
+  private static final class Scope {
+    final boolean isLoop;
+    final @Nullable ValueType result;
+    final int height;
+    final Label label;
+    @Nullable Label otherwise;
+    boolean targeted;
+
+    Scope(boolean isLoop, @Nullable ValueType result, int height, Label label) {
+      this.isLoop = isLoop;
+      this.result = result;
+      this.height = height;
+      this.label = label;
+    }
+  }
+
+  private final CodeBuilder code;
+  private final Operands operands;
+  private final int carrySlot;
+  private final List<Scope> scopes = new ArrayList<>();
+  private boolean reachable = true;
+
+  /** Blocks that opened in unreachable code, and are passed over whole. */
+  private int skippedDepth;
+
+  ControlFlow(CodeBuilder code, Operands operands, int carrySlot) {
+    this.code = code;
+    this.operands = operands;
+    this.carrySlot = carrySlot;
+    code.lconst_0().lstore(carrySlot);
+  }
+
+  boolean reachable() {
+    return reachable;
+  }
+
+  /** Whether to leave out the next instruction, because nothing leads to it. */
+  boolean skips(Op op) {
+    if (reachable || (skippedDepth == 0 && (op == Op.ELSE || op == Op.END))) {
+      return false;
+    }
+    if (op == Op.BLOCK || op == Op.LOOP || op == Op.IF) {
+      skippedDepth++;
+    } else if (op == Op.END) {
+      skippedDepth--;
+    }
+    return true;
+  }
+
+  void block(@Nullable ValueType result) {
+    open(false, result);
+  }
+
+  void loop(@Nullable ValueType result) {
+    code.labelBinding(open(true, result).label);
+  }
+
+  void ifThen(@Nullable ValueType result) {
+    operands.takeAlone();
+    Label otherwise = code.newLabel();
+    code.ifeq(otherwise);
+    open(false, result).otherwise = otherwise;
+  }
+
+  void orElse() {
+    if (reachable) {
+      branch(0);
+    }
+    bindOtherwise(scopes.getLast());
+  }
+
+  void end() {
+    Scope scope = scopes.removeLast();
+    if (!scope.isLoop && scope.targeted) {
+      join(scope);
+    } else if (!reachable) {
+      operands.truncate(scope.height);
+    }
+    if (scope.otherwise != null) {
+      bindOtherwise(scope);
+    }
+  }
+
+  void branch(int depth) {
+    carry(depth, 0);
+    operands.spill();
+    code.goto_(target(depth));
+    reachable = false;
+  }
+
+  void branchIf(int depth) {
+    carry(depth, 1);
+    operands.takeAlone();
+    code.ifne(target(depth));
+  }
+
+  void branchTable(List<Integer> depths) {
+    carry(depths.getLast(), 1);
+    operands.takeAlone();
+    List<SwitchCase> cases = new ArrayList<>();
+    for (int i = 0; i < depths.size(); i++) {
+      cases.add(SwitchCase.of(i, target(depths.get(i))));
+    }
+    // The default is listed as a case too, because the JVM allows no empty table.
+    code.tableswitch(cases.getLast().target(), cases);
+    reachable = false;
+  }
+
+  void leaveFunction() {
+    branch(scopes.size() - 1);
+  }
+
+  /** Notes that the last instruction emitted was a throw. */
+  void thrown() {
+    reachable = false;
+  }
+
+  private Scope open(boolean isLoop, @Nullable ValueType result) {
+    operands.spill();
+    scopes.add(new Scope(isLoop, result, operands.height(), code.newLabel()));
+    return scopes.getLast();
+  }
+
+  /** Merges the branches to a block's end with the path that falls into it. */
+  private void join(Scope scope) {
+    if (reachable && scope.result != null) {
+      operands.take(1);
+      operands.widen(scope.result);
+      code.lstore(carrySlot);
+    }
+    operands.truncate(scope.height);
+    code.labelBinding(scope.label);
+    reachable = true;
+    if (scope.result != null) {
+      code.lload(carrySlot);
+      operands.narrow(scope.result);
+      operands.push(scope.result);
+    }
+  }
+
+  private void bindOtherwise(Scope scope) {
+    operands.truncate(scope.height);
+    code.labelBinding(scope.otherwise);
+    scope.otherwise = null;
+    reachable = true;
+  }
+
+  private void carry(int labelDepth, int operandDepth) {
+    Scope scope = scope(labelDepth);
+    if (!scope.isLoop && scope.result != null) {
+      operands.copy(operandDepth, carrySlot);
+    }
+  }
+
+  private Label target(int depth) {
+    Scope scope = scope(depth);
+    scope.targeted = true;
+    return scope.label;
+  }
+
+  private Scope scope(int depth) {
+    return scopes.get(scopes.size() - 1 - depth);
+  }
+}

@@ -1,0 +1,15 @@
+package kestrel.sandbox;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a module has declared so far, and so what its later sections may refer to. */
+final class Declarations {
+  static final int NO_TABLE = -1;
+
+  final List<FunctionType> types = new ArrayList<>();
+  final List<HostFunction> imports = new ArrayList<>();
+  final List<FunctionType> functions = new ArrayList<>();
+  final List<WasmModule.Global> globals = new ArrayList<>();
+  int tableSize = NO_TABLE;
+}

@@ -1,0 +1,259 @@
+package kestrel.sandbox;
+
+import static java.lang.constant.ConstantDescs.CD_Throwable;
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_long;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static kestrel.sandbox.ModuleCompiler.ACCESS;
+import static kestrel.sandbox.ModuleCompiler.INSTANCE;
+import static kestrel.sandbox.ValueType.I32;
+import static kestrel.sandbox.ValueType.I64;
+
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.ConvertInstruction;
+import java.lang.classfile.instruction.OperatorInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.List;
+import kestrel.sandbox.WasmModule.Body;
+import kestrel.sandbox.WasmModule.Global;
+import kestrel.sandbox.WasmModule.Instruction;
+
+/**
+ * Compiles one function to one static method, which takes the instance after its parameters.
+ *
+ * <p>No instruction takes more than 15 bytes of JVM code for each of its own, counting the spilling
+ * and reloading of its result and jumps in their wide form. So P6's 4,096 bytes and a prologue of
+ * under 1,000 always fit the JVM's 65,535.
+ *
+ * <p>Fuel is charged once for each straight run, at its end. P9 speaks of its start, but no one can
+ * tell the difference: a run reaches the host only through the call that ends it.
+ */
+final class FunctionCompiler {
+  private static final ClassDesc ARITHMETIC = ClassDesc.of(Arithmetic.class.getName());
+  private static final MethodTypeDesc ACCOUNT = MethodTypeDesc.of(CD_void, CD_int, INSTANCE);
+  private static final FunctionType SIZE = FunctionType.of("()I");
+  private static final FunctionType GROW = FunctionType.of("(I)I");
+  private static final int ENTRY_FUEL = 10;
+  private static final int BASE_FRAME = 32;
+
+  private final ModuleCompiler linker;
+  private final WasmModule module;
+  private final Body body;
+  private final CodeBuilder code;
+  private final int[] localSlots;
+  private final int instanceSlot;
+  private final Operands operands;
+  private final ControlFlow flow;
+  private int unchargedFuel;
+
+  FunctionCompiler(ModuleCompiler linker, WasmModule module, Body body, CodeBuilder code) {
+    this.linker = linker;
+    this.module = module;
+    this.body = body;
+    this.code = code;
+    int parameters = body.type().parameters().size();
+    instanceSlot = code.parameterSlot(parameters);
+    localSlots = new int[body.locals().size()];
+    for (int i = 0; i < localSlots.length; i++) {
+      localSlots[i] = i < parameters ? code.parameterSlot(i) : zeroedLocal(body.locals().get(i));
+    }
+    int carrySlot = code.allocateLocal(TypeKind.LONG);
+    operands = new Operands(code, carrySlot + 2, body.maxOperands());
+    flow = new ControlFlow(code, operands, carrySlot);
+  }
+
+  void compile() {
+    int frame = BASE_FRAME + localSlots.length + body.sizeBytes() / 8;
+    account("enter", frame);
+    unchargedFuel = ENTRY_FUEL + localSlots.length;
+    ValueType result = body.type().result();
+    flow.block(result);
+    for (Instruction instruction : body.instructions()) {
+      if (!flow.skips(instruction.op())) {
+        unchargedFuel += instruction.op().fuel();
+        emit(instruction);
+      }
+    }
+    if (flow.reachable()) {
+      account("leave", frame);
+      operands.take(result == null ? 0 : 1);
+      code.return_(result == null ? TypeKind.VOID : result.kind);
+    }
+  }
+
+  private void emit(Instruction instruction) {
+    switch (instruction.op().form) {
+      case Op.Native(FunctionType type, Opcode opcode) -> {
+        operands.take(type.parameters().size());
+        boolean converts = opcode.kind() == Opcode.Kind.CONVERT;
+        code.with(converts ? ConvertInstruction.of(opcode) : OperatorInstruction.of(opcode));
+        pushResult(type);
+      }
+      case Op.Computed(FunctionType type, String method) -> compute(method, type);
+      case Op.Memory(FunctionType type, String method, int _) -> {
+        operands.take(type.parameters().size());
+        code.loadConstant(instruction.index());
+        access(method, type.descriptor(CD_int, INSTANCE));
+        pushResult(type);
+      }
+      case Op.Special _ -> emitSpecial(instruction);
+    }
+  }
+
+  private void emitSpecial(Instruction instruction) {
+    int index = instruction.index();
+    switch (instruction.op()) {
+      case NOP -> {}
+      case BLOCK -> flow.block(instruction.result());
+      case UNREACHABLE -> trap();
+      case DROP -> drop();
+      case SELECT -> select();
+      case LOCAL_GET -> getLocal(index);
+      case LOCAL_SET -> setLocal(index);
+      case LOCAL_TEE -> {
+        setLocal(index);
+        getLocal(index);
+      }
+      case GLOBAL_GET -> getGlobal(index);
+      case GLOBAL_SET -> setGlobal(index);
+      case MEMORY_SIZE -> resize("memorySize", SIZE);
+      case MEMORY_GROW -> resize("memoryGrow", GROW);
+      case I32_CONST -> constant(I32, instruction.operand());
+      case I64_CONST -> constant(I64, instruction.operand());
+      default -> endRun(instruction);
+    }
+  }
+
+  private void endRun(Instruction instruction) {
+    if (unchargedFuel > 0) {
+      account("charge", unchargedFuel);
+      unchargedFuel = 0;
+    }
+    int index = instruction.index();
+    switch (instruction.op()) {
+      case LOOP -> flow.loop(instruction.result());
+      case IF -> flow.ifThen(instruction.result());
+      case ELSE -> flow.orElse();
+      case END -> flow.end();
+      case BR -> flow.branch(index);
+      case BR_IF -> flow.branchIf(index);
+      case BR_TABLE -> flow.branchTable(instruction.labels());
+      case RETURN -> flow.leaveFunction();
+      case CALL -> call(index);
+      case CALL_INDIRECT -> callIndirect(module.types().get(index));
+      default -> throw new IllegalStateException(instruction.op() + " does not end a run");
+    }
+  }
+
+  private void call(int function) {
+    FunctionType type = module.functions().get(function);
+    operands.take(type.parameters().size());
+    linker.invoke(code.aload(instanceSlot), function);
+    pushResult(type);
+  }
+
+  private void callIndirect(FunctionType type) {
+    operands.take(type.parameters().size() + 1);
+    linker.invokeIndirect(code.aload(instanceSlot), type);
+    pushResult(type);
+  }
+
+  private void trap() {
+    code.invokestatic(ACCESS, "trap", MethodTypeDesc.of(CD_Throwable)).athrow();
+    flow.thrown();
+    unchargedFuel = 0;
+  }
+
+  private void drop() {
+    ValueType type = operands.peek(0);
+    operands.take(1);
+    if (type == I64) {
+      code.pop2();
+    } else {
+      code.pop();
+    }
+  }
+
+  private void select() {
+    ValueType type = operands.peek(1);
+    compute("select", new FunctionType(List.of(type, type, I32), type));
+  }
+
+  private void compute(String method, FunctionType type) {
+    operands.take(type.parameters().size());
+    code.invokestatic(ARITHMETIC, method, type.descriptor());
+    pushResult(type);
+  }
+
+  private void getLocal(int index) {
+    ValueType type = body.locals().get(index);
+    code.loadLocal(type.kind, localSlots[index]);
+    operands.push(type);
+  }
+
+  private void setLocal(int index) {
+    operands.take(1);
+    code.storeLocal(body.locals().get(index).kind, localSlots[index]);
+  }
+
+  private void getGlobal(int index) {
+    Global global = module.globals().get(index);
+    if (!global.mutable()) {
+      constant(global.type(), global.initial());
+      return;
+    }
+    code.loadConstant(index);
+    access("getGlobal", MethodTypeDesc.of(CD_long, CD_int, INSTANCE));
+    operands.narrow(global.type());
+    operands.push(global.type());
+  }
+
+  private void setGlobal(int index) {
+    operands.take(1);
+    operands.widen(module.globals().get(index).type());
+    code.loadConstant(index);
+    access("setGlobal", MethodTypeDesc.of(CD_void, CD_long, CD_int, INSTANCE));
+  }
+
+  private void resize(String method, FunctionType type) {
+    operands.take(type.parameters().size());
+    access(method, type.descriptor(INSTANCE));
+    pushResult(type);
+  }
+
+  private void constant(ValueType type, long value) {
+    if (value == (int) value) {
+      code.loadConstant((int) value);
+      if (type == I64) {
+        code.i2l();
+      }
+    } else {
+      code.loadConstant(value);
+    }
+    operands.push(type);
+  }
+
+  private int zeroedLocal(ValueType type) {
+    int slot = code.allocateLocal(type.kind);
+    (type == I64 ? code.lconst_0() : code.iconst_0()).storeLocal(type.kind, slot);
+    return slot;
+  }
+
+  private void pushResult(FunctionType type) {
+    if (type.result() != null) {
+      operands.push(type.result());
+    }
+  }
+
+  private void account(String method, int amount) {
+    code.loadConstant(amount);
+    access(method, ACCOUNT);
+  }
+
+  private void access(String method, MethodTypeDesc descriptor) {
+    code.aload(instanceSlot).invokestatic(ACCESS, method, descriptor);
+  }
+}

@@ -1,0 +1,27 @@
+package kestrel.sandbox;
+
+/** The imports of H1, each with the method of {@link Host} that serves it. */
+public enum HostFunction {
+  MALLOC("ext_allocator_malloc_version_1", "malloc", "(I)I"),
+  BLAKE2_128("ext_hashing_blake2_128_version_1", "blake128", "(J)I"),
+  BLAKE2_256("ext_hashing_blake2_256_version_1", "blake256", "(J)I"),
+  VERIFY("ext_crypto_ed25519_verify_version_1", "verify", "(IJI)I"),
+  GET("ext_storage_get_version_1", "get", "(J)J"),
+  SET("ext_storage_set_version_1", "set", "(JJ)V"),
+  CLEAR("ext_storage_clear_version_1", "clear", "(J)V"),
+  NEXT_KEY("ext_storage_next_key_version_1", "nextKey", "(J)J");
+
+  private final String importName;
+  final String method;
+  final FunctionType type;
+
+  HostFunction(String importName, String method, String descriptor) {
+    this.importName = importName;
+    this.method = method;
+    this.type = FunctionType.of(descriptor);
+  }
+
+  public String importName() {
+    return importName;
+  }
+}

@@ -1,0 +1,98 @@
+package kestrel.sandbox;
+
+import java.util.Arrays;
+
+/** One call's memory, globals, allocator, fuel and stack. Any method may {@link Abort}. */
+public final class Instance {
+  static final int PAGE_BYTES = 65_536;
+  static final int MAX_PAGES = 256;
+  static final int PAGE_FUEL = 8000;
+  static final int STACK_LIMIT = 16_384;
+
+  final Host host;
+  final long[] globals;
+
+  /** Borrowed from the thread. Beyond {@link #memoryBytes} it holds what earlier calls left. */
+  byte[] memory;
+
+  int memoryBytes;
+  int stackLeft = STACK_LIMIT;
+
+  private final long fuelLimit;
+  private long fuelLeft;
+  private long top;
+
+  /** It has no pages until it is told to {@link #grow}, which charges for them and zeroes them. */
+  Instance(Host host, long fuelLimit, long[] globals, long heapBase, byte[] usedMemory) {
+    this.host = host;
+    this.fuelLimit = fuelLimit;
+    this.fuelLeft = fuelLimit;
+    this.globals = globals;
+    this.top = heapBase;
+    this.memory = usedMemory;
+  }
+
+  /** H1: an address in the low half and a length in the high. */
+  public static long span(int address, int length) {
+    return (long) length << 32 | Integer.toUnsignedLong(address);
+  }
+
+  public void charge(long fuel) {
+    fuelLeft -= fuel;
+    if (fuelLeft < 0) {
+      throw Abort.INSTANCE;
+    }
+  }
+
+  public long fuelUsed() {
+    return fuelLimit - fuelLeft;
+  }
+
+  /** Checks that a span lies in memory (H1), and gives its length. */
+  public int measure(long span) {
+    long length = span >>> 32;
+    Abort.unless((span & 0xffff_ffffL) + length <= memoryBytes);
+    return (int) length;
+  }
+
+  public byte[] read(long span) {
+    int length = measure(span);
+    return Arrays.copyOfRange(memory, (int) span, (int) span + length);
+  }
+
+  /** P11. The size is unsigned. */
+  public int allocate(int size) {
+    long address = (top + 7) & ~7L;
+    top = address + Integer.toUnsignedLong(size);
+    if (top > memoryBytes) {
+      grow(Math.ceilDiv(top - memoryBytes, PAGE_BYTES));
+    }
+    return (int) address;
+  }
+
+  /** Allocates room for these bytes and copies them there. */
+  public int place(byte[] bytes) {
+    int address = allocate(bytes.length);
+    write(address, bytes);
+    return address;
+  }
+
+  void write(int address, byte[] bytes) {
+    System.arraycopy(bytes, 0, memory, address, bytes.length);
+  }
+
+  void grow(long pages) {
+    Abort.unless(memoryBytes / PAGE_BYTES + pages <= MAX_PAGES);
+    charge(pages * PAGE_FUEL);
+    int grownBytes = memoryBytes + (int) pages * PAGE_BYTES;
+    if (grownBytes <= memory.length) {
+      Arrays.fill(memory, memoryBytes, grownBytes, (byte) 0);
+    } else {
+      // Doubling keeps growth page by page from copying in quadratic time.
+      byte[] larger = new byte[Math.clamp(2L * memory.length, grownBytes, MAX_PAGES * PAGE_BYTES)];
+      System.arraycopy(memory, 0, larger, 0, memoryBytes);
+      memory = larger;
+    }
+    memoryBytes = grownBytes;
+  }
+}
