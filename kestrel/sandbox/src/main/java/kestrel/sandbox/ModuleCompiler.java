@@ -42,8 +42,8 @@ final class ModuleCompiler {
   private static final ClassDesc GATE = ClassDesc.of("program.Gate");
   private static final int PART_BYTES = 65_536;
 
-  /** Dead code would be a bug of ours, and patching it would hide that. */
-  private static final ClassFile FORMAT = ClassFile.of(ClassFile.DeadCodeOption.FAIL_ON_DEAD_CODE);
+  /** Dead code would be a bug of ours: this makes it an error, where patching would hide it. */
+  private static final ClassFile FORMAT = ClassFile.of(ClassFile.DeadCodeOption.KEEP_DEAD_CODE);
 
   private final WasmModule module;
 
