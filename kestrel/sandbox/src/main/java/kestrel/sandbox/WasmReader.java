@@ -74,7 +74,7 @@ final class WasmReader {
     for (int shift = 0; shift < bits; shift += 7) {
       int next = u8();
       if (next < 0x80) {
-        long last = next << 25 >> 25;
+        long last = next < 0x40 ? next : next - 0x80L;
         // The bits of the last byte that do not fit must all repeat the sign.
         long excess = last >> Math.min(bits - shift - 1, 7);
         require(excess == 0 || excess == -1, Flaw.INTEGER);

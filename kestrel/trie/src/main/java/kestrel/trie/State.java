@@ -69,6 +69,12 @@ public interface State {
     return Lookup.find(top(), key, Lookup.UNWATCHED) != null;
   }
 
+  /** The hash of the key's value, if it has one. A long value is not fetched. */
+  default @Nullable Hash valueHash(byte[] key) {
+    Value value = Lookup.find(top(), key, Lookup.UNWATCHED);
+    return value == null ? null : value.hash();
+  }
+
   /** Brings into the cache all that reading or writing this key will need. It blocks. */
   default void warm(byte[] key) {
     get(key);
