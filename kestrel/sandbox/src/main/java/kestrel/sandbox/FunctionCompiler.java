@@ -5,7 +5,7 @@ import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static kestrel.sandbox.ModuleCompiler.ACCESS;
-import static kestrel.sandbox.ModuleCompiler.INSTANCE;
+import static kestrel.sandbox.ModuleCompiler.INSTANCE_TYPE;
 import static kestrel.sandbox.ValueType.I32;
 import static kestrel.sandbox.ValueType.I64;
 
@@ -33,7 +33,7 @@ import kestrel.sandbox.WasmModule.Instruction;
  */
 final class FunctionCompiler {
   private static final ClassDesc ARITHMETIC = ClassDesc.of(Arithmetic.class.getName());
-  private static final MethodTypeDesc ACCOUNT = MethodTypeDesc.of(CD_void, CD_int, INSTANCE);
+  private static final MethodTypeDesc ACCOUNT = MethodTypeDesc.of(CD_void, CD_int, INSTANCE_TYPE);
   private static final FunctionType SIZE = FunctionType.of("()I");
   private static final FunctionType GROW = FunctionType.of("(I)I");
   private static final int ENTRY_FUEL = 10;
@@ -96,7 +96,7 @@ final class FunctionCompiler {
       case Op.Memory(FunctionType type, String method, int _) -> {
         operands.take(type.parameters().size());
         code.loadConstant(instruction.index());
-        access(method, type.descriptor(CD_int, INSTANCE));
+        access(method, type.descriptor(CD_int, INSTANCE_TYPE));
         pushResult(type);
       }
       case Op.Special _ -> emitSpecial(instruction);
@@ -206,7 +206,7 @@ final class FunctionCompiler {
       return;
     }
     code.loadConstant(index);
-    access("getGlobal", MethodTypeDesc.of(CD_long, CD_int, INSTANCE));
+    access("getGlobal", MethodTypeDesc.of(CD_long, CD_int, INSTANCE_TYPE));
     operands.narrow(global.type());
     operands.push(global.type());
   }
@@ -215,12 +215,12 @@ final class FunctionCompiler {
     operands.take(1);
     operands.widen(module.globals().get(index).type());
     code.loadConstant(index);
-    access("setGlobal", MethodTypeDesc.of(CD_void, CD_long, CD_int, INSTANCE));
+    access("setGlobal", MethodTypeDesc.of(CD_void, CD_long, CD_int, INSTANCE_TYPE));
   }
 
   private void resize(String method, FunctionType type) {
     operands.take(type.parameters().size());
-    access(method, type.descriptor(INSTANCE));
+    access(method, type.descriptor(INSTANCE_TYPE));
     pushResult(type);
   }
 

@@ -35,7 +35,7 @@ import kestrel.sandbox.WasmModule.Body;
  * 10,000. So a part of 64 KiB of bodies always fits, where a whole module might not.
  */
 final class ModuleCompiler {
-  static final ClassDesc INSTANCE = ClassDesc.of(Instance.class.getName());
+  static final ClassDesc INSTANCE_TYPE = ClassDesc.of(Instance.class.getName());
   static final ClassDesc ACCESS = ClassDesc.of(Access.class.getName());
 
   private static final ClassDesc HOST = ClassDesc.of(Host.class.getName());
@@ -96,7 +96,7 @@ final class ModuleCompiler {
   /** Emits a call, whose arguments, table slot and instance are on the stack. */
   void invokeIndirect(CodeBuilder code, FunctionType type) {
     String method = tableMethods.computeIfAbsent(type, _ -> "table" + tableMethods.size());
-    code.invokestatic(GATE, method, type.descriptor(CD_int, INSTANCE));
+    code.invokestatic(GATE, method, type.descriptor(CD_int, INSTANCE_TYPE));
   }
 
   private void buildPart(ClassBuilder builder, ClassDesc part) {
@@ -141,7 +141,7 @@ final class ModuleCompiler {
       int flags,
       FunctionType type,
       SortedMap<Integer, Integer> functions) {
-    MethodTypeDesc descriptor = type.descriptor(CD_int, INSTANCE);
+    MethodTypeDesc descriptor = type.descriptor(CD_int, INSTANCE_TYPE);
     builder.withMethodBody(name, descriptor, flags, code -> callByKey(code, type, functions));
   }
 
@@ -166,10 +166,10 @@ final class ModuleCompiler {
 
   private static void callHost(CodeBuilder code, HostFunction function) {
     int instanceSlot = code.parameterSlot(function.type.parameters().size());
-    code.aload(instanceSlot).invokestatic(ACCESS, "host", MethodTypeDesc.of(HOST, INSTANCE));
+    code.aload(instanceSlot).invokestatic(ACCESS, "host", MethodTypeDesc.of(HOST, INSTANCE_TYPE));
     loadArguments(code, function.type);
     code.aload(instanceSlot);
-    code.invokeinterface(HOST, function.method, function.type.descriptor(INSTANCE));
+    code.invokeinterface(HOST, function.method, function.type.descriptor(INSTANCE_TYPE));
     returnResult(code, function.type);
   }
 
@@ -184,7 +184,7 @@ final class ModuleCompiler {
   }
 
   private MethodTypeDesc descriptor(int function) {
-    return module.functions().get(function).descriptor(INSTANCE);
+    return module.functions().get(function).descriptor(INSTANCE_TYPE);
   }
 
   private static final class Loader extends ClassLoader {
