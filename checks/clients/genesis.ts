@@ -1,0 +1,62 @@
+import { stringToHex } from "@polkadot/util";
+import { blake2AsHex } from "@polkadot/util-crypto";
+import { type Hex, program, type State } from "./repository.js";
+import { bytes, compact, join, repeat, u32, u64, u8, vec } from "./scale.js";
+import { stateRoot } from "./smoldot.js";
+import type { Person } from "./wallet.js";
+
+export const CODE = stringToHex(":code");
+
+/** The full preset of spec X9. */
+export const PRESET = {
+  ranks: 3,
+  maxTransactions: 2000,
+  maxBodyBytes: 2_097_152,
+  beginFuel: 100_000_000,
+  admitFuel: 5_000_000,
+  endFuel: 400_000_000,
+  blockFuel: 1_600_000_000,
+};
+
+export interface Genesis {
+  /** The bytes of the genesis file (spec X10). */
+  file: Hex;
+  hash: Hex;
+  root: Hex;
+  state: State;
+}
+
+export interface Clock {
+  genesisMillis: number;
+  slotMillis: number;
+}
+
+/** Its root is smoldot's, so a node that accepts the file already agrees with smoldot once. */
+export async function makeGenesis(
+  validators: Person[],
+  pairs: Iterable<[Hex, Hex]>,
+  clock: Clock = { genesisMillis: 0, slotMillis: 6000 },
+): Promise<Genesis> {
+  const state: State = new Map([...pairs, [CODE, program(1)]]);
+  const root = await stateRoot(state);
+  const params = bytes(
+    u64(clock.genesisMillis),
+    u32(clock.slotMillis),
+    u8(PRESET.ranks),
+    u32(PRESET.maxTransactions),
+    u32(PRESET.maxBodyBytes),
+    ...[PRESET.beginFuel, PRESET.admitFuel, PRESET.endFuel, PRESET.blockFuel].map(u64),
+  );
+  const set = bytes(u8(1), vec(validators.map(({ id }) => join(id, u64(1)))), u32(0));
+  const digest = vec([
+    join(u8(4), stringToHex("TSRA"), params),
+    join(u8(4), stringToHex("FRNK"), set),
+  ]);
+  const header = join(repeat(0, 32), compact(0), root, blake2AsHex(new Uint8Array()), digest);
+  const records = [...state.keys()].sort().map((key) => join(bytes(key), bytes(state.get(key)!)));
+  const file = records.reduce(
+    (all, record) => `${all}${record.slice(2)}`,
+    join(stringToHex("TSRG"), bytes(header)),
+  );
+  return { file, hash: blake2AsHex(header), root, state };
+}

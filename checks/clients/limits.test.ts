@@ -1,0 +1,122 @@
+// The promises about fuel in runtime/README.md, which only a real, metered host can check.
+
+import assert from "node:assert/strict";
+import { after, before, describe, test } from "node:test";
+import type { Call } from "@polkadot/types/interfaces";
+import { makeGenesis } from "./genesis.js";
+import { CLIENTS, type Hex, program } from "./repository.js";
+import { join, repeat, sizeOf, u32, u8 } from "./scale.js";
+import { Outcome, type Receipt, Target } from "./target.js";
+import { account, person, stored, tx, Wallet } from "./wallet.js";
+
+const { Succeeded, Aborted } = Outcome;
+const [validator, alice, bob] = ["validator", "alice", "bob"].map(person);
+
+const range = (count: number) => Array.from({ length: count }, (_, index) => index);
+
+for (const client of CLIENTS) {
+  describe(`the program on ${client}`, () => {
+    let target: Target;
+    before(() => void (target = new Target(client)));
+    after(() => target.close());
+
+    /** Starts a chain, and gives a function that adds a block of Alice's calls to it. */
+    async function newChain(): Promise<(calls: Call[]) => Promise<Receipt[]>> {
+      const pairs = [
+        account(alice.id, 10n ** 21n),
+        stored("upgrade.authority", alice.id),
+        stored("system.reapedNonce", 1, bob.id),
+      ];
+      const genesis = await makeGenesis([validator], pairs);
+      await target.ask("init", { genesis: genesis.file, seeds: [validator.seed] });
+      const wallet = new Wallet(genesis.hash);
+      let head: Hex = genesis.hash;
+      let slot = 0;
+      return async (calls) => {
+        const built = await target.build(
+          head,
+          ++slot,
+          calls.map((call) => wallet.sign(alice, call)),
+        );
+        assert.equal(built.receipts.length, calls.length, "every transaction fits the block");
+        head = built.hash;
+        return built.receipts;
+      };
+    }
+
+    const outcomesOf = (receipts: Receipt[]) => receipts.map(({ outcome }) => outcome);
+
+    test("compute returns at exactly the fuel, stack and memory limits, and aborts one over", async () => {
+      const block = await newChain();
+      const { run } = tx.compute;
+      const [{ dispatch_fuel: used }] = await block([run(999, 9, 9, 0, 1e7)]);
+      const receipts = await block([
+        run(999, 9, 9, 0, used),
+        run(999, 9, 9, 0, used - 1),
+        run(0, 396, 16, 0, 1e7),
+        run(0, 375, 36, 0, 1e7),
+        run(0, 0, 0, 2 ** 24, 1e7),
+        run(0, 0, 0, 2 ** 24 + 1, 1e7),
+      ]);
+      assert.deepEqual(outcomesOf(receipts), [
+        Succeeded,
+        Aborted,
+        Succeeded,
+        Aborted,
+        Succeeded,
+        Aborted,
+      ]);
+    });
+
+    test("a block holds 2,000 transfers that each create an account", async () => {
+      const block = await newChain();
+      const pay = (index: number) =>
+        tx.balances.transferKeepAlive(join(u32(index), repeat(7, 28)), 1e9);
+      assert.deepEqual(
+        new Set(outcomesOf(await block(range(2000).map(pay)))),
+        new Set([Succeeded]),
+      );
+    });
+
+    test("the costliest form of each call fits its limit", async () => {
+      const block = await newChain();
+      const { put, clearPrefix } = tx.store;
+      const longest = (last: number) => join(repeat(0xff, 447), u8(last));
+      const receipts = await block([
+        put(longest(0), repeat(1, 65_536)),
+        put("0x", "0x"),
+        tx.store.delete(longest(0)),
+        tx.utility.batchAll(range(16).map((index) => put(longest(index), "0x"))),
+        tx.staking.bond(2n ** 65n),
+        tx.staking.bond(2n ** 65n),
+        tx.staking.unbond(2n ** 65n),
+        tx.staking.unbond(2n ** 65n),
+        tx.upgrade.schedule(paddedProgram(262_144), 99),
+      ]);
+
+      const putAll = (keys: Hex[]) => tx.utility.batchAll(keys.map((key) => put(key, "0x")));
+      const thousand = range(100).map((high) =>
+        range(10).map((low) => join(u8(1), u8(high), u8(low))),
+      );
+      const sixtyFour = range(4).map((high) => range(16).map((low) => longest(16 * high + low)));
+      receipts.push(...(await block([...thousand, ...sixtyFour].map(putAll))));
+      const deletes = thousand.map((keys) =>
+        tx.utility.batchAll(keys.map((key) => tx.store.delete(key))),
+      );
+      receipts.push(
+        ...(await block([put("0x", repeat(1, 65_536)), ...deletes, clearPrefix("0x", 64)])),
+      );
+
+      // It reaps one account and brings another back.
+      receipts.push(...(await block([tx.balances.transferAll(bob.id, false)])));
+      assert.deepEqual(new Set(outcomesOf(receipts)), new Set([Succeeded]));
+    });
+  });
+}
+
+/** A valid program of exactly this size, made up with a nameless custom section. */
+function paddedProgram(size: number): Hex {
+  const length = size - sizeOf(program(2)) - 4;
+  const leb128 = [(length & 0x7f) | 0x80, ((length >> 7) & 0x7f) | 0x80, length >> 14];
+  return join(program(2), u8(0), ...leb128.map(u8), repeat(0, length));
+}

@@ -1,0 +1,135 @@
+// A node builds blocks of every kind of call. smoldot then runs each block's calls, and must come to
+// the same outputs, writes and root. It has no fuel, so it takes the node's figures, and its aborts.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Call } from "@polkadot/types/interfaces";
+import { CODE, makeGenesis, PRESET } from "./genesis.js";
+import { Random } from "./random.js";
+import { CLIENTS, type Hex, program, type State } from "./repository.js";
+import { bytes, join, slice, u32, u64, u8, vec } from "./scale.js";
+import * as smoldot from "./smoldot.js";
+import { type BuiltBlock, Outcome, Target } from "./target.js";
+import { account, person, stored, tx, Wallet } from "./wallet.js";
+
+const BLOCKS = 12;
+const TRANSACTIONS_PER_BLOCK = 12;
+const UPGRADE_AT = 6;
+const RICH = 10n ** 21n;
+const STAKE = 10n ** 12n;
+const NOTE_OFFSET = 9;
+
+const author = person("validator");
+const senders = ["alice", "bob", "carol"].map(person);
+const visitor = person("visitor");
+
+function randomCall(random: Random, keys: Hex[]): Call {
+  const dest = random.pick([random.bytes(32), ...senders.map(({ id }) => id)]);
+  const value = random.pick([0n, 5n, STAKE, 2n ** 64n, 2n * RICH]);
+  const newKey = () => keys[keys.push(random.awkwardKey(keys, 448)) - 1];
+  const put = () => tx.store.put(newKey(), random.awkwardValue());
+  return random.pick([
+    put,
+    () => tx.utility.batchAll([put(), put(), put(), tx.balances.transferKeepAlive(dest, value)]),
+    () => tx.balances.transferAllowDeath(dest, value),
+    () => tx.store.delete(random.pick(keys)),
+    () => tx.store.clearPrefix(slice(random.pick(keys), 0, random.below(3)), random.below(4)),
+    () =>
+      tx.compute.run(1000, random.below(99), random.below(99), 200_000, random.pick([3e4, 1e6])),
+    // Only the author bonds much, so it stays the only validator, and can seal every block.
+    () => tx.staking[random.pick(["bond", "unbond"])](random.pick([5n, STAKE])),
+  ])();
+}
+
+class Replay {
+  constructor(
+    private readonly target: Target,
+    public state: State,
+  ) {}
+
+  async block(context: Hex, slot: number, transactions: Hex[], built: BuiltBlock): Promise<void> {
+    const code = this.state.get(CODE)!;
+    const header = join(context, u64(slot), author.id);
+    await this.call(code, "begin", header);
+    const receipts: Hex[] = [];
+    for (const [index, receipt] of built.receipts.entries()) {
+      const input = join(context, transactions[index]);
+      const note = slice(await this.call(code, "admit", input), NOTE_OFFSET);
+      if (receipt.outcome !== Outcome.Aborted) {
+        const before = new Map(this.state);
+        const output = await this.call(code, "dispatch", input);
+        assert.equal(receipt.output, output);
+        if (!output.startsWith("0x00")) this.state = before;
+      }
+      const fuel = join(u64(receipt.admit_fuel), u64(receipt.dispatch_fuel));
+      receipts.push(join(note, u8(receipt.outcome), bytes(receipt.output), fuel));
+    }
+    await this.call(code, "end", join(header, u64(built.begin_fuel), vec(receipts)));
+  }
+
+  private async call(code: Hex, name: string, input: Hex): Promise<Hex> {
+    const entry = `Tessera_${name}`;
+    const request = { code, entry, input, fuel: PRESET.blockFuel, pairs: [...this.state] };
+    const { output, writes } = await this.target.ask("call", request);
+    const expected = await smoldot.call(code, entry, input, this.state);
+    assert.deepEqual({ entry, output, writes }, { entry, ...expected });
+    for (const [key, value] of expected.writes) {
+      if (value === null) {
+        this.state.delete(key);
+      } else {
+        this.state.set(key, value);
+      }
+    }
+    return expected.output;
+  }
+}
+
+for (const client of CLIENTS) {
+  test(`smoldot runs ${client}'s blocks to the same writes and roots, across an upgrade`, async (t) => {
+    const target = new Target(client);
+    t.after(() => target.close());
+    const genesis = await makeGenesis(
+      [author],
+      [
+        ...[author, ...senders].map(({ id }) => account(id, RICH)),
+        stored("upgrade.authority", author.id),
+        stored("staking.epochLength", 4),
+        stored("staking.validatorCount", 1),
+      ],
+    );
+    await target.ask("init", { genesis: genesis.file, seeds: [author.seed] });
+
+    const random = new Random("program");
+    const wallet = new Wallet(genesis.hash);
+    const replay = new Replay(target, genesis.state);
+    const keys: Hex[] = ["0x"];
+    const hashes = [genesis.hash];
+    const outcomes = new Set<Outcome>();
+    for (let number = 1; number <= BLOCKS; number++) {
+      const born = random.below(number);
+      const transactions = [
+        wallet.sign(author, tx.staking.bond(1000n * STAKE)),
+        wallet.sign(author, tx.balances.transferKeepAlive(visitor.id, STAKE)),
+        wallet.sign(visitor, tx.balances.transferAll(author.id, false), {
+          number: born,
+          hash: hashes[born],
+        }),
+        ...Array.from({ length: TRANSACTIONS_PER_BLOCK }, () =>
+          wallet.sign(random.pick(senders), randomCall(random, keys)),
+        ),
+      ];
+      if (number === 2)
+        transactions.push(wallet.sign(author, tx.upgrade.schedule(program(2), UPGRADE_AT)));
+
+      const parent = hashes[number - 1];
+      const built = await target.build(parent, 2 * number, transactions);
+      assert.equal(built.receipts.length, transactions.length);
+      await replay.block(join(genesis.hash, parent, u32(number)), 2 * number, transactions, built);
+      assert.equal(built.root, await smoldot.stateRoot(replay.state), `block ${number}`);
+      built.receipts.forEach(({ outcome }) => outcomes.add(outcome));
+      hashes.push(built.hash);
+    }
+    assert.equal(replay.state.get(CODE), program(2));
+    assert.equal(outcomes.size, 3, "some calls succeed, some fail and some abort");
+  });
+}

@@ -1,0 +1,22 @@
+// What these tests use from the rest of the repository: built programs, never their source.
+
+import { readFileSync } from "node:fs";
+import { fileURLToPath } from "node:url";
+import { u8aToHex } from "@polkadot/util";
+
+export type Hex = `0x${string}`;
+/** Hex keys sort as their bytes do. */
+export type State = Map<Hex, Hex>;
+
+export const CLIENTS = ["ordo", "kestrel"] as const;
+export type Client = (typeof CLIENTS)[number];
+
+const ROOT = fileURLToPath(new URL("../../..", import.meta.url));
+
+export function launcher(client: Client): string {
+  return `${ROOT}bin/${client}`;
+}
+
+export function program(version: 1 | 2): Hex {
+  return u8aToHex(readFileSync(`${ROOT}runtime/build/tessera-v${version}.wasm`));
+}
