@@ -20,7 +20,7 @@ export interface BuiltBlock {
   receipts: Receipt[];
 }
 
-export const enum Outcome {
+export enum Outcome {
   Succeeded,
   Failed,
   Aborted,

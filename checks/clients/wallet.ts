@@ -3,7 +3,7 @@
 import { Keyring } from "@polkadot/keyring";
 import type { KeyringPair } from "@polkadot/keyring/types";
 import { expandMetadata, Metadata, TypeRegistry } from "@polkadot/types";
-import type { Call } from "@polkadot/types/interfaces";
+import type { Call, RuntimeVersion } from "@polkadot/types/interfaces";
 import { unwrapStorageType } from "@polkadot/types/util";
 import { compactStripLength, hexToU8a, u8aToHex } from "@polkadot/util";
 import { blake2AsHex, cryptoWaitReady } from "@polkadot/util-crypto";
@@ -59,8 +59,15 @@ export class Wallet {
       era: registry.createType("ExtrinsicEra", birth && { current: birth.number, period: 64 }),
       blockHash: birth?.hash ?? this.genesisHash,
       genesisHash: this.genesisHash,
-      runtimeVersion: registry.createType("RuntimeVersion", { transactionVersion: 1 }),
+      runtimeVersion: registry.createType<RuntimeVersion>("RuntimeVersion", {
+        transactionVersion: 1,
+      }),
     });
     return signed.toHex();
+  }
+
+  /** For a transaction that no block took. */
+  forgetLast(sender: Person): void {
+    this.nonces.set(sender.id, this.nonces.get(sender.id)! - 1);
   }
 }
