@@ -3,14 +3,16 @@
 // Times the import of the costliest blocks that we can think of, against a block of 2,000 transfers.
 // One process builds each block and another, which has not seen its transactions, imports it.
 
+import { createHash } from "node:crypto";
 import type { Call } from "@polkadot/types/interfaces";
+import { bnToU8a, hexToU8a, u8aToBigInt, u8aToHex } from "@polkadot/util";
 import { blake2AsHex } from "@polkadot/util-crypto";
 import { makeGenesis, PRESET } from "./genesis.js";
 import { Random } from "./random.js";
 import { type Client, CLIENTS, type Hex } from "./repository.js";
 import { bytes, compact, join, repeat, sizeOf, u32, u8 } from "./scale.js";
 import { Outcome, Target } from "./target.js";
-import { account, person, tx, Wallet } from "./wallet.js";
+import { account, type Person, person, tx, Wallet } from "./wallet.js";
 
 const ACCOUNTS = 100_000;
 const REPEATS = 5;
@@ -20,6 +22,7 @@ const FULL = PRESET.maxTransactions;
 const RICH = 10n ** 21n;
 /** A point of small order. Anyone can sign for it, in a way that only an exact verifier accepts. */
 const SMALL_ORDER_KEY = repeat(0, 32);
+const GROUP_ORDER = 2n ** 252n + 27742317777372353535851937790883648493n;
 
 const client = process.argv[2] as Client;
 if (!CLIENTS.includes(client)) throw new Error(`Name one of: ${CLIENTS.join(", ")}`);
@@ -79,11 +82,26 @@ const pay = () => tx.balances.transferKeepAlive(random.pick(others), 1e9);
 const batch = (call: () => Call) => tx.utility.batchAll(times(16, call));
 const tooth = (comb: number, size: number) => join(u8(comb), repeat(0, size - 1));
 
+/** Under a small-order key, R = [S]B verifies any message. A public key and its scalar are such a pair. */
+function anyMessageSignature({ id, seed }: Person): Hex {
+  const digest = createHash("sha512").update(hexToU8a(seed)).digest();
+  const clamped = (u8aToBigInt(digest.subarray(0, 32)) & (2n ** 254n - 8n)) | (2n ** 254n);
+  return join(id, u8aToHex(bnToU8a(clamped % GROUP_ORDER, { bitLength: 256 })));
+}
+
+const ANY_MESSAGE_SIGNATURE = anyMessageSignature(validator);
 let smallOrderNonce = 0;
 function forged(call: Call): Hex {
-  const signature = join(u8(0), repeat(0, 64));
   const extensions = join(u8(0), compact(smallOrderNonce++), compact(0));
-  return bytes(u8(0x84), u8(0), SMALL_ORDER_KEY, signature, extensions, call.toHex());
+  return bytes(
+    u8(0x84),
+    u8(0),
+    SMALL_ORDER_KEY,
+    u8(0),
+    ANY_MESSAGE_SIGNATURE,
+    extensions,
+    call.toHex(),
+  );
 }
 
 /** Keys that each extend the last by a byte, so that the longest lies under 448 branches. */
@@ -109,7 +127,7 @@ const WORKLOADS: Record<string, () => ReturnType<typeof measure>> = {
   loops: () => measureCalls(FULL, () => tx.compute.run(30_000, 0, 0, 0, 1e6)),
   "batches of 16 recursions": () =>
     measureCalls(FULL, () => batch(() => tx.compute.run(0, 400, 0, 0, 1e5))),
-  "16 MiB of memory each": () => measureCalls(800, () => tx.compute.run(0, 0, 0, 2 ** 24, 3e6)),
+  "16 MiB of memory each": () => measureCalls(800, () => tx.compute.run(0, 0, 0, 2 ** 24, 1e7)),
   "transfers with small-order signatures": () => measure(times(FULL, () => forged(pay()))),
   [`puts under ${COMB_SIZE} branches`]: () =>
     measureCalls(COMBS, (comb) => tx.store.put(tooth(comb, COMB_SIZE), random.bytes(8))),

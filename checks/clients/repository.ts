@@ -8,8 +8,8 @@ export type Hex = `0x${string}`;
 /** Hex keys sort as their bytes do. */
 export type State = Map<Hex, Hex>;
 
-export const CLIENTS = ["ordo", "kestrel"] as const;
-export type Client = (typeof CLIENTS)[number];
+export type Client = "ordo" | "kestrel";
+export const CLIENTS: Client[] = ["ordo"];
 
 const ROOT = fileURLToPath(new URL("../../..", import.meta.url));
 

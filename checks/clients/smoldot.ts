@@ -25,6 +25,7 @@ export async function call(
   state: State,
 ): Promise<{ output: Hex; writes: Writes }> {
   const task = {
+    id: 0,
     wasm: code,
     calls: [[entry, [input]]],
     mockSignatureHost: 0,
