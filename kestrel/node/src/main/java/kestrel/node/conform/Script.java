@@ -29,7 +29,8 @@ public final class Script {
   private final ScriptedNode node;
   private long clockMillis;
 
-  private Script(JsonNode request) throws SignerException {
+  /** Starts the node, and takes no step yet. */
+  public Script(JsonNode request) throws SignerException {
     Header genesis = Header.decode(bytes(request.required("genesis")));
     if (genesis.number() != 0) {
       throw new IllegalArgumentException(genesis + " is not a genesis header");
@@ -61,7 +62,7 @@ public final class Script {
     }
   }
 
-  private void take(JsonNode step) throws SignerException {
+  public void take(JsonNode step) throws SignerException {
     if (step.has("tick")) {
       node.tick(advanceTo(step.get("tick")));
     } else if (step.has("block")) {
@@ -90,7 +91,7 @@ public final class Script {
   }
 
   /** Lets the rules fire, and gives C6's state. */
-  private ObjectNode state() throws SignerException {
+  public ObjectNode state() throws SignerException {
     List<Encodable> signed = node.settle();
     ConsensusStatus status = node.status();
     ObjectNode state = JsonNodeFactory.instance.objectNode();
