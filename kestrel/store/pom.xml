@@ -18,5 +18,16 @@
       <groupId>org.tessera</groupId>
       <artifactId>kestrel-trie</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
+      <artifactId>kestrel-trie</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,234 @@
+package kestrel.store;
+
+import static kestrel.store.Database.Table.BULK;
+import static kestrel.store.Database.Table.RECORDS;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import kestrel.codec.Block;
+import kestrel.codec.BlockId;
+import kestrel.codec.Body;
+import kestrel.codec.Header;
+import kestrel.codec.Justification;
+import kestrel.codec.Reader;
+import kestrel.codec.ValidatorSet;
+import kestrel.codec.Writer;
+import kestrel.crypto.Hash;
+import kestrel.store.Database.Batch;
+import kestrel.trie.Pair;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Headers, bodies and justifications: the finalized chain, and whatever it was given above F, valid
+ * or not. What {@link #put} writes is durable after the next finalizing or saving of consensus.
+ */
+public final class Blocks {
+  private static final char BODY = 'b';
+  private static final char CHANGE_BY_NUMBER = 'c';
+  private static final char FINALIZED = 'f';
+  private static final char HEADER = 'h';
+  private static final char JUSTIFICATION = 'j';
+  private static final char HASH_BY_NUMBER = 'n';
+  private static final char CHANGE_BY_SET = 's';
+
+  /** Marks a block above F, and says whether its body is held. */
+  private static final char UNFINALIZED = 'u';
+
+  private record Tip(Header header, long setId) {}
+
+  private final Database database;
+  private final long historyBlocks;
+  private volatile @Nullable Tip tip;
+
+  Blocks(Database database, long historyBlocks) {
+    this.database = database;
+    this.historyBlocks = historyBlocks;
+    this.tip = database.read(RECORDS, Keys.of(FINALIZED), in -> new Tip(Header.read(in), in.u64()));
+  }
+
+  /** Does nothing for a block that is already here, or is not above F. */
+  public synchronized void put(Header header) {
+    if (header.number() > finalized().number() && mark(header.id()) == null) {
+      database.write(batch -> putUnfinalized(batch, header, false));
+    }
+  }
+
+  /** The body must be the header's (E6). Does nothing if it is here, or the block not above F. */
+  public synchronized void put(Block block) {
+    Header header = block.header();
+    if (header.number() > finalized().number() && !isWhole(header.id())) {
+      database.write(batch -> {
+        putUnfinalized(batch, header, true);
+        batch.put(BULK, Keys.of(BODY, header.id()), block.body().encode());
+      });
+    }
+  }
+
+  private static void putUnfinalized(Batch batch, Header header, boolean whole) {
+    batch.put(RECORDS, Keys.of(HEADER, header.hash()), header.encode());
+    batch.put(RECORDS, Keys.of(UNFINALIZED, header.id()), new Writer(1).bool(whole).toBytes());
+  }
+
+  /** Drops a bare header above F (F10). A whole block stays until finality passes it. */
+  public synchronized void forget(Hash hash) {
+    Header header = header(hash);
+    if (header != null && Boolean.FALSE.equals(mark(header.id()))) {
+      database.write(batch -> delete(batch, header.id()));
+    }
+  }
+
+  public @Nullable Header header(Hash hash) {
+    return database.read(RECORDS, Keys.of(HEADER, hash), Header::read);
+  }
+
+  public @Nullable Body body(Hash hash) {
+    Block block = block(hash);
+    return block == null ? null : block.body();
+  }
+
+  public @Nullable Block block(Hash hash) {
+    Header header = header(hash);
+    if (header == null) {
+      return null;
+    }
+    Body body =
+        header.number() == 0
+            ? Body.EMPTY
+            : database.read(BULK, Keys.of(BODY, header.id()), Body::read);
+    return body == null ? null : new Block(header, body);
+  }
+
+  /** Kept for ever for a change block (F11), and for others as long as their state. */
+  public @Nullable Justification justification(Hash hash) {
+    return database.read(RECORDS, Keys.of(JUSTIFICATION, hash), Justification::read);
+  }
+
+  /** Null above F, and for a block that this node skipped when it joined. */
+  public @Nullable Hash finalizedHash(long number) {
+    return database.read(RECORDS, Keys.of(HASH_BY_NUMBER, number), Reader::hash);
+  }
+
+  public boolean isFinalized(BlockId block) {
+    return block.hash().equals(finalizedHash(block.number()));
+  }
+
+  /** F1: the id of the current set. */
+  public long setId() {
+    return tip().setId;
+  }
+
+  /** The finalized change block that ended this set, by announcing the next. */
+  public @Nullable Header endOfSet(long setId) {
+    Hash hash = database.read(RECORDS, Keys.of(CHANGE_BY_SET, setId + 1), Reader::hash);
+    return hash == null ? null : header(hash);
+  }
+
+  Header finalized() {
+    return tip().header;
+  }
+
+  boolean isCreated() {
+    return tip != null;
+  }
+
+  private Tip tip() {
+    Tip current = tip;
+    if (current == null) {
+      throw new IllegalStateException("the chain has no genesis yet");
+    }
+    return current;
+  }
+
+  /** Whether the block is above F and its body is here. */
+  boolean isWhole(BlockId block) {
+    return Boolean.TRUE.equals(mark(block));
+  }
+
+  private @Nullable Boolean mark(BlockId block) {
+    return database.read(RECORDS, Keys.of(UNFINALIZED, block), Reader::bool);
+  }
+
+  /** In ascending order of number, then of hash. */
+  synchronized List<Header> unfinalized() {
+    List<Header> headers = new ArrayList<>();
+    for (BlockId block : unfinalizedUpTo(Long.MAX_VALUE - 1)) {
+      Header header = header(block.hash());
+      if (header == null) {
+        throw database.corrupt("the header of " + block + " is missing");
+      }
+      headers.add(header);
+    }
+    return headers;
+  }
+
+  private List<BlockId> unfinalizedUpTo(long number) {
+    long from = isCreated() ? finalized().number() + 1 : 0;
+    return database.scan(Keys.of(UNFINALIZED, from), Keys.of(UNFINALIZED, number + 1)).stream()
+        .map(Pair::key)
+        .map(Keys::blockOf)
+        .toList();
+  }
+
+  /** The set announced by the last change block at or below this finalized one. */
+  ValidatorSet setAfterFinalized(long number) {
+    return database
+        .floor(Keys.of(CHANGE_BY_NUMBER, number))
+        .map(hash -> header(Hash.fromBytes(hash)))
+        .map(Header::announcement)
+        .orElseThrow(() -> database.corrupt("no change block is at or below block " + number));
+  }
+
+  /** In one durable write, the last of these ascending blocks becomes F, and their rivals go. */
+  synchronized void finalizeAll(List<FinalHeader> chain) {
+    FinalHeader last = chain.getLast();
+    Set<Hash> kept = new HashSet<>();
+    chain.forEach(block -> kept.add(block.header().hash()));
+    List<BlockId> passed = unfinalizedUpTo(last.header().number());
+    database.writeDurably(batch -> {
+      for (BlockId block : passed) {
+        if (kept.contains(block.hash())) {
+          batch.delete(RECORDS, Keys.of(UNFINALIZED, block));
+        } else {
+          delete(batch, block);
+        }
+      }
+      chain.forEach(block -> putFinal(batch, block));
+      byte[] record = new Writer().put(last.header()).u64(last.setId()).toBytes();
+      batch.put(RECORDS, Keys.of(FINALIZED), record);
+    });
+    tip = new Tip(last.header(), last.setId());
+  }
+
+  private void putFinal(Batch batch, FinalHeader block) {
+    Header header = block.header();
+    byte[] hash = header.hash().toBytes();
+    batch.put(RECORDS, Keys.of(HEADER, header.hash()), header.encode());
+    batch.put(RECORDS, Keys.of(HASH_BY_NUMBER, header.number()), hash);
+    if (header.announcement() != null) {
+      batch.put(RECORDS, Keys.of(CHANGE_BY_NUMBER, header.number()), hash);
+      batch.put(RECORDS, Keys.of(CHANGE_BY_SET, block.setId()), hash);
+    }
+    Justification justification = block.justification();
+    if (justification != null) {
+      batch.put(RECORDS, Keys.of(JUSTIFICATION, header.hash()), justification.encode());
+    }
+    if (header.number() > historyBlocks) {
+      pruneJustification(batch, header.number() - historyBlocks - 1);
+    }
+  }
+
+  private void pruneJustification(Batch batch, long number) {
+    Hash hash = finalizedHash(number);
+    if (hash != null && database.get(RECORDS, Keys.of(CHANGE_BY_NUMBER, number)) == null) {
+      batch.delete(RECORDS, Keys.of(JUSTIFICATION, hash));
+    }
+  }
+
+  private static void delete(Batch batch, BlockId block) {
+    batch.delete(RECORDS, Keys.of(UNFINALIZED, block));
+    batch.delete(RECORDS, Keys.of(HEADER, block.hash()));
+    batch.delete(BULK, Keys.of(BODY, block));
+  }
+}

@@ -1,0 +1,267 @@
+package kestrel.store;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import kestrel.codec.DecodeException;
+import kestrel.codec.Reader;
+import kestrel.trie.LocalFault;
+import kestrel.trie.Pair;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.SstFileWriter;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** One RocksDB. Every failure is a {@link LocalFault}, and so is any use after closing. */
+final class Database implements AutoCloseable {
+  enum Table {
+    /** Small records, under {@link Keys}. */
+    RECORDS,
+    /** Large values that arrive in about the order of their keys: rows, or bodies. */
+    BULK
+  }
+
+  private interface Call<T> {
+    T call() throws RocksDBException;
+  }
+
+  private interface Action {
+    void run() throws RocksDBException;
+  }
+
+  private static final String SCRATCH_FOLDER = "loading";
+
+  private final Path path;
+  private final boolean synced;
+  private final Tuning tuning;
+  private final RocksDB rocks;
+  private final List<ColumnFamilyHandle> tables = new ArrayList<>();
+
+  /** Closing under a native call would crash the process, so each call holds this to read. */
+  private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
+
+  private boolean closed;
+
+  Database(Path path, StoreOptions options) {
+    NativeLibrary.load();
+    this.path = path;
+    this.synced = options.synced();
+    this.tuning = new Tuning(options);
+    List<ColumnFamilyDescriptor> families =
+        List.of(
+            new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.records),
+            new ColumnFamilyDescriptor("bulk".getBytes(US_ASCII), tuning.bulk));
+    try {
+      rocks = RocksDB.open(tuning.database, path.toString(), families, tables);
+    } catch (RocksDBException e) {
+      tuning.close();
+      if (String.valueOf(e.getMessage()).matches("(?s).*(While lock file|lock hold by).*")) {
+        throw new StoreRefused(
+            path.getParent() + " is in use by another node. Stop it, or choose another folder.", e);
+      }
+      throw fault(path, e);
+    }
+    Folder.deleteTree(path.resolve(SCRATCH_FOLDER));
+  }
+
+  byte @Nullable [] get(Table table, byte[] key) {
+    return call(() -> Optional.ofNullable(rocks.get(handle(table), key))).orElse(null);
+  }
+
+  <T> @Nullable T read(Table table, byte[] key, Function<Reader, T> read) {
+    byte[] bytes = get(table, key);
+    try {
+      return bytes == null ? null : Reader.decode(bytes, read);
+    } catch (DecodeException e) {
+      throw fault(path, e);
+    }
+  }
+
+  long number(char kind, long ifAbsent) {
+    byte[] bytes = get(Table.RECORDS, Keys.of(kind));
+    return bytes == null ? ifAbsent : Keys.numberOf(bytes);
+  }
+
+  /** The records from one key up to, but not including, another. */
+  List<Pair> scan(byte[] from, byte[] until) {
+    return call(() -> {
+      List<Pair> found = new ArrayList<>();
+      try (Slice bound = new Slice(until);
+          ReadOptions options = new ReadOptions().setIterateUpperBound(bound);
+          RocksIterator records = rocks.newIterator(handle(Table.RECORDS), options)) {
+        for (records.seek(from); records.isValid(); records.next()) {
+          found.add(new Pair(records.key(), records.value()));
+        }
+        records.status();
+      }
+      return found;
+    });
+  }
+
+  /** The value of the last record of this key's kind that is not above the key. */
+  Optional<byte[]> floor(byte[] key) {
+    return call(() -> {
+      try (Slice kind = new Slice(Arrays.copyOf(key, 1));
+          ReadOptions options = new ReadOptions().setIterateLowerBound(kind);
+          RocksIterator records = rocks.newIterator(handle(Table.RECORDS), options)) {
+        records.seekForPrev(key);
+        records.status();
+        return records.isValid() ? Optional.of(records.value()) : Optional.empty();
+      }
+    });
+  }
+
+  /** Atomic. A power cut may lose it, along with everything written after it. */
+  void write(Consumer<Batch> writes) {
+    write(writes, false);
+  }
+
+  /** Atomic and durable, with all that was written before. Nobody reads it until it is. */
+  void writeDurably(Consumer<Batch> writes) {
+    write(writes, synced);
+  }
+
+  private void write(Consumer<Batch> writes, boolean sync) {
+    run(() -> {
+      try (WriteBatch batch = new WriteBatch();
+          WriteOptions options = new WriteOptions().setSync(sync)) {
+        writes.accept(new Batch(batch));
+        rocks.write(options, batch);
+      }
+    });
+  }
+
+  void sync() {
+    if (synced) {
+      run(rocks::syncWal);
+    }
+  }
+
+  /** Adds ascending pairs to the bulk table as a finished file, past the log and the buffers. */
+  void ingest(String name, Iterable<Pair> pairs) {
+    Path file = path.resolve(SCRATCH_FOLDER).resolve(name + ".sst");
+    path.resolve(SCRATCH_FOLDER).toFile().mkdir();
+    run(() -> {
+      try (EnvOptions environment = new EnvOptions();
+          Options options = new Options(tuning.database, tuning.bulk);
+          SstFileWriter writer = new SstFileWriter(environment, options);
+          IngestExternalFileOptions move = new IngestExternalFileOptions().setMoveFiles(true)) {
+        writer.open(file.toString());
+        for (Pair pair : pairs) {
+          writer.put(pair.key(), pair.value());
+        }
+        writer.finish();
+        rocks.ingestExternalFile(handle(Table.BULK), List.of(file.toString()), move);
+      }
+    });
+  }
+
+  @Override
+  public void close() {
+    lifetime.writeLock().lock();
+    try {
+      if (!closed) {
+        closed = true;
+        syncAndRelease();
+      }
+    } finally {
+      lifetime.writeLock().unlock();
+    }
+  }
+
+  private void syncAndRelease() {
+    try {
+      rocks.syncWal();
+    } catch (RocksDBException _) {
+      // Nothing unsynced was promised to anyone, so this is no worse than a power cut.
+    }
+    tables.forEach(ColumnFamilyHandle::close);
+    rocks.close();
+    tuning.close();
+  }
+
+  LocalFault corrupt(String what) {
+    return new LocalFault(
+        "the database at %s is corrupt: %s. Delete it and sync again.".formatted(path, what));
+  }
+
+  private ColumnFamilyHandle handle(Table table) {
+    return tables.get(table.ordinal());
+  }
+
+  private void run(Action action) {
+    call(() -> {
+      action.run();
+      return this;
+    });
+  }
+
+  private <T> T call(Call<T> call) {
+    lifetime.readLock().lock();
+    try {
+      if (closed) {
+        throw new LocalFault("the database at " + path + " is closed");
+      }
+      return call.call();
+    } catch (RocksDBException e) {
+      throw fault(path, e);
+    } finally {
+      lifetime.readLock().unlock();
+    }
+  }
+
+  private static LocalFault fault(Path path, Exception cause) {
+    return new LocalFault("the database at " + path + " failed: " + cause.getMessage(), cause);
+  }
+
+  /** Writes that happen together or not at all. */
+  final class Batch {
+    private final WriteBatch batch;
+
+    private Batch(WriteBatch batch) {
+      this.batch = batch;
+    }
+
+    void put(Table table, byte[] key, byte[] value) {
+      add(() -> batch.put(handle(table), key, value));
+    }
+
+    void putNumber(char kind, long number) {
+      put(Table.RECORDS, Keys.of(kind), Keys.number(number));
+    }
+
+    void delete(Table table, byte[] key) {
+      add(() -> batch.delete(handle(table), key));
+    }
+
+    void deleteRange(Table table, byte[] from, byte[] until) {
+      add(() -> batch.deleteRange(handle(table), from, until));
+    }
+
+    private void add(Action action) {
+      try {
+        action.run();
+      } catch (RocksDBException e) {
+        throw fault(path, e);
+      }
+    }
+  }
+}

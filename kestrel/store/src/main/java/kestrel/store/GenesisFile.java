@@ -1,0 +1,140 @@
+package kestrel.store;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+import kestrel.codec.DecodeException;
+import kestrel.codec.Header;
+import kestrel.codec.Params;
+import kestrel.codec.Reader;
+import kestrel.codec.ValidatorSet;
+import kestrel.codec.Writer;
+import kestrel.crypto.Hash;
+import kestrel.trie.Pair;
+import kestrel.trie.RootBuilder;
+import kestrel.trie.State;
+
+/** X10: a genesis header and the first state, read and written as a stream. */
+public final class GenesisFile {
+  private static final byte[] MAGIC = "TSRG".getBytes(US_ASCII);
+  private static final int MAX_HEADER_BYTES = 1 << 16;
+  private static final int MAX_KEY_BYTES = 512;
+  private static final int MAX_VALUE_BYTES = 4 << 20;
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  private GenesisFile() {}
+
+  /** Writes pairs that are in ascending key order, passing over them once. */
+  public static Header write(
+      Path file, Params params, ValidatorSet validators, Iterable<Pair> pairs) {
+    RootBuilder root = new RootBuilder();
+    try {
+      try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file), BUFFER_BYTES)) {
+        out.write(opening(Header.genesis(params, validators, Hash.ZERO)));
+        for (Pair pair : pairs) {
+          root.add(pair.key(), pair.value());
+          out.write(new Writer().bytes(pair.key()).bytes(pair.value()).toBytes());
+        }
+      }
+      // The root is known only now, and the header's length does not depend on it.
+      Header header = Header.genesis(params, validators, root.finish());
+      Files.write(file, opening(header), StandardOpenOption.WRITE);
+      return header;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write the genesis file " + file, e);
+    }
+  }
+
+  /** All of a file that comes before its pairs. */
+  public static byte[] opening(Header genesis) {
+    return new Writer().raw(MAGIC).bytes(genesis.encode()).toBytes();
+  }
+
+  /**
+   * Reads only the header.
+   *
+   * @throws StoreRefused if the file cannot be read or does not begin as a genesis file
+   */
+  public static Header header(Path file) {
+    try (InputStream in = open(file)) {
+      return readHeader(in);
+    } catch (IOException | DecodeException e) {
+      throw refused(file, e);
+    }
+  }
+
+  /**
+   * Hands over each pair, checking order and sizes (H2). The caller checks the root and the code.
+   *
+   * @throws StoreRefused if the file cannot be read or is malformed
+   */
+  public static Header read(Path file, BiConsumer<byte[], byte[]> pairs) {
+    try (InputStream in = open(file)) {
+      Header header = readHeader(in);
+      byte[] previous = null;
+      for (int first = in.read(); first >= 0; first = in.read()) {
+        byte[] key = readBytes(in, first, MAX_KEY_BYTES, "a key");
+        if (previous != null && State.KEY_ORDER.compare(previous, key) >= 0) {
+          throw new DecodeException("its keys are not strictly ascending");
+        }
+        pairs.accept(key, readBytes(in, in.read(), MAX_VALUE_BYTES, "a value"));
+        previous = key;
+      }
+      return header;
+    } catch (IOException | DecodeException e) {
+      throw refused(file, e);
+    }
+  }
+
+  private static InputStream open(Path file) throws IOException {
+    return new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES);
+  }
+
+  private static Header readHeader(InputStream in) throws IOException {
+    if (!Arrays.equals(in.readNBytes(MAGIC.length), MAGIC)) {
+      throw new DecodeException("it does not start with TSRG");
+    }
+    Header header = Header.decode(readBytes(in, in.read(), MAX_HEADER_BYTES, "the header"));
+    if (header.number() != 0) {
+      throw new DecodeException("its header is not numbered 0");
+    }
+    return header;
+  }
+
+  /** Reads {@code Bytes} (E1), of which the first byte has been taken, or was the file's end. */
+  private static byte[] readBytes(InputStream in, int first, int maxLength, String what)
+      throws IOException {
+    int mode = first & 3;
+    byte[] prefix = new byte[mode == 3 ? 5 : 1 << mode];
+    prefix[0] = (byte) first;
+    fill(in, prefix, 1);
+    long length = Reader.decode(prefix, Reader::compact);
+    if (length > maxLength) {
+      throw new DecodeException(what + " is over " + maxLength + " bytes");
+    }
+    byte[] bytes = new byte[(int) length];
+    fill(in, bytes, 0);
+    return bytes;
+  }
+
+  private static void fill(InputStream in, byte[] bytes, int from) throws IOException {
+    if (in.readNBytes(bytes, from, bytes.length - from) < bytes.length - from) {
+      throw new DecodeException("it ends early");
+    }
+  }
+
+  private static StoreRefused refused(Path file, Exception cause) {
+    String reason = cause instanceof DecodeException ? cause.getMessage() : cause.toString();
+    return new StoreRefused("cannot use the genesis file " + file + ": " + reason, cause);
+  }
+}

@@ -1,0 +1,93 @@
+package kestrel.store;
+
+import kestrel.crypto.Hash;
+import kestrel.trie.LocalFault;
+import kestrel.trie.Node;
+import kestrel.trie.Subtree;
+import kestrel.trie.Value;
+
+/** Follows the pointers in rows. A checked one trusts nothing but the hash that it came with. */
+record RowReader(RowSource source, boolean checked) {
+  /** A subtree whose top node starts a row. */
+  final class Linked extends Subtree {
+    final long id;
+
+    Linked(byte[] reference, int offset, int length, long id) {
+      super(reference, offset, length);
+      this.id = id;
+    }
+
+    @Override
+    public Node open() {
+      return nodeOf(this, source.row(id, checked), 0);
+    }
+  }
+
+  /**
+   * A subtree that lies within another's row, or has no row yet. Its bytes can move as they are.
+   */
+  final class Embedded extends Subtree {
+    final byte[] bytes;
+    final int start;
+    final int size;
+
+    Embedded(byte[] reference, int offset, int length, byte[] bytes, int start, int size) {
+      super(reference, offset, length);
+      this.bytes = bytes;
+      this.start = start;
+      this.size = size;
+    }
+
+    @Override
+    public Node open() {
+      return nodeOf(this, bytes, start);
+    }
+  }
+
+  /** A value large enough to have a row of its own. */
+  final class LinkedValue implements Value {
+    private final Hash hash;
+    final long id;
+
+    LinkedValue(Hash hash, long id) {
+      this.hash = hash;
+      this.id = id;
+    }
+
+    @Override
+    public boolean isHashed() {
+      return true;
+    }
+
+    @Override
+    public Hash hash() {
+      return hash;
+    }
+
+    @Override
+    public byte[] bytes() {
+      byte[] value = source.row(id, checked);
+      if (checked && !Hash.of(value).equals(hash)) {
+        throw corrupt();
+      }
+      return value;
+    }
+  }
+
+  private Node nodeOf(Subtree subtree, byte[] row, int start) {
+    try {
+      Node node = new RowNode(this, row, start);
+      if (checked && !subtree.names(node)) {
+        throw corrupt();
+      }
+      return node;
+    } catch (IndexOutOfBoundsException _) {
+      throw corrupt();
+    }
+  }
+
+  private static LocalFault corrupt() {
+    return new LocalFault(
+        "the stored state does not match its hashes. Delete the database and sync again.");
+  }
+}

@@ -1,0 +1,50 @@
+package kestrel.store;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import kestrel.crypto.Hash;
+import kestrel.trie.Changes;
+import kestrel.trie.State;
+import kestrel.trie.Subtree;
+import kestrel.trie.Update;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A state in rows. Applying changes gives one whose new rows are only in memory, and which costs
+ * nothing to drop; {@link Store#putState} is what keeps it.
+ *
+ * @param origin how this state was made, if it was not read from the store
+ */
+record RowState(Rows rows, RowReader reader, long topRow, Hash root, @Nullable Origin origin)
+    implements State {
+  record Origin(long parentTopRow, NewRows added, AtomicBoolean stored) {}
+
+  @Override
+  public @Nullable Subtree top() {
+    return topRow == NewRows.NO_ROW
+        ? null
+        : reader.new Linked(root.toBytes(), 0, Hash.BYTES, topRow);
+  }
+
+  @Override
+  public State apply(Changes changes) {
+    return apply(changes, rows.nextSerial());
+  }
+
+  RowState apply(Changes changes, long serial) {
+    RowLayout layout = new RowLayout(reader, serial, rows.options().rowBytes());
+    Subtree top = rows.inParallel(changes.size(), () -> Update.apply(top(), changes, layout));
+    long newTopRow = layout.topRow(top);
+    NewRows added = layout.finish();
+    return new RowState(
+        rows,
+        new RowReader(reader.source().with(added), reader.checked()),
+        newTopRow,
+        top == null ? EMPTY_ROOT : top.hash(),
+        new Origin(topRow, added, new AtomicBoolean()));
+  }
+
+  @Override
+  public State checked() {
+    return new RowState(rows, new RowReader(reader.source(), true), topRow, root, origin);
+  }
+}

@@ -1,0 +1,167 @@
+package kestrel.store;
+
+import static kestrel.store.Database.Table.BULK;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import kestrel.crypto.Hash;
+import kestrel.store.Database.Batch;
+import kestrel.trie.LocalFault;
+import kestrel.trie.Pair;
+import kestrel.trie.Subtree;
+import org.jspecify.annotations.Nullable;
+
+/** Every state's rows, by id: in the cache, on their way to the disk, or on it. */
+final class Rows implements AutoCloseable {
+  private static final char NEXT_SERIAL = 'n';
+  private static final int MIN_PARALLEL_CHANGES = 64;
+
+  private final Database database;
+  private final StoreOptions options;
+  private final RowCache cache;
+  private final Map<Long, NewRows> unwritten = new ConcurrentHashMap<>();
+  private final AtomicLong nextSerial;
+  private final AtomicLong highestStagedSerial = new AtomicLong();
+  private final ForkJoinPool hashers;
+  private final LongAdder rowsRead = new LongAdder();
+  private final LongAdder bytesRead = new LongAdder();
+  private final LongAdder bytesWritten = new LongAdder();
+
+  Rows(Database database, StoreOptions options) {
+    this.database = database;
+    this.options = options;
+    this.cache = new RowCache(options.cacheBytes());
+    this.nextSerial = new AtomicLong(database.number(NEXT_SERIAL, 1));
+    this.hashers = new ForkJoinPool(options.threads());
+  }
+
+  StoreOptions options() {
+    return options;
+  }
+
+  /** A state on stored rows. {@code whyMissing} explains a row that is not there. */
+  RowState state(long topRow, Hash root, Supplier<LocalFault> whyMissing) {
+    RowSource source =
+        (id, checked) -> {
+          byte[] row = find(id, checked);
+          if (row == null) {
+            throw whyMissing.get();
+          }
+          return row;
+        };
+    return new RowState(this, new RowReader(source, false), topRow, root, null);
+  }
+
+  private byte @Nullable [] find(long id, boolean checked) {
+    byte[] row = checked ? null : cache.get(id);
+    if (row != null) {
+      return row;
+    }
+    NewRows waiting = unwritten.get(NewRows.serialOf(id));
+    if (waiting != null) {
+      return waiting.row(id);
+    }
+    row = database.get(BULK, Keys.number(id));
+    if (row != null) {
+      rowsRead.increment();
+      bytesRead.add(row.length);
+      if (!checked) {
+        cache.put(id, row);
+      }
+    }
+    return row;
+  }
+
+  long nextSerial() {
+    return nextSerial.getAndIncrement();
+  }
+
+  void skipSerialsTo(long serial) {
+    nextSerial.accumulateAndGet(serial, Math::max);
+  }
+
+  /** Makes rows readable before they are written. */
+  void stage(NewRows added) {
+    unwritten.put(added.serial(), added);
+    highestStagedSerial.accumulateAndGet(added.serial(), Math::max);
+  }
+
+  long highestStagedSerial() {
+    return highestStagedSerial.get();
+  }
+
+  /** The rows are in the database now. */
+  void unstage(NewRows added) {
+    unwritten.remove(added.serial());
+    bytesWritten.add(added.bytes());
+  }
+
+  void cache(NewRows added) {
+    for (int i = 0; i < added.rows().size(); i++) {
+      cache.put(NewRows.id(added.serial(), i), added.rows().get(i));
+    }
+  }
+
+  void uncache(long[] ids) {
+    for (long id : ids) {
+      cache.remove(id);
+    }
+  }
+
+  void put(Batch batch, NewRows added) {
+    pairsOf(added).forEach(pair -> batch.put(BULK, pair.key(), pair.value()));
+  }
+
+  /** Goes with any write of rows, so that no later run gives their ids to others. */
+  void putNextSerial(Batch batch) {
+    batch.putNumber(NEXT_SERIAL, nextSerial.get());
+  }
+
+  void ingest(NewRows added) {
+    database.ingest(Long.toString(added.serial()), pairsOf(added));
+  }
+
+  void delete(Batch batch, long[] ids) {
+    uncache(ids);
+    for (long id : ids) {
+      batch.delete(BULK, Keys.number(id));
+    }
+  }
+
+  void deleteSerials(Batch batch, long from, long until) {
+    batch.deleteRange(BULK, Keys.number(NewRows.id(from, 0)), Keys.number(NewRows.id(until, 0)));
+  }
+
+  private static Iterable<Pair> pairsOf(NewRows added) {
+    return IntStream.range(0, added.rows().size())
+        .mapToObj(i -> new Pair(Keys.number(NewRows.id(added.serial(), i)), added.rows().get(i)))
+        .toList();
+  }
+
+  @Nullable Subtree inParallel(int changes, Supplier<@Nullable Subtree> update) {
+    if (changes < MIN_PARALLEL_CHANGES || options.threads() == 1) {
+      return update.get();
+    }
+    try {
+      return hashers.submit(ForkJoinTask.adapt(update::get)).join();
+    } catch (RejectedExecutionException e) {
+      throw new LocalFault("the store is closed", e);
+    }
+  }
+
+  StoreStats stats() {
+    return new StoreStats(rowsRead.sum(), bytesRead.sum(), bytesWritten.sum(), cache.heldBytes());
+  }
+
+  @Override
+  public void close() {
+    hashers.close();
+  }
+}

@@ -1,0 +1,139 @@
+package kestrel.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import kestrel.crypto.Hash;
+import kestrel.trie.Changes;
+import kestrel.trie.State;
+
+/**
+ * Builds a large state beside the store's own, in bounded memory: for genesis, or to join (N11).
+ *
+ * <p>Each part is an ordinary update, hashed on all threads and written as a finished file while
+ * the next is hashed. Parts may come in any order, but each should be a run of neighbouring keys,
+ * or it rewrites what earlier parts made. For one thread.
+ */
+public final class StateLoader implements AutoCloseable {
+  /** Blocks may be imported meanwhile; they would need years to use this many serial numbers. */
+  private static final long SERIAL_GAP = 1L << 30;
+
+  private static final long MIN_FILE_BYTES = 2 << 20;
+  private static final int PAIR_OVERHEAD_BYTES = 64;
+
+  private final Database database;
+  private final Rows rows;
+  private final Background writers;
+  private final long firstSerial;
+  private final List<long[]> replaced = new ArrayList<>();
+  private long nextSerial;
+  private RowState state;
+  private byte[] progress;
+  private Changes.Builder buffered = Changes.builder();
+  private long bufferedBytes;
+
+  /** Carries on from the last checkpoint, if there is one. */
+  StateLoader(Database database, Rows rows, boolean resume) {
+    this.database = database;
+    this.rows = rows;
+    Load saved = Load.read(database);
+    Load load = saved != null && resume ? saved : begin(saved == null ? 0 : saved.firstSerial());
+    firstSerial = load.firstSerial();
+    // Rows past the checkpoint are deleted, but their ids may be cached, so none is used again.
+    nextSerial = Math.max(load.nextSerial(), rows.highestStagedSerial() + 1);
+    replaced.add(load.replaced());
+    progress = load.progress();
+    state = stored(load.topRow(), load.root());
+    if (saved != null) {
+      long from = resume ? saved.nextSerial() : saved.firstSerial();
+      database.write(batch -> {
+        rows.deleteSerials(batch, from, firstSerial + SERIAL_GAP);
+        load.write(batch);
+      });
+    }
+    int threads = Math.min(rows.options().threads(), 6);
+    writers = new Background("state-loader", threads, threads);
+    checkpoint(progress);
+  }
+
+  private Load begin(long reusedSerial) {
+    long serial = reusedSerial > 0 ? reusedSerial : rows.nextSerial() + SERIAL_GAP;
+    return new Load(
+        serial, serial, NewRows.NO_ROW, State.EMPTY_ROOT, new long[0], new byte[0], Hash.ZERO);
+  }
+
+  /** Adds a pair to the part that is being gathered. */
+  public void add(byte[] key, byte[] value) {
+    buffered.put(key, value);
+    bufferedBytes += (long) key.length + value.length + PAIR_OVERHEAD_BYTES;
+    if (bufferedBytes >= rows.options().bufferBytes()) {
+      flush();
+    }
+  }
+
+  /** Applies a part. It may also overwrite or clear what earlier parts set. */
+  public void add(Changes part) {
+    flush();
+    RowState next = state.apply(part, nextSerial++);
+    NewRows added = requireNonNull(next.origin()).added();
+    rows.stage(added);
+    writers.submit(() -> write(added));
+    replaced.add(added.replaced());
+    state = stored(next.topRow(), next.root());
+  }
+
+  private void flush() {
+    if (bufferedBytes > 0) {
+      Changes part = buffered.build();
+      buffered = Changes.builder();
+      bufferedBytes = 0;
+      add(part);
+    }
+  }
+
+  private void write(NewRows added) {
+    if (added.bytes() >= MIN_FILE_BYTES) {
+      rows.ingest(added);
+    } else {
+      database.write(batch -> rows.put(batch, added));
+    }
+    rows.unstage(added);
+  }
+
+  private RowState stored(long topRow, Hash root) {
+    return rows.state(topRow, root, () -> database.corrupt("part of a loading state is missing"));
+  }
+
+  /** All that has been added so far. It can be read until the loader is used up or restarted. */
+  public State state() {
+    flush();
+    return state;
+  }
+
+  /** Makes what has been added durable, with the caller's own note of how far it has come. */
+  public void checkpoint(byte[] note) {
+    progress = note;
+    Load load = finish();
+    database.writeDurably(load::write);
+  }
+
+  /** The last checkpoint's note, from this run or an earlier one; empty at first. */
+  public byte[] progress() {
+    return progress;
+  }
+
+  Load finish() {
+    flush();
+    writers.awaitAll();
+    long[] ids = replaced.stream().flatMapToLong(Arrays::stream).toArray();
+    return new Load(
+        firstSerial, nextSerial, state.topRow(), state.root(), ids, progress, Hash.ZERO);
+  }
+
+  @Override
+  public void close() {
+    writers.close();
+  }
+}

@@ -1,0 +1,223 @@
+package kestrel.store;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import kestrel.codec.BlockId;
+import kestrel.codec.Header;
+import kestrel.crypto.Hash;
+import kestrel.trie.LocalFault;
+import kestrel.trie.State;
+import org.jspecify.annotations.Nullable;
+
+/** Which blocks have a state: F and its valid descendants in memory, and history on disk. */
+final class States implements AutoCloseable {
+  /** How many blocks' rows may wait in memory for the disk. */
+  private static final int MAX_UNWRITTEN = 4;
+
+  private record Layer(Header header, long topRow, CompletableFuture<Void> written) {
+    static Layer stored(Header header, long topRow) {
+      return new Layer(header, topRow, CompletableFuture.completedFuture(null));
+    }
+  }
+
+  private final Database database;
+  private final Rows rows;
+  private final Blocks blocks;
+  private final LayerRecords records;
+  private final History history;
+  private final Background writer = new Background("state-writer", 1, MAX_UNWRITTEN);
+  private final Map<Hash, Layer> live = new ConcurrentHashMap<>();
+
+  States(Database database, Rows rows, Blocks blocks) {
+    this.database = database;
+    this.rows = rows;
+    this.blocks = blocks;
+    this.records = new LayerRecords(database, rows);
+    this.history = new History(database, records, blocks, rows.options().historyBlocks());
+  }
+
+  /** Finishes whatever the last run had left to do behind F, and finds the states above it. */
+  synchronized void recover() {
+    Header finalized = blocks.finalized();
+    Load load = Load.read(database);
+    if (load != null && load.adopted().equals(finalized.hash())) {
+      restartAt(finalized, load);
+    }
+    long topRow = records.topRow(finalized.id());
+    if (topRow < 0) {
+      throw database.corrupt("the state of the finalized block " + finalized + " is missing");
+    }
+    live.put(finalized.hash(), Layer.stored(finalized, topRow));
+    for (BlockId block : records.unsettled()) {
+      Header header = blocks.header(block.hash());
+      if (blocks.isFinalized(block)) {
+        records.keep(block);
+      } else if (header != null && blocks.isWhole(block) && live.containsKey(header.parentHash())) {
+        live.put(block.hash(), Layer.stored(header, records.topRow(block)));
+      } else {
+        records.discard(block);
+      }
+    }
+    history.advanceTo(finalized.number());
+  }
+
+  boolean has(Hash hash) {
+    return find(hash) != null;
+  }
+
+  State state(Hash hash) {
+    Layer layer = find(hash);
+    if (layer != null) {
+      return rows.state(layer.topRow, layer.header.stateRoot(), () -> whyMissing(hash));
+    }
+    Header header = blocks.header(hash);
+    boolean pruned = header != null && blocks.isFinalized(header.id());
+    throw pruned ? new PrunedState(hash) : new UnknownState(hash);
+  }
+
+  private @Nullable Layer find(Hash hash) {
+    Layer layer = live.get(hash);
+    if (layer != null) {
+      return layer;
+    }
+    Header header = blocks.header(hash);
+    if (header == null || !blocks.isFinalized(header.id())) {
+      return null;
+    }
+    long topRow = records.topRow(header.id());
+    return topRow < 0 || header.number() < history.oldest() ? null : Layer.stored(header, topRow);
+  }
+
+  private LocalFault whyMissing(Hash hash) {
+    return has(hash)
+        ? database.corrupt("part of the state of block " + hash + " is missing")
+        : new PrunedState(hash);
+  }
+
+  long oldest() {
+    return history.oldest();
+  }
+
+  synchronized boolean put(Header header, State state) {
+    Layer parent = live.get(header.parentHash());
+    if (live.containsKey(header.hash())) {
+      return true;
+    }
+    if (parent == null || !blocks.isWhole(header.id())) {
+      return false;
+    }
+    RowState.Origin origin = state instanceof RowState made ? made.origin() : null;
+    if (origin == null
+        || origin.parentTopRow() != parent.topRow
+        || !state.root().equals(header.stateRoot())) {
+      throw new IllegalArgumentException(
+          "the state for " + header + " is not one update of its parent's, giving its root");
+    }
+    // Two blocks with one root, such as an equivocation, must not own the same rows.
+    if (origin.stored().getAndSet(true)) {
+      throw new IllegalArgumentException("the state for " + header + " belongs to another block");
+    }
+    long topRow = ((RowState) state).topRow();
+    NewRows added = origin.added();
+    rows.stage(added);
+    CompletableFuture<Void> written = writer.submit(() -> write(header.id(), topRow, added));
+    live.put(header.hash(), new Layer(header, topRow, written));
+    return true;
+  }
+
+  private void write(BlockId block, long topRow, NewRows added) {
+    rows.cache(added);
+    records.add(block, topRow, added);
+    rows.unstage(added);
+  }
+
+  /** Makes this block's state durable, and gives the blocks above F up to it, ascending. */
+  List<Header> makeDurable(Hash hash) {
+    Layer target = live.get(hash);
+    if (target == null) {
+      throw new UnknownState(hash);
+    }
+    List<Header> path = new ArrayList<>();
+    long finalizedNumber = blocks.finalized().number();
+    for (Layer layer = target;
+        layer != null && layer.header.number() > finalizedNumber;
+        layer = live.get(layer.header.parentHash())) {
+      path.add(layer.header);
+    }
+    writer.await(target.written);
+    database.sync();
+    return path.reversed();
+  }
+
+  /** These blocks are durably final: the forks that left their chain die. */
+  synchronized void settle(List<Header> path) {
+    Header finalized = path.getLast();
+    Set<Hash> surviving = new HashSet<>(List.of(finalized.hash()));
+    List<BlockId> dead = new ArrayList<>();
+    List<Header> ascending =
+        live.values().stream()
+            .map(Layer::header)
+            .sorted(Comparator.comparingLong(Header::number))
+            .toList();
+    Set<Hash> chain = new HashSet<>(List.of(path.getFirst().parentHash()));
+    path.forEach(header -> chain.add(header.hash()));
+    for (Header header : ascending) {
+      if (header.equals(finalized) || surviving.contains(header.parentHash())) {
+        surviving.add(header.hash());
+      } else if (!chain.contains(header.hash())) {
+        dead.add(header.id());
+      }
+    }
+    live.keySet().retainAll(surviving);
+    writer.submit(() -> {
+      path.forEach(header -> records.keep(header.id()));
+      dead.forEach(records::discard);
+    });
+    history.advanceTo(finalized.number());
+  }
+
+  /** Durably notes that a loaded state is this block's, before the chain says that it is F. */
+  void propose(Header header, Load load) {
+    database.writeDurably(load.adoptedBy(header.hash())::write);
+  }
+
+  /** Moves to a loaded state. A crash leaves the old F, or the new one for {@link #recover}. */
+  synchronized void join(Header header, Load load, Runnable makeFinal) {
+    awaitIdle();
+    propose(header, load);
+    makeFinal.run();
+    restartAt(header, load);
+  }
+
+  /** F is now a block with no stored parent, so all rows but the loaded ones go. */
+  private void restartAt(Header header, Load load) {
+    rows.skipSerialsTo(load.nextSerial());
+    live.put(header.hash(), Layer.stored(header, load.topRow()));
+    live.keySet().retainAll(Set.of(header.hash()));
+    database.writeDurably(batch -> {
+      history.restartAt(batch, header.number());
+      records.restartAt(batch, header.id(), load.topRow());
+      rows.deleteSerials(batch, 0, load.firstSerial());
+      rows.delete(batch, load.replaced());
+      rows.putNextSerial(batch);
+      Load.erase(batch);
+    });
+  }
+
+  void awaitIdle() {
+    writer.awaitAll();
+    history.awaitIdle();
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+    history.close();
+  }
+}

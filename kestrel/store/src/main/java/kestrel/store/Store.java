@@ -1,0 +1,280 @@
+package kestrel.store;
+
+import static java.util.Objects.requireNonNull;
+import static kestrel.store.Database.Table.RECORDS;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import kestrel.codec.Header;
+import kestrel.codec.Justification;
+import kestrel.codec.Position;
+import kestrel.codec.ValidatorSet;
+import kestrel.crypto.Hash;
+import kestrel.trie.State;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One chain's blocks and states, in a folder of their own. Any thread may call any method. Opening
+ * throws {@link StoreRefused} for a folder or file that will not do; a failing or corrupt disk is a
+ * {@link kestrel.trie.LocalFault} anywhere.
+ */
+public final class Store implements AutoCloseable {
+  private static final char CONSENSUS = 'C';
+  private static final char DIVERGENCE = 'D';
+  private static final int REMEMBERED_AUTHOR_SETS = 4096;
+
+  private final Database chain;
+  private final Database stateDatabase;
+  private final Blocks blocks;
+  private final Rows rows;
+  private final States states;
+  private final Header genesis;
+
+  /** Held while F moves. Imports and reads do not wait for it. */
+  private final Object finalizing = new Object();
+
+  private final Map<Hash, ValidatorSet> authors =
+      Collections.synchronizedMap(
+          new LinkedHashMap<>() {
+            @Override
+            protected boolean removeEldestEntry(Map.Entry<Hash, ValidatorSet> eldest) {
+              return size() > REMEMBERED_AUTHOR_SETS;
+            }
+          });
+
+  /** What has been opened, so that a failure half way closes it again. */
+  private final List<Runnable> closers = new ArrayList<>();
+
+  private Store(Folder folder, StoreOptions options, Function<StateLoader, Header> firstState) {
+    folder.claim();
+    try {
+      chain = new Database(folder.chain(), options.withDirectReads(false));
+      closers.add(chain::close);
+      blocks = new Blocks(chain, options.historyBlocks());
+      if (!blocks.isCreated()) {
+        Folder.deleteTree(folder.state());
+      }
+      stateDatabase = new Database(folder.state(), options);
+      closers.add(stateDatabase::close);
+      rows = new Rows(stateDatabase, options);
+      closers.add(rows::close);
+      states = new States(stateDatabase, rows, blocks);
+      closers.add(states::close);
+      if (!blocks.isCreated()) {
+        loadGenesis(folder, firstState);
+      }
+      states.recover();
+      genesis = requireNonNull(blocks.header(requireNonNull(blocks.finalizedHash(0))));
+    } catch (RuntimeException | Error e) {
+      close();
+      throw e;
+    }
+  }
+
+  /**
+   * Opens the file's chain, loading the file if the folder is new. Of X10's checks, the one left to
+   * the caller is that {@code :code} is a valid program.
+   */
+  public static Store open(Path folder, Path genesisFile, StoreOptions options) {
+    Header expected = GenesisFile.header(genesisFile);
+    Store store = open(folder, options, loader -> GenesisFile.read(genesisFile, loader::add));
+    if (!store.genesis.equals(expected)) {
+      store.close();
+      throw new StoreRefused(
+          "%s holds the chain with genesis %s, but %s is of %s. Choose another folder."
+              .formatted(folder, store.genesis.hash(), genesisFile, expected.hash()));
+    }
+    return store;
+  }
+
+  /**
+   * Opens whatever chain is there. If none is, {@code firstState} loads one and gives its header.
+   */
+  public static Store open(
+      Path folder, StoreOptions options, Function<StateLoader, Header> firstState) {
+    return new Store(new Folder(folder), options, firstState);
+  }
+
+  /** Deletes a closed store's files, and nothing else in the folder. */
+  public static void delete(Path folder) {
+    new Folder(folder).delete();
+  }
+
+  private void loadGenesis(Folder folder, Function<StateLoader, Header> firstState) {
+    folder.claim();
+    try (StateLoader loader = loader(false)) {
+      Header header = firstState.apply(loader);
+      Hash root = loader.state().root();
+      if (!root.equals(header.stateRoot())) {
+        throw new StoreRefused(
+            "the genesis pairs give the root %s, but the header says %s"
+                .formatted(root, header.stateRoot()));
+      }
+      states.propose(header, loader.finish());
+      long setId = Position.first(header.hash()).setId();
+      blocks.finalizeAll(List.of(new FinalHeader(header, null, setId)));
+    }
+  }
+
+  public Header genesis() {
+    return genesis;
+  }
+
+  /** F. It is durable, and never goes back. */
+  public Header finalized() {
+    return blocks.finalized();
+  }
+
+  public Blocks blocks() {
+    return blocks;
+  }
+
+  /** Every stored block above F, parents before children. */
+  public List<StoredBlock> unfinalized() {
+    return blocks.unfinalized().stream()
+        .map(
+            header -> new StoredBlock(header, blocks.isWhole(header.id()), hasState(header.hash())))
+        .toList();
+  }
+
+  /** C4's "known": finalized and not pruned, or valid and descended from F. */
+  public boolean hasState(Hash block) {
+    return states.has(block);
+  }
+
+  /**
+   * The state after a block. It needs no closing. If it is pruned while held, each read either
+   * still gives the right answer or throws {@link PrunedState}.
+   *
+   * @throws PrunedState if the block is finalized, but older than the history kept
+   * @throws UnknownState for any other block that has none
+   */
+  public State state(Hash block) {
+    return states.state(block);
+  }
+
+  /** The number of the oldest finalized block that has state. */
+  public long oldestStateNumber() {
+    return states.oldest();
+  }
+
+  /**
+   * Keeps a valid block's state, which can be read at once and is written behind.
+   *
+   * @param state what {@code state(parent).apply(changes)} gave, used for no other block
+   * @return false if the block is not whole in {@link #blocks}, or no longer descends from F
+   */
+  public boolean putState(Header header, State state) {
+    return states.put(header, state);
+  }
+
+  /**
+   * F11: when this returns, the block is F, and it, its state and its justification are durable.
+   *
+   * @throws UnknownState unless the block is F or a descendant with state
+   */
+  public void finalize(Hash block, @Nullable Justification justification) {
+    synchronized (finalizing) {
+      if (block.equals(finalized().hash())) {
+        return;
+      }
+      List<Header> path = states.makeDurable(block);
+      List<FinalHeader> newlyFinal = new ArrayList<>();
+      long setId = blocks.setId();
+      for (Header header : path) {
+        setId += header.announcement() == null ? 0 : 1;
+        newlyFinal.add(
+            new FinalHeader(header, header.hash().equals(block) ? justification : null, setId));
+      }
+      blocks.finalizeAll(newlyFinal);
+      states.settle(path);
+    }
+  }
+
+  /** A loader for joining (N11), resumed from its last checkpoint or empty. One at a time. */
+  public StateLoader loader(boolean resume) {
+    return new StateLoader(stateDatabase, rows, resume);
+  }
+
+  /**
+   * N11: durably takes the last of these blocks as F, with the loader's state, and drops all other
+   * states. The list ascends, and must include the last change block at or below its end.
+   */
+  public void join(StateLoader loader, List<FinalHeader> proven) {
+    synchronized (finalizing) {
+      Header target = proven.getLast().header();
+      Load load = loader.finish();
+      if (target.number() <= finalized().number() || !load.root().equals(target.stateRoot())) {
+        throw new IllegalArgumentException(target + " is not above F with the loaded state's root");
+      }
+      states.join(target, load, () -> blocks.finalizeAll(proven));
+    }
+  }
+
+  /**
+   * B2: the set from which the authors of this block's children are drawn.
+   *
+   * @throws UnknownState unless stored headers lead from the block to a change block, or a final
+   *     one
+   */
+  public ValidatorSet authorsAfter(Hash block) {
+    ValidatorSet set = authors.get(block);
+    for (Hash hash = block; set == null; ) {
+      Header header = blocks.header(hash);
+      if (header == null) {
+        throw new UnknownState(block);
+      }
+      set = authors.get(header.parentHash());
+      if (header.announcement() != null) {
+        set = header.announcement();
+      } else if (set == null && blocks.isFinalized(header.id())) {
+        set = blocks.setAfterFinalized(header.number());
+      }
+      hash = header.parentHash();
+    }
+    authors.put(block, set);
+    return set;
+  }
+
+  /** S3, step 1: durably replaces the snapshot, along with every block that was put before. */
+  public void saveConsensus(byte[] snapshot) {
+    chain.writeDurably(batch -> batch.put(RECORDS, Keys.of(CONSENSUS), snapshot));
+  }
+
+  public byte @Nullable [] consensus() {
+    return chain.get(RECORDS, Keys.of(CONSENSUS));
+  }
+
+  /** D3: durably saves the evidence of a divergence. */
+  public void saveDivergence(byte[] evidence) {
+    chain.writeDurably(batch -> batch.put(RECORDS, Keys.of(DIVERGENCE), evidence));
+  }
+
+  public byte @Nullable [] divergence() {
+    return chain.get(RECORDS, Keys.of(DIVERGENCE));
+  }
+
+  public void clearDivergence() {
+    chain.writeDurably(batch -> batch.delete(RECORDS, Keys.of(DIVERGENCE)));
+  }
+
+  public StoreStats stats() {
+    return rows.stats();
+  }
+
+  /** Waits until nothing is being written or pruned behind. */
+  public void awaitIdle() {
+    states.awaitIdle();
+  }
+
+  /** Writes out what was behind, so that the next start finds every state again. */
+  @Override
+  public void close() {
+    closers.reversed().forEach(Runnable::run);
+  }
+}

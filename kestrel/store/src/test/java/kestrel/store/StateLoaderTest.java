@@ -1,0 +1,89 @@
+package kestrel.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import kestrel.codec.Header;
+import kestrel.crypto.Hash;
+import kestrel.trie.Changes;
+import kestrel.trie.Model;
+import kestrel.trie.Pair;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StateLoaderTest {
+  @TempDir Path temp;
+
+  private static Model large() {
+    Random random = new Random(1);
+    List<Pair> pairs = new ArrayList<>();
+    for (int i = 0; i < 40_000; i++) {
+      byte[] value = new byte[200];
+      random.nextBytes(value);
+      pairs.add(new Pair(Hash.of(value).toBytes(), value));
+    }
+    return Model.empty().apply(Changes.setting(pairs));
+  }
+
+  @Test
+  void aNodeJoinsFromPartsInAnyOrderAcrossARestart() throws Exception {
+    Model model = large();
+    List<Pair> pairs = model.pairs();
+    try (TestChain chain = new TestChain(temp, 1, TestChain.SMALL)) {
+      try (StateLoader loader = chain.store.loader(false)) {
+        loader.add(Changes.setting(pairs.subList(25_000, 40_000)));
+        loader.checkpoint(new byte[] {1});
+        loader.add(Changes.setting(pairs.subList(10_000, 25_000)));
+        loader.add(Changes.builder().put(new byte[1], new byte[1]).build());
+      }
+      Header before = chain.growBy(chain.genesis, 3);
+      chain.reopen();
+      Header change = chain.child(before, Hash.ZERO, TestChain.set(1)).header();
+      Header skipped = chain.child(change, Hash.ZERO, null).header();
+      Header target = chain.child(skipped, model.root(), null).header();
+      chain.expect(target, model);
+      try (StateLoader loader = chain.store.loader(true)) {
+        assertThat(loader.progress()).containsExactly(1);
+        pairs.subList(0, 25_000).forEach(pair -> loader.add(pair.key(), pair.value()));
+        chain.store.join(
+            loader, List.of(new FinalHeader(change, null, 9), new FinalHeader(target, null, 9)));
+      }
+      Header child = chain.grow(target);
+      chain.finalize(child);
+      chain.reopen();
+
+      chain.assertState(target);
+      assertThat(chain.store.blocks().setId()).isEqualTo(9);
+      assertThat(chain.store.authorsAfter(child.hash())).isEqualTo(TestChain.set(1));
+      assertThatThrownBy(() -> chain.store.state(chain.genesis.hash()))
+          .isInstanceOf(PrunedState.class);
+      Set<Long> reachable = new HashSet<>();
+      StoreModelTest.collectRows(chain.store.state(target.hash()).top(), reachable);
+      StoreModelTest.collectRows(chain.store.state(child.hash()).top(), reachable);
+      chain.close();
+      assertThat(StoreModelTest.storedRows(chain.folder)).isEqualTo(reachable);
+    }
+  }
+
+  @Test
+  void aLoadThatIsNotResumedStartsEmpty() {
+    try (TestChain chain = new TestChain(temp, 1, TestChain.SMALL)) {
+      Model model = Model.empty();
+      for (int attempt = 0; attempt < 3; attempt++) {
+        try (StateLoader loader = chain.store.loader(false)) {
+          Changes part = model.randomChanges(chain.random, 300);
+          loader.add(part);
+          loader.checkpoint(new byte[] {1});
+          model.apply(part).assertMatches(loader.state(), chain.random);
+        }
+      }
+      chain.assertState(chain.genesis);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package kestrel.store;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import kestrel.codec.Block;
+import kestrel.codec.Body;
+import kestrel.codec.Header;
+import kestrel.codec.Justification;
+import kestrel.codec.Params;
+import kestrel.codec.Transaction;
+import kestrel.codec.UnsealedHeader;
+import kestrel.codec.ValidatorSet;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
+import kestrel.trie.Changes;
+import kestrel.trie.Model;
+import kestrel.trie.State;
+import org.jspecify.annotations.Nullable;
+
+/** A store that grows blocks of random changes, with a model of each block's state. */
+final class TestChain implements AutoCloseable {
+  static final Params PARAMS = Params.preset(0, 6000);
+  static final StoreOptions SMALL = StoreOptions.defaults().withCacheBytes(64 << 10).withThreads(3);
+
+  final Random random;
+  final Path folder;
+  final Path genesisFile;
+  final Header genesis;
+  Store store;
+  private final StoreOptions options;
+  private final Map<Hash, Model> models = new HashMap<>();
+  private long nextSlot = 1;
+
+  TestChain(Path parent, long seed, StoreOptions options) {
+    this.random = new Random(seed);
+    this.folder = parent.resolve("store");
+    this.genesisFile = parent.resolve("genesis");
+    this.options = options;
+    Model first = Model.empty().apply(Model.empty().randomChanges(new Random(4), 150));
+    genesis = GenesisFile.write(genesisFile, PARAMS, set(0), first.pairs());
+    models.put(genesis.hash(), first);
+    store = Store.open(folder, genesisFile, options);
+  }
+
+  static ValidatorSet set(int which) {
+    return new ValidatorSet(List.of(Key.fromBytes(Hash.of(new byte[which]).toBytes())));
+  }
+
+  static Justification justification(Header target) {
+    return new Justification(1, target.id(), List.of(), List.of());
+  }
+
+  Model model(Header block) {
+    return requireNonNull(models.get(block.hash()));
+  }
+
+  /** A child that the store has not been told of. */
+  Block child(Header parent, Hash root, @Nullable ValidatorSet announcement) {
+    Body body = new Body(List.of(Transaction.ofContent(Keys.number(nextSlot))));
+    UnsealedHeader header =
+        new UnsealedHeader(
+            parent.hash(), parent.number() + 1, root, body.root(), nextSlot++, 0, announcement);
+    return new Block(header.seal(Signature.fromBytes(new byte[Signature.BYTES])), body);
+  }
+
+  Header grow(Header parent) {
+    return grow(parent, null);
+  }
+
+  Header grow(Header parent, @Nullable ValidatorSet announcement) {
+    int count = random.nextInt(20) == 0 ? 150 : random.nextInt(12);
+    Changes changes = model(parent).randomChanges(random, count);
+    State state = store.state(parent.hash()).apply(changes);
+    Block block = child(parent, state.root(), announcement);
+    store.blocks().put(block);
+    assertThat(store.putState(block.header(), state)).isTrue();
+    expect(block.header(), model(parent).apply(changes));
+    return block.header();
+  }
+
+  Header growBy(Header parent, int blocks) {
+    Header tip = parent;
+    for (int i = 0; i < blocks; i++) {
+      tip = grow(tip);
+    }
+    return tip;
+  }
+
+  void expect(Header block, Model model) {
+    models.put(block.hash(), model);
+  }
+
+  void finalize(Header block) {
+    store.finalize(block.hash(), justification(block));
+  }
+
+  void assertState(Header block) {
+    model(block).assertMatches(store.state(block.hash()), random);
+  }
+
+  void reopen() {
+    store.close();
+    store = Store.open(folder, genesisFile, options);
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+}
