@@ -1,5 +1,6 @@
 package lab;
 
+import lab.scripts.ScriptsCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -14,6 +15,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       HelpCommand.class,
+      ScriptsCommand.class,
     })
 public final class Main {
   private Main() {}

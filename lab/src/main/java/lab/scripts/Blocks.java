@@ -1,0 +1,163 @@
+package lab.scripts;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import kestrel.codec.Header;
+import kestrel.codec.Schedule;
+import kestrel.codec.UnsealedHeader;
+import kestrel.codec.ValidatorSet;
+import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
+import lab.conform.Json;
+import lab.scripts.Chain.Link;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The moves that make and deliver blocks. */
+final class Blocks {
+  private final Stage stage;
+  private final Dice dice;
+  private final int changePercent;
+  private final int rejectedPercent;
+  private final int unexecutedPercent;
+
+  Blocks(Stage stage) {
+    this.stage = stage;
+    this.dice = stage.dice;
+    this.changePercent = dice.oneOf(0, 0, 10, 25, 50);
+    this.rejectedPercent = dice.oneOf(0, 0, 0, 3, 15);
+    this.unexecutedPercent = dice.oneOf(0, 10, 10, 40);
+  }
+
+  static ObjectNode step(Header header, String status) {
+    return Json.object().put("block", Hex.encode(header.encode())).put("status", status);
+  }
+
+  /** The next slot's block, on time, unless the node authors it first. */
+  void extend() {
+    long slot = Math.max(stage.slot(), stage.head().header().slot() + 1);
+    int rank = rank(stage.head());
+    stage.tick(stage.params.windowMillis(slot, rank));
+    if (stage.head().header().slot() < slot) {
+      deliver(make(stage.head(), slot, rank));
+    }
+  }
+
+  /** A late or early block on any recent parent, dead ones included. */
+  void fork() {
+    Link parent = dice.percent(50) ? stage.head().down(dice.below(3)) : recent();
+    long first = parent.header().slot() + 1;
+    long slot =
+        dice.percent(50) ? stage.slot() : dice.between(first, Math.max(first, stage.slot() + 1));
+    deliver(make(parent, Math.max(first, slot), rank(parent)));
+  }
+
+  /** A rival that only B6's later tests tell from the head. */
+  void tie() {
+    Header head = stage.head().header();
+    if (head.number() > 0) {
+      Link parent = stage.head().down(1);
+      long slot = Math.max(parent.header().slot() + 1, head.slot() + dice.oneOf(0, 0, 0, -1, 1));
+      deliver(make(parent, slot, dice.percent(50) ? head.rank() : dice.below(ranks(parent))));
+    }
+  }
+
+  /** Several blocks at once, of which the first may come last. */
+  void branch() {
+    Link tip = dice.percent(50) ? stage.finalized().down(dice.below(2)) : recent();
+    for (int i = 0, length = 2 + dice.below(4); i < length; i++) {
+      tip = make(tip, tip.header().slot() + 1, rank(tip));
+      if (i == 0 && dice.percent(40)) {
+        stage.holdBack(step(tip.header(), status()));
+      } else {
+        deliver(tip);
+      }
+    }
+  }
+
+  /** A header that does not pass (B3). Dead ones are unchecked, so it may still count for F3. */
+  void forge() {
+    Link parent = recent();
+    Header good = make(parent, Math.max(stage.slot(), parent.header().slot() + 1), 0).header();
+    long number = good.number();
+    long slot = good.slot();
+    int rank = 0;
+    switch (dice.below(4)) {
+      case 0 -> number = Math.max(1, number + dice.oneOf(-1, 1));
+      case 1 -> slot = parent.header().slot();
+      case 2 -> rank = dice.oneOf(1, ranks(parent), 255);
+      default -> slot++;
+    }
+    Key author =
+        Schedule.authors(stage.genesis, parent.nextAuthors(), Math.min(slot, good.slot()))
+            .getFirst();
+    UnsealedHeader bad =
+        new UnsealedHeader(
+            good.parentHash(), number, dice.hash(), good.bodyRoot(), slot, rank, null);
+    deliver(seal(bad, author));
+  }
+
+  /** Gives a block again, to move its status on. */
+  void advance() {
+    stage.send(step(recent().header(), dice.percent(70) ? "valid" : status()));
+  }
+
+  /** Gives verdicts for the whole chain of a recent block. */
+  void execute() {
+    List<Link> chain = new ArrayList<>();
+    long floor = stage.finalized().header().number();
+    for (Link at = recent(); at.header().number() > floor && chain.size() < 6; at = at.down(1)) {
+      chain.add(at);
+    }
+    for (Link link : dice.percent(70) ? chain.reversed() : chain) {
+      stage.send(step(link.header(), dice.percent(rejectedPercent) ? "rejected" : "valid"));
+    }
+  }
+
+  private Link make(Link parent, long slot, int rank) {
+    Header header = parent.header();
+    ValidatorSet next = dice.percent(changePercent) ? nextSet(parent.nextAuthors()) : null;
+    UnsealedHeader fields =
+        new UnsealedHeader(
+            header.hash(), header.number() + 1, dice.hash(), dice.hash(), slot, rank, next);
+    List<Key> authors = Schedule.authors(stage.genesis, parent.nextAuthors(), slot);
+    return seal(fields, authors.get(rank % authors.size()));
+  }
+
+  private Link seal(UnsealedHeader fields, Key author) {
+    return stage.chain.add(fields.seal(Keyring.sign(author, fields.sealMessage())));
+  }
+
+  private ValidatorSet nextSet(ValidatorSet current) {
+    int size = Math.clamp(current.size() + dice.between(-2, 3), 1, stage.cast.size());
+    Set<Key> members = new LinkedHashSet<>(dice.percent(70) ? stage.ownKeys : List.of());
+    members.addAll(dice.shuffled(stage.cast));
+    return dice.percent(20)
+        ? current
+        : new ValidatorSet(dice.shuffled(members.stream().limit(size).toList()));
+  }
+
+  private void deliver(Link link) {
+    stage.send(step(link.header(), status()));
+  }
+
+  private String status() {
+    if (dice.percent(unexecutedPercent)) {
+      return dice.percent(50) ? "header" : "whole";
+    }
+    return dice.percent(rejectedPercent) ? "rejected" : "valid";
+  }
+
+  private Link recent() {
+    return dice.recent(stage.chain.links(), 6);
+  }
+
+  private int rank(Link parent) {
+    return dice.percent(65) ? 0 : dice.below(ranks(parent));
+  }
+
+  private int ranks(Link parent) {
+    return Math.min(stage.params.ranks(), parent.nextAuthors().size());
+  }
+}

@@ -1,0 +1,118 @@
+package lab.scripts;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import kestrel.codec.Header;
+import kestrel.codec.Params;
+import kestrel.codec.ValidatorSet;
+import kestrel.consensus.KeyLog;
+import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
+import kestrel.signer.History;
+import kestrel.signer.SignerException;
+import lab.conform.Json;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Makes scripts. Each has its own mix of moves, with some left out altogether, because a script
+ * that does a little of everything seldom goes far in anything.
+ */
+final class Generator {
+  private static final long GENESIS_MILLIS = 1_800_000_000_000L;
+
+  private Generator() {}
+
+  /** The same seed and index always give the same script. */
+  static ObjectNode script(long seed, long index) {
+    Dice dice = new Dice(seed, index);
+    int size =
+        dice.below(500) == 0
+            ? dice.oneOf(100, 599, 600)
+            : dice.oneOf(1, 2, 3, 4, 4, 4, 4, 5, 5, 6, 6, 7, 7, 7, 10, 13);
+    int firstKey = dice.below(200);
+    List<Key> cast = IntStream.range(firstKey, firstKey + size + 3).mapToObj(Keyring::key).toList();
+    ValidatorSet set = new ValidatorSet(cast.subList(0, size));
+    List<Key> eligible = dice.shuffled(dice.percent(85) ? set.members() : cast);
+    int keys =
+        dice.percent(3) ? 0 : Math.min(dice.oneOf(1, 1, 1, 1, 2, 2, 3, 5), Math.max(1, size - 1));
+    List<Key> ownKeys = eligible.subList(0, keys);
+    Header genesis = Header.genesis(params(dice), set, dice.hash());
+    ObjectNode request = opening(dice, genesis, ownKeys);
+    try {
+      play(
+          new Stage(dice, request, genesis, cast, ownKeys),
+          size > 50 ? 25 : dice.oneOf(20, 50, 80, 140));
+    } catch (SignerException | Stage.NodeFailed _) {
+      // The script so far is kept, so that the failure is met again in the target and reported.
+    }
+    return request;
+  }
+
+  private static Params params(Dice dice) {
+    int slotMillis = dice.oneOf(6000, 6000, 6000, 2000, 1003, 600, 61);
+    return new Params(GENESIS_MILLIS, slotMillis, dice.oneOf(3, 3, 3, 2, 1), 1, 1, 1, 1, 1, 1);
+  }
+
+  private static ObjectNode opening(Dice dice, Header genesis, List<Key> ownKeys) {
+    ObjectNode request = Json.request("script").put("genesis", Hex.encode(genesis.encode()));
+    request.set("seeds", Json.hexArray(ownKeys.stream().map(Keyring::seedOf).toList()));
+    if (dice.percent(60)) {
+      ArrayNode logs = request.putArray("logs");
+      for (Key key : ownKeys) {
+        logs.add(new History.Entry(KeyLog.empty(key, dice.percent(80)), false).toJson());
+      }
+    }
+    if (dice.percent(15)) {
+      request.put("auto_resume", dice.percent(30));
+    }
+    request.put(
+        "now", GENESIS_MILLIS + dice.oneOf(-9000, -3000, -2001, -2001, -2001, -2000, -1, 7000));
+    return request;
+  }
+
+  private static void play(Stage stage, int steps) {
+    List<Runnable> moves = moves(stage);
+    int movesAfterDiverging = 0;
+    for (int i = 0; i < 4 * steps && stage.stepCount() < steps && movesAfterDiverging < 3; i++) {
+      stage.dice.oneOf(moves).run();
+      movesAfterDiverging += stage.hasDiverged() ? 1 : 0;
+    }
+  }
+
+  private static List<Runnable> moves(Stage stage) {
+    Blocks blocks = new Blocks(stage);
+    Votes votes = new Votes(stage);
+    Outages outages = new Outages(stage);
+    List<Runnable> moves = new ArrayList<>();
+    BiConsumer<Integer, Runnable> always = (n, move) -> moves.addAll(Collections.nCopies(n, move));
+    BiConsumer<Integer, Runnable> maybe =
+        (n, move) -> always.accept(n * stage.dice.oneOf(0, 1, 1, 3), move);
+    always.accept(12, blocks::extend);
+    always.accept(8, outages::tick);
+    always.accept(4, votes::agree);
+    always.accept(4, stage::deliverDelayed);
+    always.accept(2, blocks::execute);
+    maybe.accept(3, blocks::fork);
+    maybe.accept(3, blocks::tie);
+    maybe.accept(2, blocks::branch);
+    maybe.accept(1, blocks::forge);
+    maybe.accept(2, blocks::advance);
+    maybe.accept(4, votes::agree);
+    maybe.accept(4, votes::splitRound);
+    maybe.accept(3, votes::undecidedRound);
+    maybe.accept(4, votes::scatter);
+    maybe.accept(1, votes::propose);
+    maybe.accept(1, votes::spoil);
+    maybe.accept(1, votes::echo);
+    maybe.accept(2, votes::justify);
+    maybe.accept(2, outages::restart);
+    maybe.accept(2, outages::stall);
+    maybe.accept(1, outages::beat);
+    maybe.accept(1, stage::repeatRecent);
+    return moves;
+  }
+}

@@ -1,0 +1,138 @@
+package lab.scripts;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.codec.Heartbeat;
+import kestrel.codec.Params;
+import kestrel.codec.Position;
+import kestrel.codec.Vote;
+import kestrel.consensus.KeyLog;
+import kestrel.consensus.Order;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.signer.History;
+import lab.conform.Json;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The moves of time, restarts and heartbeats. */
+final class Outages {
+  /** S2. */
+  private static final long FRESH_AFTER_MILLIS = 2000;
+
+  private final Stage stage;
+  private final Dice dice;
+  private final Params params;
+
+  Outages(Stage stage) {
+    this.stage = stage;
+    this.dice = stage.dice;
+    this.params = stage.params;
+  }
+
+  /** Moves to a moment that some rule names, often by way of the millisecond before. */
+  void tick() {
+    long timer = params.gossipMillis();
+    long moment =
+        switch (dice.below(6)) {
+          case 0 -> stage.nowMillis() + dice.between(1, timer);
+          case 1 -> params.windowMillis(stage.slot(), 1 + dice.below(2));
+          case 2 -> params.slotStartMillis(stage.slot() + dice.oneOf(1, 1, 1, 2, 5));
+          case 3 -> params.slotStartMillis(stage.slot()) + 2 * timer;
+          default -> dice.recent(stage.times, 3) + dice.oneOf(2, 4) * timer;
+        };
+    reach(moment);
+  }
+
+  /** Waits for the first slot that is fresh, or the last that is not. */
+  void awaitFreshSlot() {
+    long lastStale = params.slotAt(stage.startedMillis() + FRESH_AFTER_MILLIS);
+    stage.tick(params.slotStartMillis(lastStale + dice.oneOf(0, 1, 1, 1)));
+  }
+
+  void restart() {
+    long millis = stage.nowMillis() + dice.between(0, params.slotMillis());
+    if (dice.percent(30)) {
+      long slot = params.slotAt(stage.nowMillis() + FRESH_AFTER_MILLIS) + 2;
+      millis = params.slotStartMillis(slot) - FRESH_AFTER_MILLIS - dice.below(2);
+    }
+    ObjectNode step = Json.object().put("restart", millis);
+    boolean empty = dice.percent(25);
+    if (empty) {
+      step.put("chain", "empty");
+    }
+    if (dice.percent(35)) {
+      step.set("logs", oldLogs());
+    }
+    stage.restart(step);
+    if (empty) {
+      stage.replay(dice.oneOf(0, 10, 40));
+    }
+    if (dice.percent(70)) {
+      awaitFreshSlot();
+    }
+  }
+
+  /** A stall long enough for S7, in which the others beat, and S8's moment comes. */
+  void stall() {
+    awaitFreshSlot();
+    stage.tick(params.slotStartMillis(stage.finalized().header().slot() + dice.oneOf(4, 5, 5, 6)));
+    beat();
+    reach(params.slotStartMillis(stage.slot()) + 2 * params.gossipMillis());
+  }
+
+  void beat() {
+    int oddPercent = dice.oneOf(0, 0, 20, 60);
+    List<Heartbeat> beats = new ArrayList<>();
+    for (Key member : dice.percent(85) ? stage.others() : stage.cast) {
+      Position position = stage.position();
+      long slot = stage.slot();
+      Hash chain = stage.genesis.hash();
+      switch (dice.percent(oddPercent) ? dice.below(5) : -1) {
+        case 0 -> slot += dice.oneOf(-3, -1, 1, 2);
+        case 1 -> position = new Position(position.setId(), position.round() + dice.oneOf(-1, 1));
+        case 2 -> position = new Position(position.setId() + dice.oneOf(-1, 1), 1 + dice.below(9));
+        case 3 -> chain = dice.hash();
+        case 4 -> {
+          continue;
+        }
+        default -> {}
+      }
+      slot = Math.max(slot, 0);
+      byte[] message = Heartbeat.message(chain, position, slot);
+      beats.add(new Heartbeat(position, slot, member, Keyring.sign(member, message)));
+    }
+    stage.send("heartbeats", beats);
+  }
+
+  private void reach(long millis) {
+    if (dice.percent(40)) {
+      stage.tick(millis - 1);
+    }
+    stage.tick(millis);
+  }
+
+  /** Logs that are missing, or have lost their last few votes. */
+  private ArrayNode oldLogs() {
+    ArrayNode logs = Json.array();
+    int kept = Math.max(0, stage.ownVotes.size() - dice.oneOf(0, 1, 2, 5));
+    long lastSlot = stage.ownBlocks.isEmpty() ? 0 : dice.recent(stage.ownBlocks, 2).slot();
+    for (Key key : stage.ownKeys) {
+      long slot = dice.percent(15) ? Math.max(0, stage.slot() + dice.below(5)) : lastSlot;
+      KeyLog log = new KeyLog(key, dice.percent(75), slot, Position.ZERO, List.of());
+      for (Vote vote : stage.ownVotes.subList(0, kept)) {
+        if (vote.voter().equals(key)) {
+          log = log.after(new Order.Cast(key, vote.ballot()));
+        }
+      }
+      if (dice.percent(15)) {
+        Position now = stage.position();
+        log = log.withFloor(new Position(now.setId(), now.round() + dice.oneOf(-1, 0, 1)));
+      }
+      if (dice.percent(75)) {
+        logs.add(new History.Entry(log, dice.percent(10)).toJson());
+      }
+    }
+    return logs;
+  }
+}

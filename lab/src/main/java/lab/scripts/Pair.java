@@ -1,0 +1,97 @@
+package lab.scripts;
+
+import java.util.List;
+import java.util.function.Supplier;
+import lab.conform.Json;
+import lab.conform.Target;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Two targets that should answer alike, and how to find the least script on which they do not. */
+final class Pair implements AutoCloseable {
+  /** C6. A target may give more fields. */
+  private static final List<String> FIELDS =
+      List.of("head", "finalized", "set", "round", "caught_up", "diverged", "voting", "signed");
+
+  /** Both answers to one script. */
+  record Answers(JsonNode first, JsonNode second) {
+    /** The index of the first state that differs, or -1. No script should be an error. */
+    int parting() {
+      JsonNode ours = first.path("states");
+      JsonNode theirs = second.path("states");
+      for (int i = 0; i < Math.max(1, Math.max(ours.size(), theirs.size())); i++) {
+        if (!differences(i).isEmpty()) {
+          return i;
+        }
+      }
+      return -1;
+    }
+
+    List<String> differences(int state) {
+      JsonNode ours = first.path("states").path(state);
+      JsonNode theirs = second.path("states").path(state);
+      if (ours.isMissingNode() || theirs.isMissingNode()) {
+        return List.of("error: " + first.path("error") + " against " + second.path("error"));
+      }
+      return FIELDS.stream()
+          .filter(field -> !ours.path(field).equals(theirs.path(field)))
+          .map(field -> field + ": " + ours.path(field) + " against " + theirs.path(field))
+          .toList();
+    }
+  }
+
+  private final Target first;
+  private final Target second;
+
+  Pair(String firstCommand, String secondCommand) {
+    first = Target.start("the first target", firstCommand);
+    second = Target.start("the second target", secondCommand);
+  }
+
+  /** Returns at once, so that the next script can be made while the targets work. */
+  Supplier<Answers> send(ObjectNode script) {
+    Target.Reply ours = first.send(script);
+    Target.Reply theirs = second.send(script);
+    return () -> new Answers(ours.get(), theirs.get());
+  }
+
+  /** Drops steps, batches' items, keys and logs for as long as the targets still part. */
+  ObjectNode shrink(ObjectNode mismatch) {
+    ObjectNode script = mismatch.deepCopy();
+    int length;
+    do {
+      length = Json.toBytes(script).length;
+      for (String field : List.of("steps", "seeds", "logs")) {
+        thin(script, script.path(field));
+      }
+      for (JsonNode step : script.get("steps")) {
+        step.forEach(value -> thin(script, value));
+      }
+    } while (Json.toBytes(script).length < length);
+    return script;
+  }
+
+  /** Tries to do without each half of a list, then each quarter, and so on, last first. */
+  private void thin(ObjectNode script, JsonNode value) {
+    if (!(value instanceof ArrayNode list)) {
+      return;
+    }
+    for (int run = Math.max(1, list.size() / 2); run > 0; run /= 2) {
+      for (int from = list.size() - run; from >= 0; from -= run) {
+        List<JsonNode> before = List.copyOf(list.values());
+        list.removeAll().addAll(before.subList(0, from));
+        list.addAll(before.subList(from + run, before.size()));
+        if (send(script).get().parting() < 0) {
+          list.removeAll().addAll(before);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    first.close();
+    second.close();
+  }
+}

@@ -1,0 +1,182 @@
+package lab.scripts;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.codec.Encodable;
+import kestrel.codec.Header;
+import kestrel.codec.Params;
+import kestrel.codec.Position;
+import kestrel.codec.ValidatorSet;
+import kestrel.codec.Vote;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.node.conform.Script;
+import kestrel.signer.SignerException;
+import lab.conform.Json;
+import lab.scripts.Chain.Link;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A script being written, and where the node that has taken its steps so far stands. */
+final class Stage {
+  /** The node that steers has failed. The script ends there, and shows a target's failure. */
+  static final class NodeFailed extends RuntimeException {
+    NodeFailed(Exception cause) {
+      super(cause);
+    }
+  }
+
+  final Dice dice;
+  final Header genesis;
+  final Params params;
+  final Chain chain;
+  final List<Key> cast;
+  final List<Key> ownKeys;
+  final List<Vote> ownVotes = new ArrayList<>();
+  final List<Header> ownBlocks = new ArrayList<>();
+
+  /** The times of the steps so far, one of which is the node's wake time. */
+  final List<Long> times = new ArrayList<>();
+
+  private final ArrayNode steps;
+  private final List<ObjectNode> messages = new ArrayList<>();
+  private final List<ObjectNode> delayed = new ArrayList<>();
+  private final int delayPercent;
+  private final Script node;
+  private JsonNode state;
+  private long startedMillis;
+
+  /** {@code cast} is every key that may become a member. */
+  Stage(Dice dice, ObjectNode request, Header genesis, List<Key> cast, List<Key> ownKeys)
+      throws SignerException {
+    this.dice = dice;
+    this.genesis = genesis;
+    this.params = genesis.params();
+    this.chain = new Chain(genesis);
+    this.cast = cast;
+    this.ownKeys = ownKeys;
+    this.steps = request.withArrayProperty("steps");
+    this.delayPercent = dice.oneOf(0, 0, 5, 15, 40);
+    this.startedMillis = request.get("now").longValue();
+    this.node = new Script(request);
+    this.state = node.state();
+    times.add(startedMillis);
+    noteSigned();
+  }
+
+  int stepCount() {
+    return steps.size();
+  }
+
+  long nowMillis() {
+    return times.getLast();
+  }
+
+  long startedMillis() {
+    return startedMillis;
+  }
+
+  long slot() {
+    return params.slotAt(nowMillis());
+  }
+
+  Link head() {
+    return chain.find(Hash.fromHex(state.get("head").stringValue()));
+  }
+
+  Link finalized() {
+    return chain.find(Hash.fromHex(state.get("finalized").stringValue()));
+  }
+
+  ValidatorSet set() {
+    return finalized().nextAuthors();
+  }
+
+  Position position() {
+    return new Position(state.get("set").longValue(), state.get("round").longValue());
+  }
+
+  boolean hasDiverged() {
+    return state.get("diverged").booleanValue();
+  }
+
+  /** The members that the script speaks for, in a random order. */
+  List<Key> others() {
+    return dice.shuffled(set().members().stream().filter(key -> !ownKeys.contains(key)).toList());
+  }
+
+  void tick(long millis) {
+    if (millis > nowMillis()) {
+      times.add(millis);
+      take(Json.object().put("tick", millis));
+    }
+  }
+
+  void restart(ObjectNode step) {
+    startedMillis = step.get("restart").longValue();
+    times.add(startedMillis);
+    take(step);
+  }
+
+  /** Sends a message over a network that may hold it back. */
+  void send(ObjectNode message) {
+    messages.add(message);
+    if (dice.percent(delayPercent)) {
+      delayed.add(message);
+    } else {
+      take(message);
+    }
+  }
+
+  void send(String field, List<? extends Encodable> batch) {
+    send(Json.object().set(field, Json.hexArray(batch.stream().map(Encodable::encode).toList())));
+  }
+
+  void holdBack(ObjectNode message) {
+    messages.add(message);
+    delayed.add(message);
+  }
+
+  void deliverDelayed() {
+    for (int left = dice.oneOf(1, 2, 100); left > 0 && !delayed.isEmpty(); left--) {
+      take(delayed.remove(dice.below(delayed.size())));
+    }
+  }
+
+  /** Sends earlier messages again, as peers would to a node that has lost its chain. */
+  void replay(int most) {
+    List<ObjectNode> again = messages.subList(0, Math.min(most, messages.size()));
+    (dice.percent(30) ? dice.shuffled(again) : List.copyOf(again)).forEach(this::take);
+  }
+
+  void repeatRecent() {
+    if (!messages.isEmpty()) {
+      take(dice.recent(messages, 12));
+    }
+  }
+
+  private void take(ObjectNode step) {
+    steps.add(step);
+    try {
+      node.take(step);
+      state = node.state();
+    } catch (SignerException | RuntimeException e) {
+      throw new NodeFailed(e);
+    }
+    noteSigned();
+  }
+
+  private void noteSigned() {
+    for (JsonNode signed : state.get("signed")) {
+      if (signed.has("header")) {
+        Header header = Header.decode(Json.bytes(signed.get("header")));
+        chain.add(header);
+        ownBlocks.add(header);
+        messages.add(Blocks.step(header, "valid"));
+      } else if (signed.has("vote")) {
+        ownVotes.add(Vote.decode(Json.bytes(signed.get("vote"))));
+      }
+    }
+  }
+}
