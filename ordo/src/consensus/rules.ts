@@ -15,8 +15,8 @@ import { comparePositions } from "./set.js";
 import type { TreeBlock } from "./tree.js";
 
 export type Effect =
-  /** Step 1 of S3. `target` is what the vote about to be signed names. */
-  | { type: "saveProgress"; target?: TreeBlock }
+  /** Step 1 of S3. */
+  | { type: "saveProgress" }
   /** Steps 2 and 3 of S3. */
   | { type: "saveLogs" }
   /** F11. F moves only afterwards. */
@@ -246,7 +246,7 @@ function hasWaited({ now, wakeMillis, slots }: Consensus, periods: number): bool
 function* vote(node: Consensus, signers: Signer[], kind: number, target: TreeBlock): Firing {
   const { hash: targetHash, number: targetNumber } = target.header;
   const ballot = { kind, targetHash, targetNumber, ...node.position };
-  yield { type: "saveProgress", target };
+  yield { type: "saveProgress" };
   for (const signer of signers) if (signer.voting) signer.log.record(ballot);
   yield* saveLogs(node);
   const votes = signers.filter(({ voting }) => voting).map((signer) => signer.sign(ballot));

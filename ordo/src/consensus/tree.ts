@@ -109,6 +109,15 @@ export class BlockTree {
     }
   }
 
+  /** F10: anyone can make waiting and dead headers, and those that matter are fetched again. */
+  shed(limit: number): void {
+    for (const headers of [this.waiting, this.dead]) {
+      if (headers.size <= limit) continue;
+      headers.clear();
+      this.version++;
+    }
+  }
+
   /** Cases 1 and 2 of B4. */
   private discardOrBury(header: Header): boolean {
     const { number, hash } = this.finalized.header;

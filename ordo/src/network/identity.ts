@@ -1,0 +1,62 @@
+/** The node's identity, and the self-signed certificate that carries it (N1). */
+
+import { createPrivateKey, createPublicKey, generateKeyPairSync, sign } from "node:crypto";
+import type { KeyObject } from "node:crypto";
+import { join } from "node:path";
+import type { TLSSocket } from "node:tls";
+import type { Key } from "../codec/block.js";
+import { toHex } from "../codec/scale.js";
+import { readIfPresent, replaceFile } from "../node/files.js";
+
+export type Identity = ReturnType<typeof identityOf>;
+
+export function newIdentityKey(): string {
+  const { privateKey } = generateKeyPairSync("ed25519");
+  return privateKey.export({ type: "pkcs8", format: "pem" }) as string;
+}
+
+export async function loadIdentity(data: string): Promise<Identity> {
+  const file = join(data, "identity.pem");
+  const stored = (await readIfPresent(file))?.toString();
+  const pem = stored ?? newIdentityKey();
+  if (!stored) await replaceFile(file, pem);
+  return identityOf(pem);
+}
+
+export function identityOf(pem: string) {
+  const secret = createPrivateKey(pem);
+  const lines = certificate(secret).toString("base64").replace(/.{64}/g, "$&\n").trim();
+  const cert = `-----BEGIN CERTIFICATE-----\n${lines}\n-----END CERTIFICATE-----\n`;
+  // No authority vouches for a peer: the handshake proves its key, and only that matters.
+  const tls = { key: pem, cert, minVersion: "TLSv1.3" as const, rejectUnauthorized: false };
+  return { key: rawKey(createPublicKey(secret)), tls };
+}
+
+export function remoteIdentity(socket: TLSSocket): Key | undefined {
+  const key = socket.getPeerX509Certificate()?.publicKey;
+  return key?.asymmetricKeyType === "ed25519" ? rawKey(key) : undefined;
+}
+
+function rawKey(key: KeyObject): Key {
+  return toHex(key.export({ type: "spki", format: "der" }).subarray(-32));
+}
+
+/** One DER element, of fewer than 256 bytes. */
+function der(tag: number, ...parts: (Buffer | number[] | string)[]): Buffer {
+  const content = Buffer.concat(parts.map((part) => Buffer.from(part as Buffer)));
+  const length = content.length < 128 ? [content.length] : [0x81, content.length];
+  return Buffer.concat([Buffer.from([tag, ...length]), content]);
+}
+
+/** Node can read X.509 but not write it. This is the least that RFC 5280 allows. */
+function certificate(secret: KeyObject): Buffer {
+  const [INTEGER, BITS, OID, TEXT, SEQUENCE, SET] = [0x02, 0x03, 0x06, 0x0c, 0x30, 0x31];
+  const ed25519 = der(SEQUENCE, der(OID, [0x2b, 0x65, 0x70]));
+  const commonName = der(SEQUENCE, der(OID, [0x55, 0x04, 0x03]), der(TEXT, "ordo"));
+  const name = der(SEQUENCE, der(SET, commonName));
+  const forever = der(SEQUENCE, der(0x17, "700101000000Z"), der(0x18, "99991231235959Z"));
+  const key = createPublicKey(secret).export({ type: "spki", format: "der" });
+  const version3 = der(0xa0, der(INTEGER, [2]));
+  const signed = der(SEQUENCE, version3, der(INTEGER, [1]), ed25519, name, forever, name, key);
+  return der(SEQUENCE, signed, ed25519, der(BITS, [0], sign(null, signed, secret)));
+}

@@ -1,0 +1,121 @@
+/** Messages over a socket, in frames and two lanes (N2). */
+
+import type { Duplex } from "node:stream";
+import { decode, encode, ensure, DecodeError, EMPTY } from "../codec/scale.js";
+import { laneOf, MAX_MESSAGE_BYTES, Message } from "./messages.js";
+
+const HEADER_BYTES = 3;
+const LANE = 1;
+const END = 2;
+/** Smaller than a frame may be: a vote waits behind at most one of these. */
+const FRAME_BYTES = 16_384 - HEADER_BYTES;
+const MAX_BACKLOG_BYTES = 2 ** 26;
+
+/** A message, ready to be sent to any number of peers. */
+export interface Frames {
+  lane: number;
+  frames: Buffer[];
+}
+
+export function frame(message: Message): Frames {
+  const bytes = encode(Message, message);
+  const lane = laneOf(bytes[0]);
+  const frames = [];
+  for (let start = 0; start < bytes.length; start += FRAME_BYTES) {
+    const part = bytes.subarray(start, start + FRAME_BYTES);
+    const flags = start + part.length === bytes.length ? lane | END : lane;
+    frames.push(Buffer.concat([Buffer.of(flags, part.length & 255, part.length >> 8), part]));
+  }
+  return { lane, frames };
+}
+
+export class Link {
+  /** Why the link closed, once it has. */
+  closedBy?: string;
+  private unread: Buffer = EMPTY;
+  /** For each lane, the message so far, in a buffer that doubles. */
+  private readonly partial = [0, 1].map(() => ({ bytes: EMPTY as Buffer, length: 0 }));
+  private readonly slowLane: Buffer[] = [];
+  private slowBytes = 0;
+
+  /** `receive` may throw a DecodeError, which closes the link (N4). */
+  constructor(
+    private readonly socket: Duplex,
+    private readonly receive: (message: Message) => void,
+  ) {
+    socket.on("data", (chunk: Buffer) => this.read(chunk));
+    socket.on("drain", () => this.feedSlowLane());
+    socket.on("error", (error) => this.close(error.message));
+    socket.on("close", () => this.close("closed by the peer"));
+  }
+
+  get backlogBytes(): number {
+    return this.socket.writableLength + this.slowBytes;
+  }
+
+  close(reason: string): void {
+    this.closedBy ??= reason;
+    this.socket.destroy();
+  }
+
+  send(message: Message | Frames): void {
+    if (this.closedBy) return;
+    if (this.backlogBytes > MAX_BACKLOG_BYTES) return this.close("it does not read");
+    const { lane, frames } = "frames" in message ? message : frame(message);
+    if (!this.socket.writableCorked) {
+      // What is sent in one turn of the event loop shares a TLS record and a system call.
+      this.socket.cork();
+      process.nextTick(() => this.socket.uncork());
+    }
+    for (const bytes of frames) {
+      if (lane === 0) {
+        this.socket.write(bytes);
+      } else {
+        this.slowLane.push(bytes);
+        this.slowBytes += bytes.length;
+      }
+    }
+    this.feedSlowLane();
+  }
+
+  private feedSlowLane(): void {
+    while (this.slowLane.length > 0 && !this.socket.writableNeedDrain && !this.closedBy) {
+      const bytes = this.slowLane.shift()!;
+      this.slowBytes -= bytes.length;
+      this.socket.write(bytes);
+    }
+  }
+
+  private read(chunk: Buffer): void {
+    let bytes = this.unread.length > 0 ? Buffer.concat([this.unread, chunk]) : chunk;
+    try {
+      while (bytes.length >= HEADER_BYTES && !this.closedBy) {
+        const end = HEADER_BYTES + bytes.readUInt16LE(1);
+        ensure(bytes[0] <= (LANE | END) && end > HEADER_BYTES, "a bad frame");
+        if (bytes.length < end) break;
+        this.takeFrame(bytes[0], bytes.subarray(HEADER_BYTES, end));
+        bytes = bytes.subarray(end);
+      }
+    } catch (error) {
+      if (!(error instanceof DecodeError)) throw error;
+      this.close(`it broke the protocol: ${error.message}`);
+    }
+    this.unread = bytes;
+  }
+
+  private takeFrame(flags: number, payload: Buffer): void {
+    const lane = flags & LANE;
+    const partial = this.partial[lane];
+    if (partial.length > 0 || !(flags & END)) {
+      const length = partial.length + payload.length;
+      ensure(length <= MAX_MESSAGE_BYTES[lane], "a message is too large");
+      if (length > partial.bytes.length) partial.bytes = Buffer.concat([partial.bytes], 2 * length);
+      partial.length += payload.copy(partial.bytes, partial.length);
+      if (!(flags & END)) return;
+      payload = partial.bytes.subarray(0, length);
+      this.partial[lane] = { bytes: EMPTY, length: 0 };
+    }
+    ensure(laneOf(payload[0]) === lane, "a message is in the wrong lane");
+    this.receive(decode(Message, payload));
+  }
+}

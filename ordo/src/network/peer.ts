@@ -1,0 +1,76 @@
+/** One connection, what is known of the node at its other end, and the requests put to it. */
+
+import type { TLSSocket } from "node:tls";
+import type { Hash, Key } from "../codec/block.js";
+import type { Justification } from "../codec/votes.js";
+import { Link } from "./link.js";
+import { answerType, type Answers, type Message } from "./messages.js";
+
+const MAX_OUTSTANDING = 16;
+const REQUEST_TIMEOUT_MILLIS = 30_000;
+
+type Request<T extends keyof Answers> = Omit<Message<T>, "id"> & { type: T };
+
+export class Peer extends Link {
+  readonly openedMillis = performance.now();
+  heardMillis = performance.now();
+  /** From its Hello. */
+  greeting?: { address: string; keys: Key[] };
+  /** Its last Status, which every peer past the handshake has. */
+  status!: Message<"status">;
+
+  /** The last blocks that it announced. */
+  announced: Hash[] = [];
+  /** The members whose votes it has, for each round, kind and target (N7). */
+  readonly knownVotes = new Map<string, bigint>();
+  /** Those it sent whose targets are not yet live. Kept by peer, so a forgery hides no other. */
+  justifications: Justification[] = [];
+  /** Its requests that are not yet answered. */
+  unanswered = 0;
+
+  private readonly outstanding = new Map<number, (answer?: Message) => void>();
+  private nextId = 0;
+
+  constructor(
+    socket: TLSSocket,
+    readonly identity: Key,
+    /** Set if this node dialled. */
+    readonly dialled: string | undefined,
+    receive: (peer: Peer, message: Message) => void,
+  ) {
+    super(socket, (message) => {
+      this.heardMillis = performance.now();
+      receive(this, message);
+    });
+    socket.on("close", () => this.outstanding.forEach((settle) => settle()));
+  }
+
+  get name(): string {
+    return this.dialled || this.greeting?.address || this.identity.slice(0, 10);
+  }
+
+  get isBusy(): boolean {
+    return this.outstanding.size >= MAX_OUTSTANDING;
+  }
+
+  /** Gives nothing if the peer is busy, is too slow, or goes away. */
+  request<T extends keyof Answers>(request: Request<T>): Promise<Message<Answers[T]> | undefined> {
+    if (this.isBusy || this.closedBy) return Promise.resolve(undefined);
+    const id = this.nextId++ % 2 ** 32;
+    this.send({ ...request, id } as unknown as Message);
+    return new Promise((resolve) => {
+      const settle = (answer?: Message) => {
+        clearTimeout(timer);
+        this.outstanding.delete(id);
+        const fits = answer?.type === answerType(request.type);
+        resolve(fits ? (answer as Message<Answers[T]>) : undefined);
+      };
+      const timer = setTimeout(settle, REQUEST_TIMEOUT_MILLIS);
+      this.outstanding.set(id, settle);
+    });
+  }
+
+  takeAnswer(answer: Message<Answers[keyof Answers]>): void {
+    this.outstanding.get(answer.id)?.(answer);
+  }
+}

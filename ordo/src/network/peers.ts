@@ -1,0 +1,256 @@
+/** Making connections (N1, N3), and choosing which to keep (N5). */
+
+import { once } from "node:events";
+import { connect, createSecureContext, createServer, type TLSSocket } from "node:tls";
+import type { Key } from "../codec/block.js";
+import { ensure } from "../codec/scale.js";
+import { peerMessage } from "../codec/votes.js";
+import { verify } from "../crypto.js";
+import { CLIENT, type Node } from "../node/node.js";
+import { report } from "../node/report.js";
+import { AddressBook, formatAddress, parseAddress, sample, type Contact } from "./addresses.js";
+import { remoteIdentity, type Identity } from "./identity.js";
+import { MAX_ADDRESSES, VERSION, type Message } from "./messages.js";
+import { Peer } from "./peer.js";
+
+const HANDSHAKE_MILLIS = 5000;
+const SPARE_CONNECTIONS = 256;
+const REFUSAL_MILLIS = 1000;
+const DUPLICATE_MILLIS = 5000;
+
+export interface PeerListener {
+  status(): Message<"status">;
+  joined(peer: Peer): void;
+  receive(peer: Peer, message: Message): void;
+}
+
+export class Peers {
+  /** Those that finished the handshake, and were given room. */
+  readonly connected = new Set<Peer>();
+  private readonly all = new Set<Peer>();
+  private readonly book = new AddressBook();
+  private readonly server;
+  private readonly secureContext;
+  private readonly proofs;
+  private madeRoomInSlot = -1;
+  private askedMillis = 0;
+
+  constructor(
+    private readonly node: Node,
+    private readonly identity: Identity,
+    private readonly listener: PeerListener,
+  ) {
+    const { config, consensus } = node;
+    const options = { ...identity.tls, requestCert: true, handshakeTimeout: HANDSHAKE_MILLIS };
+    this.server = createServer(options, (socket) => this.open(socket));
+    this.server.on("tlsClientError", (_, socket) => socket.destroy());
+    this.server.maxConnections = config.maxPeers + 3 * config.validatorPeers + SPARE_CONNECTIONS;
+    this.secureContext = createSecureContext(identity.tls);
+    const proof = peerMessage(consensus.genesis.hash, identity.key);
+    this.proofs = consensus.signers.map(({ key, pair }) => ({ key, signature: pair.sign(proof) }));
+    for (const address of config.bootNodes) {
+      const contact = this.book.learn(address);
+      if (!contact) throw new Error(`the boot node ${address} is not host:port`);
+      contact.isBoot = true;
+    }
+  }
+
+  async listen(): Promise<void> {
+    await once(this.server.listen(this.node.config.listen), "listening");
+    this.server.on("error", (error) => report(`cannot accept a peer: ${error.message}`));
+  }
+
+  stop(): void {
+    this.server.close();
+    for (const peer of this.all) peer.close("stopping");
+  }
+
+  /** The current set and the last one announced, where this node is a member. */
+  private get ownSets(): Set<Key>[] {
+    const { set, signers, tree } = this.node.consensus;
+    return [...new Set([set.keys, tree.head.nextAuthors])]
+      .map((keys) => new Set(keys))
+      .filter((keys) => signers.some(({ key }) => keys.has(key)));
+  }
+
+  private membersOf(sets: Set<Key>[], peers: Iterable<Peer> = this.connected): Peer[] {
+    const isMember = (key: Key) => sets.some((set) => set.has(key));
+    return [...peers].filter((peer) => peer.greeting!.keys.some(isMember));
+  }
+
+  /** Validator peers come on top of `max_peers`, up to their own limit. */
+  private overflow(peers: Peer[]): number {
+    const { maxPeers, validatorPeers } = this.node.config;
+    const exempt = Math.min(this.membersOf(this.ownSets, peers).length, 3 * validatorPeers);
+    return peers.length - exempt - maxPeers;
+  }
+
+  /** Runs several times a second. */
+  maintain(): void {
+    const { config, consensus } = this.node;
+    const now = performance.now();
+    for (const peer of this.all) {
+      const limit = peer.status ? 5 * consensus.slots.millis + 10_000 : 2 * HANDSHAKE_MILLIS;
+      if (now - peer.heardMillis > limit) peer.close("it fell silent");
+    }
+    const due = this.unconnected().filter((contact) => contact.notBeforeMillis <= now);
+    if (!config.discovery) return due.forEach((contact) => this.dial(contact));
+
+    const dialling = [...this.book.contacts.values()].filter((contact) => contact.isDialling);
+    const peers = [...this.connected];
+    const outgoing = peers.filter((peer) => peer.dialled).length;
+    const lacking = Math.min(Math.ceil(config.maxPeers / 2) - outgoing, -this.overflow(peers));
+    let isShort = lacking > 0;
+    let chosen: Contact[] = [];
+    for (const set of this.ownSets) {
+      const isHinted = ({ validator }: Contact) => set.has(validator!);
+      const lackingMembers = config.validatorPeers - this.membersOf([set]).length;
+      isShort ||= lackingMembers > 0;
+      const count = lackingMembers - dialling.filter(isHinted).length;
+      chosen.push(...sample(due.filter(isHinted), count));
+    }
+    if (chosen.length === 0) chosen = sample(due, lacking - dialling.length);
+    for (const contact of chosen) this.dial(contact);
+    if (now - this.askedMillis > (isShort ? 1000 : 60_000)) {
+      this.askedMillis = now;
+      sample(peers, 1)[0]?.send({ type: "getPeers" });
+    }
+  }
+
+  /** Both sides of a partition may be full of their own peers, so a stalled node looks further. */
+  onSlot(): void {
+    if (this.node.consensus.isStalled) sample(this.unconnected(), 1).map((one) => this.dial(one));
+  }
+
+  private unconnected(): Contact[] {
+    const identities = new Set([this.identity.key, ...[...this.all].map((peer) => peer.identity)]);
+    return [...this.book.contacts.values()].filter(({ identity, isDialling, isBoot }) => {
+      return !isDialling && !identities.has(identity!) && (isBoot || this.node.config.discovery);
+    });
+  }
+
+  private dial(contact: Contact): void {
+    if (contact.isDialling) return;
+    contact.isDialling = true;
+    const { host } = this.node.config.listen;
+    const source = host === "0.0.0.0" || host === "::" ? {} : { localAddress: host };
+    const options = { secureContext: this.secureContext, rejectUnauthorized: false, ...source };
+    const socket = connect({ ...options, ...parseAddress(contact.address)! });
+    const startMillis = performance.now();
+    const timer = setTimeout(() => socket.destroy(), HANDSHAKE_MILLIS);
+    socket.on("error", () => socket.destroy());
+    socket.on("secureConnect", () => {
+      clearTimeout(timer);
+      contact.identity = remoteIdentity(socket);
+      this.open(socket, contact.address);
+    });
+    socket.on("close", () => {
+      clearTimeout(timer);
+      contact.isDialling = false;
+      contact.backOff(performance.now() - startMillis > 3 * HANDSHAKE_MILLIS);
+    });
+  }
+
+  private open(socket: TLSSocket, dialled?: string): void {
+    const { config, store } = this.node;
+    const identity = remoteIdentity(socket);
+    if (!identity || identity === this.identity.key || !this.server.listening) {
+      return void socket.destroy();
+    }
+    socket.setNoDelay();
+    const peer = new Peer(socket, identity, dialled, (from, message) => this.take(from, message));
+    this.all.add(peer);
+    socket.on("close", () => {
+      this.all.delete(peer);
+      this.connected.delete(peer);
+      this.node.peerCount = this.connected.size;
+      if (peer.closedBy?.startsWith("it ")) report(`dropped ${peer.name}: ${peer.closedBy}`);
+    });
+    const address = config.advertise || formatAddress(socket.localAddress!, config.listen.port);
+    peer.send({
+      type: "hello",
+      version: VERSION,
+      genesisHash: store.genesis.hash,
+      client: Buffer.from(`${CLIENT.name}/${CLIENT.version}`),
+      address: Buffer.from(address),
+      proofs: this.proofs,
+    });
+    peer.send(this.listener.status());
+  }
+
+  private take(peer: Peer, message: Message): void {
+    if (!peer.greeting) {
+      ensure(message.type === "hello", "Hello must come first");
+      this.takeHello(peer, message);
+    } else if (!peer.status) {
+      ensure(message.type === "status", "Status must follow Hello");
+      peer.status = message;
+      this.admit(peer);
+    } else if (message.type === "peers") {
+      for (const { address, validator } of message.peers) {
+        const contact = this.book.learn(address.toString());
+        if (contact) contact.isShared = true;
+        if (contact && validator) contact.validator = validator;
+      }
+    } else if (this.connected.has(peer)) {
+      if (message.type === "getPeers") this.sendPeers(peer);
+      else this.listener.receive(peer, message);
+    }
+  }
+
+  private takeHello(peer: Peer, { genesisHash, address, proofs }: Message<"hello">): void {
+    const { genesis, set } = this.node.consensus;
+    ensure(genesisHash === genesis.hash, "it follows another genesis");
+    const proof = peerMessage(genesis.hash, peer.identity);
+    for (const { key, signature } of proofs) ensure(verify(key, proof, signature), "a bad proof");
+    const keys = proofs.map(({ key }) => key);
+    peer.greeting = { address: address.toString(), keys };
+    const validator = keys.find((key) => set.has(key)) ?? keys[0] ?? null;
+    const contact = this.book.learn(peer.greeting.address);
+    if (contact) Object.assign(contact, { validator, identity: peer.identity, isShared: true });
+  }
+
+  private admit(peer: Peer): void {
+    const dialled = this.book.contacts.get(peer.dialled ?? "");
+    if (dialled) dialled.isDialling = false;
+    const twin = [...this.connected].findLast(({ identity }) => identity === peer.identity);
+    if (twin && !this.replaces(peer, twin)) return peer.close("duplicate");
+    if (!twin && !this.findRoom(peer)) {
+      this.sendPeers(peer);
+      setTimeout(() => peer.close("no room"), REFUSAL_MILLIS);
+      return;
+    }
+    this.connected.add(peer);
+    this.node.peerCount = this.connected.size;
+    if (peer.dialled && this.node.config.discovery) peer.send({ type: "getPeers" });
+    this.listener.joined(peer);
+  }
+
+  /** N1, for two connections with the same node. */
+  private replaces(peer: Peer, twin: Peer): boolean {
+    const sameDialler = !peer.dialled === !twin.dialled;
+    const weAreLower = this.identity.key < peer.identity;
+    if (!sameDialler && !!peer.dialled !== weAreLower) return false;
+    if (sameDialler && !peer.dialled) setTimeout(() => twin.close("duplicate"), DUPLICATE_MILLIS);
+    else twin.close("duplicate");
+    return true;
+  }
+
+  private findRoom(peer: Peer): boolean {
+    const { consensus, config } = this.node;
+    if (this.overflow([...this.connected, peer]) <= 0) return true;
+    if (peer.dialled && !config.discovery) return true;
+    if (!consensus.isStalled || this.madeRoomInSlot === consensus.slot) return false;
+    this.madeRoomInSlot = consensus.slot;
+    sample(this.connected, 1)[0]?.close("making room");
+    return true;
+  }
+
+  private sendPeers(peer: Peer): void {
+    const shared = [...this.book.contacts.values()].filter((contact) => contact.isShared);
+    const peers = sample(shared, MAX_ADDRESSES).map(({ address, validator }) => {
+      return { address: Buffer.from(address), validator };
+    });
+    peer.send({ type: "peers", peers });
+  }
+}

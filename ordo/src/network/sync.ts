@@ -1,0 +1,241 @@
+/**
+ * Fetching what the node lacks (N6, N10). Each pass lists the needs afresh from the tree, the held
+ * votes and the peers' Status, so nothing is lost when an answer is. Only who was asked, and when,
+ * is remembered.
+ */
+
+import type { Hash } from "../codec/block.js";
+import type { Justification } from "../codec/votes.js";
+import type { TreeBlock } from "../consensus/tree.js";
+import type { Node } from "../node/node.js";
+import { sample } from "./addresses.js";
+import { MAX_BLOCKS, MAX_JUSTIFICATIONS, type Message } from "./messages.js";
+import type { Peer } from "./peer.js";
+
+/** How far headers, and then bodies, may run ahead of execution. */
+const HEADERS_AHEAD = 1024;
+const BODIES_AHEAD = 128;
+const BODIES_PER_REQUEST = 16;
+const MAX_IN_FLIGHT = 16;
+
+interface Need {
+  key: string;
+  /** Peers that probably have it are asked first. */
+  isLikely(peer: Peer): boolean;
+  /** Resolves to whether the answer held anything. */
+  ask(peer: Peer): Promise<boolean>;
+  /** Before the first request: what is about to arrive by gossip need not be fetched. */
+  graceMillis?: number;
+  /** After a request, before the next. */
+  patienceMillis?: number;
+  isOnItsWay?: boolean;
+}
+
+interface Attempt {
+  dueMillis: number;
+  asked: Set<Peer>;
+  inFlight?: boolean;
+}
+
+export class Sync {
+  private attempts = new Map<string, Attempt>();
+  /** Until when each body is expected from a request already made. */
+  private readonly expected = new Map<Hash, number>();
+  /** The live block with the highest number, or F. */
+  private tip: TreeBlock;
+
+  constructor(
+    private readonly node: Node,
+    private readonly peers: Set<Peer>,
+  ) {
+    this.tip = node.tree.head;
+  }
+
+  private get patienceMillis(): number {
+    return Math.max(2 * this.node.consensus.slots.T, 250);
+  }
+
+  /** Nearer blocks are fetched backwards by hash, and further ones forwards by number. */
+  isWithinReach(number: number): boolean {
+    return number <= this.tip.header.number + MAX_BLOCKS;
+  }
+
+  /** Does nothing if the body is already on its way. */
+  async whileFetchingBody<T>(hash: Hash, fetch: () => Promise<T>): Promise<T | undefined> {
+    return this.isExpected(hash) ? undefined : this.expecting([hash], fetch());
+  }
+
+  private isExpected(hash: Hash): boolean {
+    return (this.expected.get(hash) ?? 0) > performance.now();
+  }
+
+  private expecting<T>(hashes: Hash[], request: Promise<T>): Promise<T> {
+    const until = performance.now() + this.patienceMillis * (hashes.length > 1 ? 3 : 1);
+    for (const hash of hashes) this.expected.set(hash, until);
+    return request.finally(() => {
+      for (const hash of hashes) if (this.expected.get(hash) === until) this.expected.delete(hash);
+    });
+  }
+
+  pass(): void {
+    const { tree, consensus } = this.node;
+    if (consensus.diverged) return;
+    this.tip = tree.best(tree.live.values(), () => true) ?? tree.finalized;
+    for (const peer of this.peers) this.applyJustifications(peer);
+
+    const now = performance.now();
+    const earlier = this.attempts;
+    let inFlight = [...earlier.values()].filter(
+      (one) => one.inFlight && one.dueMillis > now,
+    ).length;
+    this.attempts = new Map();
+    for (const need of this.needs()) {
+      const fresh = { dueMillis: now + (need.graceMillis ?? 0), asked: new Set<Peer>() };
+      const attempt = this.attempts.get(need.key) ?? earlier.get(need.key) ?? fresh;
+      this.attempts.set(need.key, attempt);
+      if (need.isOnItsWay || attempt.dueMillis > now) continue;
+      if (inFlight++ < MAX_IN_FLIGHT) void this.attempt(need, attempt);
+    }
+  }
+
+  private async attempt(need: Need, attempt: Attempt): Promise<void> {
+    const unasked = [...this.peers].filter((peer) => !peer.isBusy && !attempt.asked.has(peer));
+    const likely = unasked.filter(need.isLikely);
+    const [peer] = sample(likely.length > 0 ? likely : unasked, 1);
+    const dueMillis = performance.now() + (need.patienceMillis ?? this.patienceMillis);
+    attempt.dueMillis = dueMillis;
+    if (!peer) return attempt.asked.clear();
+    attempt.asked.add(peer);
+    attempt.inFlight = true;
+    const wasUseful = await need.ask(peer);
+    attempt.inFlight = false;
+    if (!wasUseful && likely.length > 1 && attempt.dueMillis === dueMillis) attempt.dueMillis = 0;
+    this.node.wake();
+  }
+
+  private *needs(): Generator<Need> {
+    const { tree, consensus } = this.node;
+    const graceMillis = consensus.slots.T / 4;
+    yield* this.justificationNeed();
+    yield* this.bodyNeeds();
+    yield* this.forwardNeed();
+    for (const peer of this.peers) {
+      yield* this.headerNeed(peer.status.head, peer.status.headNumber, graceMillis);
+      for (const one of peer.justifications)
+        yield* this.headerNeed(one.targetHash, one.targetNumber);
+    }
+    for (const poll of [...consensus.rounds.polls.values()].flat()) {
+      for (const { hash, number } of poll.targets.values()) {
+        yield* this.headerNeed(hash, number, graceMillis);
+      }
+    }
+    for (const { header } of tree.waiting.values()) {
+      yield* this.headerNeed(header.parentHash, header.number - 1);
+    }
+  }
+
+  private *headerNeed(hash: Hash, number: number, graceMillis = 0): Generator<Need> {
+    const { tree } = this.node;
+    const depth = number - tree.finalized.header.number;
+    if (depth <= 0 || tree.header(hash) || !this.isWithinReach(number)) return;
+    const gap = number - this.tip.header.number;
+    // The longer the chain that waits, the deeper the fork probably is.
+    const count = Math.min(depth, MAX_BLOCKS, Math.max(gap, 1) + tree.waiting.size);
+    yield {
+      key: `header/${hash}`,
+      graceMillis,
+      isLikely: ({ status }) => status.head === hash || status.headNumber > number,
+      ask: (peer) => this.getBlocks(peer, hash, count, false),
+    };
+  }
+
+  private *forwardNeed(): Generator<Need> {
+    const { number } = this.tip.header;
+    const isLikely = (peer: Peer) => !this.isWithinReach(peer.status.headNumber);
+    if (![...this.peers].some(isLikely)) return;
+    // Past a rejected block nothing is executed, but a justification may lie ahead (D3).
+    const isFarAhead = number > this.node.tree.head.header.number + HEADERS_AHEAD;
+    if (isFarAhead && this.tip.firstNotValid?.status !== "rejected") return;
+    const ask = (peer: Peer) => this.getBlocks(peer, number + 1, MAX_BLOCKS, false);
+    yield { key: `after/${number}`, isLikely, ask };
+  }
+
+  /** Runs of blocks without bodies, lowest first. */
+  private *bodyNeeds(): Generator<Need> {
+    const { tree } = this.node;
+    const runs = new Map<TreeBlock | undefined, Hash[]>();
+    for (const block of tree.live.values()) {
+      const { hash, number } = block.header;
+      if (block.status !== "header" || number > tree.head.header.number + BODIES_AHEAD) continue;
+      const below = runs.get(block.parent);
+      const extended = below && below.length < BODIES_PER_REQUEST && !this.isExpected(hash);
+      if (extended) runs.delete(block.parent);
+      runs.set(block, this.isExpected(hash) ? [] : extended ? [...below, hash] : [hash]);
+    }
+    for (const [block, run] of runs) {
+      const { hash, number } = block!.header;
+      const ask = (peer: Peer) => this.expecting(run, this.getBlocks(peer, hash, run.length, true));
+      const isLikely = ({ status, announced }: Peer) =>
+        status.head === hash || status.headNumber > number || announced.includes(hash);
+      // A body that is on its way keeps its attempt, so that another peer is asked next.
+      yield { key: `body/${hash}`, isLikely, ask, isOnItsWay: run.length === 0 };
+    }
+  }
+
+  private *justificationNeed(): Generator<Need> {
+    const { consensus, tree } = this.node;
+    const { set, slots } = consensus;
+    const isLikely = ({ status }: Peer) =>
+      status.setId > set.id || status.finalizedNumber > tree.finalized.header.number;
+    const ahead = [...this.peers].filter(isLikely);
+    if (ahead.length === 0) return;
+    const hasEnded = ahead.some(({ status }) => status.setId > set.id);
+    const ask = async (peer: Peer) => {
+      const answer = await peer.request({ type: "getJustifications", setId: set.id });
+      const justifications = answer?.justified.map(({ justification }) => justification) ?? [];
+      this.keep(peer, justifications);
+      return justifications.length > 0 && !peer.closedBy;
+    };
+    const timing = { graceMillis: hasEnded ? 0 : slots.T, patienceMillis: slots.millis };
+    yield { key: `justifications/${set.id}/${hasEnded}`, isLikely, ask, ...timing };
+  }
+
+  private async getBlocks(peer: Peer, from: Hash | number, count: number, bodies: boolean) {
+    const answer = await peer.request({ type: "getBlocks", from, count, bodies });
+    const blocks: Message<"blocks">["blocks"] = answer?.blocks.slice(0, count) ?? [];
+    const added = blocks.toSorted((a, b) => a.header.number - b.header.number);
+    const matched = added.map(({ header, body }) => this.node.blocks.add(header, body));
+    // Each costs t signature checks, so of the rest only the highest is worth having.
+    const justified = added.filter(({ justification }) => justification);
+    const worthwhile = justified.filter(
+      (one) => one.header.announcement || one === justified.at(-1),
+    );
+    this.keep(
+      peer,
+      worthwhile.map(({ justification }) => justification!),
+    );
+    return blocks.length > 0 && matched.every(Boolean) && (!bodies || !!blocks[0].body);
+  }
+
+  private keep(peer: Peer, justifications: Justification[]): void {
+    const all = [...peer.justifications, ...justifications];
+    peer.justifications = [...new Map(all.map((one) => [one.targetHash, one])).values()]
+      .sort((a, b) => a.targetNumber - b.targetNumber)
+      .slice(0, MAX_JUSTIFICATIONS);
+    this.applyJustifications(peer);
+  }
+
+  /** F8, for each whose set is current and whose target is live. */
+  private applyJustifications(peer: Peer): void {
+    const { consensus, tree } = this.node;
+    peer.justifications = peer.justifications.filter((justification) => {
+      const target = tree.live.get(justification.targetHash);
+      if (!target || target.cap !== target) {
+        return justification.targetNumber > tree.finalized.header.number;
+      }
+      if (!consensus.takeJustification(justification)) peer.close("it sent a bad justification");
+      this.node.wake();
+      return false;
+    });
+  }
+}

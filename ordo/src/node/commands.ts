@@ -1,0 +1,67 @@
+/** The commands `run`, `init` and `history`. */
+
+import { once } from "node:events";
+import { join } from "node:path";
+import { ChainStore } from "../chain/store.js";
+import { loadIdentity } from "../network/identity.js";
+import { Network } from "../network/network.js";
+import { RpcServer } from "../rpc/server.js";
+import { SigningFolder } from "../signing/folder.js";
+import type { Config } from "./config.js";
+import { Node } from "./node.js";
+import { describe, report } from "./report.js";
+
+function openStore(config: Config): Promise<ChainStore> {
+  return ChainStore.open(join(config.data, "chain"), config.genesis);
+}
+
+function openSigning({ data, mirror, pairs, autoResume }: Config, store: ChainStore) {
+  const keys = pairs.map(({ key }) => key);
+  const folder = join(data, "signing");
+  return SigningFolder.open({ folder, mirror, genesis: store.genesis.hash, keys, autoResume });
+}
+
+export async function init(config: Config): Promise<void> {
+  const store = await openStore(config);
+  report(`${config.data} holds the chain of genesis ${store.genesis.hash}`);
+  await store.close();
+}
+
+export async function run(config: Config): Promise<void> {
+  const startMillis = Math.ceil(performance.timeOrigin) + config.clockOffsetMillis;
+  const stopSignal = Promise.race([once(process, "SIGTERM"), once(process, "SIGINT")]);
+  const store = await openStore(config);
+  const signing = config.pairs.length > 0 ? await openSigning(config, store) : undefined;
+  const node = new Node(config, store, signing, startMillis);
+  const network = new Network(node, await loadIdentity(config.data));
+  const rpc = new RpcServer(node);
+  report(`${config.name} starts from ${describe(store.finalized)}, ${config.pairs.length} keys`);
+  await node.start();
+  await Promise.all([network.start(), rpc.start()]);
+  report(`peers on port ${config.listen.port}, RPC on port ${config.rpc.port}`);
+
+  await stopSignal;
+  rpc.stop();
+  network.stop();
+  await node.stop();
+  await store.close();
+  await signing?.close();
+  report("stopped");
+}
+
+export async function history(config: Config, action?: string, file?: string): Promise<void> {
+  if (action !== "trust" && !(file && (action === "export" || action === "import"))) {
+    throw new Error("history needs one of: export --file F, import --file F, trust");
+  }
+  if (config.pairs.length === 0) throw new Error("the configuration has no validator keys");
+  const store = await openStore(config);
+  await store.close();
+  const signing = await openSigning(config, store);
+  if (action === "export") await signing.exportTo(file!);
+  else if (action === "import") await signing.importFrom(file!);
+  else await signing.trust();
+  for (const { key, trusted, retired } of signing.own) {
+    report(`${key}: ${trusted ? "trusted" : "untrusted"}${retired ? ", retired" : ""}`);
+  }
+  await signing.close();
+}

@@ -1,0 +1,127 @@
+/** Executes and builds blocks, one at a time and in slices, so that votes keep flowing. */
+
+import { setImmediate as breathe } from "node:timers/promises";
+import type { Draft } from "../chain/chain.js";
+import type { Header, Transaction } from "../codec/block.js";
+import type { Duty } from "../consensus/consensus.js";
+import type { TreeBlock } from "../consensus/tree.js";
+import type { Node } from "./node.js";
+import type { Divergence } from "./records.js";
+import { describe, report } from "./report.js";
+
+const SLICE_MILLIS = 8;
+
+export class Executor {
+  /** Why each rejected block was, in case it is later justified (D3). */
+  readonly rejections = new WeakMap<TreeBlock, Divergence>();
+  private job?: Promise<void>;
+  private built?: { draft: Draft; startMillis: number; endMillis: number };
+
+  constructor(private readonly node: Node) {}
+
+  get idle(): Promise<void> | undefined {
+    return this.job;
+  }
+
+  /** A block that would become the head goes first, since building should start from it. */
+  startNext(): void {
+    const { tree, consensus } = this.node;
+    if (this.job || consensus.diverged) return;
+    const next = tree.best(tree.live.values(), ({ status, parent }) => {
+      return status === "whole" && parent!.status === "valid";
+    });
+    const duty = consensus.duty?.built === undefined ? consensus.duty : undefined;
+    if (duty && !(next && tree.isBetter(next.header, tree.head.header))) this.run(this.build(duty));
+    else if (next) this.run(this.import(next));
+  }
+
+  private run(job: Promise<void>): void {
+    this.job = job.then(() => {
+      this.job = undefined;
+      this.node.wake();
+    });
+  }
+
+  private async inSlices<T>(steps: Generator<void, T>): Promise<T> {
+    for (;;) {
+      await breathe();
+      for (const end = performance.now() + SLICE_MILLIS; performance.now() < end;) {
+        const step = steps.next();
+        if (step.done) return step.value;
+      }
+    }
+  }
+
+  /** Returns the node's own result if it rejects the block. */
+  async execute(header: Header, author: string): Promise<Divergence | undefined> {
+    const { chain, store } = this.node;
+    const block = { header, body: store.body(header.hash)! };
+    const verdict = await this.inSlices(chain.importing(block, author));
+    if (verdict.verdict === "valid") return undefined;
+    report(`rejected ${describe(header)} by the rule ${verdict.rule}: ${verdict.reason}`);
+    const { hash, number, stateRoot: headerRoot } = header;
+    return { hash, number, rule: verdict.rule, headerRoot, computedRoot: verdict.root ?? null };
+  }
+
+  private async import(block: TreeBlock): Promise<void> {
+    const startMillis = this.node.now();
+    const rejection = await this.execute(block.header, block.author);
+    if (rejection) this.rejections.set(block, rejection);
+    else this.imported("imported", block.header, this.node.now() - startMillis);
+    this.node.tree.add(block.header, rejection ? "rejected" : "valid");
+  }
+
+  private async build(duty: Duty): Promise<void> {
+    const { chain, consensus, pool, tree } = this.node;
+    if (duty.parent !== tree.head || duty.slot !== consensus.slot) {
+      consensus.duty = undefined;
+      return;
+    }
+    const startMillis = this.node.now();
+    const candidates = this.until(startMillis + consensus.slots.T, pool.ready());
+    const { parent, slot, rank, signer } = duty;
+    const draft = await this.inSlices(
+      chain.building(parent.header, slot, rank, signer.key, candidates),
+    );
+    if (draft.verdict !== "valid") {
+      report(`cannot build a block in slot ${slot}: ${draft.reason}`);
+      duty.built = null;
+      return;
+    }
+    pool.doubt(draft.refused);
+    this.built = { draft, startMillis, endMillis: this.node.now() };
+    duty.built = draft.header;
+  }
+
+  /** A late block loses to a backup, and delays finality, so a slow author takes fewer. */
+  private *until(deadlineMillis: number, candidates: Iterable<Transaction>) {
+    for (const candidate of candidates) {
+      yield candidate;
+      if (this.node.now() > deadlineMillis) return;
+    }
+  }
+
+  /** Stores the block that was built last, now that it is sealed. */
+  commit(header: Header): void {
+    const { draft, startMillis, endMillis } = this.built!;
+    const { blocks, chain } = this.node;
+    this.built = undefined;
+    blocks.note(header.hash, "buildStarted", startMillis);
+    blocks.note(header.hash, "built", endMillis);
+    blocks.note(header.hash, "received");
+    chain.commit(draft, header);
+    this.node.emit("whole", header, draft.body);
+    this.imported("authored", header, endMillis - startMillis);
+  }
+
+  private imported(verb: string, header: Header, millis: number): void {
+    const { blocks, store, tree, pool, peerCount } = this.node;
+    blocks.note(header.hash, "imported");
+    const transactions = store.body(header.hash)!.length;
+    report(
+      `${verb} ${describe(header)}, slot ${header.slot} rank ${header.rank}, ` +
+        `${transactions} transactions in ${millis} ms; ` +
+        `final #${tree.finalized.header.number}, ${peerCount} peers, ${pool.size} pooled`,
+    );
+  }
+}

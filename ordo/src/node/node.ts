@@ -1,0 +1,213 @@
+/**
+ * The running node: it gives the state machine a clock, a disk and an executor. The network and the
+ * RPC server sit outside it. They give inputs, call `wake`, and listen to its events.
+ */
+
+import { EventEmitter } from "node:events";
+import { Chain } from "../chain/chain.js";
+import { authors } from "../chain/schedule.js";
+import type { ChainStore } from "../chain/store.js";
+import type { Body, Header } from "../codec/block.js";
+import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
+import { Consensus } from "../consensus/consensus.js";
+import { fire, type Effect } from "../consensus/rules.js";
+import type { BlockTree } from "../consensus/tree.js";
+import { Pool } from "../pool/pool.js";
+import type { SigningFolder } from "../signing/folder.js";
+import { Signer } from "../signing/signer.js";
+import { Blocks } from "./blocks.js";
+import type { Config } from "./config.js";
+import { Executor } from "./executor.js";
+import { Records, type Divergence } from "./records.js";
+import { describe, report } from "./report.js";
+
+export const CLIENT = { name: "ordo", version: "1.0.0" };
+
+interface Events {
+  /** A block is live and whole, and not yet executed unless it is the node's own. */
+  whole: [Header, Body];
+  head: [{ head: Header; retracted: Header[]; enacted: Header[] }];
+  /** Each newly final header, ascending, and the justification of the last. */
+  finalized: [Header[], Justification];
+  voted: [Vote];
+  beat: [Heartbeat];
+  /** Anything else may have changed. */
+  changed: [];
+}
+
+export class Node extends EventEmitter<Events> {
+  readonly chain: Chain;
+  readonly records: Records;
+  readonly consensus: Consensus;
+  readonly tree: BlockTree;
+  readonly pool: Pool;
+  readonly blocks = new Blocks(this);
+  readonly executor = new Executor(this);
+  divergence?: Divergence;
+  peerCount = 0;
+
+  /** What listeners were last told. */
+  readonly told: { head: Header; finalized: Header; voting: number; alarm: boolean };
+  private state: "new" | "running" | "stopped" = "new";
+  private firing?: Promise<void>;
+  private hasInput = false;
+  private timer?: NodeJS.Timeout;
+
+  /** `signing` is already locked, so that now is no earlier than S2's `since`. */
+  constructor(
+    readonly config: Config,
+    readonly store: ChainStore,
+    readonly signing: SigningFolder | undefined,
+    startMillis: number,
+  ) {
+    super();
+    this.chain = new Chain(store);
+    this.records = new Records(store);
+    const since = Date.now() + config.clockOffsetMillis;
+    const signers = config.pairs.map((pair) => new Signer(pair, signing!.log(pair.key), since));
+    for (const { key, log } of signers) {
+      if (log.retired) report(`key ${key} was exported, and signs nothing here`);
+    }
+    const active = signers.filter(({ log }) => !log.retired);
+    this.consensus = new Consensus(store.genesis, this.records.load(), active, startMillis);
+    this.tree = this.consensus.tree;
+    this.tree.place(this.now());
+    const { head, finalized } = this.tree;
+    this.told = { head: head.header, finalized: finalized.header, voting: 0, alarm: false };
+    this.pool = new Pool(this.chain, head.header);
+  }
+
+  /** Reads the clock into the state machine, which never sees it go back. */
+  now(): number {
+    const { consensus, config } = this;
+    return (consensus.now = Math.max(consensus.now, Date.now() + config.clockOffsetMillis));
+  }
+
+  async start(): Promise<void> {
+    await this.retryDivergence();
+    this.state = "running";
+    this.wake();
+  }
+
+  /** D3 */
+  private async retryDivergence(): Promise<void> {
+    const earlier = this.records.divergence;
+    if (!earlier) return;
+    const header = this.store.header(earlier.hash)!;
+    const author = authors(this.store.genesis, this.consensus.set.keys, header.slot)[header.rank];
+    this.divergence = await this.executor.execute(header, author);
+    this.consensus.diverged = !!this.divergence;
+    if (this.divergence) return this.reportDivergence();
+    this.records.clearDivergence();
+    this.tree.add(header, "valid");
+    report(`${describe(header)} is now valid, so this node resumes`);
+  }
+
+  async stop(): Promise<void> {
+    this.state = "stopped";
+    this.pool.stop();
+    await this.firing;
+    await this.executor.idle;
+    clearTimeout(this.timer);
+    await this.records.saveProgress(this.consensus);
+  }
+
+  /** Fires the rules soon, once for all the inputs that arrive meanwhile. */
+  wake(): void {
+    this.hasInput = true;
+    this.firing ??= this.fireRules();
+  }
+
+  /** A failed write rejects this promise and so ends the process, which then signs nothing (S3). */
+  private async fireRules(): Promise<void> {
+    do {
+      await new Promise(setImmediate);
+      this.hasInput = false;
+      if (this.state !== "running") break;
+      this.now();
+      for (const effect of fire(this.consensus)) {
+        this.publish();
+        await this.carryOut(effect);
+        this.now();
+      }
+      clearTimeout(this.timer);
+      const sleepMillis = this.consensus.nextTickMillis - this.consensus.now;
+      this.timer = setTimeout(() => this.wake(), sleepMillis);
+      this.publish();
+      this.executor.startNext();
+    } while (this.hasInput);
+    this.firing = undefined;
+  }
+
+  async carryOut(effect: Effect): Promise<unknown> {
+    switch (effect.type) {
+      case "saveProgress":
+        return this.records.saveProgress(this.consensus);
+      case "saveLogs":
+        return this.signing?.save();
+      case "saveFinalized":
+        const { block, justification } = effect;
+        return this.records.saveFinalized(block.header, justification, this.consensus.set.id);
+      case "diverged":
+        const divergence = this.executor.rejections.get(effect.rejected)!;
+        await this.records.saveDivergence(divergence, effect.justification);
+        this.divergence = divergence;
+        return this.reportDivergence();
+      case "build":
+        return this.executor.startNext();
+      case "sealed":
+        return this.executor.commit(effect.header);
+      case "voted":
+        return this.emit("voted", effect.vote);
+      case "beat":
+        return this.emit("beat", effect.heartbeat);
+    }
+  }
+
+  /** Tells listeners what has changed. It runs before each wait for the disk, and at the end. */
+  private publish(): void {
+    const { told, tree, blocks } = this;
+    blocks.storeLive();
+    if (told.head.hash !== tree.head.header.hash) {
+      const { retracted, enacted } = blocks.route(told.head, tree.head.header);
+      told.head = tree.head.header;
+      if (retracted.length > 0) {
+        report(`left ${retracted.length} blocks for the chain of ${describe(told.head)}`);
+      }
+      this.pool.moveHead(told.head, this.bodies(retracted.toReversed()), this.bodies(enacted));
+      this.emit("head", { head: told.head, retracted, enacted });
+    }
+    if (told.finalized.hash !== tree.finalized.header.hash) {
+      const { enacted } = blocks.route(told.finalized, tree.finalized.header);
+      told.finalized = tree.finalized.header;
+      for (const { hash } of enacted) blocks.note(hash, "finalized");
+      const justification = this.store.justification(told.finalized.hash)!;
+      const millis = this.now() - this.consensus.slots.start(told.finalized.slot);
+      const when = `in round ${justification.round}, ${millis} ms after its slot began`;
+      report(`finalized ${describe(told.finalized)} ${when}`);
+      this.emit("finalized", enacted, justification);
+    }
+    this.reportChanges();
+    this.emit("changed");
+  }
+
+  private *bodies(headers: Header[]): Generator<Body> {
+    for (const { hash } of headers) yield this.store.body(hash)!;
+  }
+
+  private reportChanges(): void {
+    const { signers, rounds } = this.consensus;
+    const { alarm } = rounds;
+    const voting = signers.filter((signer) => signer.voting).length;
+    if (voting !== this.told.voting) report(`${voting} of ${signers.length} keys are voting`);
+    if (alarm && !this.told.alarm) report("ALARM: honest members vote for a block rejected here");
+    Object.assign(this.told, { voting, alarm });
+  }
+
+  private reportDivergence(): void {
+    report(
+      `DIVERGED: the network finalized a block that this node rejects. It will import and sign ` +
+        `nothing until it is restarted with a fix: ${JSON.stringify(this.divergence)}`,
+    );
+  }
+}

@@ -1,0 +1,182 @@
+/** The methods of R1. */
+
+import { digestItems, type Hash, type Header } from "../codec/block.js";
+import { bytes, encode, fixedHex, mapped, Reader, struct, toHex } from "../codec/scale.js";
+import { u32, u8, vec } from "../codec/scale.js";
+import { Justification } from "../codec/votes.js";
+import { hashOf } from "../crypto.js";
+import { CLIENT, type Node } from "../node/node.js";
+import { history } from "../signing/folder.js";
+import { prove } from "../trie/proof.js";
+import { asAccount, asBytes, asHash, asKeys, asNumber, asTransaction, RpcError } from "./params.js";
+
+/** P12 */
+const text = mapped(bytes(), String, (value) => Buffer.from(value));
+const RuntimeVersion = struct({
+  specName: text,
+  implName: text,
+  authoringVersion: u32,
+  specVersion: u32,
+  implVersion: u32,
+  apis: vec(struct({ id: fixedHex(8), version: u32 })),
+  transactionVersion: u32,
+  stateVersion: u8,
+});
+
+export function headerJson(header: Header) {
+  return {
+    parentHash: header.parentHash,
+    number: "0x" + header.number.toString(16),
+    stateRoot: header.stateRoot,
+    extrinsicsRoot: header.bodyRoot,
+    digest: { logs: digestItems(header).map(toHex) },
+  };
+}
+
+function hexOrNull(value: Buffer | null | undefined) {
+  return value ? toHex(value) : null;
+}
+
+export function runtimeVersion({ chain }: Node, header: Header) {
+  const section = chain.customSection(header, "runtime_version");
+  if (!section) throw new RpcError("internal", "the program has no version");
+  const version = RuntimeVersion.read(new Reader(section));
+  return { ...version, apis: version.apis.map((api) => [api.id, api.version]) };
+}
+
+export function storageChanges({ store }: Node, header: Header, keys: Buffer[]) {
+  const state = store.state(header);
+  return {
+    block: header.hash,
+    changes: keys.map((key) => [toHex(key), hexOrNull(state.get(key))]),
+  };
+}
+
+export function requireCaughtUp({ consensus }: Node): void {
+  if (!consensus.caughtUp) throw new RpcError("catchingUp");
+}
+
+export function requireOpenPool(node: Node): void {
+  if (node.divergence) throw new RpcError("diverged");
+  requireCaughtUp(node);
+}
+
+export function submit({ pool }: Node, transaction: Buffer): void {
+  const refusal = pool.submit(transaction);
+  if (refusal) throw new RpcError(refusal.why, refusal.reason);
+}
+
+export type Methods = Record<string, (...params: unknown[]) => unknown>;
+
+export function methods(node: Node): Methods {
+  const { blocks, consensus, store, tree } = node;
+
+  function isFinal({ number, hash }: Header): boolean {
+    return number <= tree.finalized.header.number && store.finalizedHash(number) === hash;
+  }
+
+  /** A valid block, by default the head. S9: only a finalized one, until the node is caught up. */
+  function find(at: unknown): Header | undefined {
+    const hash = at === undefined ? undefined : asHash(at);
+    const header = hash && store.isValid(hash) ? store.header(hash) : undefined;
+    if (!header || !isFinal(header)) requireCaughtUp(node);
+    return hash ? header : tree.head.header;
+  }
+
+  function withState(at: unknown): Header {
+    const header = find(at);
+    if (!header) throw new RpcError("unknownBlock");
+    return header;
+  }
+
+  return {
+    chain_getBlockHash(at): Hash | null {
+      const number = at === undefined ? undefined : asNumber(at);
+      if (number === undefined || number > tree.finalized.header.number) requireCaughtUp(node);
+      return blocks.chainFrom(number ?? tree.head.header.number, 1)[0] ?? null;
+    },
+    chain_getFinalizedHead() {
+      requireCaughtUp(node);
+      return tree.finalized.header.hash;
+    },
+    chain_getHeader(at) {
+      const header = find(at);
+      return header && headerJson(header);
+    },
+    chain_getBlock(at) {
+      const header = find(at);
+      if (!header) return null;
+      const extrinsics = (store.body(header.hash) ?? []).map(toHex);
+      return { block: { header: headerJson(header), extrinsics }, justifications: null };
+    },
+    state_getStorage: (key, at) => hexOrNull(store.state(withState(at)).get(asBytes(key))),
+    state_getKeysPaged(prefixParam, countParam, afterParam, at) {
+      const prefix = asBytes(prefixParam ?? "0x");
+      const count = asNumber(countParam, 1000);
+      const next = afterParam ? Buffer.concat([asBytes(afterParam), Buffer.of(0)]) : prefix;
+      const keys = [];
+      for (const key of store.state(withState(at)).keys(next.compare(prefix) > 0 ? next : prefix)) {
+        if (keys.length === count || !key.subarray(0, prefix.length).equals(prefix)) break;
+        keys.push(toHex(key));
+      }
+      return keys;
+    },
+    state_queryStorageAt: (keys, at) => [storageChanges(node, withState(at), asKeys(keys))],
+    state_getReadProof(keys, at) {
+      const header = withState(at);
+      return { at: header.hash, proof: prove(store.state(header), asKeys(keys)).map(toHex) };
+    },
+    state_getMetadata: (at) =>
+      hexOrNull(node.chain.customSection(withState(at), "tessera_metadata")),
+    state_getRuntimeVersion: (at) => runtimeVersion(node, withState(at)),
+    author_submitExtrinsic(param) {
+      requireOpenPool(node);
+      const transaction = asTransaction(param);
+      submit(node, transaction);
+      return hashOf(transaction);
+    },
+    system_accountNextIndex(account) {
+      requireCaughtUp(node);
+      return node.pool.nextNonce(asAccount(account));
+    },
+    system_chain: () => "Tessera",
+    system_name: () => CLIENT.name,
+    system_version: () => CLIENT.version,
+    system_properties: () => ({ ss58Format: 42, tokenDecimals: 12, tokenSymbol: "TSR" }),
+    system_health: () => ({
+      peers: node.peerCount,
+      isSyncing: !consensus.caughtUp,
+      shouldHavePeers: node.config.bootNodes.length > 0,
+    }),
+    tessera_justification(hash) {
+      const header = find(asHash(hash));
+      const justification = header && isFinal(header) && store.justification(header.hash);
+      return justification ? toHex(encode(Justification, justification)) : null;
+    },
+    tessera_status: () => status(node),
+    tessera_signingHistory: () => history(store.genesis.hash, node.signing?.own ?? []),
+    tessera_blockTimes(hash) {
+      find(asHash(hash));
+      return blocks.times.get(asHash(hash));
+    },
+  };
+}
+
+function status({ consensus, tree, signing, peerCount, divergence }: Node) {
+  const summary = ({ hash, number, stateRoot }: Header) => ({ hash, number, stateRoot });
+  return {
+    client: CLIENT.name,
+    caughtUp: consensus.caughtUp,
+    head: summary(tree.head.header),
+    finalized: summary(tree.finalized.header),
+    set: consensus.set.id,
+    round: consensus.rounds.current,
+    peers: peerCount,
+    alarm: consensus.rounds.alarm,
+    divergence: divergence ?? null,
+    keys: (signing?.own ?? []).map(({ key, trusted }) => {
+      const voting = consensus.signers.some((signer) => signer.key === key && signer.voting);
+      return { key, voting, trusted };
+    }),
+  };
+}

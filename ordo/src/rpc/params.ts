@@ -1,0 +1,85 @@
+/** Errors (R3), and reading a call's parameters. */
+
+import { Hash, Key, Transaction } from "../codec/block.js";
+import { fromHex, tryDecode, type Codec } from "../codec/scale.js";
+import { blake2b } from "../crypto.js";
+
+const ERRORS = {
+  parse: [-32700, "Parse error"],
+  request: [-32600, "Invalid request"],
+  method: [-32601, "Method not found"],
+  params: [-32602, "Invalid params"],
+  internal: [-32603, "Internal error"],
+  invalid: [1010, "Invalid Transaction"],
+  pooled: [1014, "Priority is too low"],
+  full: [1016, "The pool is full"],
+  catchingUp: [4001, "Catching up"],
+  unknownBlock: [4003, "Unknown block"],
+  diverged: [4004, "Diverged"],
+} as const;
+
+export class RpcError extends Error {
+  constructor(
+    private readonly kind: keyof typeof ERRORS,
+    private readonly data?: string,
+  ) {
+    super(ERRORS[kind][1]);
+  }
+
+  toJSON() {
+    return { code: ERRORS[this.kind][0], message: this.message, data: this.data };
+  }
+}
+
+function expect(condition: unknown, what: string): asserts condition {
+  if (!condition) throw new RpcError("params", `expected ${what}`);
+}
+
+export function asBytes(value: unknown): Buffer {
+  expect(typeof value === "string" && /^0x[0-9a-f]*$/i.test(value), "0x hex");
+  expect(value.length % 2 === 0, "whole bytes");
+  return fromHex(value.toLowerCase());
+}
+
+function as<T>(codec: Codec<T>, bytes: Buffer, what: string): T {
+  const decoded = tryDecode(codec, bytes);
+  expect(decoded !== undefined, what);
+  return decoded;
+}
+
+export function asHash(value: unknown): Hash {
+  return as(Hash, asBytes(value), "a hash");
+}
+
+export function asTransaction(value: unknown): Transaction {
+  const transaction = tryDecode(Transaction, asBytes(value));
+  if (!transaction) throw new RpcError("invalid", "malformed");
+  return transaction;
+}
+
+export function asKeys(value: unknown): Buffer[] {
+  expect(Array.isArray(value) && value.length <= 10_000, "a list of at most 10,000 keys");
+  return value.map(asBytes);
+}
+
+export function asNumber(value: unknown, most = Number.MAX_SAFE_INTEGER): number {
+  const number = typeof value === "string" && value.startsWith("0x") ? Number(value) : value;
+  const isWhole = typeof number === "number" && Number.isInteger(number);
+  expect(isWhole && number >= 0 && number <= most, `a whole number up to ${most}`);
+  return number;
+}
+
+const BASE58 = "123456789ABCDEFGHJKLMNPQRSTUVWXYZabcdefghijkmnopqrstuvwxyz";
+
+/** Hex, or SS58: base 58 of the prefix 42, the key and a checksum of two bytes. */
+export function asAccount(value: unknown): Key {
+  expect(typeof value === "string" && value.length <= 66, "an account");
+  if (value.startsWith("0x")) return as(Key, asBytes(value), "an account");
+  const digits = [...value].map((letter) => BASE58.indexOf(letter));
+  expect(!digits.includes(-1), "an SS58 address");
+  const number = digits.reduce((sum, digit) => sum * 58n + BigInt(digit), 0n);
+  const bytes = Buffer.from(number.toString(16), "hex");
+  const checksum = blake2b(Buffer.concat([Buffer.from("SS58PRE"), bytes.subarray(0, 33)]), 64);
+  expect(bytes[0] === 42 && checksum.subarray(0, 2).equals(bytes.subarray(33)), "an SS58 address");
+  return as(Key, bytes.subarray(1, 33), "an SS58 address");
+}

@@ -1,0 +1,177 @@
+/** The logs on disk: their lock (S1), their mirror (S10), and moving them (S11). */
+
+import { ClassicLevel } from "classic-level";
+import { constants } from "node:fs";
+import { mkdir, open, readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { Hash, type Key } from "../codec/block.js";
+import { encode, struct, tryDecode, u64, u8 } from "../codec/scale.js";
+import { blake2b } from "../crypto.js";
+import { readIfPresent, replaceFile, syncFolder } from "../node/files.js";
+import { compareProgress, SigningLog, type LogJson, type Progress } from "./log.js";
+
+const FORMAT = "tessera-history-1";
+const CHECKSUM_BYTES = 8;
+const MirrorRecord = struct({ genesis: Hash, setId: u64, round: u64, stage: u8 });
+
+export interface History {
+  format: string;
+  genesis: Hash;
+  logs: LogJson[];
+}
+
+export function history(genesis: Hash, logs: Iterable<SigningLog>): History {
+  return { format: FORMAT, genesis, logs: [...logs].map((log) => log.toJSON()) };
+}
+
+function parseHistory(text: string, genesis: Hash, path: string): SigningLog[] {
+  try {
+    const parsed = JSON.parse(text) as History;
+    if (parsed.format !== FORMAT) throw new Error(`its format is not ${FORMAT}`);
+    if (parsed.genesis.toLowerCase() !== genesis) throw new Error("it is for another genesis");
+    return parsed.logs.map(SigningLog.fromJSON);
+  } catch (error) {
+    throw new Error(`cannot use the signing history in ${path}: ${(error as Error).message}`);
+  }
+}
+
+export interface FolderOptions {
+  folder: string;
+  mirror: string;
+  genesis: Hash;
+  keys: Key[];
+  autoResume: boolean;
+}
+
+export class SigningFolder {
+  /** Also those of keys that the node no longer has, which are kept as they are. */
+  private readonly logs = new Map<Key, SigningLog>();
+  private readonly mirrored = new Map<Key, Progress>();
+  private readonly file: string;
+
+  private constructor(
+    private readonly options: FolderOptions,
+    private readonly lock: ClassicLevel,
+  ) {
+    this.file = join(options.folder, "logs.json");
+  }
+
+  /** Locks the folder, loads or creates each key's log, and applies S10. */
+  static async open(options: FolderOptions): Promise<SigningFolder> {
+    await mkdir(options.folder, { recursive: true });
+    await mkdir(options.mirror, { recursive: true });
+    await Promise.all([options.folder, options.mirror].map((path) => syncFolder(join(path, ".."))));
+    // Node has no file locks. LevelDB's dies with the process, which a file with a pid would not.
+    const lock = new ClassicLevel(join(options.folder, "lock"));
+    await lock.open().catch((error: Error) => {
+      throw new Error(`cannot lock ${options.folder}; is a node running? (${error.cause})`);
+    });
+    const folder = new SigningFolder(options, lock);
+    await folder.load().catch(async (error) => {
+      await lock.close();
+      throw error;
+    });
+    return folder;
+  }
+
+  private async load(): Promise<void> {
+    const { genesis, keys, autoResume } = this.options;
+    const text = (await readIfPresent(this.file))?.toString();
+    for (const log of text === undefined ? [] : parseHistory(text, genesis, this.file)) {
+      this.logs.set(log.key, log);
+    }
+    for (const key of keys) {
+      const log = this.log(key);
+      const mirror = await this.readMirror(key);
+      if (!mirror || compareProgress(mirror, log.progress) > 0 || !autoResume) log.trusted = false;
+    }
+    await this.save();
+  }
+
+  log(key: Key): SigningLog {
+    if (!this.logs.has(key)) this.logs.set(key, new SigningLog(key));
+    return this.logs.get(key)!;
+  }
+
+  get own(): SigningLog[] {
+    return this.options.keys.map((key) => this.log(key));
+  }
+
+  /** Steps 2 and 3 of S3. All keys share one file, so twenty keys cost one write. */
+  async save(): Promise<void> {
+    const text = JSON.stringify(history(this.options.genesis, this.logs.values()));
+    const reached = this.own.map(({ key, progress }) => ({ key, progress }));
+    await replaceFile(this.file, text);
+    await Promise.all(reached.map(({ key, progress }) => this.raiseMirror(key, progress)));
+  }
+
+  private mirrorFile(key: Key): string {
+    return join(this.options.mirror, `${this.options.genesis.slice(2, 18)}-${key.slice(2)}`);
+  }
+
+  private async readMirror(key: Key): Promise<Progress | undefined> {
+    const file = await readFile(this.mirrorFile(key)).catch(() => Buffer.alloc(0));
+    const record = file.subarray(CHECKSUM_BYTES);
+    if (!checksum(record).equals(file.subarray(0, CHECKSUM_BYTES))) return undefined;
+    const progress = tryDecode(MirrorRecord, record);
+    if (progress) this.mirrored.set(key, progress);
+    return progress;
+  }
+
+  /** Overwrites in place. A torn write fails its checksum, which only makes the log untrusted. */
+  private async raiseMirror(key: Key, progress: Progress): Promise<void> {
+    const earlier = this.mirrored.get(key);
+    if (earlier && compareProgress(earlier, progress) >= 0) return;
+    const record = encode(MirrorRecord, { genesis: this.options.genesis, ...progress });
+    const flags = constants.O_WRONLY | constants.O_CREAT | (earlier ? 0 : constants.O_TRUNC);
+    const file = await open(this.mirrorFile(key), flags);
+    try {
+      await file.writeFile(Buffer.concat([checksum(record), record]));
+      await file.datasync();
+    } finally {
+      await file.close();
+    }
+    if (!earlier) await syncFolder(this.options.mirror);
+    this.mirrored.set(key, progress);
+  }
+
+  async exportTo(path: string): Promise<void> {
+    for (const log of this.own) log.retired = true;
+    await this.save();
+    await replaceFile(path, JSON.stringify(history(this.options.genesis, this.own), null, 2));
+  }
+
+  async importFrom(path: string): Promise<void> {
+    for (const theirs of parseHistory(await readFile(path, "utf8"), this.options.genesis, path)) {
+      const log = this.log(theirs.key);
+      const conflict = theirs.votes.find((vote) => log.find(vote) && !log.holds(vote));
+      if (conflict) {
+        const where = `set ${conflict.setId}, round ${conflict.round}`;
+        throw new Error(`${path} conflicts with the log of ${log.key} in ${where}`);
+      }
+      const known = [log.progress, (await this.readMirror(log.key)) ?? log.progress];
+      const isLatest = known.every((progress) => compareProgress(progress, theirs.progress) <= 0);
+      log.trusted = theirs.trusted && theirs.retired && isLatest;
+      log.retired = false;
+      log.lastSlot = Math.max(log.lastSlot, theirs.lastSlot);
+      log.votes.push(...theirs.votes.filter((vote) => !log.holds(vote)));
+      log.raiseFloor(theirs.floor);
+    }
+    await this.save();
+  }
+
+  /** The mirrors start again from the logs, or the next start would undo this. */
+  async trust(): Promise<void> {
+    for (const log of this.own) log.trusted = true;
+    this.mirrored.clear();
+    await this.save();
+  }
+
+  close(): Promise<void> {
+    return this.lock.close();
+  }
+}
+
+function checksum(record: Buffer): Buffer {
+  return blake2b(record).subarray(0, CHECKSUM_BYTES);
+}
