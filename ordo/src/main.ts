@@ -2,14 +2,21 @@
 
 import { parseArgs } from "node:util";
 import { conform } from "./conform/target.js";
+import { init, run, withLogs } from "./node/commands.js";
+import { readConfig } from "./node/config.js";
 import { plant, PLANTS } from "./plants.js";
 
 const USAGE = `Usage: ordo COMMAND
 
 Ordo is the reference node of Tessera.
 
-  conform [--plant NAME]   Answer conformance requests on standard input (spec C1)
-  plants                   List the bugs that can be planted for tests`;
+  run --config FILE                       Run the node (docs/configuration.md)
+  init --config FILE                      Load the genesis state, and exit
+  history export --config FILE --file F   Retire the keys, and write their history (spec S11)
+  history import --config FILE --file F   Take over that history
+  history trust --config FILE             Trust the logs. This can cause double signing (S10)
+  conform [--plant NAME]                  Answer conformance requests on standard input (C1)
+  plants                                  List the bugs that can be planted for tests`;
 
 async function main(): Promise<void> {
   const { values, positionals } = parseArgs({
@@ -17,10 +24,31 @@ async function main(): Promise<void> {
     options: {
       help: { type: "boolean", short: "h" },
       plant: { type: "string", default: "" },
+      config: { type: "string" },
+      file: { type: "string" },
     },
   });
   if (values.help) return console.log(USAGE);
+  const required = (name: "config" | "file") => {
+    if (!values[name]) throw new Error(`this command needs --${name}. See ordo --help.`);
+    return values[name];
+  };
+  const config = () => readConfig(required("config"));
   switch (positionals.join(" ")) {
+    case "run":
+      const running = config();
+      plant(values.plant || running.plant);
+      await run(running);
+      // Connections that were still being dialled would hold the process for seconds more.
+      return process.exit(0);
+    case "init":
+      return init(config());
+    case "history export":
+      return withLogs(config(), (logs) => logs.exportTo(required("file")));
+    case "history import":
+      return withLogs(config(), (logs) => logs.importFrom(required("file")));
+    case "history trust":
+      return withLogs(config(), (logs) => logs.trust());
     case "conform":
       plant(values.plant);
       return conform(process.stdin, process.stdout);

@@ -4,8 +4,9 @@ import { Key, type Block, type Header, type Transaction, type Witness } from "..
 import { decode, fromHex, prefixed, struct, tryDecode, u64, type Decoded } from "../codec/scale.js";
 import { Overlay } from "../sandbox/overlay.js";
 import { Program } from "../sandbox/program.js";
-import { contextAfter, Execution, reasonForRefusal } from "./execution.js";
-import type { Draft, Rejected, Setting, TracedCall, Verdict } from "./execution.js";
+import { contextAfter, Execution, finish, reasonForRefusal } from "./execution.js";
+import type { Draft, Rejected, Setting, Steps, TracedCall, Verdict } from "./execution.js";
+import { authors } from "./schedule.js";
 import type { ChainStore } from "./store.js";
 import { makeWitness } from "./witness.js";
 
@@ -21,26 +22,39 @@ export class Chain {
   constructor(readonly store: ChainStore) {}
 
   /** Executes a block that passed B3 and E6, on a valid parent, and stores it if it is valid. */
-  import(block: Block, author: Key, trace?: TracedCall[]): Verdict {
+  *importing(block: Block, author: Key, trace?: TracedCall[]): Steps<Verdict> {
     const setting = this.setting(this.parentOf(block), block.header.slot, author);
-    const verdict = new Execution({ ...setting, trace }).check(block);
+    const verdict = yield* new Execution({ ...setting, trace }).checking(block);
     if (verdict.verdict === "valid") this.store.putValid(block, verdict.entries);
     return verdict;
   }
 
-  build(
+  import(...args: Parameters<Chain["importing"]>): Verdict {
+    return finish(this.importing(...args));
+  }
+
+  building(
     parent: Header,
     slot: number,
     rank: number,
     author: Key,
     candidates: Iterable<Transaction>,
-  ): Draft | Rejected {
-    return new Execution(this.setting(parent, slot, author)).build(rank, candidates);
+  ): Steps<Draft | Rejected> {
+    return new Execution(this.setting(parent, slot, author)).building(rank, candidates);
+  }
+
+  build(...args: Parameters<Chain["building"]>): Draft | Rejected {
+    return finish(this.building(...args));
   }
 
   /** Stores a draft as valid, under its sealed header. */
   commit(draft: Draft, header: Header): void {
     this.store.putValid({ header, body: draft.body }, draft.entries);
+  }
+
+  /** Of a header that passed B3, on a valid parent. */
+  authorOf({ parentHash, slot, rank }: Header): Key {
+    return authors(this.store.genesis, this.store.authorSet(parentHash), slot)[rank];
   }
 
   witness(block: Block, author: Key): Witness {

@@ -100,6 +100,16 @@ function rejected(rule: Rule, reason: string): Rejected {
   return { verdict: "rejected", rule, reason };
 }
 
+/** Work that pauses after each transaction, so that a node can attend to its peers meanwhile. */
+export type Steps<T> = Generator<void, T>;
+
+export function finish<T>(steps: Steps<T>): T {
+  for (;;) {
+    const step = steps.next();
+    if (step.done) return step.value;
+  }
+}
+
 /** One pass over one block. */
 export class Execution {
   private readonly params;
@@ -113,13 +123,20 @@ export class Execution {
     this.context = contextAfter(setting.genesis, setting.parent);
   }
 
+  check(block: Block): Verdict {
+    return finish(this.checking(block));
+  }
+
   /** X3 */
-  check({ header, body }: Block): Verdict {
+  *checking({ header, body }: Block): Steps<Verdict> {
     const size = body.reduce((sum, transaction) => sum + transaction.length, 0);
     const tooLarge = body.some((transaction) => transaction.length > MAX_TRANSACTION_BYTES);
     if (tooLarge || !this.fits(body.length, size)) return rejected("limits", "too large a body");
     let rejection = this.begin();
-    for (const transaction of body) rejection ??= this.include(transaction);
+    for (const transaction of body) {
+      rejection ??= this.include(transaction);
+      yield;
+    }
     if (rejection) return rejection;
 
     const ending = this.end();
@@ -133,16 +150,16 @@ export class Execution {
   }
 
   /** X5 */
-  build(rank: number, candidates: Iterable<Transaction>): Draft | Rejected {
+  *building(rank: number, candidates: Iterable<Transaction>): Steps<Draft | Rejected> {
     const { parent, slot, state } = this.setting;
     const failure = this.begin();
     if (failure) return failure;
-    const { body, refused } = this.fill(candidates);
+    const { body, refused } = yield* this.fill(candidates);
     const ending = this.end();
     if (!ending) {
       if (body.length === 0) return rejected("end", "end fails even with no transactions");
       state.undoTo(0);
-      return new Execution(this.setting).build(rank, body.slice(0, body.length >> 1));
+      return yield* new Execution(this.setting).building(rank, body.slice(0, body.length >> 1));
     }
     const valid = this.conclude(ending);
     const place = { parentHash: parent.hash, number: parent.number + 1, slot, rank };
@@ -151,7 +168,7 @@ export class Execution {
     return { ...valid, header, body, refused };
   }
 
-  private fill(candidates: Iterable<Transaction>) {
+  private *fill(candidates: Iterable<Transaction>): Steps<Pick<Draft, "body" | "refused">> {
     const body: Body = [];
     const refused: Transaction[] = [];
     let size = 0;
@@ -160,6 +177,7 @@ export class Execution {
       if (candidate.length > MAX_TRANSACTION_BYTES) continue;
       if (!this.fits(body.length + 1, size + candidate.length)) continue;
       const rejection = this.include(candidate);
+      yield;
       if (rejection?.rule === "admit") refused.push(candidate);
       if (rejection) continue;
       body.push(candidate);

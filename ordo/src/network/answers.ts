@@ -1,10 +1,8 @@
 /** Answering peers' requests (N10). */
 
-import { authors } from "../chain/schedule.js";
 import type { Hash, Header } from "../codec/block.js";
 import { encode } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
-import { ValidatorSet } from "../consensus/set.js";
 import type { Node } from "../node/node.js";
 import { proveRange } from "../trie/proof.js";
 import { answerType, MAX_JUSTIFICATIONS, MAX_MESSAGE_BYTES, Message } from "./messages.js";
@@ -128,24 +126,9 @@ export class Answerer {
   }
 
   private witness(hash: Hash) {
-    const { store, chain, tree } = this.node;
+    const { store, chain } = this.node;
     const [header, body] = [store.header(hash), store.body(hash)];
     if (!header || !body || !store.isValid(header.parentHash)) return null;
-    const set = tree.live.get(hash)?.parent!.nextAuthors ?? this.setBelow(header);
-    const author = authors(store.genesis, set, header.slot)[header.rank];
-    const isOnChain =
-      tree.live.has(hash) || store.finalizedHash(header.number - 1) === header.parentHash;
-    return isOnChain ? chain.witness({ header, body }, author) : null;
-  }
-
-  /** The set that authored a child of a finalized block. */
-  private setBelow({ number }: Header) {
-    const { consensus, records, store } = this.node;
-    const first = ValidatorSet.first(store.genesis);
-    for (let setId = consensus.set.id - 1; setId >= first.id; setId--) {
-      const end = records.endOf(setId)!;
-      if (end.number < number) return end.announcement!;
-    }
-    return first.keys;
+    return chain.witness({ header, body }, chain.authorOf(header));
   }
 }

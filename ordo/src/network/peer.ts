@@ -63,7 +63,7 @@ export class Peer extends Link {
         clearTimeout(timer);
         this.outstanding.delete(id);
         const fits = answer?.type === answerType(request.type);
-        resolve(fits ? (answer as Message<Answers[T]>) : undefined);
+        resolve(fits ? (answer as unknown as Message<Answers[T]>) : undefined);
       };
       const timer = setTimeout(settle, REQUEST_TIMEOUT_MILLIS);
       this.outstanding.set(id, settle);

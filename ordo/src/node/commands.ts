@@ -49,17 +49,12 @@ export async function run(config: Config): Promise<void> {
   report("stopped");
 }
 
-export async function history(config: Config, action?: string, file?: string): Promise<void> {
-  if (action !== "trust" && !(file && (action === "export" || action === "import"))) {
-    throw new Error("history needs one of: export --file F, import --file F, trust");
-  }
+export async function withLogs(config: Config, action: (logs: SigningFolder) => Promise<void>) {
   if (config.pairs.length === 0) throw new Error("the configuration has no validator keys");
   const store = await openStore(config);
   await store.close();
   const signing = await openSigning(config, store);
-  if (action === "export") await signing.exportTo(file!);
-  else if (action === "import") await signing.importFrom(file!);
-  else await signing.trust();
+  await action(signing);
   for (const { key, trusted, retired } of signing.own) {
     report(`${key}: ${trusted ? "trusted" : "untrusted"}${retired ? ", retired" : ""}`);
   }

@@ -2,6 +2,7 @@
 
 import { setImmediate as breathe } from "node:timers/promises";
 import type { Draft } from "../chain/chain.js";
+import type { Steps } from "../chain/execution.js";
 import type { Header, Transaction } from "../codec/block.js";
 import type { Duty } from "../consensus/consensus.js";
 import type { TreeBlock } from "../consensus/tree.js";
@@ -42,7 +43,7 @@ export class Executor {
     });
   }
 
-  private async inSlices<T>(steps: Generator<void, T>): Promise<T> {
+  private async inSlices<T>(steps: Steps<T>): Promise<T> {
     for (;;) {
       await breathe();
       for (const end = performance.now() + SLICE_MILLIS; performance.now() < end;) {
@@ -53,10 +54,10 @@ export class Executor {
   }
 
   /** Returns the node's own result if it rejects the block. */
-  async execute(header: Header, author: string): Promise<Divergence | undefined> {
+  async execute(header: Header): Promise<Divergence | undefined> {
     const { chain, store } = this.node;
     const block = { header, body: store.body(header.hash)! };
-    const verdict = await this.inSlices(chain.importing(block, author));
+    const verdict = await this.inSlices(chain.importing(block, chain.authorOf(header)));
     if (verdict.verdict === "valid") return undefined;
     report(`rejected ${describe(header)} by the rule ${verdict.rule}: ${verdict.reason}`);
     const { hash, number, stateRoot: headerRoot } = header;
@@ -65,10 +66,12 @@ export class Executor {
 
   private async import(block: TreeBlock): Promise<void> {
     const startMillis = this.node.now();
-    const rejection = await this.execute(block.header, block.author);
+    const rejection = await this.execute(block.header);
     if (rejection) this.rejections.set(block, rejection);
     else this.imported("imported", block.header, this.node.now() - startMillis);
     this.node.tree.add(block.header, rejection ? "rejected" : "valid");
+    this.node.wake();
+    await this.node.store.keepUp();
   }
 
   private async build(duty: Duty): Promise<void> {

@@ -5,7 +5,6 @@
 
 import { EventEmitter } from "node:events";
 import { Chain } from "../chain/chain.js";
-import { authors } from "../chain/schedule.js";
 import type { ChainStore } from "../chain/store.js";
 import type { Body, Header } from "../codec/block.js";
 import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
@@ -94,8 +93,7 @@ export class Node extends EventEmitter<Events> {
     const earlier = this.records.divergence;
     if (!earlier) return;
     const header = this.store.header(earlier.hash)!;
-    const author = authors(this.store.genesis, this.consensus.set.keys, header.slot)[header.rank];
-    this.divergence = await this.executor.execute(header, author);
+    this.divergence = await this.executor.execute(header);
     this.consensus.diverged = !!this.divergence;
     if (this.divergence) return this.reportDivergence();
     this.records.clearDivergence();

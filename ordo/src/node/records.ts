@@ -6,6 +6,7 @@ import { decode, encode, struct, u64, vec, type Codec } from "../codec/scale.js"
 import { Justification, Vote } from "../codec/votes.js";
 import type { Consensus, Saved } from "../consensus/consensus.js";
 import { ValidatorSet } from "../consensus/set.js";
+import type { Status } from "../consensus/tree.js";
 
 /** Live headers are in the store, so their tips are enough. Dead and waiting ones are not. */
 const Progress = struct({
@@ -83,7 +84,7 @@ export class Records {
   }
 
   /** Rejections are not stored (D1). */
-  status({ hash }: Header) {
+  status({ hash }: Header): Status {
     return this.store.isValid(hash) ? "valid" : this.store.body(hash) ? "whole" : "header";
   }
 
