@@ -1,5 +1,6 @@
 package kestrel.node;
 
+import kestrel.node.conform.ConformCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -13,6 +14,7 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      ConformCommand.class,
       HelpCommand.class,
     })
 public final class Main {

@@ -1,0 +1,204 @@
+package kestrel.execution;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Supplier;
+import kestrel.codec.Block;
+import kestrel.codec.Header;
+import kestrel.codec.Transaction;
+import kestrel.codec.Witness;
+import kestrel.crypto.Key;
+import kestrel.execution.CallTrace.Detail;
+import kestrel.sandbox.Program;
+import kestrel.sandbox.SandboxThread;
+import kestrel.trie.LocalFault;
+import kestrel.trie.Pair;
+import kestrel.trie.ProofBuilder;
+import kestrel.trie.State;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes blocks and calls on any state, with no database. It owns the caches and the threads that
+ * run ahead, which end by themselves when idle. Any thread may use it.
+ */
+public final class BlockExecutor {
+  /** The state is null unless the block is valid. */
+  record Executed(Verdict verdict, @Nullable State state) {}
+
+  private static final int PROGRAMS_KEPT = 8;
+  private static final int QUEUED_TASKS = 1024;
+
+  /** An entry takes some 90 bytes, so the two generations take about 2% of the heap. */
+  private static final int SIGNATURES_KEPT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 8192, 8192, 131_072);
+
+  private final Importer.Options options;
+  private final Programs programs;
+  private final Signatures signatures;
+  private final ThreadPoolExecutor workers;
+
+  public BlockExecutor(Importer.Options options) {
+    this.options = options;
+    programs = options.caches() ? new Programs(PROGRAMS_KEPT) : Programs.UNCACHED;
+    signatures = options.caches() ? new Signatures(SIGNATURES_KEPT) : Signatures.UNCACHED;
+    // Nothing depends on work done ahead, so what does not fit the queue is dropped.
+    workers =
+        new ThreadPoolExecutor(
+            options.threads(),
+            options.threads(),
+            60,
+            SECONDS,
+            new ArrayBlockingQueue<>(QUEUED_TASKS),
+            SandboxThread.factory("ahead"),
+            new ThreadPoolExecutor.DiscardPolicy());
+    workers.allowCoreThreadTimeOut(true);
+  }
+
+  /** H2's sizes. */
+  public static boolean isStorable(Pair pair) {
+    return pair.key().length <= HostFunctions.MAX_KEY_BYTES
+        && pair.value().length <= HostFunctions.MAX_VALUE_BYTES;
+  }
+
+  /**
+   * Makes one call outside any block (C2).
+   *
+   * @throws kestrel.sandbox.InvalidProgramException unless the code is a valid program
+   * @throws IllegalArgumentException if it has no such entry
+   */
+  public CallTrace call(
+      byte[] code, String entry, byte[] input, long fuel, State state, boolean hostCalls) {
+    return guarded(
+        () -> {
+          Detail detail = hostCalls ? Detail.HOST_CALLS : Detail.CALLS;
+          Session session = new Session(programs.of(code), signatures, new Overlay(state), detail);
+          session.call(entry, null, input, fuel, Integer.MAX_VALUE);
+          return session.calls().getFirst();
+        });
+  }
+
+  /** X8. */
+  public Report execute(Witness witness, Detail detail) {
+    Header parent = witness.parent();
+    Header header = witness.block().header();
+    if (witness.genesis().number() != 0) {
+      throw new LocalFault("the witness does not start with a genesis header");
+    }
+    if (!header.parentHash().equals(parent.hash()) || header.number() != parent.number() + 1) {
+      throw new LocalFault("the witness's block " + header + " is not a child of " + parent);
+    }
+    if (!witness.block().bodyMatches()) {
+      throw new LocalFault("the witness's body is not that of " + header);
+    }
+    State state = State.ofProof(parent.stateRoot(), witness.nodes());
+    Context context = new Context(witness.genesis(), parent, state);
+    return trace(context, witness.block(), witness.author(), detail, null);
+  }
+
+  Executed execute(Context context, Block block, Key author) {
+    return guarded(
+        () -> {
+          Supplier<Session> sessions = sessions(context);
+          try (RunAhead ahead = runAhead(context, sessions, block.body().transactions())) {
+            return run(context, block, author, sessions.get(), ahead);
+          }
+        });
+  }
+
+  /** Trusts nothing that an earlier run left: no cached node, signature or compiled code. */
+  Verdict executeAfresh(Context context, Block block, Key author) {
+    State state = context.state().checked();
+    return guarded(
+        () -> {
+          Program program = Programs.UNCACHED.of(state);
+          Session session =
+              new Session(program, Signatures.UNCACHED, new Overlay(state), Detail.NOTHING);
+          Iterator<Transaction> body = block.body().transactions().iterator();
+          return run(context, block, author, session, body).verdict();
+        });
+  }
+
+  Report trace(
+      Context context, Block block, Key author, Detail detail, @Nullable ProofBuilder witness) {
+    return guarded(
+        () -> {
+          Overlay storage = new Overlay(context.state(), witness);
+          Session session = new Session(program(context.state()), signatures, storage, detail);
+          Iterator<Transaction> body = block.body().transactions().iterator();
+          return new Report(run(context, block, author, session, body).verdict(), session.calls());
+        });
+  }
+
+  Program program(State state) {
+    return programs.of(state);
+  }
+
+  /** Each session starts from the parent's state. */
+  Supplier<Session> sessions(Context context) {
+    State state = context.state();
+    Program program = program(state);
+    return () -> new Session(program, signatures, new Overlay(state), Detail.NOTHING);
+  }
+
+  RunAhead runAhead(Context context, Supplier<Session> sessions, List<Transaction> transactions) {
+    RunAhead ahead = new RunAhead(context, sessions, transactions);
+    if (options.caches() && options.threads() > 1) {
+      ahead.start(workers, options.threads());
+    }
+    return ahead;
+  }
+
+  void compileAhead(State state) {
+    programs.compileAhead(state, workers);
+  }
+
+  /** The state as this executor should read it. */
+  State view(State state) {
+    return options.caches() ? state : state.checked();
+  }
+
+  /** Runs a task on a sandbox thread, and names the JVM's own failures as what they are (X6). */
+  static <T> T guarded(Supplier<T> task) {
+    try {
+      return SandboxThread.call(task);
+    } catch (VirtualMachineError | LinkageError e) {
+      throw new LocalFault("the JVM failed while executing: " + e, e);
+    }
+  }
+
+  /** X3. */
+  private static Executed run(
+      Context context, Block block, Key author, Session session, Iterator<Transaction> body) {
+    try {
+      BlockRun.checkLimits(context.params(), block.body());
+      BlockRun run = new BlockRun(context, block.header().slot(), author, session);
+      for (int index = 0; body.hasNext(); index++) {
+        try {
+          run.include(body.next());
+        } catch (Rejection rejection) {
+          throw new Rejection(rejection.rule, "transaction " + index + ": " + rejection.detail);
+        }
+      }
+      return compare(block.header(), run.end());
+    } catch (Rejection rejection) {
+      return new Executed(rejection.verdict(), null);
+    }
+  }
+
+  private static Executed compare(Header header, BlockRun.Ended ended) throws Rejection {
+    Verdict.Valid valid = ended.verdict();
+    if (!Objects.equals(header.announcement(), valid.announcement())) {
+      throw new Rejection(Rule.SET_CHANGE, "the header does not announce what end returned");
+    }
+    if (!header.stateRoot().equals(valid.root())) {
+      String detail = "the header has " + header.stateRoot() + ", execution " + valid.root();
+      return new Executed(new Verdict.Rejected(Rule.STATE_ROOT, detail, valid.root()), null);
+    }
+    return new Executed(valid, ended.state());
+  }
+}

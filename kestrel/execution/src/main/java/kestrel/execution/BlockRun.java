@@ -1,0 +1,146 @@
+package kestrel.execution;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.codec.Body;
+import kestrel.codec.DecodeException;
+import kestrel.codec.Params;
+import kestrel.codec.Reader;
+import kestrel.codec.Transaction;
+import kestrel.codec.ValidatorSet;
+import kestrel.codec.Writer;
+import kestrel.crypto.Key;
+import kestrel.sandbox.CallResult;
+import kestrel.sandbox.Entry;
+import kestrel.trie.State;
+import org.jspecify.annotations.Nullable;
+
+/** A block that has begun: steps 1 to 4 of X3, which importing and building share. */
+final class BlockRun {
+  /** A block that has ended. Nothing has been compared with a header yet. */
+  record Ended(Verdict.Valid verdict, State state) {}
+
+  private static final int END_FUEL_PER_BYTE = 200;
+
+  private final Context context;
+  private final Params params;
+  private final Session session;
+  private final byte[] beginInput;
+  private final long beginFuel;
+  private final List<Transaction> transactions = new ArrayList<>();
+  private final List<Receipt> receipts = new ArrayList<>();
+  private long transactionBytes;
+  private long fuelUsed;
+
+  /** Calls begin. */
+  BlockRun(Context context, long slot, Key author, Session session) throws Rejection {
+    this.context = context;
+    this.params = context.params();
+    this.session = session;
+    beginInput = context.input(Long.BYTES + Key.BYTES).u64(slot).key(author).toBytes();
+    CallResult begin = session.call(Entry.BEGIN, null, beginInput, params.beginFuel());
+    if (begin.aborted()) {
+      throw new Rejection(Rule.BEGIN, "aborted");
+    }
+    beginFuel = begin.fuelUsed();
+  }
+
+  /** An imported body must pass step 1 as a whole, before any call. */
+  static void checkLimits(Params params, Body body) throws Rejection {
+    int count = 0;
+    long bytes = 0;
+    for (Transaction transaction : body.transactions()) {
+      checkRoom(params, count++, bytes, transaction);
+      bytes += transaction.encodedLength();
+    }
+  }
+
+  List<Transaction> transactions() {
+    return transactions;
+  }
+
+  boolean isFull() {
+    return transactions.size() >= params.maxTransactions();
+  }
+
+  /** Admits and dispatches a transaction. One that is rejected leaves no trace in the block. */
+  void include(Transaction transaction) throws Rejection {
+    int index = transactions.size();
+    checkRoom(params, index, transactionBytes, transaction);
+    byte[] input = context.input(transaction);
+
+    int beforeAdmit = session.storage.mark();
+    CallResult admit = session.call(Entry.ADMIT, index, input, params.admitFuel());
+    Admission admission;
+    try {
+      admission = checkAdmission(admit);
+    } catch (Rejection rejection) {
+      session.storage.undoTo(beforeAdmit);
+      throw rejection;
+    }
+
+    int beforeDispatch = session.storage.mark();
+    CallResult dispatch = session.call(Entry.DISPATCH, index, input, admission.fuelLimit());
+    Receipt.Outcome outcome = Receipt.Outcome.of(dispatch);
+    if (outcome != Receipt.Outcome.SUCCEEDED) {
+      session.storage.undoTo(beforeDispatch);
+    }
+
+    transactions.add(transaction);
+    transactionBytes += transaction.encodedLength();
+    fuelUsed += admit.fuelUsed() + dispatch.fuelUsed();
+    receipts.add(
+        new Receipt(
+            admission.note(), outcome, dispatch.output(), admit.fuelUsed(), dispatch.fuelUsed()));
+  }
+
+  Ended end() throws Rejection {
+    byte[] input = new Writer().raw(beginInput).u64(beginFuel).list(receipts, Writer::put).toBytes();
+    long fuel = params.endFuel() + (long) END_FUEL_PER_BYTE * input.length;
+    CallResult end = session.call(Entry.END, null, input, fuel);
+    ValidatorSet announcement = announcement(end);
+    State state = session.storage.commit();
+    return new Ended(
+        new Verdict.Valid(state.root(), beginFuel, end.fuelUsed(), receipts, announcement), state);
+  }
+
+  private Admission checkAdmission(CallResult admit) throws Rejection {
+    Admission admission = Admission.of(admit);
+    if (admission == null) {
+      throw new Rejection(Rule.ADMIT, Admission.refusal(admit));
+    }
+    long left = params.blockFuel() - fuelUsed - admit.fuelUsed();
+    if (left < 0 || Long.compareUnsigned(admission.fuelLimit(), left) > 0) {
+      String limit = Long.toUnsignedString(admission.fuelLimit());
+      throw new Rejection(Rule.BLOCK_FUEL, "a limit of " + limit + " with " + left + " left");
+    }
+    return admission;
+  }
+
+  private static void checkRoom(Params params, int count, long bytes, Transaction next)
+      throws Rejection {
+    if (count >= params.maxTransactions()) {
+      throw new Rejection(Rule.LIMITS, "over " + params.maxTransactions() + " transactions");
+    }
+    if (next.encodedLength() > Transaction.MAX_BYTES) {
+      throw new Rejection(Rule.LIMITS, "a transaction of " + next.encodedLength() + " bytes");
+    }
+    if (Writer.compactLength(count + 1) + bytes + next.encodedLength() > params.maxBodyBytes()) {
+      throw new Rejection(Rule.LIMITS, "a body of over " + params.maxBodyBytes() + " bytes");
+    }
+  }
+
+  private static @Nullable ValidatorSet announcement(CallResult end) throws Rejection {
+    if (end.aborted()) {
+      throw new Rejection(Rule.END, "aborted");
+    }
+    try {
+      Reader in = new Reader(end.output());
+      List<Key> members = in.option(some -> some.list(ValidatorSet.MAX_MEMBERS, Reader::key));
+      in.expectEnd();
+      return members == null ? null : new ValidatorSet(members);
+    } catch (DecodeException e) {
+      throw new Rejection(Rule.END, "its output is not an optional set: " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package kestrel.execution;
+
+import java.util.List;
+import kestrel.sandbox.CallResult;
+import kestrel.sandbox.HostFunction;
+import kestrel.trie.Changes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call, as seen by someone who looks for the place where two nodes part.
+ *
+ * @param transaction its index; null for begin and end
+ * @param writes the last write to each key, even if a failed dispatch then lost it; none after an
+ *     abort
+ */
+public record CallTrace(
+    String entry,
+    @Nullable Integer transaction,
+    CallResult result,
+    Changes writes,
+    List<HostCall> host) {
+
+  /** How much to record. */
+  public enum Detail {
+    NOTHING,
+    CALLS,
+    /** A costly block makes millions of host calls, so a running node should not ask for this. */
+    HOST_CALLS
+  }
+
+  /** A host function that completed, with the call's fuel so far (C2). */
+  public record HostCall(HostFunction function, long fuel, List<byte[]> arguments) {}
+}

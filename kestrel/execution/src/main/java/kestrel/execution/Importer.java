@@ -1,0 +1,192 @@
+package kestrel.execution;
+
+import static kestrel.execution.BlockExecutor.guarded;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import kestrel.codec.Block;
+import kestrel.codec.DecodeException;
+import kestrel.codec.Header;
+import kestrel.codec.Reader;
+import kestrel.codec.Transaction;
+import kestrel.codec.Witness;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.execution.CallTrace.Detail;
+import kestrel.sandbox.CallResult;
+import kestrel.sandbox.Entry;
+import kestrel.sandbox.Program;
+import kestrel.store.Store;
+import kestrel.trie.LocalFault;
+import kestrel.trie.ProofBuilder;
+import kestrel.trie.State;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Imports, builds and queries blocks on a store.
+ *
+ * <p>Every method blocks, and any thread may call it; a {@link kestrel.sandbox.SandboxThread} saves
+ * a change of thread. A parent whose state the store lacks gets the store's exception, and a failure
+ * of this node a {@link LocalFault}. Headers are the caller's to check (B3, E6).
+ */
+public final class Importer {
+  /**
+   * Neither can change a result.
+   *
+   * @param threads how many run ahead of a block; with 1, none do
+   * @param caches false to compile, check and read everything anew for each block
+   */
+  public record Options(int threads, boolean caches) {
+    public static Options defaults() {
+      return new Options(Runtime.getRuntime().availableProcessors(), true);
+    }
+  }
+
+  private final Store store;
+  private final BlockExecutor executor;
+
+  public Importer(Store store, Options options) {
+    this(store, new BlockExecutor(options));
+  }
+
+  /**
+   * @throws LocalFault if the finalized state has no valid program, as after a bad genesis (X10)
+   */
+  public Importer(Store store, BlockExecutor executor) {
+    this.store = store;
+    this.executor = executor;
+    program(store.finalized());
+  }
+
+  /** Executes a block (X3). If it is valid, the store has it and its state on return. */
+  public Verdict importBlock(Block block, Key author) {
+    Context context = contextOf(block);
+    BlockExecutor.Executed executed = executor.execute(context, block, author);
+    if (executed.state() != null) {
+      keep(block, executed.state());
+    } else if (!executed.verdict().equals(executor.executeAfresh(context, block, author))) {
+      throw new LocalFault(
+          "block %s gave %s, but not when executed again without caches: suspect this machine's memory or database"
+              .formatted(block.header(), executed.verdict()));
+    }
+    return executed.verdict();
+  }
+
+  /**
+   * Builds on a parent (X5), and stores nothing. Candidates are pulled one at a time, until they run
+   * out, the block is full or {@code stop} says so.
+   */
+  public Build build(
+      Header parent,
+      long slot,
+      int rank,
+      Key author,
+      Iterator<Transaction> candidates,
+      BooleanSupplier stop) {
+    Context context = contextAfter(parent);
+    BlockBuilder builder = new BlockBuilder(context, slot, rank, author);
+    return guarded(() -> builder.build(executor.sessions(context), candidates, stop));
+  }
+
+  /** Builds from candidates that no pool has seen, and so runs ahead of them as an import does. */
+  public Build build(Header parent, long slot, int rank, Key author, List<Transaction> candidates) {
+    Context context = contextAfter(parent);
+    BlockBuilder builder = new BlockBuilder(context, slot, rank, author);
+    return guarded(
+        () -> {
+          Supplier<Session> sessions = executor.sessions(context);
+          try (RunAhead ahead = executor.runAhead(context, sessions, candidates)) {
+            return builder.build(sessions, ahead, () -> false);
+          }
+        });
+  }
+
+  /** Stores a draft under its seal, without executing it again. */
+  public Block adopt(Build.Draft draft, Header sealed) {
+    if (!sealed.unsealed().equals(draft.header())) {
+      throw new IllegalArgumentException(sealed + " is not the header of this draft");
+    }
+    Block block = new Block(sealed, draft.body());
+    keep(block, draft.state());
+    return block;
+  }
+
+  /** Executes a block for each call's fuel and writes, and stores nothing. */
+  public Report trace(Block block, Key author) {
+    return trace(block, author, Detail.CALLS);
+  }
+
+  public Report trace(Block block, Key author, Detail detail) {
+    return executor.trace(contextOf(block), block, author, detail, null);
+  }
+
+  /** X8. The block may be one that is rejected. */
+  public Witness witness(Block block, Key author) {
+    Context context = contextOf(block);
+    ProofBuilder proof = new ProofBuilder(context.state());
+    proof.addValue(Programs.CODE);
+    executor.trace(context, block, author, Detail.NOTHING, proof);
+    return new Witness(context.genesis(), context.parent(), block, author, proof.build());
+  }
+
+  /** X7. It leaves the signature checked and the sender's path warm, for the block to come. */
+  public Validity validate(Header at, Transaction transaction) {
+    Context context = contextAfter(at);
+    return Validity.of(query(context, Entry.VALIDATE, context.input(transaction)));
+  }
+
+  /** X7. Empty if the program gives no {@code u64}. */
+  public OptionalLong nonce(Header at, Key account) {
+    byte[] output = query(contextAfter(at), Entry.NONCE, account.toBytes()).output();
+    return output.length == Long.BYTES
+        ? OptionalLong.of(new Reader(output).u64())
+        : OptionalLong.empty();
+  }
+
+  /** P12. Null if the program has none that decodes. */
+  public @Nullable RuntimeVersion version(Header at) {
+    byte[] section = program(at).customSection("runtime_version");
+    try {
+      return section == null ? null : RuntimeVersion.read(new Reader(section));
+    } catch (DecodeException _) {
+      return null;
+    }
+  }
+
+  /** P12. Null if the program has none. */
+  public byte @Nullable [] metadata(Header at) {
+    return program(at).customSection("tessera_metadata");
+  }
+
+  private CallResult query(Context context, Entry entry, byte[] input) {
+    long fuel = context.params().admitFuel();
+    return guarded(() -> executor.sessions(context).get().call(entry, null, input, fuel));
+  }
+
+  private Program program(Header at) {
+    return guarded(() -> executor.program(contextAfter(at).state()));
+  }
+
+  private void keep(Block block, State state) {
+    executor.compileAhead(state);
+    store.blocks().put(block);
+    store.putState(block.header(), state);
+  }
+
+  private Context contextOf(Block block) {
+    Hash parentHash = block.header().parentHash();
+    State state = executor.view(store.state(parentHash));
+    Header parent = store.blocks().header(parentHash);
+    if (parent == null) {
+      throw new LocalFault("the store has lost the parent of " + block.header());
+    }
+    return new Context(store.genesis(), parent, state);
+  }
+
+  private Context contextAfter(Header parent) {
+    return new Context(store.genesis(), parent, executor.view(store.state(parent.hash())));
+  }
+}

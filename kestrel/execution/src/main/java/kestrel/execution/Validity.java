@@ -1,0 +1,26 @@
+package kestrel.execution;
+
+import kestrel.codec.DecodeException;
+import kestrel.codec.Reader;
+import kestrel.crypto.Key;
+import kestrel.sandbox.CallResult;
+
+/** Whether the program would have a transaction in a pool (X7). */
+public sealed interface Validity {
+  /** The numbers are unsigned. */
+  record Valid(Key sender, long nonce, long accountNonce, long priority) implements Validity {}
+
+  record Refused(String reason) implements Validity {}
+
+  static Validity of(CallResult validate) {
+    try {
+      Reader in = new Reader(validate.output());
+      in.expect(new byte[1], "an acceptance");
+      Valid valid = new Valid(in.key(), in.u64(), in.u64(), in.u64());
+      in.expectEnd();
+      return valid;
+    } catch (DecodeException _) {
+      return new Refused(Admission.refusal(validate));
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package kestrel.execution;
+
+import java.util.List;
+import kestrel.codec.ValidatorSet;
+import kestrel.crypto.Hash;
+import org.jspecify.annotations.Nullable;
+
+/** What executing a block showed. A local fault is not here: it is thrown, and judges no block. */
+public sealed interface Verdict {
+  record Valid(
+      Hash root,
+      long beginFuel,
+      long endFuel,
+      List<Receipt> receipts,
+      @Nullable ValidatorSet announcement)
+      implements Verdict {}
+
+  /**
+   * @param root the root that this node computed, if the rule is {@link Rule#STATE_ROOT}
+   */
+  record Rejected(Rule rule, String detail, @Nullable Hash root) implements Verdict {}
+}

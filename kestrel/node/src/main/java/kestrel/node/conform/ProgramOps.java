@@ -1,0 +1,52 @@
+package kestrel.node.conform;
+
+import static kestrel.node.conform.Answers.object;
+
+import java.util.List;
+import kestrel.codec.Witness;
+import kestrel.execution.BlockExecutor;
+import kestrel.execution.CallTrace;
+import kestrel.execution.CallTrace.Detail;
+import kestrel.execution.Report;
+import kestrel.sandbox.InvalidProgramException;
+import kestrel.sandbox.WasmModule;
+import kestrel.trie.Pair;
+import kestrel.trie.State;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The ops that check or run a program with no chain. */
+record ProgramOps(BlockExecutor executor) {
+  static ObjectNode checkCode(Request request) {
+    try {
+      WasmModule.parse(request.get("code").bytes());
+      return object().put("valid", true);
+    } catch (InvalidProgramException e) {
+      return object().put("valid", false).put("reason", e.getMessage());
+    }
+  }
+
+  ObjectNode call(Request request) {
+    List<Pair> pairs = request.has("pairs") ? request.get("pairs").pairs() : List.of();
+    if (!pairs.stream().allMatch(BlockExecutor::isStorable)) {
+      throw new IllegalArgumentException("a key or value is larger than H2 allows");
+    }
+    boolean traced = request.flag("trace");
+    CallTrace call =
+        executor.call(
+            request.get("code").bytes(),
+            request.get("entry").text(),
+            request.get("input").bytes(),
+            request.get("fuel").number(),
+            State.of(pairs),
+            traced);
+    return traced ? Answers.call(call).set("host", Answers.host(call)) : Answers.call(call);
+  }
+
+  ObjectNode executeWitness(Request request) {
+    Witness witness = Witness.decode(request.get("witness").bytes());
+    boolean traced = request.flag("trace");
+    Report report = executor.execute(witness, traced ? Detail.HOST_CALLS : Detail.NOTHING);
+    ObjectNode answer = Answers.result(witness.block().hash(), report.verdict());
+    return traced ? answer.set("calls", Answers.calls(report.calls())) : answer;
+  }
+}

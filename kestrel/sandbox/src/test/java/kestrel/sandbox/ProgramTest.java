@@ -1,0 +1,147 @@
+package kestrel.sandbox;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static kestrel.sandbox.Code.I32;
+import static kestrel.sandbox.Code.I64;
+import static kestrel.sandbox.Code.VOID;
+import static kestrel.sandbox.Code.code;
+import static kestrel.sandbox.ModuleSource.HEAP_BASE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ProgramTest {
+  private static final long PLENTY = 100_000_000;
+  private static final int MALLOC = ModuleSource.indexOf(HostFunction.MALLOC);
+
+  /** P7 for one page and no data or input, and P9 for entering a function of two parameters. */
+  private static final long CALL_FUEL = 5000 + 8000 + 12;
+
+  private final ModuleSource source = new ModuleSource();
+
+  @Test
+  void aCallReturnsOnExactlyItsFuelAndAbortsOnOneLess() {
+    Code countDown = code().op(Op.LOCAL_GET, 0).i32(8).op(Op.I32_SUB).op(Op.LOCAL_TEE, 0);
+    Program program = compile(code().op(Op.LOOP, VOID).then(countDown).op(Op.BR_IF, 0).end().i64(0));
+    long need = CALL_FUEL + 5 * HEAP_BASE / 8 + 1;
+    assertThat(call(program, need)).returns(false, CallResult::aborted).returns(need, CallResult::fuelUsed);
+    assertThat(call(program, need - 1))
+        .returns(true, CallResult::aborted)
+        .returns(need - 1, CallResult::fuelUsed);
+  }
+
+  @Test
+  void onlyTheArmThatRunsIsCharged() {
+    Code body = code().i32(0).op(Op.IF, I64).op(Op.NOP).op(Op.NOP).i64(0).op(Op.ELSE).i64(0).end();
+    assertThat(call(compile(body), PLENTY).fuelUsed()).isEqualTo(CALL_FUEL + 3);
+  }
+
+  @Test
+  void anEndlessLoopRunsOutOfFuel() {
+    assertThat(aborts(code().op(Op.LOOP, VOID).op(Op.BR, 0).end().i64(0))).isTrue();
+  }
+
+  @Test
+  void operandsUnderABlockSurviveABranchThatCarriesAValueOutOfIt() {
+    Code inner = code().op(Op.BLOCK, I32).i64(9).i32(-7).i32(1).op(Op.BR_IF, 0).trap().end();
+    assertThat(evaluate(code().i64(100).then(inner).op(Op.I64_EXTEND_I32_S).op(Op.I64_SUB)))
+        .isEqualTo(107);
+  }
+
+  @Test
+  void framesMayFillTheStackExactly() {
+    // The entry's frame is 35, that of each of the 453 levels 36, and that of the leaf 32 + locals.
+    assertThat(recursionAborts(453, 9)).isFalse();
+    assertThat(recursionAborts(453, 10)).isTrue();
+  }
+
+  @Test
+  void memoryGrowsTo256PagesAndNoFurther() {
+    assertThat(evaluate(code().i32(255).op(Op.MEMORY_GROW, 0).op(Op.I64_EXTEND_I32_U))).isOne();
+    assertThat(aborts(code().i32(256).op(Op.MEMORY_GROW, 0).drop().i64(0))).isTrue();
+    assertThat(aborts(code().i32(-1).op(Op.MEMORY_GROW, 0).drop().i64(0))).isTrue();
+  }
+
+  @Test
+  void theAllocatorAlignsAndNeverWraps() {
+    Code second = code().i32(1).call(MALLOC).drop().i32(0).call(MALLOC).op(Op.I64_EXTEND_I32_U);
+    assertThat(evaluate(second)).isEqualTo(HEAP_BASE + 8);
+    assertThat(aborts(code().i32(-HEAP_BASE).call(MALLOC).drop().i64(0))).isTrue();
+  }
+
+  @Test
+  void anAddressAndItsOffsetDoNotWrap() {
+    assertThat(aborts(code().i32(-4).i32(1).op(Op.I32_STORE8, 0, 4).i64(0))).isTrue();
+    assertThat(aborts(code().i32(4).i32(1).op(Op.I32_STORE8, 0, 0xffff_fffcL).i64(0))).isTrue();
+  }
+
+  @Test
+  void nothingSurvivesFromAnEarlierCallOnTheSameThread() {
+    source.add(ModuleSource.GLOBALS, code().raw(I64, 1).i64(0).end());
+    Code grow = code().i32(1).op(Op.MEMORY_GROW, 0).drop();
+    Code dirty = code().then(grow).i64(-1).op(Op.GLOBAL_SET, 1);
+    for (int address : List.of(8, 70_000)) {
+      dirty.i32(address).i64(-1).op(Op.I64_STORE, 0, 0);
+    }
+    source.entry("dirty", dirty.i64(0));
+    source.entry("beyond", code().i32(65_529).op(Op.I64_LOAD, 0, 0));
+    Code look = code().then(grow).i32(0).op(Op.GLOBAL_GET, 1).op(Op.I64_STORE, 0, 0);
+    Program program = compile(look.i64(Instance.span(0, 131_072)));
+    List<CallResult> results =
+        SandboxThread.call(
+            () ->
+                List.of("dirty", "beyond", "go").stream()
+                    .map(entry -> program.call(entry, new byte[0], PLENTY, new NoHost()))
+                    .toList());
+    assertThat(results).extracting(CallResult::aborted).containsExactly(false, true, false);
+    assertThat(results.getLast().output()).isEqualTo(new byte[131_072]);
+  }
+
+  @Test
+  void anIndirectCallNeedsAFilledSlotOfTheSameType() {
+    int right = source.function("()J", code().i64(0));
+    int wrong = source.function("()I", code().i32(0));
+    source.add(ModuleSource.TABLES, code().raw(0x70, 0, 3));
+    source.add(ModuleSource.ELEMENTS, code().raw(0).i32(0).end().raw(2, right, wrong));
+    int type = source.type(FunctionType.of("()J"));
+    assertThat(List.of(0, 1, 2, 3, -1))
+        .map(slot -> aborts(code().i32(slot).op(Op.CALL_INDIRECT, type, 0)))
+        .containsExactly(false, true, true, true, true);
+  }
+
+  @Test
+  void aFailureOfTheHostIsNotAnAbort() {
+    Program program = compile(code().i64(0).call(ModuleSource.indexOf(HostFunction.GET)));
+    assertThatThrownBy(() -> call(program, PLENTY))
+        .isInstanceOf(UnsupportedOperationException.class);
+  }
+
+  private boolean recursionAborts(int levels, int leafLocals) {
+    int leaf = source.function("()V", leafLocals, code());
+    int self = source.nextFunction();
+    Code deeper = code().op(Op.LOCAL_GET, 0).i32(1).op(Op.I32_SUB).call(self);
+    Code body = code().op(Op.LOCAL_GET, 0).op(Op.IF, VOID).then(deeper).op(Op.ELSE).call(leaf).end();
+    source.function("(I)V", 1, body);
+    return aborts(code().i32(levels - 1).call(self).i64(0));
+  }
+
+  private long evaluate(Code expression) {
+    Code body = code().i32(0).then(expression).op(Op.I64_STORE, 0, 0).i64(Instance.span(0, 8));
+    return ByteBuffer.wrap(call(compile(body), PLENTY).output()).order(LITTLE_ENDIAN).getLong();
+  }
+
+  private boolean aborts(Code body) {
+    return call(compile(body), PLENTY).aborted();
+  }
+
+  private Program compile(Code body) {
+    return Program.compile(source.entry("go", body).toBytes());
+  }
+
+  private static CallResult call(Program program, long fuel) {
+    return program.call("go", new byte[0], fuel, new NoHost());
+  }
+}
