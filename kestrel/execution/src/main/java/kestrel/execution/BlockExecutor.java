@@ -73,13 +73,12 @@ public final class BlockExecutor {
    */
   public CallTrace call(
       byte[] code, String entry, byte[] input, long fuel, State state, boolean hostCalls) {
-    return guarded(
-        () -> {
-          Detail detail = hostCalls ? Detail.HOST_CALLS : Detail.CALLS;
-          Session session = new Session(programs.of(code), signatures, new Overlay(state), detail);
-          session.call(entry, null, input, fuel, Integer.MAX_VALUE);
-          return session.calls().getFirst();
-        });
+    return guarded(() -> {
+      Detail detail = hostCalls ? Detail.HOST_CALLS : Detail.CALLS;
+      Session session = new Session(programs.of(code), signatures, new Overlay(state), detail);
+      session.call(entry, null, input, fuel, Integer.MAX_VALUE);
+      return session.calls().getFirst();
+    });
   }
 
   /** X8. */
@@ -101,37 +100,34 @@ public final class BlockExecutor {
   }
 
   Executed execute(Context context, Block block, Key author) {
-    return guarded(
-        () -> {
-          Supplier<Session> sessions = sessions(context);
-          try (RunAhead ahead = runAhead(context, sessions, block.body().transactions())) {
-            return run(context, block, author, sessions.get(), ahead);
-          }
-        });
+    return guarded(() -> {
+      Supplier<Session> sessions = sessions(context);
+      try (RunAhead ahead = runAhead(context, sessions, block.body().transactions())) {
+        return run(context, block, author, sessions.get(), ahead);
+      }
+    });
   }
 
   /** Trusts nothing that an earlier run left: no cached node, signature or compiled code. */
   Verdict executeAfresh(Context context, Block block, Key author) {
     State state = context.state().checked();
-    return guarded(
-        () -> {
-          Program program = Programs.UNCACHED.of(state);
-          Session session =
-              new Session(program, Signatures.UNCACHED, new Overlay(state), Detail.NOTHING);
-          Iterator<Transaction> body = block.body().transactions().iterator();
-          return run(context, block, author, session, body).verdict();
-        });
+    return guarded(() -> {
+      Program program = Programs.UNCACHED.of(state);
+      Session session =
+          new Session(program, Signatures.UNCACHED, new Overlay(state), Detail.NOTHING);
+      Iterator<Transaction> body = block.body().transactions().iterator();
+      return run(context, block, author, session, body).verdict();
+    });
   }
 
   Report trace(
       Context context, Block block, Key author, Detail detail, @Nullable ProofBuilder witness) {
-    return guarded(
-        () -> {
-          Overlay storage = new Overlay(context.state(), witness);
-          Session session = new Session(program(context.state()), signatures, storage, detail);
-          Iterator<Transaction> body = block.body().transactions().iterator();
-          return new Report(run(context, block, author, session, body).verdict(), session.calls());
-        });
+    return guarded(() -> {
+      Overlay storage = new Overlay(context.state(), witness);
+      Session session = new Session(program(context.state()), signatures, storage, detail);
+      Iterator<Transaction> body = block.body().transactions().iterator();
+      return new Report(run(context, block, author, session, body).verdict(), session.calls());
+    });
   }
 
   Program program(State state) {

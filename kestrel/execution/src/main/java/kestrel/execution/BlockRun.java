@@ -95,7 +95,8 @@ final class BlockRun {
   }
 
   Ended end() throws Rejection {
-    byte[] input = new Writer().raw(beginInput).u64(beginFuel).list(receipts, Writer::put).toBytes();
+    byte[] input =
+        new Writer().raw(beginInput).u64(beginFuel).list(receipts, Writer::put).toBytes();
     long fuel = params.endFuel() + (long) END_FUEL_PER_BYTE * input.length;
     CallResult end = session.call(Entry.END, null, input, fuel);
     ValidatorSet announcement = announcement(end);

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Imports, builds and queries blocks on a store.
  *
  * <p>Every method blocks, and any thread may call it; a {@link kestrel.sandbox.SandboxThread} saves
- * a change of thread. A parent whose state the store lacks gets the store's exception, and a failure
- * of this node a {@link LocalFault}. Headers are the caller's to check (B3, E6).
+ * a change of thread. A parent whose state the store lacks gets the store's exception, and a
+ * failure of this node a {@link LocalFault}. Headers are the caller's to check (B3, E6).
  */
 public final class Importer {
   /**
@@ -76,8 +76,8 @@ public final class Importer {
   }
 
   /**
-   * Builds on a parent (X5), and stores nothing. Candidates are pulled one at a time, until they run
-   * out, the block is full or {@code stop} says so.
+   * Builds on a parent (X5), and stores nothing. Candidates are pulled one at a time, until they
+   * run out, the block is full or {@code stop} says so.
    */
   public Build build(
       Header parent,
@@ -95,13 +95,12 @@ public final class Importer {
   public Build build(Header parent, long slot, int rank, Key author, List<Transaction> candidates) {
     Context context = contextAfter(parent);
     BlockBuilder builder = new BlockBuilder(context, slot, rank, author);
-    return guarded(
-        () -> {
-          Supplier<Session> sessions = executor.sessions(context);
-          try (RunAhead ahead = executor.runAhead(context, sessions, candidates)) {
-            return builder.build(sessions, ahead, () -> false);
-          }
-        });
+    return guarded(() -> {
+      Supplier<Session> sessions = executor.sessions(context);
+      try (RunAhead ahead = executor.runAhead(context, sessions, candidates)) {
+        return builder.build(sessions, ahead, () -> false);
+      }
+    });
   }
 
   /** Stores a draft under its seal, without executing it again. */

@@ -5,7 +5,8 @@ import kestrel.codec.Writer;
 import kestrel.sandbox.CallResult;
 
 /** What became of one transaction (X4). */
-public record Receipt(byte[] note, Outcome outcome, byte[] output, long admitFuel, long dispatchFuel)
+public record Receipt(
+    byte[] note, Outcome outcome, byte[] output, long admitFuel, long dispatchFuel)
     implements Encodable {
 
   /** In the order of their numbers in X4. */

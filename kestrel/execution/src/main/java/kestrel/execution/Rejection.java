@@ -1,6 +1,8 @@
 package kestrel.execution;
 
-/** A step of X3 failed. That rejects a block being imported, and a candidate for one being built. */
+/**
+ * A step of X3 failed. That rejects a block being imported, and a candidate for one being built.
+ */
 final class Rejection extends Exception {
   final Rule rule;
   final String detail;

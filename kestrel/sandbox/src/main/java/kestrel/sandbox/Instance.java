@@ -6,7 +6,7 @@ import java.util.Arrays;
 public final class Instance {
   static final int PAGE_BYTES = 65_536;
   static final int MAX_PAGES = 256;
-  static final int PAGE_FUEL = 8000;
+  static final int ADDED_PAGE_FUEL = 32_000;
   static final int STACK_LIMIT = 16_384;
 
   final Host host;
@@ -22,7 +22,7 @@ public final class Instance {
   private long fuelLeft;
   private long top;
 
-  /** It has no pages until it is told to {@link #grow}, which charges for them and zeroes them. */
+  /** It has no pages yet. */
   Instance(Host host, long fuelLimit, long[] globals, long heapBase, byte[] usedMemory) {
     this.host = host;
     this.fuelLimit = fuelLimit;
@@ -83,8 +83,12 @@ public final class Instance {
 
   void grow(long pages) {
     Abort.unless(memoryBytes / PAGE_BYTES + pages <= MAX_PAGES);
-    charge(pages * PAGE_FUEL);
-    int grownBytes = memoryBytes + (int) pages * PAGE_BYTES;
+    charge(pages * ADDED_PAGE_FUEL);
+    addZeroedPages((int) pages);
+  }
+
+  void addZeroedPages(int pages) {
+    int grownBytes = memoryBytes + pages * PAGE_BYTES;
     if (grownBytes <= memory.length) {
       Arrays.fill(memory, memoryBytes, grownBytes, (byte) 0);
     } else {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** A compiled program. It holds no state, so any number of threads may call it at once. */
 public final class Program {
   private static final int CALL_FUEL = 5000;
+  private static final long INITIAL_PAGE_FUEL = 8000;
   private static final int OUTPUT_BYTE_FUEL = 20;
 
   /** The way into compiled code, which alone implements it. */
@@ -69,8 +70,8 @@ public final class Program {
   }
 
   private byte[] run(Instance instance, int function, byte[] input) {
-    instance.charge(CALL_FUEL + dataBytes + input.length);
-    instance.grow(memory.pages());
+    instance.charge(CALL_FUEL + INITIAL_PAGE_FUEL * memory.pages() + dataBytes + input.length);
+    instance.addZeroedPages(memory.pages());
     for (WasmModule.Data segment : memory.data()) {
       instance.write(segment.address(), segment.bytes());
     }

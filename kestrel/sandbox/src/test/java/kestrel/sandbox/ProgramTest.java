@@ -25,9 +25,12 @@ class ProgramTest {
   @Test
   void aCallReturnsOnExactlyItsFuelAndAbortsOnOneLess() {
     Code countDown = code().op(Op.LOCAL_GET, 0).i32(8).op(Op.I32_SUB).op(Op.LOCAL_TEE, 0);
-    Program program = compile(code().op(Op.LOOP, VOID).then(countDown).op(Op.BR_IF, 0).end().i64(0));
+    Program program =
+        compile(code().op(Op.LOOP, VOID).then(countDown).op(Op.BR_IF, 0).end().i64(0));
     long need = CALL_FUEL + 5 * HEAP_BASE / 8 + 1;
-    assertThat(call(program, need)).returns(false, CallResult::aborted).returns(need, CallResult::fuelUsed);
+    assertThat(call(program, need))
+        .returns(false, CallResult::aborted)
+        .returns(need, CallResult::fuelUsed);
     assertThat(call(program, need - 1))
         .returns(true, CallResult::aborted)
         .returns(need - 1, CallResult::fuelUsed);
@@ -66,6 +69,12 @@ class ProgramTest {
   }
 
   @Test
+  void anAddedPageCostsMoreThanAnInitialOne() {
+    Program program = compile(code().i32(2).op(Op.MEMORY_GROW, 0).drop().i64(0));
+    assertThat(call(program, PLENTY).fuelUsed()).isEqualTo(CALL_FUEL + 4 + 2 * 32_000);
+  }
+
+  @Test
   void theAllocatorAlignsAndNeverWraps() {
     Code second = code().i32(1).call(MALLOC).drop().i32(0).call(MALLOC).op(Op.I64_EXTEND_I32_U);
     assertThat(evaluate(second)).isEqualTo(HEAP_BASE + 8);
@@ -91,11 +100,10 @@ class ProgramTest {
     Code look = code().then(grow).i32(0).op(Op.GLOBAL_GET, 1).op(Op.I64_STORE, 0, 0);
     Program program = compile(look.i64(Instance.span(0, 131_072)));
     List<CallResult> results =
-        SandboxThread.call(
-            () ->
-                List.of("dirty", "beyond", "go").stream()
-                    .map(entry -> program.call(entry, new byte[0], PLENTY, new NoHost()))
-                    .toList());
+        SandboxThread.call(() ->
+            List.of("dirty", "beyond", "go").stream()
+                .map(entry -> program.call(entry, new byte[0], PLENTY, new NoHost()))
+                .toList());
     assertThat(results).extracting(CallResult::aborted).containsExactly(false, true, false);
     assertThat(results.getLast().output()).isEqualTo(new byte[131_072]);
   }
@@ -123,7 +131,8 @@ class ProgramTest {
     int leaf = source.function("()V", leafLocals, code());
     int self = source.nextFunction();
     Code deeper = code().op(Op.LOCAL_GET, 0).i32(1).op(Op.I32_SUB).call(self);
-    Code body = code().op(Op.LOCAL_GET, 0).op(Op.IF, VOID).then(deeper).op(Op.ELSE).call(leaf).end();
+    Code body =
+        code().op(Op.LOCAL_GET, 0).op(Op.IF, VOID).then(deeper).op(Op.ELSE).call(leaf).end();
     source.function("(I)V", 1, body);
     return aborts(code().i32(levels - 1).call(self).i64(0));
   }

@@ -109,9 +109,11 @@ class ValidatorTest {
       case FUNCTIONS -> repeat(size - 1, () -> source.function("()V", code()));
       case TABLE_SIZE -> source.add(TABLES, code().unsigned(0x70, 1, 0, size));
       case GLOBALS -> repeat(size - 1, () -> source.add(GLOBALS, code().raw(I32, 1).i32(0).end()));
-      case EXPORTS -> repeat(size - 7, () -> source.entry("e" + source.exports.size(), code().i64(0)));
+      case EXPORTS ->
+          repeat(size - 7, () -> source.entry("e" + source.exports.size(), code().i64(0)));
       case DATA_SEGMENTS -> repeat(size, () -> source.data(0, new byte[0]));
-      case ELEMENT_SEGMENTS -> repeat(size, () -> source.add(ELEMENTS, code().then(segment).raw(0)));
+      case ELEMENT_SEGMENTS ->
+          repeat(size, () -> source.add(ELEMENTS, code().then(segment).raw(0)));
       case ELEMENTS -> {
         for (int count : List.of(size - 1000, 1000)) {
           source.add(ELEMENTS, code().then(segment).unsigned(count).times(count, code().raw(idle)));

@@ -44,7 +44,8 @@ final class Chain implements AutoCloseable {
     Path givenDir = init.has("dir") ? Path.of(init.get("dir").text()) : null;
     try {
       scratch = Files.createTempDirectory("kestrel-conform");
-      genesisFile = givenFile != null ? givenFile : Files.write(scratch.resolve("genesis"), genesis);
+      genesisFile =
+          givenFile != null ? givenFile : Files.write(scratch.resolve("genesis"), genesis);
       dir = givenDir != null ? givenDir : scratch.resolve("chain");
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -3,7 +3,6 @@ package kestrel.node.conform;
 import static kestrel.node.conform.Answers.object;
 
 import java.util.List;
-import kestrel.codec.Header;
 import kestrel.crypto.Hash;
 import kestrel.execution.BlockExecutor;
 import kestrel.store.Store;
