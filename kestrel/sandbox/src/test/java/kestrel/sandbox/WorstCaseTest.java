@@ -29,7 +29,8 @@ class WorstCaseTest {
     CALLS_THEN_SUMS(code().call(SOURCE), code().op(Op.I32_DIV_U)),
     CALLS_THEN_BRANCHES(code().call(SOURCE), code().op(Op.BR_IF, 0)),
     BRANCHES_OVER_A_DEEP_STACK(code().i32(1), code().op(Op.BR_IF, 0)),
-    GLOBALS_THEN_IFS(code().op(Op.GLOBAL_GET, 1), code().op(Op.IF, VOID).call(SOURCE).op(Op.RETURN).end()),
+    GLOBALS_THEN_IFS(
+        code().op(Op.GLOBAL_GET, 1), code().op(Op.IF, VOID).call(SOURCE).op(Op.RETURN).end()),
     WIDE_LOCALS(code().op(Op.LOCAL_GET, 127), code().op(Op.I64_ROTL)),
     GROWTH(code().op(Op.MEMORY_SIZE, 0), code().op(Op.MEMORY_GROW, 0).drop()),
     LOOPS_OVER_A_DEEP_STACK(code().i32(1), code().op(Op.LOOP, VOID).end().op(Op.I32_ADD)),
