@@ -27,7 +27,7 @@ final class Target implements AutoCloseable {
   Target(Importer.Options options) {
     BlockExecutor executor = new BlockExecutor(options);
     programs = new ProgramOps(executor);
-    StoreOptions store = StoreOptions.defaults().withThreads(options.threads());
+    StoreOptions store = StoreOptions.defaults().unsynced().withThreads(options.threads());
     chains = new ChainOps(executor, store.withCacheBytes(options.caches() ? CACHE_BYTES : 0));
   }
 
@@ -66,6 +66,7 @@ final class Target implements AutoCloseable {
       case "build" -> new BlockOps(chains.chain(), request).build();
       case "import" -> new BlockOps(chains.chain(), request).importBlock();
       case "witness" -> new BlockOps(chains.chain(), request).witness();
+      case "script" -> Script.run(request.json());
       default -> throw new IllegalArgumentException("there is no op named " + op);
     };
   }
