@@ -25,4 +25,8 @@ public final class TokenBucket {
     millitokens -= tokens * 1000;
     return true;
   }
+
+  void refund(long tokens) {
+    millitokens = Math.min(capacityMillitokens, millitokens + tokens * 1000);
+  }
 }

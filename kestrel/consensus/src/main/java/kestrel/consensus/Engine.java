@@ -1,0 +1,108 @@
+package kestrel.consensus;
+
+import kestrel.codec.Block;
+import kestrel.codec.Body;
+import kestrel.consensus.net.BoundedMap;
+import kestrel.crypto.Hash;
+import kestrel.codec.Header;
+import java.util.List;
+import java.util.Map;
+import kestrel.consensus.net.NetworkSettings;
+import kestrel.consensus.net.PeerSummary;
+import kestrel.consensus.net.Protocol;
+import java.util.random.RandomGenerator;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * A whole node, less its sockets, disks, threads and clock: events go in, and effects come out.
+ *
+ * <p>The node's loop and the simulator drive this same class. One thread must own it. A driver
+ * carries out the effects in their order, may answer them in any order and after any delay, and
+ * sends a {@link Event.Tick} when the clock reaches {@link #wakeMillis}.
+ */
+public final class Engine {
+  private final Consensus consensus;
+  private final Protocol protocol;
+
+  /** The bodies that this node has built, by root, until their headers are sealed. */
+  private final Map<Hash, Body> built = new BoundedMap<>(2);
+
+  public Engine(Start start, NetworkSettings settings, RandomGenerator random) {
+    this.consensus = new Consensus(start, Limits.NODE);
+    this.protocol = new Protocol(consensus, settings, random);
+  }
+
+  /** Before the first event: a stored block above F, and whether its body is stored too. */
+  public void restore(Header header, boolean whole) {
+    consensus.header(header);
+    if (whole) {
+      consensus.body(header.hash());
+    }
+  }
+
+  public List<Effect> handle(Event event, long nowMillis) {
+    protocol.begin(nowMillis);
+    if (nowMillis >= consensus.wakeMillis()) {
+      protocol.settle();
+    }
+    consensus.tick(nowMillis);
+    switch (event) {
+      case Event.Tick _ -> {}
+      case Event.Connected connection -> protocol.connected(connection);
+      case Event.DialFailed failure -> protocol.dialFailed(failure.address());
+      case Event.Disconnected end -> protocol.disconnected(end.peer());
+      case Event.Received received -> protocol.received(received);
+      case Event.Checked result -> protocol.checked(result);
+      case Event.Served served -> protocol.served(served.peer());
+      case Event.Pooled pooled -> protocol.pooled(pooled.transactions(), pooled.local());
+      case Event.Unpooled unpooled -> protocol.unpooled(unpooled.transactions());
+      case Event.Executed verdict -> complete(() -> executed(verdict));
+      case Event.Built block -> complete(() -> built(block));
+      case Event.BuildFailed _ -> complete(consensus::buildFailed);
+      case Event.Persisted _ -> complete(consensus::persisted);
+      case Event.Signed signed -> complete(() -> signed(signed.signatures()));
+      case Event.SigningFailed _ -> complete(consensus::signingFailed);
+      case Event.Finalized _ -> complete(consensus::finalized);
+    }
+    return protocol.finish();
+  }
+
+  /** When a tick is next due, which may be in the past. Every event can change it. */
+  public long wakeMillis() {
+    return protocol.wakeMillis();
+  }
+
+  /** For asking only: whoever gives it an input bypasses the protocol. */
+  public Consensus consensus() {
+    return consensus;
+  }
+
+  public List<PeerSummary> peers() {
+    return protocol.peers();
+  }
+
+  private void complete(Runnable answer) {
+    answer.run();
+    protocol.settle();
+  }
+
+  private void executed(Event.Executed verdict) {
+    Header header = consensus.findHeader(verdict.block());
+    if (header != null && !verdict.valid()) {
+      protocol.rejected(header);
+    }
+    consensus.executed(verdict.block(), verdict.valid());
+  }
+
+  private void built(Event.Built block) {
+    built.put(block.header().bodyRoot(), block.body());
+    consensus.built(block.header());
+  }
+
+  private void signed(Signatures signatures) {
+    for (Header header : signatures.sealed()) {
+      protocol.authored(new Block(header, requireNonNull(built.get(header.bodyRoot()))));
+    }
+    consensus.signed(signatures);
+  }
+}

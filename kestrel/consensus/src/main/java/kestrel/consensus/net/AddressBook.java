@@ -1,0 +1,113 @@
+package kestrel.consensus.net;
+
+import kestrel.codec.wire.Address;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import kestrel.crypto.Key;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import kestrel.codec.wire.Peers;
+
+/** The addresses that the node has heard of, those that failed included (N5). */
+final class AddressBook {
+  private static final int CAPACITY = 4096;
+  private static final long FIRST_BACK_OFF_MILLIS = 100;
+  private static final long MAX_BACK_OFF_MILLIS = 5000;
+
+  static final class Entry {
+    final Address address;
+    boolean isBoot;
+
+    /** Whether a dial has got through, so that what follows is proved and not hearsay. */
+    boolean isProved;
+
+    @Nullable Key identity;
+    @Nullable Key validator;
+    int failures;
+    long nextDialMillis = Long.MIN_VALUE;
+
+    Entry(Address address) {
+      this.address = address;
+    }
+  }
+
+  private final Context context;
+  private final List<Entry> entries = new ArrayList<>();
+  private final Map<Address, Entry> byAddress = new HashMap<>();
+
+  AddressBook(Context context) {
+    this.context = context;
+    for (Address address : context.settings.bootNodes()) {
+      entryOf(address).isBoot = true;
+    }
+  }
+
+  List<Entry> entries() {
+    return entries;
+  }
+
+  /** Notes what a Hello or a Peers says of an address. */
+  void hear(String text, @Nullable Key identity, @Nullable Key validator) {
+    Address address = Address.parse(text);
+    if (address == null || !address.isDiallable()) {
+      return;
+    }
+    Entry entry = entryOf(address);
+    if (!entry.isProved) {
+      entry.identity = identity == null ? entry.identity : identity;
+      entry.validator = validator == null ? entry.validator : validator;
+    }
+  }
+
+  Entry reached(Address address, Key identity) {
+    Entry entry = entryOf(address);
+    entry.isProved = true;
+    entry.identity = identity;
+    return entry;
+  }
+
+  /** A dial has failed, or its connection has ended. */
+  void backOff(Address address, boolean hadLasted) {
+    Entry entry = entryOf(address);
+    entry.failures = hadLasted ? 0 : Math.min(entry.failures + 1, 16);
+    long most = Math.min(MAX_BACK_OFF_MILLIS, FIRST_BACK_OFF_MILLIS << entry.failures);
+    entry.nextDialMillis = context.now() + context.random.nextLong(most / 2, most);
+  }
+
+  Peers sample() {
+    List<Peers.Entry> sample = new ArrayList<>();
+    for (int i = 0; i < Math.min(entries.size(), Peers.MAX_COUNT); i++) {
+      Collections.swap(entries, i, context.random.nextInt(i, entries.size()));
+      sample.add(new Peers.Entry(entries.get(i).address.toString(), entries.get(i).validator));
+    }
+    return new Peers(sample);
+  }
+
+  private Entry entryOf(Address address) {
+    Entry entry = byAddress.get(address);
+    if (entry == null) {
+      if (entries.size() >= CAPACITY + context.settings.bootNodes().size()) {
+        forgetOne();
+      }
+      entry = new Entry(address);
+      entries.add(entry);
+      byAddress.put(address, entry);
+    }
+    return entry;
+  }
+
+  /** Hearsay goes first, so that a flood of it does not push out addresses that have worked. */
+  private void forgetOne() {
+    for (int tries = 0; ; tries++) {
+      int index = context.random.nextInt(entries.size());
+      Entry entry = entries.get(index);
+      if (!entry.isBoot && (!entry.isProved || tries >= 16)) {
+        Collections.swap(entries, index, entries.size() - 1);
+        byAddress.remove(entries.removeLast().address);
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package kestrel.consensus.net;
+
+import java.util.ArrayList;
+import kestrel.codec.Block;
+import kestrel.codec.BlockId;
+import kestrel.codec.wire.Blocks;
+import kestrel.codec.Body;
+import kestrel.codec.wire.GetBlocks;
+import kestrel.crypto.Hash;
+import java.util.HashMap;
+import java.util.HashSet;
+import kestrel.codec.Header;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** N6: fetches by hash the headers and bodies that consensus says it lacks. */
+final class BlockFetch {
+  private static final int MAX_SEARCHES = 2048;
+  private static final int NEAR_HEADERS = 8;
+  private static final int BODIES_PER_REQUEST = 16;
+
+  /** How far bodies run ahead of execution, which bounds what waits to be stored. */
+  private static final int BODY_LOOKAHEAD = 5 * BODIES_PER_REQUEST;
+
+  private static final Hash EMPTY_ROOT = Body.EMPTY.root();
+
+  private final Context context;
+  private final Consensus consensus;
+  private final Requests requests;
+  private final Intake intake;
+  private final Timer timer;
+  private final Map<Hash, Search> headerSearches = new HashMap<>();
+  private final Map<Hash, Search> bodySearches = new HashMap<>();
+
+  BlockFetch(Context context, Requests requests, Intake intake, Timer timer) {
+    this.context = context;
+    this.consensus = context.consensus;
+    this.requests = requests;
+    this.intake = intake;
+    this.timer = timer;
+  }
+
+  Search searchForBody(Hash block) {
+    return bodySearches.computeIfAbsent(block, _ -> new Search(context, requests, timer));
+  }
+
+  void advance() {
+    fetchHeaders();
+    fetchBodies();
+  }
+
+  private void fetchHeaders() {
+    Set<Hash> needed = new HashSet<>();
+    for (BlockId block : consensus.missingHeaders()) {
+      if (block.number() > intake.headerHorizon() || needed.size() == MAX_SEARCHES) {
+        continue;
+      }
+      needed.add(block.hash());
+      Search search = headerSearches.computeIfAbsent(block.hash(), _ -> searchForHeader(block));
+      Peer peer = search.next(block);
+      if (peer != null) {
+        askForHeaders(peer, block, search);
+      }
+    }
+    headerSearches.keySet().retainAll(needed);
+  }
+
+  /** A vote for the next block often outruns its announcement, which is cheaper than asking. */
+  private Search searchForHeader(BlockId block) {
+    Search search = new Search(context, requests, timer);
+    if (block.number() == consensus.head().number() + 1) {
+      search.waitFor(context.params.gossipMillis() / 10);
+    }
+    return search;
+  }
+
+  private void askForHeaders(Peer peer, BlockId block, Search search) {
+    boolean isNear = Math.abs(block.number() - intake.tipNumber()) < NEAR_HEADERS;
+    long aboveFinalized = block.number() - context.finalizedNumber();
+    int count = Math.clamp(aboveFinalized, 1, isNear ? 2 * NEAR_HEADERS : GetBlocks.MAX_COUNT);
+    search.asked(peer, context.patienceMillis());
+    requests.ask(
+        peer,
+        id -> new GetBlocks(id, new GetBlocks.DownFrom(block.hash()), count, false),
+        Blocks.class,
+        answer -> {
+          List<Header> chain = Intake.chainDownFrom(block.hash(), answer);
+          if (chain.isEmpty()) {
+            search.failed(peer);
+          } else {
+            peer.knownBlocks.add(block.hash());
+            // Highest first, so that each is known to be needed when it arrives (F10).
+            intake.headers(chain.reversed());
+          }
+        });
+  }
+
+  private void fetchBodies() {
+    long head = consensus.head().number();
+    long horizon = head - head % BODIES_PER_REQUEST + BODY_LOOKAHEAD;
+    List<Header> missing = new ArrayList<>();
+    Map<Hash, Header> children = new HashMap<>();
+    for (Header header : consensus.missingBodies(MAX_SEARCHES)) {
+      if (header.number() > horizon) {
+        continue;
+      }
+      if (header.bodyRoot().equals(EMPTY_ROOT)) {
+        intake.body(new Block(header, Body.EMPTY));
+      } else {
+        missing.add(header);
+        children.putIfAbsent(header.parentHash(), header);
+      }
+    }
+    for (Header header : missing) {
+      Peer peer = searchForBody(header.hash()).next(header.id());
+      if (peer != null) {
+        askForBodies(peer, runFrom(header, children));
+      }
+    }
+    bodySearches.keySet().removeIf(block -> !intake.wantsBody(block));
+  }
+
+  /** A second try is for one block alone, or a child that nobody has would hide its parent. */
+  private List<Header> runFrom(Header first, Map<Hash, Header> children) {
+    List<Header> run = new ArrayList<>(List.of(first));
+    while (run.size() < BODIES_PER_REQUEST && searchForBody(first.hash()).isNew()) {
+      Header child = children.get(run.getLast().hash());
+      if (child == null || !searchForBody(child.hash()).isNew()) {
+        break;
+      }
+      run.add(child);
+    }
+    return run;
+  }
+
+  private void askForBodies(Peer peer, List<Header> run) {
+    long patienceMillis = context.patienceMillis() * (run.size() == 1 ? 1 : 4);
+    run.forEach(header -> searchForBody(header.hash()).asked(peer, patienceMillis));
+    requests.ask(
+        peer,
+        id -> new GetBlocks(id, new GetBlocks.DownFrom(run.getLast().hash()), run.size(), true),
+        Blocks.class,
+        answer -> takeBodies(peer, run, answer));
+  }
+
+  private void takeBodies(Peer peer, List<Header> run, Blocks answer) {
+    boolean helped = false;
+    for (Blocks.Item item : answer.items().subList(0, Math.min(run.size(), answer.items().size()))) {
+      helped |= item.body() != null && intake.body(new Block(item.header(), item.body()));
+    }
+    for (Header header : run) {
+      Search search = bodySearches.get(header.hash());
+      if (search != null) {
+        search.failed(peer);
+        // An answer that was cut short, or to a run with a bad top, says nothing of the rest.
+        if (helped) {
+          search.forgive(peer);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package kestrel.consensus.net;
+
+import kestrel.codec.wire.Announce;
+import java.util.ArrayList;
+import kestrel.codec.Block;
+import kestrel.consensus.BlockStatus;
+import kestrel.codec.Body;
+import kestrel.codec.wire.GetMissing;
+import kestrel.codec.Header;
+import kestrel.codec.wire.Lane;
+import java.util.List;
+import kestrel.codec.wire.Missing;
+import org.jspecify.annotations.Nullable;
+import kestrel.codec.Transaction;
+
+/** N6: announces new blocks in short, and rebuilds the ones that are announced. */
+final class BlockRelay {
+  /** Pooled here for this long, a transaction has probably reached every neighbour. */
+  private static final long SPREAD_MILLIS = 400;
+
+  /** More than this would hold up the votes that share the lane. */
+  private static final int MAX_WHOLE_BYTES = 64 << 10;
+
+  private static final int SHORT_ENTRY_BYTES = 1 + Long.BYTES;
+
+  /** What checking a new header's seal costs its sender. */
+  private static final int HEADER_TOKENS = 20;
+
+  private final Context context;
+  private final Requests requests;
+  private final Intake intake;
+  private final BlockFetch fetch;
+  private final HeaderSync headers;
+  private final RecentTransactions recent;
+
+  BlockRelay(
+      Context context,
+      Requests requests,
+      Intake intake,
+      BlockFetch fetch,
+      HeaderSync headers,
+      RecentTransactions recent) {
+    this.context = context;
+    this.requests = requests;
+    this.intake = intake;
+    this.fetch = fetch;
+    this.headers = headers;
+    this.recent = recent;
+  }
+
+  void announce(Header header) {
+    Body body = intake.takeLatestBody(header.hash());
+    if (context.isOld(header)) {
+      return;
+    }
+    List<RecentTransactions.@Nullable Entry> pooled = new ArrayList<>();
+    if (body != null) {
+      body.transactions().forEach(each -> pooled.add(recent.find(each.shortId())));
+    }
+    for (Peer peer : context.peers()) {
+      if (!peer.knownBlocks.contains(header.hash())) {
+        context.send(
+            peer, new Announce(header, body == null ? null : entriesFor(peer, header, body, pooled)));
+      }
+    }
+  }
+
+  void receive(Peer peer, Announce announce) {
+    Header header = announce.header();
+    boolean isNews = peer.knownBlocks.add(header.hash());
+    if (header.number() <= context.finalizedNumber()) {
+      return;
+    }
+    if (context.consensus.statusOf(header.hash()) == BlockStatus.UNKNOWN) {
+      peer.spend(HEADER_TOKENS, context.now());
+      if (!intake.connects(header)) {
+        headers.announcedOrphan(peer, header.id());
+        return;
+      }
+      intake.headers(List.of(header));
+    }
+    if (isNews && intake.wantsBody(header.hash())) {
+      Search search = fetch.searchForBody(header.hash());
+      search.forgive(peer);
+      if (announce.entries() != null) {
+        rebuild(peer, header, announce.entries(), search);
+      }
+    }
+  }
+
+  private @Nullable List<Announce.Entry> entriesFor(
+      Peer peer, Header header, Body body, List<RecentTransactions.@Nullable Entry> pooled) {
+    long spare =
+        Lane.URGENT.maxMessageBytes() - header.encode().length - 8L - body.size() * (long) SHORT_ENTRY_BYTES;
+    if (spare < 0) {
+      return null;
+    }
+    spare = Math.min(spare, MAX_WHOLE_BYTES);
+    List<Announce.Entry> entries = new ArrayList<>(body.size());
+    for (int i = 0; i < body.size(); i++) {
+      Transaction transaction = body.transactions().get(i);
+      if (probablyLacks(peer, pooled.get(i)) && transaction.encodedLength() <= spare) {
+        spare -= transaction.encodedLength();
+        entries.add(new Announce.Whole(transaction));
+      } else {
+        entries.add(new Announce.ShortId(transaction.shortId()));
+      }
+    }
+    return entries;
+  }
+
+  private boolean probablyLacks(Peer peer, RecentTransactions.@Nullable Entry entry) {
+    return entry == null
+        || (!entry.holders.get(peer.seat) && context.now() - entry.sinceMillis < SPREAD_MILLIS);
+  }
+
+  private void rebuild(Peer peer, Header header, List<Announce.Entry> entries, Search search) {
+    List<@Nullable Transaction> found = new ArrayList<>(entries.size());
+    List<Integer> gaps = new ArrayList<>();
+    for (Announce.Entry entry : entries) {
+      Transaction transaction = resolve(entry);
+      if (transaction == null) {
+        gaps.add(found.size());
+      }
+      found.add(transaction);
+    }
+    if (gaps.isEmpty()) {
+      complete(header, found);
+    } else if (!search.isWaiting() && requests.canAsk(peer)) {
+      search.asked(peer, context.patienceMillis());
+      requests.ask(
+          peer,
+          id -> new GetMissing(id, header.hash(), gaps),
+          Missing.class,
+          answer -> {
+            search.failed(peer);
+            if (answer.transactions().size() == gaps.size()) {
+              for (int i = 0; i < gaps.size(); i++) {
+                found.set(gaps.get(i), answer.transactions().get(i));
+              }
+              // If the root differs, two transactions may share a short id: no fault of the peer.
+              search.forgive(peer);
+              complete(header, found);
+            }
+          });
+    }
+  }
+
+  private @Nullable Transaction resolve(Announce.Entry entry) {
+    return switch (entry) {
+      case Announce.Whole(Transaction transaction) -> transaction;
+      case Announce.ShortId(long shortId) -> {
+        RecentTransactions.Entry known = recent.find(shortId);
+        yield known == null ? null : known.transaction;
+      }
+    };
+  }
+
+  private void complete(Header header, List<@Nullable Transaction> found) {
+    if (intake.body(new Block(header, new Body(found)))) {
+      context.settle();
+    }
+  }
+}

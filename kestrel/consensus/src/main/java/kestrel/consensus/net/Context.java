@@ -1,0 +1,119 @@
+package kestrel.consensus.net;
+
+import java.util.ArrayList;
+import kestrel.consensus.Effect;
+import kestrel.codec.Header;
+import java.util.LinkedHashMap;
+import java.util.List;
+import kestrel.codec.wire.Message;
+import org.jspecify.annotations.Nullable;
+import kestrel.codec.Params;
+import kestrel.consensus.PeerId;
+import java.util.random.RandomGenerator;
+import java.util.SequencedMap;
+import kestrel.codec.ValidatorSet;
+
+/** What all the parts share: consensus, the peers, the time, and the effects of the current event. */
+final class Context {
+  /** N5, N7 and N9 each try again after this many slots. */
+  static final int RETRY_SLOTS = 5;
+
+  final Consensus consensus;
+  final NetworkSettings settings;
+  final RandomGenerator random;
+  final Params params;
+
+  /** Every open connection, in the order made. */
+  final SequencedMap<PeerId, Peer> connections = new LinkedHashMap<>();
+
+  private final List<Timer> timers = new ArrayList<>();
+  private List<Effect> effects = new ArrayList<>();
+  private @Nullable List<Peer> peers;
+  private long nowMillis;
+
+  Context(Consensus consensus, NetworkSettings settings, RandomGenerator random) {
+    this.consensus = consensus;
+    this.settings = settings;
+    this.random = random;
+    this.params = consensus.genesis().params();
+  }
+
+  void setTime(long millis) {
+    nowMillis = millis;
+  }
+
+  long now() {
+    return nowMillis;
+  }
+
+  long slots(int count) {
+    return count * params.slotMillis();
+  }
+
+  /** How long a small answer is waited for, before another peer is asked as well. */
+  long patienceMillis() {
+    return Math.clamp(params.gossipMillis() / 2, 200, 1000);
+  }
+
+  Timer newTimer() {
+    Timer timer = new Timer(this);
+    timers.add(timer);
+    return timer;
+  }
+
+  long wakeMillis() {
+    long earliest = consensus.wakeMillis();
+    for (Timer timer : timers) {
+      earliest = Math.min(earliest, timer.dueMillis());
+    }
+    return earliest;
+  }
+
+  /** The connections that have greeted this node and been given room. */
+  List<Peer> peers() {
+    if (peers == null) {
+      peers = connections.values().stream().filter(Peer::isActive).toList();
+    }
+    return peers;
+  }
+
+  void peersChanged() {
+    peers = null;
+  }
+
+  long finalizedNumber() {
+    return consensus.checkpoint().header().number();
+  }
+
+  ValidatorSet currentSet() {
+    return consensus.checkpoint().set();
+  }
+
+  /** Whether the block is so old that only a node that is catching up would be busy with it. */
+  boolean isOld(Header header) {
+    return header.slot() < params.slotAt(nowMillis) - RETRY_SLOTS;
+  }
+
+  /** Lets consensus act on what it has been given. */
+  void settle() {
+    effects.addAll(consensus.settle(nowMillis));
+  }
+
+  void emit(Effect effect) {
+    effects.add(effect);
+  }
+
+  void send(Peer peer, Message message) {
+    emit(new Effect.Send(peer.id, message));
+  }
+
+  List<Effect> takeEffects() {
+    List<Effect> taken = effects;
+    effects = new ArrayList<>();
+    return taken;
+  }
+
+  <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

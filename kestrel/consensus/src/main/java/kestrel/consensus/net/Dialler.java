@@ -1,0 +1,168 @@
+package kestrel.consensus.net;
+
+import kestrel.codec.wire.Address;
+import java.util.ArrayList;
+import kestrel.consensus.Effect;
+import kestrel.codec.wire.GetPeers;
+import java.util.HashSet;
+import kestrel.crypto.Key;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.SequencedMap;
+import java.util.Set;
+import kestrel.codec.ValidatorSet;
+
+/** Decides whom to dial, and when to ask for more addresses (N5). */
+final class Dialler {
+  private static final long FIRST_ASK_MILLIS = 250;
+  private static final long MAX_ASK_MILLIS = 5000;
+  private static final long LASTING_MILLIS = 10_000;
+  private static final long PACE_MILLIS = 20;
+
+  private final Context context;
+  private final AddressBook book;
+  private final Room room;
+  private final Timer timer;
+
+  /** Dials that have not yet ended in a failure, or in a greeted peer. */
+  private final SequencedMap<Address, AddressBook.Entry> dialling = new LinkedHashMap<>();
+
+  private long healedInSlot = -1;
+  private long nextAskMillis = Long.MIN_VALUE;
+  private long askIntervalMillis = FIRST_ASK_MILLIS;
+
+  Dialler(Context context, AddressBook book, Room room) {
+    this.context = context;
+    this.book = book;
+    this.room = room;
+    this.timer = context.newTimer();
+  }
+
+  void reconsider() {
+    timer.paced(PACE_MILLIS);
+  }
+
+  void failed(Address address) {
+    dialling.remove(address);
+    book.backOff(address, false);
+    reconsider();
+  }
+
+  void admitted(Peer peer) {
+    if (peer.dialled != null) {
+      dialling.remove(peer.dialled);
+      if (context.settings.discovery()) {
+        context.send(peer, new GetPeers());
+      }
+    }
+    reconsider();
+  }
+
+  void left(Peer peer) {
+    if (peer.dialled != null) {
+      dialling.remove(peer.dialled);
+      book.backOff(peer.dialled, context.now() - peer.connectedMillis >= LASTING_MILLIS);
+    }
+    reconsider();
+  }
+
+  void advance() {
+    if (!timer.fires()) {
+      return;
+    }
+    long slot = context.params.slotAt(context.now());
+    timer.at(Math.min(context.params.slotStartMillis(slot + 1), context.now() + MAX_ASK_MILLIS));
+    boolean isShort = dialUpTo(outboundShortfall(), _ -> true);
+    for (ValidatorSet set : room.ownSets()) {
+      isShort |= dialMembersOf(set);
+    }
+    if (isShort && context.settings.discovery()) {
+      askForAddresses();
+    }
+    if (room.isStalled() && slot != healedInSlot) {
+      healedInSlot = slot;
+      List<AddressBook.Entry> choices = unconnected(entry -> entry.isProved);
+      if (!choices.isEmpty()) {
+        dial(context.pick(choices));
+      }
+    }
+  }
+
+  private long outboundShortfall() {
+    if (!context.settings.discovery()) {
+      return context.settings.bootNodes().size();
+    }
+    return room.diallingTarget() - count(peer -> peer.dialled != null) - dialling.size();
+  }
+
+  private boolean dialMembersOf(ValidatorSet set) {
+    Predicate<AddressBook.Entry> isHinted =
+        entry -> entry.validator != null && set.contains(entry.validator);
+    long shortfall =
+        Math.min(context.settings.validatorPeers(), set.size() - 1)
+            - count(peer -> peer.isMemberOf(set))
+            - dialling.values().stream().filter(isHinted).count();
+    // Hints can be missing or wrong, so failing those, it looks behind one untried address.
+    return dialUpTo(shortfall, isHinted) && dialUpTo(dialling.isEmpty() ? 1 : 0, entry -> !entry.isProved);
+  }
+
+  /** Returns whether there were too few addresses to dial. */
+  private boolean dialUpTo(long wanted, Predicate<AddressBook.Entry> suits) {
+    if (wanted <= 0) {
+      return false;
+    }
+    List<AddressBook.Entry> choices = new ArrayList<>();
+    for (AddressBook.Entry entry : unconnected(_ -> true)) {
+      if (suits.test(entry) && entry.nextDialMillis <= context.now()) {
+        choices.add(entry);
+      } else if (suits.test(entry)) {
+        timer.at(entry.nextDialMillis);
+      }
+    }
+    for (int i = 0; i < wanted; i++) {
+      if (choices.isEmpty()) {
+        return true;
+      }
+      dial(choices.remove(context.random.nextInt(choices.size())));
+    }
+    return false;
+  }
+
+  /** A peer may claim another's address, so the caller says which identities to believe. */
+  private List<AddressBook.Entry> unconnected(Predicate<AddressBook.Entry> believes) {
+    Set<Key> connected = new HashSet<>();
+    connected.add(context.settings.identity());
+    context.connections.values().forEach(peer -> connected.add(peer.identity));
+    List<AddressBook.Entry> entries = new ArrayList<>();
+    for (AddressBook.Entry entry : book.entries()) {
+      if ((entry.isBoot || context.settings.discovery())
+          && !(connected.contains(entry.identity) && believes.test(entry))
+          && !dialling.containsKey(entry.address)) {
+        entries.add(entry);
+      }
+    }
+    return entries;
+  }
+
+  private void dial(AddressBook.Entry entry) {
+    dialling.put(entry.address, entry);
+    context.emit(new Effect.Dial(entry.address));
+  }
+
+  private void askForAddresses() {
+    if (context.peers().isEmpty()) {
+      return;
+    }
+    if (context.now() >= nextAskMillis) {
+      context.send(context.pick(context.peers()), new GetPeers());
+      nextAskMillis = context.now() + askIntervalMillis;
+      askIntervalMillis = Math.min(MAX_ASK_MILLIS, 2 * askIntervalMillis);
+    }
+    timer.at(nextAskMillis);
+  }
+
+  private long count(Predicate<Peer> suits) {
+    return context.connections.values().stream().filter(Peer::isAdmitted).filter(suits).count();
+  }
+}

@@ -1,0 +1,126 @@
+package kestrel.consensus.net;
+
+import java.util.ArrayList;
+import kestrel.codec.Block;
+import kestrel.consensus.BlockStatus;
+import kestrel.codec.wire.Blocks;
+import kestrel.codec.Body;
+import kestrel.consensus.Effect;
+import kestrel.codec.wire.GetBlocks;
+import kestrel.crypto.Hash;
+import kestrel.codec.Header;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.SequencedMap;
+
+/** Gives consensus the headers and bodies that arrive, by whatever way. */
+final class Intake {
+  /** How far above the head headers are fetched, which bounds the tree while catching up. */
+  private static final int HEADER_LOOKAHEAD = 4096;
+
+  private final Context context;
+  private final Consensus consensus;
+
+  /** Blocks whose window has not opened by this node's clock (B4), as happens when it is slow. */
+  private final SequencedMap<Hash, Block> early = new BoundedMap<>(4);
+
+  /** For announcing, which follows at once. */
+  private final Map<Hash, Body> latestBodies = new BoundedMap<>(Context.RETRY_SLOTS + 3);
+
+  private Header highest;
+  private long highestRejected;
+
+  Intake(Context context) {
+    this.context = context;
+    this.consensus = context.consensus;
+    this.highest = consensus.head();
+  }
+
+  /** The greatest number of a live block, as far as is known here. */
+  long tipNumber() {
+    boolean isLive = consensus.statusOf(highest.hash()).isPlaced();
+    return Math.max(consensus.head().number(), isLive ? highest.number() : 0);
+  }
+
+  /** A rejected chain never moves the head, yet must be followed to its justification (D3). */
+  long headerHorizon() {
+    boolean hasRejected = highestRejected > context.finalizedNumber();
+    return (hasRejected ? tipNumber() : consensus.head().number()) + HEADER_LOOKAHEAD;
+  }
+
+  void rejected(Header header) {
+    highestRejected = Math.max(highestRejected, header.number());
+  }
+
+  /** Whether consensus could decide about this header without fetching its parent first. */
+  boolean connects(Header header) {
+    return header.number() <= context.finalizedNumber() + 1
+        || consensus.statusOf(header.parentHash()) != BlockStatus.UNKNOWN;
+  }
+
+  /** Takes headers of one chain, lowest first. */
+  void headers(List<Header> chain) {
+    chain.forEach(consensus::header);
+    context.settle();
+    long tipNumber = tipNumber();
+    for (Header header : chain) {
+      if (header.number() > tipNumber && consensus.statusOf(header.hash()).isPlaced()) {
+        highest = header;
+      }
+    }
+  }
+
+  boolean wantsBody(Hash block) {
+    BlockStatus status = consensus.statusOf(block);
+    return status == BlockStatus.HEADER || (status == BlockStatus.WAITING && !early.containsKey(block));
+  }
+
+  /** Returns whether the body was the block's, and was wanted. */
+  boolean body(Block block) {
+    if (!wantsBody(block.hash()) || !block.bodyMatches()) {
+      return false;
+    }
+    if (consensus.statusOf(block.hash()) == BlockStatus.WAITING) {
+      early.put(block.hash(), block);
+    } else {
+      store(block);
+      consensus.body(block.hash());
+    }
+    return true;
+  }
+
+  void store(Block block) {
+    if (!context.isOld(block.header())) {
+      latestBodies.put(block.hash(), block.body());
+    }
+    context.emit(new Effect.Store(block));
+  }
+
+  @Nullable Body takeLatestBody(Hash block) {
+    return latestBodies.remove(block);
+  }
+
+  void takeInEarlyBlocks() {
+    for (Block block : early.isEmpty() ? List.<Block>of() : List.copyOf(early.values())) {
+      if (consensus.statusOf(block.hash()) != BlockStatus.WAITING) {
+        early.remove(block.hash());
+        body(block);
+      }
+    }
+  }
+
+  /** The headers of an answer to {@code DownFrom}, as far as they are that chain, lowest first. */
+  static List<Header> chainDownFrom(Hash top, Blocks answer) {
+    List<Header> chain = new ArrayList<>();
+    Hash expected = top;
+    for (Blocks.Item item : answer.items()) {
+      if (!item.header().hash().equals(expected) || chain.size() == GetBlocks.MAX_COUNT) {
+        break;
+      }
+      chain.add(item.header());
+      expected = item.header().parentHash();
+    }
+    return chain.reversed();
+  }
+}

@@ -1,0 +1,108 @@
+package kestrel.consensus.net;
+
+import kestrel.codec.wire.Address;
+import kestrel.codec.BlockId;
+import kestrel.consensus.Event;
+import kestrel.crypto.Hash;
+import kestrel.codec.wire.Hello;
+import kestrel.crypto.Key;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import kestrel.consensus.PeerId;
+import kestrel.codec.Position;
+import java.util.Set;
+import kestrel.codec.wire.Status;
+import kestrel.codec.ValidatorSet;
+import static java.util.Objects.requireNonNull;
+
+/** One connection, and what is known of the node at its other end. */
+final class Peer {
+  /** Whether the node has room for the peer (N5). */
+  enum Standing {
+    GREETING,
+    ORDINARY,
+    /** In one of the places kept for validators. */
+    RESERVED,
+    /** About to be closed. */
+    LEAVING
+  }
+
+  private static final int TOKENS_PER_SECOND = 4000;
+  private static final int TOKEN_BURST = 40_000;
+  private static final BlockId NOWHERE = new BlockId(Hash.ZERO, 0);
+  private static final Status NO_STATUS = new Status(NOWHERE, NOWHERE, Position.ZERO);
+
+  final PeerId id;
+  final Key identity;
+  final @Nullable Address dialled;
+  final long connectedMillis;
+
+  /** A small number that no other open connection has, to stand for this one in bitmaps. */
+  final int seat;
+
+  /** About a token for each message and each KiB. A peer that runs out is flooding. */
+  final TokenBucket allowance;
+
+  final Set<Hash> knownBlocks = BoundedMap.newSet(64);
+
+  Standing standing = Standing.GREETING;
+  @Nullable Hello hello;
+  List<Key> provedKeys = List.of();
+  long heardMillis;
+  long closeMillis = Long.MAX_VALUE;
+  String closeReason = "";
+  private @Nullable Status status;
+
+  Peer(Event.Connected connection, int seat, long nowMillis) {
+    this.id = connection.peer();
+    this.identity = connection.identity();
+    this.dialled = connection.dialled();
+    this.seat = seat;
+    this.connectedMillis = nowMillis;
+    this.heardMillis = nowMillis;
+    this.allowance = new TokenBucket(TOKENS_PER_SECOND, TOKEN_BURST, nowMillis);
+  }
+
+  boolean hasStatus() {
+    return status != null;
+  }
+
+  Status status() {
+    return status == null ? NO_STATUS : status;
+  }
+
+  void setStatus(Status latest) {
+    status = latest;
+    knownBlocks.add(latest.head().hash());
+  }
+
+  boolean isAdmitted() {
+    return standing == Standing.ORDINARY || standing == Standing.RESERVED;
+  }
+
+  boolean isActive() {
+    return isAdmitted() && hasStatus();
+  }
+
+  boolean isMemberOf(ValidatorSet set) {
+    for (Key key : provedKeys) {
+      if (set.contains(key)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void spend(long tokens, long nowMillis) {
+    if (!allowance.take(tokens, nowMillis)) {
+      throw new Misbehaviour("it floods");
+    }
+  }
+
+  PeerSummary summary(ValidatorSet set) {
+    Hello greeting = requireNonNull(hello);
+    String address = dialled == null ? greeting.address() : dialled.toString();
+    return new PeerSummary(
+        id, identity, greeting.client(), address, dialled != null, isMemberOf(set), status());
+  }
+}

@@ -1,0 +1,92 @@
+package kestrel.consensus.net;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import kestrel.codec.ValidatorSet;
+
+/** Whom the node has places for (N5). */
+final class Room {
+  private final Context context;
+  private final NetworkSettings settings;
+  private long madeRoomInSlot = -1;
+
+  Room(Context context) {
+    this.context = context;
+    this.settings = context.settings;
+  }
+
+  int diallingTarget() {
+    return Math.max(1, settings.maxPeers() / 2);
+  }
+
+  /** The current and announced sets in which this node has a key. */
+  List<ValidatorSet> ownSets() {
+    return Stream.concat(Stream.of(context.currentSet()), context.consensus.announcedSets().stream())
+        .filter(set -> settings.proofs().stream().anyMatch(proof -> set.contains(proof.key())))
+        .distinct()
+        .toList();
+  }
+
+  boolean isStalled() {
+    long finalizedSlot = context.consensus.checkpoint().header().slot();
+    return context.params.slotAt(context.now()) >= finalizedSlot + Context.RETRY_SLOTS;
+  }
+
+  /** The place that there is for a newcomer, which is {@code LEAVING} if there is none. */
+  Peer.Standing placeFor(Peer newcomer) {
+    if (ownSets().stream().anyMatch(newcomer::isMemberOf) && hasReservedPlace(newcomer)) {
+      return Peer.Standing.RESERVED;
+    }
+    boolean dialled = newcomer.dialled != null;
+    int places = dialled ? diallingTarget() : settings.maxPeers() - diallingTarget();
+    boolean fits = ordinaryLike(newcomer).size() < places || (dialled && !settings.discovery());
+    return fits ? Peer.Standing.ORDINARY : Peer.Standing.LEAVING;
+  }
+
+  /** During a stall, at most once a slot: a random peer whose place the newcomer can have. */
+  @Nullable Peer victimFor(Peer newcomer) {
+    long slot = context.params.slotAt(context.now());
+    List<Peer> rivals = ordinaryLike(newcomer);
+    if (!isStalled() || slot == madeRoomInSlot || rivals.isEmpty()) {
+      return null;
+    }
+    madeRoomInSlot = slot;
+    return context.pick(rivals);
+  }
+
+  /** The peers in reserved places that no longer share a set with this node. */
+  List<Peer> formerFellows() {
+    List<ValidatorSet> sets = ownSets();
+    return reserved().stream().filter(peer -> sets.stream().noneMatch(peer::isMemberOf)).toList();
+  }
+
+  /** Members of the current set cannot fill the places that an announced one still needs. */
+  private boolean hasReservedPlace(Peer newcomer) {
+    List<Peer> reserved = reserved();
+    int wanted = settings.validatorPeers();
+    if (reserved.size() >= 3 * wanted) {
+      return false;
+    }
+    Predicate<ValidatorSet> isShort =
+        set -> reserved.stream().filter(peer -> peer.isMemberOf(set)).count() < wanted;
+    List<ValidatorSet> shortSets = ownSets().stream().filter(isShort).toList();
+    return reserved.size() < 2 * wanted
+        || shortSets.isEmpty()
+        || shortSets.stream().anyMatch(newcomer::isMemberOf);
+  }
+
+  private List<Peer> reserved() {
+    return context.connections.values().stream()
+        .filter(peer -> peer.standing == Peer.Standing.RESERVED)
+        .toList();
+  }
+
+  private List<Peer> ordinaryLike(Peer newcomer) {
+    return context.connections.values().stream()
+        .filter(peer -> peer.standing == Peer.Standing.ORDINARY)
+        .filter(peer -> (peer.dialled == null) == (newcomer.dialled == null))
+        .toList();
+  }
+}

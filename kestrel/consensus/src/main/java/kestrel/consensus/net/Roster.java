@@ -1,0 +1,229 @@
+package kestrel.consensus.net;
+
+import kestrel.codec.wire.Address;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import kestrel.consensus.Effect;
+import kestrel.consensus.Event;
+import kestrel.crypto.Hash;
+import kestrel.codec.wire.Hello;
+import kestrel.crypto.Key;
+import java.util.List;
+import java.util.Map;
+import kestrel.codec.wire.Peers;
+import kestrel.codec.wire.Status;
+import static java.util.Objects.requireNonNull;
+
+/** Opens, greets and closes connections (N1, N3, N5). */
+final class Roster {
+  private static final long GREETING_MILLIS = 10_000;
+  private static final long FAREWELL_MILLIS = 1000;
+  private static final long OLDER_CONNECTION_MILLIS = 5000;
+  private static final long BAN_MILLIS = 60_000;
+
+  private final Context context;
+  private final AddressBook book;
+  private final Room room;
+  private final Dialler dialler;
+  private final Timer timer;
+  private final Consumer<Peer> whenActive;
+  private final Consumer<Peer> whenGone;
+  private final BitSet seats = new BitSet();
+  private final Map<Key, Long> bannedUntilMillis = new BoundedMap<>(1024);
+
+  Roster(Context context, Consumer<Peer> whenActive, Consumer<Peer> whenGone) {
+    this.context = context;
+    this.book = new AddressBook(context);
+    this.room = new Room(context);
+    this.dialler = new Dialler(context, book, room);
+    this.timer = context.newTimer();
+    this.whenActive = whenActive;
+    this.whenGone = whenGone;
+  }
+
+  void connected(Event.Connected connection, Status status) {
+    Peer peer = new Peer(connection, seats.nextClearBit(0), context.now());
+    seats.set(peer.seat);
+    context.connections.put(peer.id, peer);
+    if (peer.dialled != null) {
+      book.reached(peer.dialled, peer.identity);
+    }
+    if (peer.identity.equals(context.settings.identity())) {
+      close(peer, "it is this node");
+    } else if (bannedUntilMillis.getOrDefault(peer.identity, Long.MIN_VALUE) > context.now()) {
+      close(peer, "it misbehaved a moment ago");
+    } else if (outlivesDuplicates(peer)) {
+      context.send(peer, hello(connection.local()));
+      context.send(peer, status);
+      timer.after(GREETING_MILLIS);
+    }
+  }
+
+  void dialFailed(Address address) {
+    dialler.failed(address);
+  }
+
+  void receive(Peer peer, Hello hello) {
+    Hash genesisHash = context.consensus.genesis().hash();
+    if (hello.version() != Hello.VERSION) {
+      throw new Misbehaviour("it speaks version " + hello.version());
+    }
+    if (!hello.genesisHash().equals(genesisHash)) {
+      throw new Misbehaviour("its genesis is " + hello.genesisHash());
+    }
+    peer.hello = hello;
+    if (hello.proofs().isEmpty()) {
+      greeted(peer, List.of());
+    } else {
+      context.emit(
+          new Effect.Verify(new Check.OfProofs(peer.id, hello.proofs(), genesisHash, peer.identity)));
+    }
+  }
+
+  /** The peer's Hello has been read, and these proofs in it are good. */
+  void greeted(Peer peer, List<Hello.Proof> proofs) {
+    peer.provedKeys = proofs.stream().map(Hello.Proof::key).toList();
+    Key hint =
+        peer.provedKeys.stream()
+            .min(Comparator.comparing(key -> !context.currentSet().contains(key)))
+            .orElse(null);
+    book.hear(requireNonNull(peer.hello).address(), peer.identity, hint);
+    if (peer.dialled != null) {
+      book.reached(peer.dialled, peer.identity).validator = hint;
+    }
+    if (peer.standing == Peer.Standing.GREETING) {
+      admit(peer);
+    }
+  }
+
+  void heardFirstStatus(Peer peer) {
+    activateIfReady(peer);
+  }
+
+  void receive(Peers peers) {
+    if (context.settings.discovery()) {
+      peers.entries().forEach(entry -> book.hear(entry.address(), null, entry.validator()));
+      dialler.reconsider();
+    }
+  }
+
+  void sendAddresses(Peer peer) {
+    context.send(peer, book.sample());
+  }
+
+  void setChanged() {
+    for (Peer peer : room.formerFellows()) {
+      peer.standing = room.placeFor(peer);
+      if (peer.standing == Peer.Standing.LEAVING) {
+        closeAfter(peer, FAREWELL_MILLIS, "its place was for a validator");
+      }
+    }
+    dialler.reconsider();
+  }
+
+  void punish(Peer peer, String reason) {
+    bannedUntilMillis.put(peer.identity, context.now() + BAN_MILLIS);
+    context.emit(new Effect.Disconnect(peer.id, reason, true));
+    remove(peer);
+  }
+
+  void remove(Peer peer) {
+    context.connections.remove(peer.id);
+    context.peersChanged();
+    seats.clear(peer.seat);
+    dialler.left(peer);
+    whenGone.accept(peer);
+  }
+
+  void advance() {
+    if (timer.fires()) {
+      List.copyOf(context.connections.values()).forEach(this::closeIfDue);
+    }
+    dialler.advance();
+  }
+
+  private Hello hello(Address local) {
+    NetworkSettings settings = context.settings;
+    Address address = settings.advertise() == null ? local : settings.advertise();
+    Hash genesisHash = context.consensus.genesis().hash();
+    return new Hello(
+        Hello.VERSION, genesisHash, settings.client(), address.toString(), settings.proofs());
+  }
+
+  /** N1: both ends come to keep the same one of two connections, without a word about it. */
+  private boolean outlivesDuplicates(Peer newer) {
+    boolean dialled = newer.dialled != null;
+    boolean isLower = context.settings.identity().compareTo(newer.identity) < 0;
+    for (Peer older : List.copyOf(context.connections.values())) {
+      if (older.id.equals(newer.id) || !older.identity.equals(newer.identity)) {
+        continue;
+      }
+      boolean sameDialler = dialled == (older.dialled != null);
+      if (!sameDialler && dialled != isLower) {
+        close(newer, "there is another connection");
+        return false;
+      }
+      if (sameDialler && !dialled && older.standing != Peer.Standing.LEAVING) {
+        closeAfter(older, OLDER_CONNECTION_MILLIS, "there is a newer connection");
+      } else {
+        close(older, "there is another connection");
+      }
+    }
+    return true;
+  }
+
+  private void admit(Peer peer) {
+    Peer.Standing place = room.placeFor(peer);
+    if (place == Peer.Standing.LEAVING) {
+      Peer victim = room.victimFor(peer);
+      if (victim == null) {
+        sendAddresses(peer);
+        closeAfter(peer, FAREWELL_MILLIS, "there is no room");
+        return;
+      }
+      close(victim, "finality has stalled, and a new peer may know more");
+      place = Peer.Standing.ORDINARY;
+    }
+    peer.standing = place;
+    dialler.admitted(peer);
+    activateIfReady(peer);
+  }
+
+  private void activateIfReady(Peer peer) {
+    if (peer.isActive()) {
+      context.peersChanged();
+      whenActive.accept(peer);
+    }
+  }
+
+  private void closeAfter(Peer peer, long millis, String reason) {
+    peer.standing = Peer.Standing.LEAVING;
+    peer.closeMillis = context.now() + millis;
+    peer.closeReason = reason;
+    context.peersChanged();
+    timer.at(peer.closeMillis);
+  }
+
+  private void closeIfDue(Peer peer) {
+    long dueMillis = peer.heardMillis + context.slots(5) + 10_000;
+    String reason = "it is silent";
+    if (peer.standing == Peer.Standing.LEAVING) {
+      dueMillis = peer.closeMillis;
+      reason = peer.closeReason;
+    } else if (!peer.isActive()) {
+      dueMillis = peer.connectedMillis + GREETING_MILLIS;
+      reason = "it did not finish its greeting";
+    }
+    if (context.now() >= dueMillis) {
+      close(peer, reason);
+    } else {
+      timer.at(dueMillis);
+    }
+  }
+
+  private void close(Peer peer, String reason) {
+    context.emit(new Effect.Disconnect(peer.id, reason, false));
+    remove(peer);
+  }
+}

@@ -1,0 +1,101 @@
+package kestrel.consensus.net;
+
+import java.util.ArrayList;
+import kestrel.codec.BlockId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import kestrel.consensus.PeerId;
+import java.util.SequencedSet;
+
+/** N6: the hunt for one header or body, from one peer at a time, the likeliest first. */
+final class Search {
+  /** Once every peer has failed, this many get another chance each slot. */
+  private static final int FORGIVEN_PER_SLOT = 4;
+
+  private final Context context;
+  private final Requests requests;
+  private final Timer timer;
+  private final SequencedSet<PeerId> tried = BoundedMap.newSet(256);
+  private long waitUntilMillis = Long.MIN_VALUE;
+  private long forgiveMillis;
+
+  Search(Context context, Requests requests, Timer timer) {
+    this.context = context;
+    this.requests = requests;
+    this.timer = timer;
+    this.forgiveMillis = context.now() + context.slots(1);
+  }
+
+  boolean isNew() {
+    return tried.isEmpty();
+  }
+
+  boolean isWaiting() {
+    return context.now() < waitUntilMillis;
+  }
+
+  /** The peer to ask now, if any. */
+  @Nullable Peer next(BlockId block) {
+    if (isWaiting()) {
+      timer.at(waitUntilMillis);
+      return null;
+    }
+    Peer peer = likeliest(block);
+    if (peer == null && context.now() >= forgiveMillis) {
+      forgiveMillis = context.now() + context.slots(1);
+      tried.removeIf(id -> !context.connections.containsKey(id));
+      for (int i = 0; i < FORGIVEN_PER_SLOT && !tried.isEmpty(); i++) {
+        tried.removeFirst();
+      }
+      peer = likeliest(block);
+    }
+    if (peer == null) {
+      timer.at(forgiveMillis);
+    }
+    return peer;
+  }
+
+  void waitFor(long millis) {
+    waitUntilMillis = context.now() + millis;
+    timer.at(waitUntilMillis);
+  }
+
+  void asked(Peer peer, long patienceMillis) {
+    tried.addLast(peer.id);
+    waitFor(patienceMillis);
+  }
+
+  /** The peer has answered without what was wanted. */
+  void failed(Peer peer) {
+    if (!tried.isEmpty() && tried.getLast().equals(peer.id)) {
+      waitFor(0);
+    }
+  }
+
+  /** The peer has just come to have the block, whatever it answered before. */
+  void forgive(Peer peer) {
+    tried.remove(peer.id);
+  }
+
+  private @Nullable Peer likeliest(BlockId block) {
+    List<Peer> best = new ArrayList<>();
+    int bestScore = -1;
+    for (Peer peer : context.peers()) {
+      if (tried.contains(peer.id) || !requests.canAsk(peer)) {
+        continue;
+      }
+      int score =
+          (peer.knownBlocks.contains(block.hash()) ? 4 : 0)
+              + (peer.status().head().number() >= block.number() ? 2 : 0)
+              + (requests.isPrompt(peer) ? 1 : 0);
+      if (score > bestScore) {
+        bestScore = score;
+        best.clear();
+      }
+      if (score == bestScore) {
+        best.add(peer);
+      }
+    }
+    return best.isEmpty() ? null : context.pick(best);
+  }
+}

@@ -1,0 +1,45 @@
+package kestrel.consensus.net;
+
+import kestrel.codec.Position;
+import kestrel.codec.wire.Status;
+
+/** Tells peers where the node stands, when that changes and once a slot (N3). */
+final class StatusBeacon {
+  /** A node that is catching up would otherwise send one for every block. */
+  private static final long CATCHING_UP_PACE_MILLIS = 100;
+
+  private final Context context;
+  private final Timer timer;
+  private Status sent;
+
+  StatusBeacon(Context context) {
+    this.context = context;
+    this.timer = context.newTimer();
+    this.sent = current();
+  }
+
+  Status current() {
+    Consensus consensus = context.consensus;
+    Position position = consensus.position();
+    return new Status(
+        consensus.head().id(),
+        consensus.checkpoint().header().id(),
+        context.settings.followsVotes() ? position : new Position(position.setId(), 0));
+  }
+
+  void advance() {
+    Status status = current();
+    if (!status.equals(sent)) {
+      boolean mayWait =
+          status.position().equals(sent.position()) && context.isOld(context.consensus.head());
+      timer.paced(mayWait ? CATCHING_UP_PACE_MILLIS : 0);
+    }
+    if (timer.fires()) {
+      sent = status;
+      for (Peer peer : context.connections.values()) {
+        context.send(peer, status);
+      }
+      timer.after(context.slots(1));
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package kestrel.consensus.net;
+
+/** The earliest moment at which a part has asked to run again. It starts due. */
+final class Timer {
+  private final Context context;
+  private long dueMillis = Long.MIN_VALUE;
+  private long firedMillis = Long.MIN_VALUE;
+
+  Timer(Context context) {
+    this.context = context;
+  }
+
+  void at(long millis) {
+    dueMillis = Math.min(dueMillis, millis);
+  }
+
+  void now() {
+    at(context.now());
+  }
+
+  void after(long millis) {
+    at(context.now() + millis);
+  }
+
+  /** At once after a quiet spell, and otherwise no more often than this. */
+  void paced(long intervalMillis) {
+    at(firedMillis + intervalMillis);
+  }
+
+  /** Whether the moment has come, in which case it is forgotten. */
+  boolean fires() {
+    if (context.now() < dueMillis) {
+      return false;
+    }
+    dueMillis = Long.MAX_VALUE;
+    firedMillis = context.now();
+    return true;
+  }
+
+  long dueMillis() {
+    return dueMillis;
+  }
+}

@@ -1,0 +1,158 @@
+package kestrel.consensus.net;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import kestrel.consensus.Effect;
+import kestrel.codec.wire.HaveTransactions;
+import java.util.LinkedHashMap;
+import java.util.List;
+import kestrel.consensus.PeerId;
+import java.util.SequencedMap;
+import kestrel.codec.Transaction;
+import kestrel.codec.wire.Transactions;
+import kestrel.codec.wire.WantTransactions;
+
+/** N9, inward: takes up offers, each from one peer at a time, and hands arrivals to the pool. */
+final class TransactionFetch {
+  private static final int MAX_WANTED_PER_PEER = 16_384;
+  private static final int MAX_WANTED = 4 * MAX_WANTED_PER_PEER;
+
+  /** What a peer may send that does not enter the pool, in transactions and KiB. */
+  private static final int REFUSALS_PER_SECOND = 500;
+
+  private static final int REFUSAL_BURST = 16_384;
+
+  private static final class Source {
+    final Peer peer;
+    final TokenBucket refusals;
+    int wanted;
+
+    Source(Peer peer, long nowMillis) {
+      this.peer = peer;
+      this.refusals = new TokenBucket(REFUSALS_PER_SECOND, REFUSAL_BURST, nowMillis);
+    }
+  }
+
+  /** {@code others} are the seats of the peers that have offered it and not been asked. */
+  private record Wanted(Source asked, long dueMillis, BitSet others) {}
+
+  private final Context context;
+  private final RecentTransactions recent;
+  private final Timer timer;
+  private final SequencedMap<PeerId, Source> sources = new LinkedHashMap<>();
+  private final SequencedMap<Long, Wanted> wanted = new LinkedHashMap<>();
+
+  TransactionFetch(Context context, RecentTransactions recent) {
+    this.context = context;
+    this.recent = recent;
+    this.timer = context.newTimer();
+  }
+
+  void receive(Peer peer, HaveTransactions offer) {
+    recent.forgetUnpooledBefore(context.now() - context.slots(2));
+    Source source = sourceOf(peer);
+    List<Long> asking = new ArrayList<>();
+    for (long shortId : offer.shortIds()) {
+      RecentTransactions.Entry entry = recent.find(shortId);
+      Wanted earlier = wanted.get(shortId);
+      if (entry != null) {
+        entry.holders.set(peer.seat);
+      } else if (earlier != null) {
+        earlier.others.set(peer.seat);
+      } else if (source.wanted < MAX_WANTED_PER_PEER && wanted.size() < MAX_WANTED) {
+        want(shortId, source, new BitSet());
+        asking.add(shortId);
+      }
+    }
+    ask(peer, asking);
+  }
+
+  void receive(Peer peer, Transactions message) {
+    recent.forgetUnpooledBefore(context.now() - context.slots(2));
+    Source source = sourceOf(peer);
+    List<Transaction> admitting = new ArrayList<>();
+    for (Transaction transaction : message.transactions()) {
+      RecentTransactions.Entry entry = recent.find(transaction.shortId());
+      if (entry == null && source.refusals.take(cost(transaction), context.now())) {
+        entry = recent.arrive(transaction, context.now());
+        entry.source = peer.id;
+        entry.holders.or(unwant(transaction.shortId()));
+        admitting.add(transaction);
+      }
+      if (entry != null) {
+        entry.holders.set(peer.seat);
+      }
+    }
+    if (!admitting.isEmpty()) {
+      context.emit(new Effect.Admit(admitting));
+    }
+  }
+
+  /** A transaction is paid for on arrival, and the price comes back if the pool takes it. */
+  void pooled(RecentTransactions.Entry entry) {
+    entry.holders.or(unwant(entry.transaction.shortId()));
+    Source source = sources.get(entry.source);
+    if (source != null) {
+      source.refusals.refund(cost(entry.transaction));
+    }
+    entry.source = null;
+  }
+
+  void forget(Peer peer) {
+    sources.remove(peer.id);
+  }
+
+  void advance() {
+    if (!timer.fires()) {
+      return;
+    }
+    SequencedMap<Source, List<Long>> asking = new LinkedHashMap<>();
+    while (!wanted.isEmpty() && wanted.firstEntry().getValue().dueMillis <= context.now()) {
+      long shortId = wanted.firstEntry().getKey();
+      BitSet others = unwant(shortId);
+      List<Source> choices =
+          sources.values().stream().filter(source -> others.get(source.peer.seat)).toList();
+      if (!choices.isEmpty()) {
+        Source next = context.pick(choices);
+        others.clear(next.peer.seat);
+        want(shortId, next, others);
+        asking.computeIfAbsent(next, _ -> new ArrayList<>()).add(shortId);
+      }
+    }
+    asking.forEach((source, shortIds) -> ask(source.peer, shortIds));
+    if (!wanted.isEmpty()) {
+      timer.at(wanted.firstEntry().getValue().dueMillis);
+    }
+  }
+
+  private void want(long shortId, Source source, BitSet others) {
+    long dueMillis = context.now() + 2 * context.patienceMillis();
+    wanted.put(shortId, new Wanted(source, dueMillis, others));
+    source.wanted++;
+    timer.at(dueMillis);
+  }
+
+  /** Returns the seats of the other peers that offered it. */
+  private BitSet unwant(long shortId) {
+    Wanted was = wanted.remove(shortId);
+    if (was == null) {
+      return new BitSet(0);
+    }
+    was.asked.wanted--;
+    return was.others;
+  }
+
+  private void ask(Peer peer, List<Long> shortIds) {
+    for (List<Long> batch : Batches.of(shortIds, Transactions.MAX_COUNT)) {
+      context.send(peer, new WantTransactions(batch));
+    }
+  }
+
+  private Source sourceOf(Peer peer) {
+    return sources.computeIfAbsent(peer.id, _ -> new Source(peer, context.now()));
+  }
+
+  private static long cost(Transaction transaction) {
+    return 1 + transaction.encodedLength() / 1024;
+  }
+}

@@ -1,0 +1,131 @@
+package kestrel.consensus.net;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import kestrel.codec.wire.HaveTransactions;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import kestrel.consensus.PeerId;
+import java.util.function.Predicate;
+import kestrel.codec.Transaction;
+import kestrel.codec.wire.Transactions;
+import kestrel.codec.wire.WantTransactions;
+
+/** N9, outward: offers the pool's transactions, and sends those of the node's own clients whole. */
+final class TransactionGossip {
+  private static final int MESSAGE_BYTES = 256 << 10;
+
+  /** What one peer may be sent: well within what it may send without flooding. */
+  private static final int KIB_PER_SECOND = 2000;
+
+  private static final int KIB_BURST = 8000;
+
+  private final Context context;
+  private final RecentTransactions recent;
+  private final Timer offerTimer;
+  private final Timer pushTimer;
+  private final Timer repeatTimer;
+  private final List<RecentTransactions.Entry> unoffered = new ArrayList<>();
+  private final List<RecentTransactions.Entry> unpushed = new ArrayList<>();
+  private final Map<PeerId, TokenBucket> allowances = new HashMap<>();
+
+  TransactionGossip(Context context, RecentTransactions recent) {
+    this.context = context;
+    this.recent = recent;
+    this.offerTimer = context.newTimer();
+    this.pushTimer = context.newTimer();
+    this.repeatTimer = context.newTimer();
+  }
+
+  void pooled(RecentTransactions.Entry entry, boolean local) {
+    long paceMillis = Math.clamp(context.params.gossipMillis() / 10, 20, 100);
+    if (local) {
+      unpushed.add(entry);
+      pushTimer.paced(paceMillis / 2);
+    } else {
+      unoffered.add(entry);
+      offerTimer.paced(paceMillis);
+    }
+  }
+
+  void offerPool(Peer peer) {
+    offer(peer, recent.allPooled(), _ -> true);
+  }
+
+  void receive(Peer peer, WantTransactions want) {
+    send(peer, want.shortIds().stream().map(recent::find).filter(Objects::nonNull).toList());
+  }
+
+  void forget(Peer peer) {
+    allowances.remove(peer.id);
+  }
+
+  void advance() {
+    if (pushTimer.fires()) {
+      for (Peer peer : context.peers()) {
+        send(peer, unpushed.stream().filter(entry -> !entry.holders.get(peer.seat)).toList());
+      }
+      unpushed.clear();
+    }
+    if (offerTimer.fires()) {
+      for (Peer peer : context.peers()) {
+        offer(peer, unoffered, entry -> !entry.holders.get(peer.seat));
+      }
+      unoffered.clear();
+    }
+    if (repeatTimer.fires()) {
+      recent.forgetUnpooledBefore(context.now() - context.slots(2));
+      long staleMillis = context.now() - context.slots(2);
+      for (Peer peer : context.peers()) {
+        offer(peer, recent.allPooled(), entry -> entry.sinceMillis <= staleMillis);
+      }
+      repeatTimer.after(context.slots(Context.RETRY_SLOTS));
+    }
+  }
+
+  private void offer(
+      Peer peer,
+      Collection<RecentTransactions.Entry> entries,
+      Predicate<RecentTransactions.Entry> suits) {
+    List<Long> shortIds = new ArrayList<>();
+    for (RecentTransactions.Entry entry : entries) {
+      if (suits.test(entry)) {
+        shortIds.add(entry.transaction.shortId());
+      }
+    }
+    for (List<Long> batch : Batches.of(shortIds, Transactions.MAX_COUNT)) {
+      if (mayBeSent(peer, batch.size() * Long.BYTES)) {
+        context.send(peer, new HaveTransactions(batch));
+      }
+    }
+  }
+
+  private void send(Peer peer, List<RecentTransactions.Entry> entries) {
+    int from = 0;
+    while (from < entries.size()) {
+      int to = from;
+      long bytes = 0;
+      while (to < entries.size() && to - from < Transactions.MAX_COUNT && bytes < MESSAGE_BYTES) {
+        bytes += entries.get(to++).transaction.encodedLength();
+      }
+      if (!mayBeSent(peer, bytes)) {
+        return;
+      }
+      List<Transaction> batch = new ArrayList<>();
+      for (RecentTransactions.Entry entry : entries.subList(from, to)) {
+        entry.holders.set(peer.seat);
+        batch.add(entry.transaction);
+      }
+      context.send(peer, new Transactions(batch));
+      from = to;
+    }
+  }
+
+  private boolean mayBeSent(Peer peer, long bytes) {
+    return allowances
+        .computeIfAbsent(peer.id, _ -> new TokenBucket(KIB_PER_SECOND, KIB_BURST, context.now()))
+        .take(1 + bytes / 1024, context.now());
+  }
+}

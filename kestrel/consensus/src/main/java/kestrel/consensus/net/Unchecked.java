@@ -1,0 +1,86 @@
+package kestrel.consensus.net;
+
+import java.util.ArrayList;
+import kestrel.consensus.Effect;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.Map;
+import kestrel.consensus.PeerId;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import kestrel.codec.ValidatorSet;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * Votes or heartbeats whose signatures are being checked. Each is checked once, however many peers
+ * send it meanwhile. Those peers are remembered, because a check stops at a bad signature, and they
+ * will not send again what came after it.
+ */
+final class Unchecked<T> {
+  /** Twice what a peer can honestly send at once: three rounds of the largest set. */
+  private static final int MAX_PER_PEER = 12 * ValidatorSet.MAX_MEMBERS;
+
+  private static final int MAX_IN_ALL = 4 * MAX_PER_PEER;
+
+  /** Small enough that one large message is shared among the threads that check. */
+  private static final int BATCH = 64;
+
+  private final Context context;
+  private final BiFunction<PeerId, List<T>, Check> newCheck;
+  private final Map<T, SequencedSet<PeerId>> senders = new HashMap<>();
+  private final Map<PeerId, Integer> counts = new HashMap<>();
+
+  Unchecked(Context context, BiFunction<PeerId, List<T>, Check> newCheck) {
+    this.context = context;
+    this.newCheck = newCheck;
+  }
+
+  void offer(PeerId sender, List<T> items) {
+    if (counts.getOrDefault(sender, 0) > MAX_PER_PEER || senders.size() > MAX_IN_ALL) {
+      return;
+    }
+    List<T> unseen = new ArrayList<>();
+    for (T item : items) {
+      SequencedSet<PeerId> itsSenders = senders.computeIfAbsent(item, _ -> new LinkedHashSet<>());
+      if (itsSenders.isEmpty()) {
+        unseen.add(item);
+      }
+      itsSenders.add(sender);
+    }
+    check(sender, unseen);
+  }
+
+  /** Returns the good ones. */
+  List<T> checked(PeerId sender, List<T> items, int good) {
+    counts.merge(sender, -items.size(), (held, less) -> held + less == 0 ? null : held + less);
+    items.subList(0, Math.min(good + 1, items.size())).forEach(senders::remove);
+    if (good < items.size()) {
+      checkAsOthers(sender, items.subList(good + 1, items.size()));
+    }
+    return items.subList(0, good);
+  }
+
+  private void checkAsOthers(PeerId forger, List<T> skipped) {
+    SequencedMap<PeerId, List<T>> bySender = new LinkedHashMap<>();
+    for (T item : skipped) {
+      SequencedSet<PeerId> others = requireNonNull(senders.get(item));
+      others.remove(forger);
+      if (others.isEmpty()) {
+        senders.remove(item);
+      } else {
+        bySender.computeIfAbsent(others.getFirst(), _ -> new ArrayList<>()).add(item);
+      }
+    }
+    bySender.forEach(this::check);
+  }
+
+  private void check(PeerId sender, List<T> items) {
+    for (List<T> batch : Batches.of(items, BATCH)) {
+      counts.merge(sender, batch.size(), Integer::sum);
+      context.emit(new Effect.Verify(newCheck.apply(sender, batch)));
+    }
+  }
+}
