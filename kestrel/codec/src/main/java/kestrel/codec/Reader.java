@@ -14,9 +14,16 @@ import org.jspecify.annotations.Nullable;
 public final class Reader {
   private final byte[] source;
   private int position;
+  private long spareListItems;
 
   public Reader(byte[] source) {
+    this(source, Long.MAX_VALUE);
+  }
+
+  /** For bytes from a stranger: a one-byte item can take a hundred in memory once it is decoded. */
+  public Reader(byte[] source, long maxListItems) {
     this.source = source;
+    this.spareListItems = maxListItems;
   }
 
   /** Reads one value that must take up all the bytes. */
@@ -147,6 +154,10 @@ public final class Reader {
 
   public <T> List<T> list(int maxCount, Function<Reader, T> read) {
     int count = count(maxCount);
+    spareListItems -= count;
+    if (spareListItems < 0) {
+      throw new DecodeException("the lists have too many items in all");
+    }
     // The count is only a claim until the items have been read.
     List<T> items = new ArrayList<>(Math.min(count, 4096));
     for (int i = 0; i < count; i++) {

@@ -1,17 +1,18 @@
 package kestrel.consensus;
 
-import kestrel.codec.Block;
-import kestrel.codec.Body;
-import kestrel.consensus.net.BoundedMap;
-import kestrel.crypto.Hash;
-import kestrel.codec.Header;
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
+import kestrel.codec.Block;
+import kestrel.codec.Body;
+import kestrel.codec.Header;
+import kestrel.consensus.net.BoundedMap;
 import kestrel.consensus.net.NetworkSettings;
 import kestrel.consensus.net.PeerSummary;
 import kestrel.consensus.net.Protocol;
-import java.util.random.RandomGenerator;
-import static java.util.Objects.requireNonNull;
+import kestrel.crypto.Hash;
 
 /**
  * A whole node, less its sockets, disks, threads and clock: events go in, and effects come out.
@@ -26,6 +27,8 @@ public final class Engine {
 
   /** The bodies that this node has built, by root, until their headers are sealed. */
   private final Map<Hash, Body> built = new BoundedMap<>(2);
+
+  private boolean hasStarted;
 
   public Engine(Start start, NetworkSettings settings, RandomGenerator random) {
     this.consensus = new Consensus(start, Limits.NODE);
@@ -42,7 +45,8 @@ public final class Engine {
 
   public List<Effect> handle(Event event, long nowMillis) {
     protocol.begin(nowMillis);
-    if (nowMillis >= consensus.wakeMillis()) {
+    if (!hasStarted || nowMillis >= consensus.wakeMillis()) {
+      hasStarted = true;
       protocol.settle();
     }
     consensus.tick(nowMillis);

@@ -19,8 +19,14 @@ public sealed interface Message extends Encodable
         Request,
         Answer {
 
+  /** More than an honest message has, in all its lists together. To send more is flooding (N4). */
+  int MAX_LIST_ITEMS = 1 << 19;
+
   static Message decode(byte[] bytes) {
-    return Reader.decode(bytes, in -> Tag.of(in.u8()).readFields(in));
+    Reader in = new Reader(bytes, MAX_LIST_ITEMS);
+    Message message = Tag.of(in.u8()).readFields(in);
+    in.expectEnd();
+    return message;
   }
 
   Tag tag();

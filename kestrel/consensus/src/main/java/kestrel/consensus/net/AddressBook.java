@@ -1,14 +1,14 @@
 package kestrel.consensus.net;
 
-import kestrel.codec.wire.Address;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import kestrel.crypto.Key;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import kestrel.codec.wire.Address;
 import kestrel.codec.wire.Peers;
+import kestrel.crypto.Key;
+import org.jspecify.annotations.Nullable;
 
 /** The addresses that the node has heard of, those that failed included (N5). */
 final class AddressBook {

@@ -1,18 +1,19 @@
 package kestrel.consensus.net;
 
 import java.util.ArrayList;
-import kestrel.codec.Block;
-import kestrel.codec.BlockId;
-import kestrel.codec.wire.Blocks;
-import kestrel.codec.Body;
-import kestrel.codec.wire.GetBlocks;
-import kestrel.crypto.Hash;
 import java.util.HashMap;
 import java.util.HashSet;
-import kestrel.codec.Header;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import kestrel.codec.Block;
+import kestrel.codec.BlockId;
+import kestrel.codec.Body;
+import kestrel.codec.Header;
+import kestrel.codec.wire.Blocks;
+import kestrel.codec.wire.GetBlocks;
+import kestrel.consensus.Consensus;
+import kestrel.crypto.Hash;
 
 /** N6: fetches by hash the headers and bodies that consensus says it lacks. */
 final class BlockFetch {
@@ -90,8 +91,7 @@ final class BlockFetch {
             search.failed(peer);
           } else {
             peer.knownBlocks.add(block.hash());
-            // Highest first, so that each is known to be needed when it arrives (F10).
-            intake.headers(chain.reversed());
+            chain.forEach(consensus::header);
           }
         });
   }
@@ -101,8 +101,8 @@ final class BlockFetch {
     long horizon = head - head % BODIES_PER_REQUEST + BODY_LOOKAHEAD;
     List<Header> missing = new ArrayList<>();
     Map<Hash, Header> children = new HashMap<>();
-    for (Header header : consensus.missingBodies(MAX_SEARCHES)) {
-      if (header.number() > horizon) {
+    for (Header header : consensus.missingBodies(Integer.MAX_VALUE)) {
+      if (header.number() > horizon || missing.size() == MAX_SEARCHES) {
         continue;
       }
       if (header.bodyRoot().equals(EMPTY_ROOT)) {
@@ -146,7 +146,8 @@ final class BlockFetch {
 
   private void takeBodies(Peer peer, List<Header> run, Blocks answer) {
     boolean helped = false;
-    for (Blocks.Item item : answer.items().subList(0, Math.min(run.size(), answer.items().size()))) {
+    for (Blocks.Item item :
+        answer.items().subList(0, Math.min(run.size(), answer.items().size()))) {
       helped |= item.body() != null && intake.body(new Block(item.header(), item.body()));
     }
     for (Header header : run) {

@@ -1,17 +1,17 @@
 package kestrel.consensus.net;
 
-import kestrel.codec.wire.Announce;
 import java.util.ArrayList;
-import kestrel.codec.Block;
-import kestrel.consensus.BlockStatus;
-import kestrel.codec.Body;
-import kestrel.codec.wire.GetMissing;
-import kestrel.codec.Header;
-import kestrel.codec.wire.Lane;
 import java.util.List;
-import kestrel.codec.wire.Missing;
-import org.jspecify.annotations.Nullable;
+import kestrel.codec.Block;
+import kestrel.codec.Body;
+import kestrel.codec.Header;
 import kestrel.codec.Transaction;
+import kestrel.codec.wire.Announce;
+import kestrel.codec.wire.GetMissing;
+import kestrel.codec.wire.Lane;
+import kestrel.codec.wire.Missing;
+import kestrel.consensus.BlockStatus;
+import org.jspecify.annotations.Nullable;
 
 /** N6: announces new blocks in short, and rebuilds the ones that are announced. */
 final class BlockRelay {
@@ -60,7 +60,8 @@ final class BlockRelay {
     for (Peer peer : context.peers()) {
       if (!peer.knownBlocks.contains(header.hash())) {
         context.send(
-            peer, new Announce(header, body == null ? null : entriesFor(peer, header, body, pooled)));
+            peer,
+            new Announce(header, body == null ? null : entriesFor(peer, header, body, pooled)));
       }
     }
   }
@@ -91,7 +92,10 @@ final class BlockRelay {
   private @Nullable List<Announce.Entry> entriesFor(
       Peer peer, Header header, Body body, List<RecentTransactions.@Nullable Entry> pooled) {
     long spare =
-        Lane.URGENT.maxMessageBytes() - header.encode().length - 8L - body.size() * (long) SHORT_ENTRY_BYTES;
+        Lane.URGENT.maxMessageBytes()
+            - header.encode().length
+            - 8L
+            - body.size() * (long) SHORT_ENTRY_BYTES;
     if (spare < 0) {
       return null;
     }

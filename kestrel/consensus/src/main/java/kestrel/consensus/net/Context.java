@@ -1,19 +1,22 @@
 package kestrel.consensus.net;
 
 import java.util.ArrayList;
-import kestrel.consensus.Effect;
-import kestrel.codec.Header;
 import java.util.LinkedHashMap;
 import java.util.List;
-import kestrel.codec.wire.Message;
-import org.jspecify.annotations.Nullable;
-import kestrel.codec.Params;
-import kestrel.consensus.PeerId;
-import java.util.random.RandomGenerator;
 import java.util.SequencedMap;
+import java.util.random.RandomGenerator;
+import kestrel.codec.Header;
+import kestrel.codec.Params;
 import kestrel.codec.ValidatorSet;
+import kestrel.codec.wire.Message;
+import kestrel.consensus.Consensus;
+import kestrel.consensus.Effect;
+import kestrel.consensus.PeerId;
+import org.jspecify.annotations.Nullable;
 
-/** What all the parts share: consensus, the peers, the time, and the effects of the current event. */
+/**
+ * What all the parts share: consensus, the peers, the time, and the effects of the current event.
+ */
 final class Context {
   /** N5, N7 and N9 each try again after this many slots. */
   static final int RETRY_SLOTS = 5;

@@ -1,17 +1,17 @@
 package kestrel.consensus.net;
 
-import kestrel.codec.wire.Address;
 import java.util.ArrayList;
-import kestrel.consensus.Effect;
-import kestrel.codec.wire.GetPeers;
 import java.util.HashSet;
-import kestrel.crypto.Key;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Predicate;
 import kestrel.codec.ValidatorSet;
+import kestrel.codec.wire.Address;
+import kestrel.codec.wire.GetPeers;
+import kestrel.consensus.Effect;
+import kestrel.crypto.Key;
 
 /** Decides whom to dial, and when to ask for more addresses (N5). */
 final class Dialler {
@@ -104,7 +104,8 @@ final class Dialler {
             - count(peer -> peer.isMemberOf(set))
             - dialling.values().stream().filter(isHinted).count();
     // Hints can be missing or wrong, so failing those, it looks behind one untried address.
-    return dialUpTo(shortfall, isHinted) && dialUpTo(dialling.isEmpty() ? 1 : 0, entry -> !entry.isProved);
+    return dialUpTo(shortfall, isHinted)
+        && dialUpTo(dialling.isEmpty() ? 1 : 0, entry -> !entry.isProved);
   }
 
   /** Returns whether there were too few addresses to dial. */

@@ -1,17 +1,17 @@
 package kestrel.consensus.net;
 
 import java.util.ArrayList;
-import kestrel.codec.BlockId;
-import kestrel.consensus.BlockStatus;
-import kestrel.codec.wire.Blocks;
-import kestrel.codec.wire.GetBlocks;
-import kestrel.crypto.Hash;
 import java.util.HashMap;
-import kestrel.codec.Header;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import kestrel.codec.BlockId;
+import kestrel.codec.Header;
+import kestrel.codec.wire.Blocks;
+import kestrel.codec.wire.GetBlocks;
+import kestrel.consensus.BlockStatus;
 import kestrel.consensus.PeerId;
+import kestrel.crypto.Hash;
+import org.jspecify.annotations.Nullable;
 
 /**
  * N6: follows each peer's chain to its head. A head near the tip is fetched downward. Otherwise the

@@ -2,14 +2,14 @@ package kestrel.consensus.net;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import kestrel.crypto.Hash;
 import java.util.HashMap;
-import kestrel.codec.Heartbeat;
-import kestrel.codec.wire.Heartbeats;
-import kestrel.crypto.Key;
 import java.util.List;
 import java.util.Map;
+import kestrel.codec.Heartbeat;
+import kestrel.codec.wire.Heartbeats;
 import kestrel.consensus.PeerId;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
 
 /** N8: sends each follower the held heartbeats that it is not known to have. */
 final class HeartbeatGossip {

@@ -1,18 +1,19 @@
 package kestrel.consensus.net;
 
 import java.util.ArrayList;
-import kestrel.codec.Block;
-import kestrel.consensus.BlockStatus;
-import kestrel.codec.wire.Blocks;
-import kestrel.codec.Body;
-import kestrel.consensus.Effect;
-import kestrel.codec.wire.GetBlocks;
-import kestrel.crypto.Hash;
-import kestrel.codec.Header;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.SequencedMap;
+import kestrel.codec.Block;
+import kestrel.codec.Body;
+import kestrel.codec.Header;
+import kestrel.codec.wire.Blocks;
+import kestrel.codec.wire.GetBlocks;
+import kestrel.consensus.BlockStatus;
+import kestrel.consensus.Consensus;
+import kestrel.consensus.Effect;
+import kestrel.crypto.Hash;
+import org.jspecify.annotations.Nullable;
 
 /** Gives consensus the headers and bodies that arrive, by whatever way. */
 final class Intake {
@@ -55,17 +56,24 @@ final class Intake {
 
   /** Whether consensus could decide about this header without fetching its parent first. */
   boolean connects(Header header) {
-    return header.number() <= context.finalizedNumber() + 1
-        || consensus.statusOf(header.parentHash()) != BlockStatus.UNKNOWN;
+    if (header.number() <= context.finalizedNumber() + 1) {
+      return true;
+    }
+    Header parent = consensus.findHeader(header.parentHash());
+    return parent != null
+        && (consensus.statusOf(parent.hash()) != BlockStatus.WAITING
+            || consensus.statusOf(parent.parentHash()).isPlaced());
   }
 
-  /** Takes headers of one chain, lowest first. */
+  /** Takes a chain, lowest first, up to the first bad header, so that junk never waits (B4). */
   void headers(List<Header> chain) {
-    chain.forEach(consensus::header);
-    context.settle();
-    long tipNumber = tipNumber();
     for (Header header : chain) {
-      if (header.number() > tipNumber && consensus.statusOf(header.hash()).isPlaced()) {
+      if (!connects(header)) {
+        return;
+      }
+      consensus.header(header);
+      context.settle();
+      if (header.number() > tipNumber() && consensus.statusOf(header.hash()).isPlaced()) {
         highest = header;
       }
     }
@@ -73,7 +81,8 @@ final class Intake {
 
   boolean wantsBody(Hash block) {
     BlockStatus status = consensus.statusOf(block);
-    return status == BlockStatus.HEADER || (status == BlockStatus.WAITING && !early.containsKey(block));
+    return status == BlockStatus.HEADER
+        || (status == BlockStatus.WAITING && !early.containsKey(block));
   }
 
   /** Returns whether the body was the block's, and was wanted. */

@@ -1,25 +1,27 @@
 package kestrel.consensus.net;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import kestrel.codec.wire.Blocks;
 import java.util.Comparator;
-import kestrel.consensus.Effect;
-import kestrel.codec.wire.GetJustifications;
-import kestrel.crypto.Hash;
 import java.util.HashMap;
-import kestrel.codec.Header;
 import java.util.Iterator;
-import kestrel.codec.Justification;
-import kestrel.codec.wire.Justifications;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import kestrel.consensus.PeerId;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import kestrel.consensus.ValidJustification;
+import kestrel.codec.Header;
+import kestrel.codec.Justification;
 import kestrel.codec.ValidatorSet;
-import static java.util.Objects.requireNonNull;
+import kestrel.codec.wire.Blocks;
+import kestrel.codec.wire.GetJustifications;
+import kestrel.codec.wire.Justifications;
+import kestrel.consensus.Consensus;
+import kestrel.consensus.Effect;
+import kestrel.consensus.PeerId;
+import kestrel.consensus.ValidJustification;
+import kestrel.crypto.Hash;
+import org.jspecify.annotations.Nullable;
 
 /**
  * N10: gets the justifications that peers have and this node lacks. Each is held unchecked until
@@ -91,7 +93,7 @@ final class JustificationSync {
       }
       proved.put(number, valid);
       provedNumber = Math.max(provedNumber, number);
-      consensus.want(valid.justification().target());
+
       askMillis.clear();
     }
   }
@@ -157,6 +159,8 @@ final class JustificationSync {
         if (requireNonNull(consensus.findHeader(target)).announcement() != null) {
           endedSetId = valid.setId();
         }
+      } else {
+        consensus.want(valid.justification().target());
       }
     }
   }
@@ -168,7 +172,8 @@ final class JustificationSync {
         askMillis.remove(peer.id);
         continue;
       }
-      long millis = Math.max(waitUntilMillis, askMillis.computeIfAbsent(peer.id, _ -> firstAskMillis(peer)));
+      long millis =
+          Math.max(waitUntilMillis, askMillis.computeIfAbsent(peer.id, _ -> firstAskMillis(peer)));
       if (millis > context.now()) {
         timer.at(millis);
       } else if (requests.canAsk(peer)) {

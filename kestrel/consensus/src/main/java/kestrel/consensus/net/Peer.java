@@ -1,19 +1,20 @@
 package kestrel.consensus.net;
 
-import kestrel.codec.wire.Address;
-import kestrel.codec.BlockId;
-import kestrel.consensus.Event;
-import kestrel.crypto.Hash;
-import kestrel.codec.wire.Hello;
-import kestrel.crypto.Key;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import kestrel.consensus.PeerId;
-import kestrel.codec.Position;
-import java.util.Set;
-import kestrel.codec.wire.Status;
-import kestrel.codec.ValidatorSet;
 import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Set;
+import kestrel.codec.BlockId;
+import kestrel.codec.Position;
+import kestrel.codec.ValidatorSet;
+import kestrel.codec.wire.Address;
+import kestrel.codec.wire.Hello;
+import kestrel.codec.wire.Status;
+import kestrel.consensus.Event;
+import kestrel.consensus.PeerId;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import org.jspecify.annotations.Nullable;
 
 /** One connection, and what is known of the node at its other end. */
 final class Peer {

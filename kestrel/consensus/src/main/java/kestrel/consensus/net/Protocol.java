@@ -1,34 +1,36 @@
 package kestrel.consensus.net;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import kestrel.codec.Block;
+import kestrel.codec.Header;
+import kestrel.codec.Position;
+import kestrel.codec.Transaction;
+import kestrel.codec.Vote;
 import kestrel.codec.wire.Address;
 import kestrel.codec.wire.Announce;
 import kestrel.codec.wire.Answer;
-import kestrel.codec.Block;
-import kestrel.consensus.BlockStatus;
-import kestrel.consensus.Checkpoint;
-import java.util.function.Consumer;
-import kestrel.consensus.Effect;
-import kestrel.consensus.Event;
 import kestrel.codec.wire.GetPeers;
 import kestrel.codec.wire.HaveTransactions;
-import kestrel.codec.Header;
 import kestrel.codec.wire.Heartbeats;
 import kestrel.codec.wire.Hello;
-import java.util.List;
 import kestrel.codec.wire.Message;
-import kestrel.consensus.News;
-import kestrel.consensus.PeerId;
 import kestrel.codec.wire.Peers;
-import kestrel.codec.Position;
-import java.util.random.RandomGenerator;
 import kestrel.codec.wire.Request;
 import kestrel.codec.wire.Status;
-import kestrel.codec.Transaction;
 import kestrel.codec.wire.Transactions;
-import kestrel.codec.Vote;
 import kestrel.codec.wire.Votes;
 import kestrel.codec.wire.WantTransactions;
-import static java.util.Objects.requireNonNull;
+import kestrel.consensus.BlockStatus;
+import kestrel.consensus.Checkpoint;
+import kestrel.consensus.Consensus;
+import kestrel.consensus.Effect;
+import kestrel.consensus.Event;
+import kestrel.consensus.News;
+import kestrel.consensus.PeerId;
 
 /** The wire protocol as one state machine: it hands each event to the part that it concerns. */
 public final class Protocol {
@@ -229,7 +231,7 @@ public final class Protocol {
     switch (news) {
       case News.VoteHeld(Vote vote, boolean own) -> {
         votes.held(own);
-        if (consensus.statusOf(vote.ballot().target().hash()) == BlockStatus.UNKNOWN) {
+        if (consensus.statusOf(vote.ballot().target().hash()).compareTo(BlockStatus.WHOLE) < 0) {
           sync.lookAgain();
         }
       }

@@ -3,10 +3,10 @@ package kestrel.consensus.net;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import org.jspecify.annotations.Nullable;
-import kestrel.consensus.PeerId;
 import java.util.SequencedMap;
 import kestrel.codec.Transaction;
+import kestrel.consensus.PeerId;
+import org.jspecify.annotations.Nullable;
 
 /** The transactions that are pooled or have lately been seen, by short id, and who has each. */
 final class RecentTransactions {
@@ -101,7 +101,8 @@ final class RecentTransactions {
 
   /** What the pool refused may pass later, so it must be forgotten before it is offered again. */
   void forgetUnpooledBefore(long millis) {
-    while (!others.entries.isEmpty() && others.entries.firstEntry().getValue().sinceMillis < millis) {
+    while (!others.entries.isEmpty()
+        && others.entries.firstEntry().getValue().sinceMillis < millis) {
       others.remove(others.entries.firstEntry().getKey());
     }
   }

@@ -1,14 +1,14 @@
 package kestrel.consensus.net;
 
-import kestrel.codec.wire.Answer;
-import java.util.function.Consumer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.function.LongFunction;
 import java.util.Map;
-import kestrel.consensus.PeerId;
-import kestrel.codec.wire.Request;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import kestrel.codec.wire.Answer;
+import kestrel.codec.wire.Request;
+import kestrel.consensus.PeerId;
 
 /**
  * The node's requests that await answers (N10). Nobody is told of a timeout: whoever asked has long
@@ -50,7 +50,8 @@ final class Requests {
     Request request = withId.apply(lastId);
     Consumer<Answer> typed =
         answer ->
-            whenAnswered.accept(type.cast(type.isInstance(answer) ? answer : request.emptyAnswer()));
+            whenAnswered.accept(
+                type.cast(type.isInstance(answer) ? answer : request.emptyAnswer()));
     pendingAt(peer).put(lastId, new Pending(context.now(), typed));
     context.send(peer, request);
   }

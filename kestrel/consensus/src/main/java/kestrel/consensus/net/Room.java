@@ -1,10 +1,10 @@
 package kestrel.consensus.net;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import kestrel.codec.ValidatorSet;
+import org.jspecify.annotations.Nullable;
 
 /** Whom the node has places for (N5). */
 final class Room {
@@ -23,7 +23,8 @@ final class Room {
 
   /** The current and announced sets in which this node has a key. */
   List<ValidatorSet> ownSets() {
-    return Stream.concat(Stream.of(context.currentSet()), context.consensus.announcedSets().stream())
+    return Stream.concat(
+            Stream.of(context.currentSet()), context.consensus.announcedSets().stream())
         .filter(set -> settings.proofs().stream().anyMatch(proof -> set.contains(proof.key())))
         .distinct()
         .toList();

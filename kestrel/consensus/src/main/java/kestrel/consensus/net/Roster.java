@@ -1,19 +1,20 @@
 package kestrel.consensus.net;
 
-import kestrel.codec.wire.Address;
+import static java.util.Objects.requireNonNull;
+
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import kestrel.codec.wire.Address;
+import kestrel.codec.wire.Hello;
+import kestrel.codec.wire.Peers;
+import kestrel.codec.wire.Status;
 import kestrel.consensus.Effect;
 import kestrel.consensus.Event;
 import kestrel.crypto.Hash;
-import kestrel.codec.wire.Hello;
 import kestrel.crypto.Key;
-import java.util.List;
-import java.util.Map;
-import kestrel.codec.wire.Peers;
-import kestrel.codec.wire.Status;
-import static java.util.Objects.requireNonNull;
 
 /** Opens, greets and closes connections (N1, N3, N5). */
 final class Roster {
@@ -77,7 +78,8 @@ final class Roster {
       greeted(peer, List.of());
     } else {
       context.emit(
-          new Effect.Verify(new Check.OfProofs(peer.id, hello.proofs(), genesisHash, peer.identity)));
+          new Effect.Verify(
+              new Check.OfProofs(peer.id, hello.proofs(), genesisHash, peer.identity)));
     }
   }
 

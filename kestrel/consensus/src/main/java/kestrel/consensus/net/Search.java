@@ -1,11 +1,11 @@
 package kestrel.consensus.net;
 
 import java.util.ArrayList;
-import kestrel.codec.BlockId;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import kestrel.consensus.PeerId;
 import java.util.SequencedSet;
+import kestrel.codec.BlockId;
+import kestrel.consensus.PeerId;
+import org.jspecify.annotations.Nullable;
 
 /** N6: the hunt for one header or body, from one peer at a time, the likeliest first. */
 final class Search {

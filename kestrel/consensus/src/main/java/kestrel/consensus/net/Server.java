@@ -1,19 +1,21 @@
 package kestrel.consensus.net;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import kestrel.consensus.Effect;
-import kestrel.codec.wire.GetBlocks;
-import kestrel.codec.wire.GetWitness;
-import kestrel.crypto.Hash;
 import java.util.HashMap;
-import kestrel.codec.Header;
 import java.util.List;
 import java.util.Map;
-import kestrel.consensus.PeerId;
 import java.util.Queue;
+import kestrel.codec.Header;
+import kestrel.codec.wire.GetBlocks;
+import kestrel.codec.wire.GetWitness;
 import kestrel.codec.wire.Request;
-import static java.util.Objects.requireNonNull;
+import kestrel.consensus.Consensus;
+import kestrel.consensus.Effect;
+import kestrel.consensus.PeerId;
+import kestrel.crypto.Hash;
 
 /** N10: takes peers' requests, and lets a few of each peer's be worked on at a time. */
 final class Server {
@@ -88,7 +90,9 @@ final class Server {
       }
       case GetBlocks.UpFrom(long first) -> {
         long last = Math.min(first + get.count() - 1, consensus.head().number());
-        for (long number = Math.max(first, context.finalizedNumber() + 1); number <= last; number++) {
+        for (long number = Math.max(first, context.finalizedNumber() + 1);
+            number <= last;
+            number++) {
           headers.add(requireNonNull(consensus.headChainAt(number)));
         }
       }

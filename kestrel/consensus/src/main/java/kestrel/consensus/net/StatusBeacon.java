@@ -2,6 +2,7 @@ package kestrel.consensus.net;
 
 import kestrel.codec.Position;
 import kestrel.codec.wire.Status;
+import kestrel.consensus.Consensus;
 
 /** Tells peers where the node stands, when that changes and once a slot (N3). */
 final class StatusBeacon {

@@ -2,15 +2,15 @@ package kestrel.consensus.net;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import kestrel.consensus.Effect;
-import kestrel.codec.wire.HaveTransactions;
 import java.util.LinkedHashMap;
 import java.util.List;
-import kestrel.consensus.PeerId;
 import java.util.SequencedMap;
 import kestrel.codec.Transaction;
+import kestrel.codec.wire.HaveTransactions;
 import kestrel.codec.wire.Transactions;
 import kestrel.codec.wire.WantTransactions;
+import kestrel.consensus.Effect;
+import kestrel.consensus.PeerId;
 
 /** N9, inward: takes up offers, each from one peer at a time, and hands arrivals to the pool. */
 final class TransactionFetch {

@@ -3,15 +3,15 @@ package kestrel.consensus.net;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import kestrel.codec.wire.HaveTransactions;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import kestrel.consensus.PeerId;
 import java.util.function.Predicate;
 import kestrel.codec.Transaction;
+import kestrel.codec.wire.HaveTransactions;
 import kestrel.codec.wire.Transactions;
 import kestrel.codec.wire.WantTransactions;
+import kestrel.consensus.PeerId;
 
 /** N9, outward: offers the pool's transactions, and sends those of the node's own clients whole. */
 final class TransactionGossip {
@@ -96,7 +96,7 @@ final class TransactionGossip {
       }
     }
     for (List<Long> batch : Batches.of(shortIds, Transactions.MAX_COUNT)) {
-      if (mayBeSent(peer, batch.size() * Long.BYTES)) {
+      if (mayBeSent(peer, (long) batch.size() * Long.BYTES)) {
         context.send(peer, new HaveTransactions(batch));
       }
     }

@@ -1,18 +1,19 @@
 package kestrel.consensus.net;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import kestrel.consensus.Effect;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.Map;
-import kestrel.consensus.PeerId;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.function.BiFunction;
 import kestrel.codec.ValidatorSet;
-import static java.util.Objects.requireNonNull;
+import kestrel.consensus.Effect;
+import kestrel.consensus.PeerId;
 
 /**
  * Votes or heartbeats whose signatures are being checked. Each is checked once, however many peers

@@ -1,20 +1,21 @@
 package kestrel.consensus.net;
 
 import java.util.ArrayList;
-import kestrel.codec.Ballot;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import kestrel.consensus.PeerId;
-import kestrel.codec.Position;
 import java.util.SequencedMap;
-import kestrel.crypto.Signature;
-import kestrel.consensus.TargetVotes;
+import kestrel.codec.Ballot;
+import kestrel.codec.Position;
 import kestrel.codec.ValidatorSet;
 import kestrel.codec.Vote;
 import kestrel.codec.wire.Votes;
+import kestrel.consensus.Consensus;
+import kestrel.consensus.PeerId;
+import kestrel.consensus.TargetVotes;
+import kestrel.crypto.Signature;
 
 /** N7: sends each follower the held votes that it is not known to have. */
 final class VoteGossip {

@@ -1,0 +1,176 @@
+package kestrel.network;
+
+import kestrel.codec.wire.Address;
+import org.junit.jupiter.api.AfterEach;
+import java.util.ArrayList;
+import java.util.Arrays;
+import kestrel.codec.BlockId;
+import java.util.concurrent.BlockingQueue;
+import java.util.Collections;
+import kestrel.consensus.Event;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import java.io.IOException;
+import kestrel.crypto.Key;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.List;
+import kestrel.codec.wire.Message;
+import java.nio.file.Path;
+import kestrel.consensus.PeerId;
+import kestrel.codec.Position;
+import kestrel.codec.wire.StateNodes;
+import kestrel.codec.wire.Status;
+import kestrel.codec.wire.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.TimeUnit;
+import kestrel.codec.Transaction;
+import kestrel.codec.wire.Transactions;
+import java.io.UncheckedIOException;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.util.Objects.requireNonNull;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+class TransportTest {
+  private static final Status STATUS =
+      new Status(new BlockId(Hash.ZERO, 2), new BlockId(Hash.ZERO, 1), new Position(7, 3));
+
+  private final End alice = new End();
+  private final End bob = new End();
+
+  private static final class End {
+    final Identity identity = Identity.random();
+    final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+    final Transport transport;
+
+    End() {
+      try {
+        transport = new Transport(identity, new Address("127.0.0.1", 0), events::add);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    Address address() {
+      return new Address("127.0.0.1", transport.port());
+    }
+
+    <E extends Event> E next(Class<E> type) throws InterruptedException {
+      Event event = events.poll(60, TimeUnit.SECONDS);
+      assertThat(event).isInstanceOf(type);
+      return type.cast(requireNonNull(event));
+    }
+
+    Message read() throws InterruptedException {
+      Event.Received received = next(Event.Received.class);
+      transport.handled(received);
+      return received.message();
+    }
+  }
+
+  @AfterEach
+  void close() {
+    alice.transport.close();
+    bob.transport.close();
+  }
+
+  private PeerId aliceDialsBob() throws InterruptedException {
+    alice.transport.dial(bob.address());
+    bob.next(Event.Connected.class);
+    return alice.next(Event.Connected.class).peer();
+  }
+
+  private static Message bulky(int bytes) {
+    return new Transactions(List.of(Transaction.ofContent(new byte[bytes])));
+  }
+
+  @Test
+  void eachEndLearnsTheOthersIdentity() throws InterruptedException {
+    alice.transport.dial(bob.address());
+
+    assertThat(alice.next(Event.Connected.class))
+        .isEqualTo(
+            new Event.Connected(new PeerId(1), bob.identity.key(), bob.address(), alice.address()));
+    assertThat(bob.next(Event.Connected.class))
+        .isEqualTo(new Event.Connected(new PeerId(1), alice.identity.key(), null, bob.address()));
+  }
+
+  @Test
+  void anUrgentMessageOvertakesBulkThatThePeerIsSlowToRead() throws InterruptedException {
+    PeerId peer = aliceDialsBob();
+    Message block = bulky(1 << 20);
+    for (int i = 0; i < 32; i++) {
+      alice.transport.send(peer, block);
+    }
+    alice.transport.send(peer, STATUS);
+
+    List<Message> arrived = new ArrayList<>();
+    for (int i = 0; i < 33; i++) {
+      arrived.add(bob.read());
+    }
+    assertThat(arrived).containsOnly(block, STATUS).containsOnlyOnce(STATUS);
+    assertThat(arrived.indexOf(STATUS)).isLessThan(32);
+    assertThat(bob.transport.traffic().receivedBytes(Tag.STATUS)).isEqualTo(STATUS.encode().length);
+  }
+
+  @Test
+  void aPeerThatDoesNotReadIsDropped() throws InterruptedException {
+    PeerId peer = aliceDialsBob();
+    Message block = bulky(1 << 20);
+    for (int i = 0; i < 100; i++) {
+      alice.transport.send(peer, block);
+    }
+
+    assertThat(alice.next(Event.Disconnected.class).reason()).contains("does not read");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0x04010008, flags 4",
+    "0x020000, length 0",
+    "0x03010008, wrong lane",
+    "0x02010014, tag 20",
+    "0x0202000800, left over"
+  })
+  void aBadFrameOrMessageEndsTheConnection(String bytes, String reason) throws InterruptedException {
+    alice.transport.sendUnframed(aliceDialsBob(), Hex.decode(bytes));
+
+    assertThat(bob.next(Event.Disconnected.class).reason()).contains(reason);
+  }
+
+  @Test
+  void aMessageTooLargeForItsLaneEndsTheConnection() throws InterruptedException {
+    PeerId peer = aliceDialsBob();
+    byte[] unfinishedFrame = Arrays.copyOf(Hex.decode("0x00ffff"), 3 + 65_535);
+    for (int i = 0; i < 5; i++) {
+      alice.transport.sendUnframed(peer, unfinishedFrame);
+    }
+
+    assertThat(bob.next(Event.Disconnected.class).reason()).contains("too large");
+  }
+
+  @Test
+  void aMessageThatWouldSwellWhenDecodedEndsTheConnection() throws InterruptedException {
+    List<byte[]> empties = Collections.nCopies(Message.MAX_LIST_ITEMS + 1, new byte[0]);
+    alice.transport.send(aliceDialsBob(), new StateNodes(1, empties));
+
+    assertThat(bob.next(Event.Disconnected.class).reason()).contains("too many items");
+  }
+
+  @Test
+  void aDialToNobodyFails() throws InterruptedException {
+    Address nobody = new Address("127.0.0.1", 1);
+    alice.transport.dial(nobody);
+
+    assertThat(alice.next(Event.DialFailed.class).address()).isEqualTo(nobody);
+  }
+
+  @Test
+  void anIdentityOutlivesTheProcess(@TempDir Path data) throws IOException {
+    Key first = Identity.loadOrCreate(data.resolve("identity")).key();
+
+    assertThat(Identity.loadOrCreate(data.resolve("identity")).key()).isEqualTo(first);
+    assertThat(Identity.loadOrCreate(data.resolve("other")).key()).isNotEqualTo(first);
+  }
+}
