@@ -1,37 +1,38 @@
 package kestrel.network;
 
-import kestrel.codec.wire.Address;
-import org.junit.jupiter.api.AfterEach;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import kestrel.codec.BlockId;
-import java.util.concurrent.BlockingQueue;
 import java.util.Collections;
-import kestrel.consensus.Event;
-import kestrel.crypto.Hash;
-import kestrel.crypto.Hex;
-import java.io.IOException;
-import kestrel.crypto.Key;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.List;
-import kestrel.codec.wire.Message;
-import java.nio.file.Path;
-import kestrel.consensus.PeerId;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import kestrel.codec.BlockId;
 import kestrel.codec.Position;
+import kestrel.codec.Transaction;
+import kestrel.codec.wire.Address;
+import kestrel.codec.wire.Message;
 import kestrel.codec.wire.StateNodes;
 import kestrel.codec.wire.Status;
 import kestrel.codec.wire.Tag;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import kestrel.codec.Transaction;
 import kestrel.codec.wire.Transactions;
-import java.io.UncheckedIOException;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.Objects.requireNonNull;
-
+import kestrel.consensus.Event;
+import kestrel.consensus.PeerId;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+
 class TransportTest {
   private static final Status STATUS =
       new Status(new BlockId(Hash.ZERO, 2), new BlockId(Hash.ZERO, 1), new Position(7, 3));
@@ -133,7 +134,8 @@ class TransportTest {
     "0x02010014, tag 20",
     "0x0202000800, left over"
   })
-  void aBadFrameOrMessageEndsTheConnection(String bytes, String reason) throws InterruptedException {
+  void aBadFrameOrMessageEndsTheConnection(String bytes, String reason)
+      throws InterruptedException {
     alice.transport.sendUnframed(aliceDialsBob(), Hex.decode(bytes));
 
     assertThat(bob.next(Event.Disconnected.class).reason()).contains(reason);

@@ -153,6 +153,6 @@ final class TransactionFetch {
   }
 
   private static long cost(Transaction transaction) {
-    return 1 + transaction.encodedLength() / 1024;
+    return 1L + transaction.encodedLength() / 1024;
   }
 }
