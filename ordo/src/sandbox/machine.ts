@@ -7,7 +7,8 @@ import { PAGE_BYTES, type HostName, type Module } from "./module.js";
 import type { Overlay } from "./overlay.js";
 
 const MAX_PAGES = 256;
-const PAGE_FUEL = 8000;
+const FIRST_PAGE_FUEL = 8000;
+const ADDED_PAGE_FUEL = 32_000;
 
 /** C2 */
 export interface HostCall {
@@ -80,7 +81,7 @@ export class Machine {
     this.reset();
     this.controls.setFuelLeft(call.fuel);
     const dataBytes = this.module.data.reduce((sum, { bytes }) => sum + bytes.length, 0);
-    this.charge(5000 + PAGE_FUEL * this.module.pages + dataBytes + call.input.length);
+    this.charge(5000 + FIRST_PAGE_FUEL * this.module.pages + dataBytes + call.input.length);
     const output = this.span(this.controls[entry](this.place(call.input), call.input.length));
     this.charge(20 * output.length);
     if (output.length > (call.maxOutputBytes ?? Infinity)) throw new Abort();
@@ -130,7 +131,7 @@ export class Machine {
   private grow(pages: number): number {
     const before = this.bytes.length / PAGE_BYTES;
     if (before + pages > MAX_PAGES) throw new Abort();
-    this.charge(PAGE_FUEL * pages);
+    this.charge(ADDED_PAGE_FUEL * pages);
     if (pages > 0) {
       this.memory.grow(pages);
       this.bytes = Buffer.from(this.memory.buffer);
