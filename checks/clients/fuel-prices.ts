@@ -119,7 +119,7 @@ const WORKLOADS: Record<string, () => ReturnType<typeof measure>> = {
     measureCalls(FULL, () => tx.balances.transferKeepAlive(random.bytes(32), 1e9)),
   "batches of 16 transfers": () => measureCalls(400, () => batch(pay)),
   "batches of 16 small puts": () =>
-    measureCalls(800, () => batch(() => tx.store.put(random.bytes(8), random.bytes(33)))),
+    measureCalls(900, () => batch(() => tx.store.put(random.bytes(8), random.bytes(33)))),
   "puts of 64 KiB": () =>
     measureCalls(32, () => tx.store.put(random.bytes(8), random.bytes(65_536))),
   "batches of 16 empty clears": () =>
@@ -127,7 +127,7 @@ const WORKLOADS: Record<string, () => ReturnType<typeof measure>> = {
   loops: () => measureCalls(FULL, () => tx.compute.run(30_000, 0, 0, 0, 1e6)),
   "batches of 16 recursions": () =>
     measureCalls(FULL, () => batch(() => tx.compute.run(0, 400, 0, 0, 1e5))),
-  "16 MiB of memory each": () => measureCalls(800, () => tx.compute.run(0, 0, 0, 2 ** 24, 1e7)),
+  "16 MiB of memory each": () => measureCalls(250, () => tx.compute.run(0, 0, 0, 2 ** 24, 1e7)),
   "transfers with small-order signatures": () => measure(times(FULL, () => forged(pay()))),
   [`puts under ${COMB_SIZE} branches`]: () =>
     measureCalls(COMBS, (comb) => tx.store.put(tooth(comb, COMB_SIZE), random.bytes(8))),
