@@ -32,6 +32,7 @@ export function identityOf(pem: string) {
   return { key: rawKey(createPublicKey(secret)), tls };
 }
 
+/** Call it once for a socket: Node 20 gives a client the certificate only the first time. */
 export function remoteIdentity(socket: TLSSocket): Key | undefined {
   const key = socket.getPeerX509Certificate()?.publicKey;
   return key?.asymmetricKeyType === "ed25519" ? rawKey(key) : undefined;

@@ -141,8 +141,7 @@ export class Peers {
     socket.on("error", () => socket.destroy());
     socket.on("secureConnect", () => {
       clearTimeout(timer);
-      contact.identity = remoteIdentity(socket);
-      this.open(socket, contact.address);
+      this.open(socket, contact);
     });
     socket.on("close", () => {
       clearTimeout(timer);
@@ -151,14 +150,15 @@ export class Peers {
     });
   }
 
-  private open(socket: TLSSocket, dialled?: string): void {
+  private open(socket: TLSSocket, dialled?: Contact): void {
     const { config, store } = this.node;
     const identity = remoteIdentity(socket);
+    if (dialled) dialled.identity = identity;
     if (!identity || identity === this.identity.key || !this.server.listening) {
       return void socket.destroy();
     }
     socket.setNoDelay();
-    const peer = new Peer(socket, identity, dialled, (from, message) => this.take(from, message));
+    const peer = new Peer(socket, identity, dialled?.address, this.take.bind(this));
     this.all.add(peer);
     socket.on("close", () => {
       this.all.delete(peer);

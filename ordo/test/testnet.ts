@@ -1,0 +1,184 @@
+/** A network of real Ordo processes on loopback, running the real program. */
+
+import { spawn, spawnSync, type ChildProcess } from "node:child_process";
+import { once } from "node:events";
+import * as fs from "node:fs";
+import { createServer, type AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { stringify } from "smol-toml";
+import { Opening, Pair } from "../src/chain/genesis.js";
+import { genesisHeader, type Header } from "../src/codec/block.js";
+import { bytes, compact, encode, fromHex, toHex, u32 } from "../src/codec/scale.js";
+import { blake2b, KeyPair } from "../src/crypto.js";
+import { CODE } from "../src/sandbox/overlay.js";
+import { trieInMemory } from "../src/trie/edit.js";
+import { REPOSITORY, type Json } from "./process.js";
+
+const MAIN = fileURLToPath(new URL("../src/main.js", import.meta.url));
+const ACCOUNT_PREFIX = "26aa394eea5630e07c48ae0c9558cef7b99d880ec681799c0cf30e8886371da9";
+const DEADLINE_MILLIS = 90_000;
+
+const seed = (label: string) => blake2b(Buffer.from(label));
+
+export function accountKey({ key }: KeyPair): string {
+  return ACCOUNT_PREFIX + blake2b(fromHex(key), 16).toString("hex") + key.slice(2);
+}
+
+/** Waits for something truthy. An error counts as "not yet", since a node may be starting. */
+export async function until<T>(what: string, probe: () => Promise<T> | T): Promise<NonNullable<T>> {
+  let cause;
+  for (const end = Date.now() + DEADLINE_MILLIS; Date.now() < end; await sleep(50)) {
+    try {
+      const value = await probe();
+      if (value) return value;
+    } catch (error) {
+      cause = error;
+    }
+  }
+  throw new Error(`gave up waiting until ${what}`, { cause });
+}
+
+async function freePort(): Promise<number> {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = server.address() as AddressInfo;
+  await once(server.close(), "close");
+  return port;
+}
+
+export class TestNode {
+  output = "";
+  private child?: ChildProcess;
+  readonly config: string;
+
+  constructor(
+    readonly folder: string,
+    readonly port: number,
+    readonly rpcPort: number,
+  ) {
+    this.config = join(folder, "node.toml");
+  }
+
+  get pid(): number {
+    return this.child!.pid!;
+  }
+
+  start(...options: string[]): this {
+    this.child = spawn(process.execPath, [MAIN, "run", "--config", this.config, ...options]);
+    for (const stream of [this.child.stdout!, this.child.stderr!]) {
+      stream.on("data", (chunk) => (this.output += chunk));
+    }
+    return this;
+  }
+
+  /** Gives the exit code, which is null after a kill. */
+  async stop(signal: NodeJS.Signals = "SIGKILL"): Promise<number | null> {
+    if (this.child?.kill(signal)) await once(this.child, "close");
+    return this.child?.exitCode ?? null;
+  }
+
+  command(...words: string[]) {
+    const args = [MAIN, ...words, "--config", this.config];
+    return spawnSync(process.execPath, args, { encoding: "utf8" });
+  }
+
+  async answer(method: string, ...params: unknown[]): Promise<Json> {
+    const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method, params });
+    return (await fetch(`http://127.0.0.1:${this.rpcPort}`, { method: "POST", body })).json();
+  }
+
+  async call(method: string, ...params: unknown[]) {
+    const { result, error } = await this.answer(method, ...params);
+    if (error) throw new Error(`${method}: ${JSON.stringify(error)}`);
+    return result;
+  }
+
+  reaches(what: string, accepts: (status: Json) => boolean): Promise<Json> {
+    return until(what, async () => {
+      const status = await this.call("tessera_status");
+      return accepts(status) && status;
+    }).catch((error) => {
+      throw new Error(`${error.message}; the log ends:\n${this.output.slice(-3000)}`);
+    });
+  }
+
+  votes(): Promise<Json> {
+    return this.reaches("it votes", ({ keys }) => keys.every((key: Json) => key.voting));
+  }
+
+  async finalizesMore(blocks = 2): Promise<Json> {
+    const { finalized } = await this.reaches("it answers", () => true);
+    return this.reaches("it finalizes", (now) => now.finalized.number >= finalized.number + blocks);
+  }
+}
+
+export class Testnet {
+  readonly nodes: TestNode[] = [];
+  readonly users: KeyPair[];
+  readonly genesis: Header;
+  private readonly folder = fs.mkdtempSync(join(tmpdir(), "ordo-net-"));
+
+  constructor(validators: number, { slotMillis = 300, users = 4, delayMillis = 0 } = {}) {
+    this.users = Array.from({ length: users }, (_, index) => new KeyPair(seed(`user ${index}`)));
+    const balance = Buffer.alloc(80);
+    balance[8] = 1;
+    balance.writeBigUInt64LE(10n ** 18n, 16);
+    const pairs = new Map<string, Buffer>(this.users.map((user) => [accountKey(user), balance]));
+    pairs.set(CODE, fs.readFileSync(join(REPOSITORY, "runtime/build/tessera-v1.wasm")));
+    const fuel = { beginFuel: 100e6, admitFuel: 5e6, endFuel: 400e6, blockFuel: 1600e6 };
+    const limits = { ranks: 3, maxTransactions: 2000, maxBodyBytes: 2 ** 21, ...fuel };
+    const params = { genesisMillis: Date.now() + delayMillis, slotMillis, ...limits };
+    const set = Array.from({ length: validators }, (_, i) => new KeyPair(seed(`member ${i}`)).key);
+    this.genesis = genesisHeader(params, trieInMemory(pairs).root, set);
+    const encoded = [...pairs.keys()]
+      .sort()
+      .map((key) => encode(Pair, { key: Buffer.from(key, "hex"), value: pairs.get(key)! }));
+    const file = Buffer.concat([encode(Opening, this.genesis), ...encoded]);
+    fs.writeFileSync(join(this.folder, "genesis.bin"), file);
+  }
+
+  /** A node with the keys of those members, which knows only the first node. Not yet started. */
+  async add(members: number[], network: Json = {}): Promise<TestNode> {
+    const folder = join(this.folder, `node-${this.nodes.length}`);
+    const node = new TestNode(folder, await freePort(), await freePort());
+    const bootNodes = this.nodes.slice(0, 1).map(({ port }) => `127.0.0.1:${port}`);
+    const config = {
+      genesis: "../genesis.bin",
+      data: "data",
+      network: { listen: `127.0.0.1:${node.port}`, boot_nodes: bootNodes, ...network },
+      rpc: { listen: `127.0.0.1:${node.rpcPort}` },
+      validator: { seed_file: "seeds.txt", mirror: "mirror" },
+    };
+    fs.mkdirSync(folder);
+    fs.writeFileSync(node.config, stringify(config));
+    const seeds = members.map((member) => toHex(seed(`member ${member}`)));
+    fs.writeFileSync(join(folder, "seeds.txt"), seeds.join("\n"));
+    this.nodes.push(node);
+    return node;
+  }
+
+  /** The genesis time has passed, so an operator must say that the new logs can be trusted. */
+  async addTrusted(members: number[]): Promise<TestNode> {
+    const node = await this.add(members);
+    node.command("history", "trust");
+    return node;
+  }
+
+  transfer(from: KeyPair, to: KeyPair, nonce: number, tip = 0): string {
+    const address = ({ key }: KeyPair) => Buffer.concat([Buffer.of(0), fromHex(key)]);
+    const genesis = fromHex(this.genesis.hash);
+    const call = Buffer.concat([Buffer.of(1, 3), address(to), encode(compact, 1_000_000)]);
+    const extra = Buffer.concat([Buffer.of(0), encode(compact, nonce), encode(compact, tip)]);
+    const signature = from.sign(Buffer.concat([call, extra, encode(u32, 1), genesis, genesis]));
+    const parts = [Buffer.of(0x84), address(from), Buffer.of(0), signature, extra, call];
+    return toHex(encode(bytes(), Buffer.concat(parts)));
+  }
+
+  async close(): Promise<void> {
+    await Promise.all(this.nodes.map((node) => node.stop()));
+    fs.rmSync(this.folder, { recursive: true });
+  }
+}
