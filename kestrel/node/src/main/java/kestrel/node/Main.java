@@ -10,17 +10,23 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "kestrel",
     description = "A validator node for the Tessera network.",
-    version = "kestrel 0.1.0",
+    version = "kestrel " + Main.VERSION,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
       ConformCommand.class,
+      RunCommand.class,
+      InitCommand.class,
+      HistoryCommand.class,
       HelpCommand.class,
     })
 public final class Main {
+  public static final String VERSION = "0.1.0";
+
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(new CommandLine(new Main()).execute(args));
+    System.exit(
+        new CommandLine(new Main()).setExecutionExceptionHandler(new PlainErrors()).execute(args));
   }
 }

@@ -1,2 +1,9 @@
-/** JSON-RPC, metrics and the status page. */
+/**
+ * What clients can ask a node (spec R1 to R3), under the method names that polkadot.js knows.
+ *
+ * <p>Every answer is about one block. A request picks that block once, through {@link
+ * kestrel.rpc.ChainView}, and then reads only its immutable state, so a reorg in the middle of a
+ * request cannot mix two chains. The view is also where a node that has just started refuses to
+ * speak of a head that it may not have reached yet (S9).
+ */
 package kestrel.rpc;

@@ -54,6 +54,11 @@ public final class Signer implements AutoCloseable {
     return logs.active();
   }
 
+  /** Every key's log in S11's form, without retiring any. */
+  public History history() {
+    return logs.history();
+  }
+
   /** What opening the logs found that the operator should hear of. */
   public List<String> warnings() {
     return logs.warnings();

@@ -88,6 +88,11 @@ public final class SigningLogs implements AutoCloseable {
   /** S11: durably retires the keys, and then gives their history. */
   public History export() throws SignerException {
     replace(own().map(entry -> new History.Entry(entry.log(), true)).toList());
+    return history();
+  }
+
+  /** The logs as they stand, without retiring them. */
+  History history() {
     return new History(genesisHash, own().toList());
   }
 

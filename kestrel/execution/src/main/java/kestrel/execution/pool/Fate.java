@@ -1,0 +1,32 @@
+package kestrel.execution.pool;
+
+import kestrel.crypto.Hash;
+
+/** What has become of a transaction, as its watchers are told (R2). */
+public sealed interface Fate {
+  record Future() implements Fate {}
+
+  record Ready() implements Fate {}
+
+  record InBlock(Hash block) implements Fate {}
+
+  record Retracted(Hash block) implements Fate {}
+
+  record Finalized(Hash block) implements Fate {}
+
+  /** Replaced by another of the same sender and nonce, with a higher priority. */
+  record Usurped(Hash replacement) implements Fate {}
+
+  /** Pushed out of a full pool, or stuck behind a gap for too long. */
+  record Dropped() implements Fate {}
+
+  record Invalid() implements Fate {}
+
+  /** Whether this is the last that a watcher hears. */
+  default boolean isLast() {
+    return switch (this) {
+      case Future _, Ready _, InBlock _, Retracted _ -> false;
+      case Finalized _, Usurped _, Dropped _, Invalid _ -> true;
+    };
+  }
+}

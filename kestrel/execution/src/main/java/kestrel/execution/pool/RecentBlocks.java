@@ -1,0 +1,50 @@
+package kestrel.execution.pool;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import kestrel.codec.Block;
+import kestrel.codec.Header;
+import kestrel.codec.Transaction;
+import kestrel.crypto.Hash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which of the last blocks on the head's chain holds a transaction, so that a client who submits it
+ * again is told where it is, rather than that its nonce is stale. Not thread-safe.
+ */
+final class RecentBlocks {
+  private static final int MAX_BLOCKS = 256;
+  private static final int MAX_TRANSACTIONS = 32_768;
+
+  private final Deque<Block> blocks = new ArrayDeque<>();
+  private final Map<Hash, Header> holders = new HashMap<>();
+
+  @Nullable Header holderOf(Hash transaction) {
+    return holders.get(transaction);
+  }
+
+  void push(Block block) {
+    while (blocks.size() >= MAX_BLOCKS || holders.size() > MAX_TRANSACTIONS) {
+      forget(blocks.removeFirst());
+    }
+    blocks.addLast(block);
+    for (Transaction transaction : block.body().transactions()) {
+      holders.put(transaction.hash(), block.header());
+    }
+  }
+
+  /** Takes back the newest block. */
+  void pop() {
+    if (!blocks.isEmpty()) {
+      forget(blocks.removeLast());
+    }
+  }
+
+  private void forget(Block block) {
+    for (Transaction transaction : block.body().transactions()) {
+      holders.remove(transaction.hash());
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package kestrel.execution.pool;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import kestrel.codec.Block;
+import kestrel.codec.Body;
+import kestrel.codec.Header;
+import kestrel.codec.Params;
+import kestrel.codec.Transaction;
+import kestrel.codec.UnsealedHeader;
+import kestrel.codec.ValidatorSet;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
+import kestrel.execution.Validity;
+
+/** A chain whose state is only nonces, and whose transactions are a sender, a nonce and a tip. */
+final class ToyChain implements Judge {
+  final Header genesis =
+      Header.genesis(Params.preset(0, 6000), new ValidatorSet(List.of(account(0))), Hash.ZERO);
+  final Set<Integer> broke = new HashSet<>();
+
+  private final Map<Hash, long[]> noncesAt = new HashMap<>(Map.of(genesis.hash(), new long[16]));
+  private long slot;
+
+  static Key account(int sender) {
+    byte[] bytes = new byte[Key.BYTES];
+    bytes[0] = (byte) sender;
+    return Key.fromBytes(bytes);
+  }
+
+  static Transaction from(int sender, int nonce, int tip) {
+    return Transaction.ofContent(new byte[] {(byte) sender, (byte) nonce, (byte) tip});
+  }
+
+  Block child(Header parent, Transaction... transactions) {
+    long[] nonces = nonces(parent).clone();
+    for (Transaction transaction : transactions) {
+      nonces[transaction.encode()[1]]++;
+    }
+    Body body = new Body(List.of(transactions));
+    Header header =
+        new UnsealedHeader(
+                parent.hash(), parent.number() + 1, Hash.ZERO, body.root(), ++slot, 0, null)
+            .seal(Signature.fromBytes(new byte[Signature.BYTES]));
+    noncesAt.put(header.hash(), nonces);
+    return new Block(header, body);
+  }
+
+  @Override
+  public Validity validate(Header at, Transaction transaction) {
+    byte[] bytes = transaction.encode();
+    int sender = bytes[1];
+    long accountNonce = nonces(at)[sender];
+    if (broke.contains(sender) || bytes[2] < accountNonce) {
+      return new Validity.Refused(broke.contains(sender) ? "fee" : "stale");
+    }
+    return new Validity.Valid(account(sender), bytes[2], accountNonce, bytes[3]);
+  }
+
+  @Override
+  public OptionalLong nonce(Header at, Key account) {
+    return OptionalLong.of(nonces(at)[account.toBytes()[0]]);
+  }
+
+  private long[] nonces(Header at) {
+    return Objects.requireNonNull(noncesAt.get(at.hash()));
+  }
+}

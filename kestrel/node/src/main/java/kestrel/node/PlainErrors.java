@@ -1,0 +1,41 @@
+package kestrel.node;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import kestrel.node.run.NodeFailure;
+import kestrel.signer.SignerException;
+import kestrel.store.StoreRefused;
+import kestrel.trie.LocalFault;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+
+/** Tells an operator what went wrong in one line. Only a bug gets a stack trace. */
+public final class PlainErrors implements CommandLine.IExecutionExceptionHandler {
+  @Override
+  public int handleExecutionException(
+      Exception thrown, CommandLine command, CommandLine.ParseResult parsed) throws Exception {
+    String advice = adviceFor(thrown instanceof NodeFailure ? thrown.getCause() : thrown);
+    if (advice == null) {
+      throw thrown;
+    }
+    command.getErr().println(command.getCommandSpec().root().name() + ": " + advice);
+    return 1;
+  }
+
+  private static @Nullable String adviceFor(@Nullable Throwable failure) {
+    return switch (failure) {
+      case OperatorError _, StoreRefused _, SignerException _ -> failure.getMessage();
+      case LocalFault _ ->
+          "stopped by a fault of this machine, which is no verdict on any block: "
+              + failure.getMessage()
+              + ". Check the disk and start again. If that fails too, delete the chain folder, but"
+              + " not the signing folder, and the node will fetch the chain anew.";
+      case UncheckedIOException wrapper -> adviceFor(wrapper.getCause());
+      case FileSystemException _ ->
+          failure.getMessage() + " (" + failure.getClass().getSimpleName() + ")";
+      case IOException _ -> failure.getMessage();
+      case null, default -> null;
+    };
+  }
+}

@@ -1,0 +1,36 @@
+package kestrel.node;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.Semaphore;
+import kestrel.node.run.Node;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "run", description = "Runs the node until Ctrl-C or SIGTERM.")
+final class RunCommand implements Callable<Integer> {
+  @Mixin private ConfigOptions config;
+
+  @Override
+  public Integer call() throws Exception {
+    Node node = new Node(config.read());
+    Semaphore closed = new Semaphore(0);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopOnSignal(node, closed)));
+    try {
+      node.run();
+      LoggerFactory.getLogger(RunCommand.class).info("Stopped");
+      return 0;
+    } finally {
+      closed.release();
+    }
+  }
+
+  /** Being asked to stop is a success, but the JVM's own exit code for a signal says otherwise. */
+  private static void stopOnSignal(Node node, Semaphore closed) {
+    if (!closed.tryAcquire()) {
+      node.stop();
+      closed.acquireUninterruptibly();
+      Runtime.getRuntime().halt(0);
+    }
+  }
+}

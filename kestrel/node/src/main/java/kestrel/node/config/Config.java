@@ -1,0 +1,160 @@
+package kestrel.node.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import kestrel.codec.wire.Address;
+import kestrel.execution.pool.Limits;
+import kestrel.node.OperatorError;
+import kestrel.store.StoreOptions;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/** Every setting, checked, with paths made absolute. */
+public record Config(
+    String name,
+    Path genesis,
+    Path data,
+    Network network,
+    Address rpc,
+    Address http,
+    Validator validator,
+    Storage storage,
+    Limits pool,
+    int threads,
+    long clockOffsetMillis) {
+
+  private static final TomlMapper TOML = new TomlMapper();
+
+  public record Network(
+      Address listen,
+      @Nullable Address advertise,
+      List<Address> bootNodes,
+      int maxPeers,
+      int validatorPeers,
+      boolean discovery,
+      boolean followVotes) {
+
+    static Network from(Table table) {
+      return new Network(
+          table.address("listen", "0.0.0.0:30333"),
+          table.optionalAddress("advertise"),
+          table.addresses("boot_nodes"),
+          table.number("max_peers", 25, 1, 1_000),
+          table.number("validator_peers", 10, 1, 100),
+          table.flag("discovery", true),
+          table.flag("follow_votes", false));
+    }
+  }
+
+  /** Without a seed file the node is a full node. */
+  public record Validator(@Nullable Path seedFile, Path mirror, boolean autoResume) {
+    static Validator from(Table table, Path data) {
+      Path chosen = table.optionalPath("mirror");
+      Path mirror = chosen != null ? chosen : defaultMirror();
+      if (mirror.startsWith(data)) {
+        throw table.wrong(
+            "mirror", "must be outside the data folder, or a restore takes it back too");
+      }
+      return new Validator(
+          table.optionalPath("seed_file"), mirror, table.flag("auto_resume", true));
+    }
+
+    private static Path defaultMirror() {
+      String state = System.getenv("XDG_STATE_HOME");
+      return state == null || state.isEmpty()
+          ? Path.of(System.getProperty("user.home"), ".local/state/kestrel/mirror")
+          : Path.of(state, "kestrel/mirror");
+    }
+  }
+
+  public record Storage(long cacheBytes, int keptBlocks, boolean archive, boolean directReads) {
+    static Storage from(Table table) {
+      return new Storage(
+          (long)
+                  table.number(
+                      "cache_mib", (int) (StoreOptions.defaults().cacheBytes() >> 20), 0, 1 << 20)
+              << 20,
+          table.number("kept_blocks", 256, 256, Integer.MAX_VALUE),
+          table.flag("archive", false),
+          table.flag("direct_reads", false));
+    }
+  }
+
+  /**
+   * @param overrides values from the command line, by dotted name, such as {@code rpc.listen}
+   */
+  public static Config read(Path file, Map<String, String> overrides) {
+    ObjectNode tree = parse(file);
+    overrides.forEach((name, value) -> override(tree, name, value));
+    Table root = new Table(file, "", tree);
+    Config config = from(root);
+    root.refuseUnknown();
+    return config;
+  }
+
+  public Path chainFolder() {
+    return data.resolve("chain");
+  }
+
+  public Path signingFolder() {
+    return data.resolve("signing");
+  }
+
+  private static Config from(Table root) {
+    Path data = root.path("data");
+    Table test = root.table("test");
+    if (!test.text("plant", "").isEmpty()) {
+      throw test.wrong("plant", "is for Ordo only: Kestrel ships with no planted bugs");
+    }
+    return new Config(
+        root.text("name", "node"),
+        root.path("genesis"),
+        data,
+        Network.from(root.table("network")),
+        root.table("rpc").address("listen", "127.0.0.1:9944"),
+        root.table("http").address("listen", "127.0.0.1:9615"),
+        Validator.from(root.table("validator"), data),
+        Storage.from(root.table("storage")),
+        poolLimits(root.table("pool")),
+        root.number("threads", Runtime.getRuntime().availableProcessors(), 1, 1_024),
+        test.number("clock_offset_millis", 0, Integer.MIN_VALUE, Integer.MAX_VALUE));
+  }
+
+  private static Limits poolLimits(Table table) {
+    Limits fallback = Limits.DEFAULT;
+    return new Limits(
+        table.number("transactions", fallback.transactions(), 1, 1 << 24),
+        (long) table.number("mib", (int) (fallback.bytes() >> 20), 1, 1 << 16) << 20,
+        table.number("per_sender", fallback.perSender(), 1, 1 << 24));
+  }
+
+  private static ObjectNode parse(Path file) {
+    try {
+      return TOML.readValue(Files.readString(file), ObjectNode.class);
+    } catch (IOException e) {
+      throw new OperatorError("cannot read the configuration file " + file, e);
+    } catch (JacksonException e) {
+      int line = e.getLocation() == null ? 1 : e.getLocation().getLineNr();
+      throw new OperatorError(file + ", line " + line + ": " + e.getOriginalMessage(), e);
+    }
+  }
+
+  /** A value is TOML if it reads as TOML, and otherwise a string, so that it needs no quotes. */
+  private static void override(ObjectNode tree, String name, String text) {
+    JsonNode value;
+    try {
+      value = TOML.readTree("value = " + text).get("value");
+    } catch (JacksonException notToml) {
+      value = tree.stringNode(text);
+    }
+    int dot = name.indexOf('.');
+    ObjectNode table = dot < 0 ? tree : tree.withObjectProperty(name.substring(0, dot));
+    table.set(name.substring(dot + 1), value);
+  }
+}

@@ -1,0 +1,45 @@
+package kestrel.node.run;
+
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import kestrel.crypto.Hash;
+import org.jspecify.annotations.Nullable;
+
+/** When each recent block passed each stage on this node, for splitting up the wait (R1). */
+final class BlockTimes {
+  enum Moment {
+    BUILD_STARTED("buildStarted"),
+    BUILT("built"),
+    RECEIVED("received"),
+    IMPORTED("imported"),
+    FINALIZED("finalized");
+
+    private final String field;
+
+    Moment(String field) {
+      this.field = field;
+    }
+  }
+
+  private static final int MAX_BLOCKS = 4_096;
+
+  private final SequencedMap<Hash, Map<Moment, Long>> byBlock = new LinkedHashMap<>();
+
+  synchronized void note(Hash block, Moment moment, long millis) {
+    byBlock.computeIfAbsent(block, _ -> new EnumMap<>(Moment.class)).putIfAbsent(moment, millis);
+    if (byBlock.size() > MAX_BLOCKS) {
+      byBlock.pollFirstEntry();
+    }
+  }
+
+  synchronized Map<String, @Nullable Long> of(Hash block) {
+    Map<Moment, Long> known = byBlock.getOrDefault(block, Map.of());
+    Map<String, @Nullable Long> fields = new LinkedHashMap<>();
+    for (Moment moment : Moment.values()) {
+      fields.put(moment.field, known.get(moment));
+    }
+    return fields;
+  }
+}

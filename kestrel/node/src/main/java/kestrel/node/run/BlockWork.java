@@ -1,0 +1,145 @@
+package kestrel.node.run;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import kestrel.codec.Block;
+import kestrel.codec.Header;
+import kestrel.codec.Params;
+import kestrel.codec.Transaction;
+import kestrel.consensus.Effect;
+import kestrel.consensus.Event;
+import kestrel.execution.Build;
+import kestrel.execution.Importer;
+import kestrel.execution.Verdict;
+import kestrel.execution.pool.Pool;
+import kestrel.node.run.BlockTimes.Moment;
+import kestrel.store.PrunedState;
+import kestrel.store.Store;
+import kestrel.store.UnknownState;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Executes and builds blocks, each on its own thread, so that a backlog never delays a duty. */
+final class BlockWork {
+  private static final Logger log = LoggerFactory.getLogger(BlockWork.class);
+
+  private final Store store;
+  private final Importer importer;
+  private final Shelf shelf;
+  private final Pool pool;
+  private final BlockTimes times;
+  private final Clock clock;
+  private final Consumer<Event> events;
+  private final Executor importing;
+  private final Executor building;
+
+  private record Drafted(Build.Draft draft, long startedMillis, long builtMillis) {}
+
+  private volatile @Nullable Drafted drafted;
+
+  BlockWork(Chain chain, Pool pool, Clock clock, Workers workers, Consumer<Event> events) {
+    this.store = chain.store();
+    this.importer = chain.importer();
+    this.shelf = chain.shelf();
+    this.times = chain.times();
+    this.pool = pool;
+    this.clock = clock;
+    this.events = events;
+    this.importing = workers.pool("import", 1);
+    this.building = workers.pool("build", 1);
+  }
+
+  void execute(Header header) {
+    importing.execute(() -> {
+      try {
+        Block block = shelf.block(header.hash());
+        if (block != null) {
+          events.accept(new Event.Executed(header.hash(), judge(block)));
+        }
+      } catch (UnknownState | PrunedState gone) {
+        log.debug("Finality passed {} by before it was executed", header);
+      }
+    });
+  }
+
+  void build(Effect.Build order) {
+    building.execute(() -> {
+      try {
+        events.accept(draft(order));
+      } catch (UnknownState | PrunedState gone) {
+        events.accept(new Event.BuildFailed());
+      }
+    });
+  }
+
+  private boolean judge(Block block) {
+    Header header = block.header();
+    if (store.hasState(header.hash())) {
+      return true;
+    }
+    Drafted own = drafted;
+    if (own != null && own.draft().header().equals(header.unsealed())) {
+      adopt(own, header);
+      return true;
+    }
+
+    long startedMillis = clock.nowMillis();
+    if (importer.importBlock(block, shelf.authorOf(header)) instanceof Verdict.Rejected rejected) {
+      log.warn("Rejected {} by rule {}: {}", header, rejected.rule(), rejected.detail());
+      return false;
+    }
+    announce("Imported", block, clock.nowMillis() - startedMillis);
+    return true;
+  }
+
+  private void adopt(Drafted own, Header sealed) {
+    drafted = null;
+    times.note(sealed.hash(), Moment.BUILD_STARTED, own.startedMillis());
+    times.note(sealed.hash(), Moment.BUILT, own.builtMillis());
+    announce(
+        "Authored", importer.adopt(own.draft(), sealed), own.builtMillis() - own.startedMillis());
+  }
+
+  private void announce(String verb, Block block, long tookMillis) {
+    Header header = block.header();
+    times.note(header.hash(), Moment.IMPORTED, clock.nowMillis());
+    log.info(
+        "{} {}  slot {}{}  {} transactions in {} ms  root {}",
+        verb,
+        header,
+        header.slot(),
+        header.rank() == 0 ? "" : " (backup " + header.rank() + ")",
+        block.body().size(),
+        tookMillis,
+        header.stateRoot().brief());
+  }
+
+  /** A block that took longer than T to build would arrive as its backup begins. */
+  private Event draft(Effect.Build order) {
+    Params params = store.genesis().params();
+    long startedMillis = clock.nowMillis();
+    long deadlineMillis = startedMillis + params.gossipMillis();
+    // Twice as many as fit, since some may be left out.
+    List<Transaction> candidates = pool.best(2 * params.maxTransactions());
+    Build build =
+        importer.build(
+            order.parent(),
+            order.slot(),
+            order.rank(),
+            order.author(),
+            candidates.iterator(),
+            () -> clock.nowMillis() > deadlineMillis);
+    return switch (build) {
+      case Build.Draft draft -> {
+        drafted = new Drafted(draft, startedMillis, clock.nowMillis());
+        yield new Event.Built(draft.header(), draft.body());
+      }
+      case Build.NoBlock(Verdict.Rejected cause) -> {
+        log.error("The program allows no block on {}: {}", order.parent(), cause.detail());
+        yield new Event.BuildFailed();
+      }
+    };
+  }
+}

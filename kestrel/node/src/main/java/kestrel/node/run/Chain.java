@@ -1,0 +1,33 @@
+package kestrel.node.run;
+
+import kestrel.execution.Importer;
+import kestrel.node.config.Config;
+import kestrel.store.Store;
+import kestrel.store.StoreOptions;
+
+/** The database and what executes blocks on it. */
+public record Chain(Store store, Importer importer, Shelf shelf, BlockTimes times)
+    implements AutoCloseable {
+
+  /** Loads the genesis state if the folder is new. */
+  public static Chain open(Config config) {
+    Store store = Store.open(config.chainFolder(), config.genesis(), options(config));
+    Importer importer = new Importer(store, new Importer.Options(config.threads(), true));
+    return new Chain(store, importer, new Shelf(store, importer), new BlockTimes());
+  }
+
+  private static StoreOptions options(Config config) {
+    Config.Storage storage = config.storage();
+    return StoreOptions.defaults()
+        .withCacheBytes(storage.cacheBytes())
+        .withDirectReads(storage.directReads())
+        .withThreads(config.threads())
+        .withHistoryBlocks(storage.archive() ? StoreOptions.ARCHIVE : storage.keptBlocks());
+  }
+
+  @Override
+  public void close() {
+
+    store.close();
+  }
+}

@@ -1,0 +1,139 @@
+package kestrel.node.run;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import kestrel.codec.Block;
+import kestrel.codec.Encodable;
+import kestrel.codec.Header;
+import kestrel.consensus.Effect;
+import kestrel.consensus.Evidence;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import kestrel.execution.Verdict;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the node does when it and other validators cannot both be right (D1 to D3). */
+final class Disagreements {
+  private static final Logger log = LoggerFactory.getLogger(Disagreements.class);
+
+  private final Chain chain;
+  private final Path evidenceFolder;
+  private volatile @Nullable Header suspected;
+  private volatile @Nullable Divergence divergence;
+
+  Disagreements(Chain chain, Path data) {
+    this.chain = chain;
+    this.evidenceFolder = data.resolve("evidence");
+  }
+
+  /** The alarm lasts until finality has gone past the block by another way. */
+  boolean isAlarmed() {
+    Header block = suspected;
+    return block != null && block.number() > chain.store().finalized().number();
+  }
+
+  @Nullable Divergence divergence() {
+    return divergence;
+  }
+
+  void raise(Effect.Alarm alarm) {
+    suspected = alarm.rejected();
+    log.error(
+        "ALARM: {} validators vote for {}, which this node rejects. One client has a bug, and"
+            + " finality may stall. This node carries on with its own chain.",
+        alarm.members(),
+        alarm.rejected());
+  }
+
+  void record(Effect.Diverged diverged) {
+    Verdict.Rejected verdict = rejectionOf(diverged.rejected());
+    if (verdict == null) {
+      throw new IllegalStateException(diverged.rejected() + " was rejected, but is valid now");
+    }
+    Divergence found =
+        new Divergence(
+            diverged.rejected(),
+            verdict.rule().toString(),
+            verdict.root(),
+            diverged.justification(),
+            diverged.signedBySetId());
+    chain.store().saveDivergence(found.encode());
+    report(found);
+  }
+
+  /** D3, at start: tries the block again, and says whether the node is still diverged. */
+  boolean stillDiverged() {
+    byte[] saved = chain.store().divergence();
+    if (saved == null) {
+      return false;
+    }
+    Divergence earlier = Divergence.decode(saved);
+    if (rejectionOf(earlier.rejected()) != null) {
+      report(earlier);
+      return true;
+    }
+    log.warn("{}, on which this node diverged, is valid now. Resuming.", earlier.rejected());
+    chain.store().clearDivergence();
+    return false;
+  }
+
+  /** One file for each offender, so that a validator cannot fill the disk by offending again. */
+  void keep(Evidence evidence) {
+    Path file = evidenceFolder.resolve(evidence.offender() + ".json");
+    if (Files.exists(file)) {
+      return;
+    }
+    String json =
+        switch (evidence) {
+          case Evidence.DoubleVote(var first, var second) -> pair("votes", first, second);
+          case Evidence.DoubleBlock(_, var first, var second) -> pair("headers", first, second);
+        };
+    log.warn("Validator {} signed twice. The proof is in {}", evidence.offender().brief(), file);
+    try {
+      Files.createDirectories(evidenceFolder);
+      Files.writeString(file, json);
+    } catch (IOException e) {
+      log.warn("Could not write {}, which was to hold {}", file, json, e);
+    }
+  }
+
+  private static String pair(String field, Encodable first, Encodable second) {
+    return "{\"%s\": [\"%s\", \"%s\"]}\n"
+        .formatted(field, Hex.encode(first.encode()), Hex.encode(second.encode()));
+  }
+
+  /** Executes the block, after any ancestors whose state a crash has lost. */
+  private Verdict.@Nullable Rejected rejectionOf(Header header) {
+    Deque<Block> blocks = new ArrayDeque<>();
+    for (Hash hash = header.hash(); !chain.store().hasState(hash); ) {
+      blocks.addFirst(
+          requireNonNull(chain.shelf().block(hash), "a block of the divergence is lost"));
+      hash = blocks.getFirst().header().parentHash();
+    }
+    for (Block block : blocks) {
+      Verdict verdict = chain.importer().importBlock(block, chain.shelf().authorOf(block.header()));
+      if (verdict instanceof Verdict.Rejected rejected) {
+        return rejected;
+      }
+    }
+    return null;
+  }
+
+  private void report(Divergence found) {
+    divergence = found;
+    log.error(
+        "DIVERGED: a quorum finalized {} with root {}, but this node rejects it by rule {} and"
+            + " computed {}. It imports and signs nothing more, and answers for its finalized chain.",
+        found.rejected(),
+        found.rejected().stateRoot(),
+        found.rule(),
+        found.computedRoot() == null ? "no root" : found.computedRoot());
+  }
+}

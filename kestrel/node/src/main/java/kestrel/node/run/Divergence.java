@@ -1,0 +1,39 @@
+package kestrel.node.run;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import kestrel.codec.Encodable;
+import kestrel.codec.Header;
+import kestrel.codec.Justification;
+import kestrel.codec.Reader;
+import kestrel.codec.Writer;
+import kestrel.crypto.Hash;
+import org.jspecify.annotations.Nullable;
+
+/** D3: a block that this node rejected, and the justification that covers it all the same. */
+record Divergence(
+    Header rejected,
+    String rule,
+    @Nullable Hash computedRoot,
+    Justification justification,
+    long setId)
+    implements Encodable {
+
+  static Divergence decode(byte[] bytes) {
+    return Reader.decode(
+        bytes,
+        in ->
+            new Divergence(
+                Header.read(in),
+                new String(in.bytes(), UTF_8),
+                in.option(Reader::hash),
+                Justification.read(in),
+                in.u64()));
+  }
+
+  @Override
+  public void write(Writer out) {
+    out.put(rejected).bytes(rule.getBytes(UTF_8)).option(computedRoot, Writer::hash);
+    out.put(justification).u64(setId);
+  }
+}

@@ -1,0 +1,43 @@
+package kestrel.node.run;
+
+import kestrel.consensus.Effect;
+import kestrel.consensus.Engine;
+import kestrel.consensus.Event;
+
+/** Hands each effect to the part that carries it out. Nothing here may block. */
+record Effects(
+    Links links,
+    BlockWork blocks,
+    Writes writes,
+    PoolGossip transactions,
+    Disagreements disagreements,
+    Publisher publisher) {
+
+  void carryOut(Effect effect) {
+    switch (effect) {
+      case Effect.Dial dial -> links.dial(dial);
+      case Effect.Send send -> links.send(send);
+      case Effect.Disconnect disconnect -> links.disconnect(disconnect);
+      case Effect.Verify verify -> links.verify(verify);
+      case Effect.Serve serve -> links.serve(serve);
+      case Effect.Admit admit -> transactions.admit(admit.transactions());
+      case Effect.Store store -> writes.store(store.block());
+      case Effect.Execute execute -> blocks.execute(execute.header());
+      case Effect.Build build -> blocks.build(build);
+      case Effect.Persist persist -> writes.persist(persist);
+      case Effect.Sign sign -> writes.sign(sign);
+      case Effect.Finalize finalize -> writes.finalize(finalize);
+      case Effect.Alarm alarm -> disagreements.raise(alarm);
+      case Effect.Diverged diverged -> writes.inTurn(() -> disagreements.record(diverged));
+      case Effect.Equivocated proof -> writes.inTurn(() -> disagreements.keep(proof.evidence()));
+    }
+  }
+
+  /** Call once the event's effects have been handed out. */
+  void handled(Event event, Engine engine) {
+    if (event instanceof Event.Received received) {
+      links.handled(received);
+    }
+    publisher.publish(engine.consensus());
+  }
+}

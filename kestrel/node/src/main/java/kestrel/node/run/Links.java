@@ -1,0 +1,62 @@
+package kestrel.node.run;
+
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import kestrel.codec.wire.Message;
+import kestrel.consensus.Effect;
+import kestrel.consensus.Event;
+import kestrel.consensus.net.Query;
+import kestrel.consensus.net.StoredChain;
+import kestrel.network.Transport;
+import kestrel.store.PrunedState;
+import kestrel.store.UnknownState;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The effects that concern peers: reaching them, checking what they sign, and answering them. */
+record Links(
+    Transport transport,
+    StoredChain chain,
+    Executor verifiers,
+    Executor servers,
+    Consumer<Event> events) {
+  private static final Logger log = LoggerFactory.getLogger(Links.class);
+
+  void dial(Effect.Dial dial) {
+    transport.dial(dial.address());
+  }
+
+  void send(Effect.Send send) {
+    transport.send(send.peer(), send.message());
+  }
+
+  void disconnect(Effect.Disconnect disconnect) {
+    if (disconnect.misbehaved()) {
+      log.info("Dropping {}: {}", disconnect.peer(), disconnect.reason());
+    } else {
+      log.debug("Closing {}: {}", disconnect.peer(), disconnect.reason());
+    }
+    transport.disconnect(disconnect.peer(), disconnect.reason());
+  }
+
+  void handled(Event.Received received) {
+    transport.handled(received);
+  }
+
+  void verify(Effect.Verify verify) {
+    verifiers.execute(() -> events.accept(verify.check().run()));
+  }
+
+  void serve(Effect.Serve serve) {
+    Runnable served = () -> events.accept(new Event.Served(serve.peer()));
+    servers.execute(() -> transport.send(serve.peer(), answer(serve.query()), served));
+  }
+
+  private Message answer(Query query) {
+    try {
+      return query.answerFrom(chain);
+    } catch (PrunedState | UnknownState notKept) {
+      return query.request().emptyAnswer();
+    }
+  }
+}

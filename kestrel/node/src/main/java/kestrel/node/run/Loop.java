@@ -1,0 +1,90 @@
+package kestrel.node.run;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import kestrel.consensus.Engine;
+import kestrel.consensus.Event;
+
+/**
+ * The one thread that touches the engine. Its queue is bounded at the sources: the transport stops
+ * reading from a peer whose messages wait here, and every other event answers an effect.
+ */
+final class Loop {
+  /** The wait is timed by another clock than the node's, so it is cut short to notice a jump. */
+  private static final long MAX_SLEEP_MILLIS = 1_000;
+
+  private static final long ASK_SECONDS = 10;
+
+  private sealed interface Job {}
+
+  private record Happened(Event event) implements Job {}
+
+  private record Asked(Runnable answer) implements Job {}
+
+  private final Engine engine;
+  private final Clock clock;
+  private final BlockingQueue<Job> jobs = new LinkedBlockingQueue<>();
+  private volatile boolean stopped;
+
+  Loop(Engine engine, Clock clock) {
+    this.engine = engine;
+    this.clock = clock;
+  }
+
+  void post(Event event) {
+    jobs.add(new Happened(event));
+  }
+
+  /** Reads something from the engine, between two events. The answer must be immutable. */
+  <T> T ask(Function<Engine, T> question) {
+    return CompletableFuture.supplyAsync(
+            () -> question.apply(engine), task -> jobs.add(new Asked(task)))
+        .orTimeout(ASK_SECONDS, SECONDS)
+        .join();
+  }
+
+  /** Drives the engine until {@link #stop}. */
+  void run(Effects effects) {
+    Consumer<Event> handle =
+        event -> {
+          engine.handle(event, clock.nowMillis()).forEach(effects::carryOut);
+          effects.handled(event, engine);
+        };
+    handle.accept(new Event.Tick());
+    while (!stopped) {
+      switch (next(engine.wakeMillis() - clock.nowMillis())) {
+        case Happened(Event event) -> handle.accept(event);
+        case Asked(Runnable answer) -> answer.run();
+      }
+    }
+  }
+
+  /** Only answers questions, for a node that has started diverged (D3). */
+  void idle() {
+    while (!stopped) {
+      if (next(MAX_SLEEP_MILLIS) instanceof Asked(Runnable answer)) {
+        answer.run();
+      }
+    }
+  }
+
+  void stop() {
+    stopped = true;
+    post(new Event.Tick());
+  }
+
+  private Job next(long waitMillis) {
+    try {
+      Job job = jobs.poll(Math.min(waitMillis, MAX_SLEEP_MILLIS), MILLISECONDS);
+      return job != null ? job : new Happened(new Event.Tick());
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("the consensus thread was interrupted", e);
+    }
+  }
+}

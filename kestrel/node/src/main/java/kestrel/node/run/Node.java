@@ -1,0 +1,186 @@
+package kestrel.node.run;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import kestrel.codec.Header;
+import kestrel.consensus.Checkpoint;
+import kestrel.consensus.Engine;
+import kestrel.consensus.SavedRounds;
+import kestrel.consensus.Start;
+import kestrel.consensus.net.NetworkSettings;
+import kestrel.network.Identity;
+import kestrel.network.Transport;
+import kestrel.node.Main;
+import kestrel.node.ValidatorKeys;
+import kestrel.node.config.Config;
+import kestrel.rpc.ChainApi;
+import kestrel.rpc.ChainView;
+import kestrel.rpc.Standing;
+import kestrel.rpc.json.RpcServer;
+import kestrel.signer.Signer;
+import kestrel.signer.SignerException;
+import kestrel.store.Store;
+import kestrel.store.StoredBlock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Puts the parts together, and takes them apart again in the opposite order. */
+public final class Node {
+  private static final Logger log = LoggerFactory.getLogger(Node.class);
+  private static final int MAX_THREADS_PER_POOL = 8;
+
+  private final Config config;
+  private final Clock clock;
+  private final CompletableFuture<@Nullable Throwable> ended = new CompletableFuture<>();
+  private final Workers workers = new Workers(ended::complete);
+  private final Deque<AutoCloseable> listeners = new ArrayDeque<>();
+  private final Deque<AutoCloseable> files = new ArrayDeque<>();
+
+  public Node(Config config) {
+    this.config = config;
+    this.clock = new Clock(config.clockOffsetMillis());
+  }
+
+  /** Runs until {@link #stop} or a failure, which is thrown once everything has been closed. */
+  public void run() throws Exception {
+    try {
+      start();
+      if (ended.join() instanceof Throwable failure) {
+        throw new NodeFailure(failure);
+      }
+    } finally {
+      close();
+    }
+  }
+
+  /** Any thread may call it. */
+  public void stop() {
+    ended.complete(null);
+  }
+
+  private void start() throws IOException, SignerException {
+    // Freshness counts from the moment the logs are locked (S2), so that comes before slower work.
+    Signer signer = ValidatorKeys.openSigner(config);
+    files.push(signer);
+    long startedMillis = clock.nowMillis();
+    signer.warnings().forEach(log::warn);
+
+    Chain chain = Chain.open(config);
+    files.push(chain);
+    Disagreements disagreements = new Disagreements(chain, config.data());
+    boolean diverged = disagreements.stillDiverged();
+
+    Identity identity = Identity.loadOrCreate(config.data().resolve("identity"));
+    Engine engine = restoreEngine(chain.store(), signer, identity, startedMillis);
+    Loop loop = new Loop(engine, clock);
+    listeners.push(loop::stop);
+
+    PoolGossip transactions = new PoolGossip(chain, config, workers, loop::post);
+    PoolFollower follower = new PoolFollower(chain, transactions.pool());
+    Writes writes = new Writes(chain, signer, follower, clock, workers.pool("disk", 1), loop::post);
+
+    Header finalized = chain.store().finalized();
+    ChainView view =
+        new ChainView(
+            chain.store(),
+            new Standing(finalized, finalized, engine.consensus().isCaughtUp(), diverged));
+    OperatorMethods operator = new OperatorMethods(loop, writes, disagreements, chain.times());
+    ChainApi api =
+        new ChainApi(view, chain.importer(), transactions.pool(), Main.VERSION, operator::peers);
+    operator.addTo(api.methods());
+
+    Executor consensusThread = workers.pool("consensus", 1);
+    if (diverged) {
+      consensusThread.execute(loop::idle);
+    } else {
+      Effects effects =
+          new Effects(
+              openLinks(chain, identity, loop),
+              new BlockWork(chain, transactions.pool(), clock, workers, loop::post),
+              writes,
+              transactions,
+              disagreements,
+              publisher(view, follower, api));
+      consensusThread.execute(() -> loop.run(effects));
+    }
+    listeners.push(new RpcServer(config.rpc(), api.methods(), sharedPool("rpc")));
+    log.info(
+        "Kestrel {} ({}) starts at {} with {} keys; RPC at {}",
+        Main.VERSION,
+        config.name(),
+        finalized,
+        signer.logs().size(),
+        config.rpc());
+  }
+
+  private Engine restoreEngine(Store store, Signer signer, Identity identity, long startedMillis)
+      throws SignerException {
+    Header finalized = store.finalized();
+    Checkpoint checkpoint =
+        new Checkpoint(finalized, store.blocks().setId(), store.authorsAfter(finalized.hash()));
+    byte[] saved = store.consensus();
+    SavedRounds rounds = saved == null ? null : SavedRounds.decode(saved);
+    Config.Network network = config.network();
+    Engine engine =
+        new Engine(
+            new Start(store.genesis(), checkpoint, rounds, signer.logs(), startedMillis),
+            new NetworkSettings(
+                identity.key(),
+                "kestrel/" + Main.VERSION,
+                network.advertise(),
+                signer.peerProofs(identity.key()),
+                network.bootNodes(),
+                network.maxPeers(),
+                network.validatorPeers(),
+                network.discovery(),
+                network.followVotes()),
+            new SplittableRandom());
+    for (StoredBlock block : store.unfinalized()) {
+      engine.restore(block.header(), block.whole());
+    }
+    return engine;
+  }
+
+  private Links openLinks(Chain chain, Identity identity, Loop loop) throws IOException {
+    Transport transport = new Transport(identity, config.network().listen(), loop::post);
+    listeners.push(transport);
+    return new Links(
+        transport, chain.shelf(), sharedPool("verify"), workers.pool("serve", 2), loop::post);
+  }
+
+  private Publisher publisher(ChainView view, PoolFollower follower, ChainApi api) {
+    Runnable checkSoon = workers.coalescing("pool-check", follower::check);
+    Runnable follow =
+        () -> {
+          follower.follow(view.standing());
+          checkSoon.run();
+        };
+    return new Publisher(
+        view,
+        List.of(
+            workers.coalescing("pool-follow", follow),
+            workers.coalescing("subscribers", api::tellSubscribers)));
+  }
+
+  private Executor sharedPool(String name) {
+    return workers.pool(name, Math.clamp(config.threads(), 2, MAX_THREADS_PER_POOL));
+  }
+
+  /** A database must not be closed under a thread that is using it; leaving it open is safe. */
+  private void close() throws Exception {
+    for (AutoCloseable listener : listeners) {
+      listener.close();
+    }
+    if (workers.stop()) {
+      for (AutoCloseable file : files) {
+        file.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package kestrel.node.run;
+
+import java.util.List;
+import kestrel.codec.Header;
+import kestrel.consensus.ConsensusStatus;
+import kestrel.crypto.Hash;
+import kestrel.rpc.json.Methods;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The {@code tessera_} methods of R1, which are about this node rather than the chain. */
+record OperatorMethods(Loop loop, Writes writes, Disagreements disagreements, BlockTimes times) {
+  record Status(
+      String client,
+      boolean caughtUp,
+      Summary head,
+      Summary finalized,
+      long set,
+      long round,
+      int peers,
+      boolean alarm,
+      @Nullable Diverged divergence,
+      List<OwnKey> keys) {}
+
+  record Summary(String hash, long number, String stateRoot) {
+    Summary(Header header) {
+      this(header.hash().toString(), header.number(), header.stateRoot().toString());
+    }
+  }
+
+  record OwnKey(String key, boolean voting, boolean trusted) {}
+
+  record Diverged(
+      String hash, long number, String rule, String headerRoot, @Nullable String computedRoot) {}
+
+  void addTo(Methods methods) {
+    methods.add("tessera_status", _ -> status());
+    methods.add(
+        "tessera_signingHistory", _ -> JsonMapper.shared().readTree(writes.history().toJson()));
+    methods.add("tessera_blockTimes", arguments -> times.of(arguments.parsed(0, Hash::fromHex)));
+  }
+
+  int peers() {
+    return loop.ask(engine -> engine.peers().size());
+  }
+
+  private Status status() {
+    ConsensusStatus now = loop.ask(engine -> engine.consensus().status());
+    Diverged divergence = divergence();
+    return new Status(
+        "kestrel",
+        now.caughtUp(),
+        new Summary(now.head()),
+        new Summary(now.finalized().header()),
+        now.position().setId(),
+        now.position().round(),
+        peers(),
+        disagreements.isAlarmed(),
+        divergence,
+        now.keys().stream()
+            .map(key ->
+                new OwnKey(key.key().toString(), key.voting() && now.signing(), key.trusted()))
+            .toList());
+  }
+
+  private @Nullable Diverged divergence() {
+    Divergence found = disagreements.divergence();
+    if (found == null) {
+      return null;
+    }
+    Summary block = new Summary(found.rejected());
+    String computedRoot = found.computedRoot() == null ? null : found.computedRoot().toString();
+    return new Diverged(
+        block.hash(), block.number(), found.rule(), block.stateRoot(), computedRoot);
+  }
+}

@@ -1,0 +1,37 @@
+package kestrel.node.run;
+
+import java.util.List;
+import kestrel.consensus.Consensus;
+import kestrel.rpc.ChainView;
+import kestrel.rpc.Standing;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Shows clients where consensus stands. The view changes before anyone is notified, so a client who
+ * hears that a block is final and then asks cannot be told less.
+ */
+record Publisher(ChainView view, List<Runnable> triggers) {
+  private static final Logger log = LoggerFactory.getLogger(Publisher.class);
+
+  static Standing standingOf(Consensus consensus) {
+    return new Standing(
+        consensus.head(),
+        consensus.checkpoint().header(),
+        consensus.isCaughtUp(),
+        consensus.isDiverged());
+  }
+
+  void publish(Consensus consensus) {
+    Standing before = view.standing();
+    Standing now = standingOf(consensus);
+    if (now.equals(before)) {
+      return;
+    }
+    view.publish(now);
+    triggers.forEach(Runnable::run);
+    if (now.caughtUp() && !before.caughtUp()) {
+      log.info("Caught up at {}", now.finalized());
+    }
+  }
+}

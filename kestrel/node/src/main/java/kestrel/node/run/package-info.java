@@ -1,0 +1,12 @@
+/**
+ * The running node: the world in which the consensus {@link kestrel.consensus.Engine} lives.
+ *
+ * <p>One thread, the {@link kestrel.node.run.Loop}, feeds events to the engine and hands each
+ * effect to whoever carries it out. It never waits for a disk, a program or a socket. Blocks are
+ * executed and built by {@code BlockWork}; everything durable goes in order through {@code Writes};
+ * and each reports back with an event. Clients see the chain only through what the loop publishes.
+ *
+ * <p>An exception on any of these threads stops the node. Carrying on would mean trusting state
+ * that something has just failed to keep, and a restart costs only time.
+ */
+package kestrel.node.run;

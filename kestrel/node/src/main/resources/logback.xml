@@ -1,0 +1,13 @@
+<configuration>
+  <!-- Standard output belongs to commands that answer there, such as `conform`. -->
+  <appender name="console" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <pattern>%date{yyyy-MM-dd HH:mm:ss.SSS} %-5level %message%n</pattern>
+    </encoder>
+  </appender>
+  <logger name="io.netty" level="WARN"/>
+  <root level="${KESTREL_LOG:-INFO}">
+    <appender-ref ref="console"/>
+  </root>
+</configuration>

@@ -1,0 +1,54 @@
+package kestrel.node.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import kestrel.node.OperatorError;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ConfigTest {
+  @TempDir Path folder;
+
+  @Test
+  void pathsAreRelativeToTheFileAndRpcIsOnLoopback() throws IOException {
+    Config config = read("", Map.of());
+    assertThat(config.chainFolder()).isEqualTo(folder.resolve("data/chain"));
+    assertThat(config.rpc().host()).isEqualTo("127.0.0.1");
+  }
+
+  @Test
+  void flagsOverrideTheFile() throws IOException {
+    Config config =
+        read(
+            "[network]\nmax_peers = 9",
+            Map.of("network.max_peers", "3", "rpc.listen", "127.0.0.1:7"));
+    assertThat(config.network().maxPeers()).isEqualTo(3);
+    assertThat(config.rpc().port()).isEqualTo(7);
+  }
+
+  @Test
+  void aWrongSettingIsNamed() {
+    refuses("[validator]\nauto_resum = false", "validator.auto_resum is not a setting");
+    refuses("[validator]\nauto_resume = \"no\"", "validator.auto_resume must be true or false");
+    refuses("[validator]\nmirror = \"data/mirror\"", "must be outside the data folder");
+    refuses("[network]\nboot_nodes = [\"somewhere\"]", "network.boot_nodes must be \"host:port\"");
+    refuses("[storage]\nkept_blocks = 5", "storage.kept_blocks must be a whole number from 256");
+    refuses("= 1", "line 3");
+  }
+
+  private void refuses(String settings, String message) {
+    assertThatThrownBy(() -> read(settings, Map.of()))
+        .isInstanceOf(OperatorError.class)
+        .hasMessageContaining(message);
+  }
+
+  private Config read(String settings, Map<String, String> flags) throws IOException {
+    String text = "genesis = \"genesis.bin\"\ndata = \"data\"\n" + settings;
+    return Config.read(Files.writeString(folder.resolve("node.toml"), text), flags);
+  }
+}

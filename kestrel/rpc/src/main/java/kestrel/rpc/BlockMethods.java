@@ -1,0 +1,53 @@
+package kestrel.rpc;
+
+import kestrel.codec.Block;
+import kestrel.codec.Header;
+import kestrel.codec.Justification;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import kestrel.rpc.json.Arguments;
+import kestrel.rpc.json.Methods;
+import org.jspecify.annotations.Nullable;
+
+/** Hashes, headers, blocks and justifications (R1). */
+record BlockMethods(ChainView view) {
+  void addTo(Methods methods) {
+    methods.add("chain_getBlockHash", this::blockHash);
+    methods.add("chain_getFinalizedHead", _ -> view.caughtUp().finalized().hash().toString());
+    methods.add("chain_getHeader", this::header);
+    methods.add("chain_getBlock", this::block);
+    methods.add("tessera_justification", this::justification);
+  }
+
+  private @Nullable String blockHash(Arguments arguments) {
+    Hash hash =
+        arguments.has(0)
+            ? view.hashAt(arguments.number(0, Long.MAX_VALUE))
+            : view.caughtUp().head().hash();
+    return hash == null ? null : hash.toString();
+  }
+
+  private @Nullable Object header(Arguments arguments) {
+    Header header = view.header(arguments.optionalHash(0));
+    return header == null ? null : Forms.header(header);
+  }
+
+  private @Nullable Object block(Arguments arguments) {
+    Header header = view.header(arguments.optionalHash(0));
+    if (header == null) {
+      return null;
+    }
+    Block block = view.store().blocks().block(header.hash());
+    if (block == null) {
+      throw Errors.pruned();
+    }
+    return Forms.block(block);
+  }
+
+  private @Nullable String justification(Arguments arguments) {
+    Header header = view.header(arguments.parsed(0, Hash::fromHex));
+    Justification justification =
+        header == null ? null : view.store().blocks().justification(header.hash());
+    return justification == null ? null : Hex.encode(justification.encode());
+  }
+}

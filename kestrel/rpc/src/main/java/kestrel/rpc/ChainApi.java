@@ -1,0 +1,48 @@
+package kestrel.rpc;
+
+import java.util.Map;
+import java.util.function.IntSupplier;
+import kestrel.execution.Importer;
+import kestrel.execution.pool.Pool;
+import kestrel.rpc.json.Methods;
+
+/** The methods that wallets and indexers use. The node adds its operator's methods to these. */
+public final class ChainApi {
+  private final Methods methods = new Methods();
+  private final Feeds feeds;
+
+  public ChainApi(ChainView view, Importer importer, Pool pool, String version, IntSupplier peers) {
+    StateMethods state = new StateMethods(view, importer);
+    feeds = new Feeds(view, state);
+    feeds.addTo(methods);
+    state.addTo(methods);
+    new BlockMethods(view).addTo(methods);
+    new PoolMethods(view, pool).addTo(methods);
+
+    methods.add("rpc_methods", _ -> Map.of("methods", methods.names()));
+    methods.add("system_chain", _ -> "Tessera");
+    methods.add("system_name", _ -> "kestrel");
+    methods.add("system_version", _ -> version);
+    methods.add(
+        "system_properties",
+        _ -> Map.of("ss58Format", Ss58.PREFIX, "tokenDecimals", 12, "tokenSymbol", "TSR"));
+    methods.add(
+        "system_health",
+        _ ->
+            Map.of(
+                "peers", peers.getAsInt(),
+                "isSyncing", !view.standing().caughtUp(),
+                "shouldHavePeers", true));
+  }
+
+  public Methods methods() {
+    return methods;
+  }
+
+  /**
+   * Brings every subscriber up to the view. It reads state, so keep it off the consensus thread.
+   */
+  public void tellSubscribers() {
+    feeds.advance();
+  }
+}

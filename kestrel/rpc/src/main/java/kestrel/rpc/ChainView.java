@@ -1,0 +1,107 @@
+package kestrel.rpc;
+
+import java.util.function.Function;
+import kestrel.codec.Header;
+import kestrel.crypto.Hash;
+import kestrel.store.PrunedState;
+import kestrel.store.Store;
+import kestrel.store.UnknownState;
+import kestrel.trie.State;
+import org.jspecify.annotations.Nullable;
+
+/** The chain as clients may see it. The node publishes; any thread reads. */
+public final class ChainView {
+  private final Store store;
+  private volatile Standing standing;
+
+  public ChainView(Store store, Standing first) {
+    this.store = store;
+    this.standing = first;
+  }
+
+  /** The finalized block must be durable already (F11). */
+  public void publish(Standing next) {
+    standing = next;
+  }
+
+  public Standing standing() {
+    return standing;
+  }
+
+  Store store() {
+    return store;
+  }
+
+  Standing caughtUp() {
+    Standing now = standing;
+    if (!now.caughtUp()) {
+      throw Errors.catchingUp();
+    }
+    return now;
+  }
+
+  /** The hash at this height of the head's chain. */
+  @Nullable Hash hashAt(long number) {
+    if (number <= standing.finalized().number()) {
+      return finalizedHeader(number).hash();
+    }
+    Header header = caughtUp().head();
+    while (header != null && header.number() > number) {
+      header = store.blocks().header(header.parentHash());
+    }
+    if (header == null) {
+      // Finality has just discarded the fork that was being walked.
+      return store.blocks().finalizedHash(number);
+    }
+    return header.number() == number ? header.hash() : null;
+  }
+
+  Header finalizedHeader(long number) {
+    Hash hash = store.blocks().finalizedHash(number);
+    Header header = hash == null ? null : store.blocks().header(hash);
+    if (header == null) {
+      throw Errors.pruned();
+    }
+    return header;
+  }
+
+  /** The finalized or valid block that a request names, by default the head. */
+  @Nullable Header header(@Nullable Hash at) {
+    if (at == null) {
+      return caughtUp().head();
+    }
+    Standing now = standing;
+    Header header = store.blocks().header(at);
+    if (header != null
+        && header.number() <= now.finalized().number()
+        && at.equals(store.blocks().finalizedHash(header.number()))) {
+      return header;
+    }
+    if (!now.caughtUp()) {
+      throw Errors.catchingUp();
+    }
+    return store.hasState(at) ? header : null;
+  }
+
+  /** Asks something of one block, and turns the loss of its state into R3's errors. */
+  <T extends @Nullable Object> T at(@Nullable Hash at, Function<Header, T> question) {
+    while (true) {
+      Header header = header(at);
+      if (header == null) {
+        throw Errors.unknownBlock(at == null ? Hash.ZERO : at);
+      }
+      try {
+        return question.apply(header);
+      } catch (PrunedState | UnknownState lost) {
+        boolean headMoved = at == null && !standing.head().equals(header);
+        if (!headMoved) {
+          throw lost instanceof PrunedState ? Errors.pruned() : Errors.unknownBlock(header.hash());
+        }
+      }
+    }
+  }
+
+  State state(Header block) {
+    return store.state(block.hash());
+  }
+}

@@ -1,0 +1,37 @@
+package kestrel.rpc;
+
+import kestrel.crypto.Hash;
+import kestrel.rpc.json.RpcError;
+
+/** The errors of R3. */
+final class Errors {
+  private Errors() {}
+
+  static RpcError refused(String reason) {
+    return new RpcError(1010, "Invalid Transaction", reason);
+  }
+
+  static RpcError outbid() {
+    return new RpcError(1014, "Priority is too low", "that nonce is pooled with as high a tip");
+  }
+
+  static RpcError poolFull(String reason) {
+    return new RpcError(1016, "The pool is full", reason);
+  }
+
+  static RpcError catchingUp() {
+    return new RpcError(4001, "catching up", "no block has been finalized since this node started");
+  }
+
+  static RpcError pruned() {
+    return new RpcError(4002, "pruned", "this node does not keep that block; ask an archive node");
+  }
+
+  static RpcError unknownBlock(Hash hash) {
+    return new RpcError(4003, "unknown block", hash.toString());
+  }
+
+  static RpcError diverged() {
+    return new RpcError(4004, "diverged", "this node rejected a finalized block and has stopped");
+  }
+}

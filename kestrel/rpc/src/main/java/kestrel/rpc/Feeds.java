@@ -1,0 +1,185 @@
+package kestrel.rpc;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import kestrel.codec.Header;
+import kestrel.codec.Justification;
+import kestrel.crypto.Hex;
+import kestrel.rpc.json.Arguments;
+import kestrel.rpc.json.Methods;
+import kestrel.rpc.json.RpcError;
+import kestrel.rpc.json.Subscription;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The subscriptions that follow the chain (R2). Each subscriber remembers what it was last told and
+ * works out the difference, so it does not matter how many changes one call of {@link #advance}
+ * covers.
+ */
+final class Feeds {
+  private static final Logger log = LoggerFactory.getLogger(Feeds.class);
+  private static final int MAX_SUBSCRIBERS = 4_096;
+
+  private final ChainView view;
+  private final StateMethods state;
+
+  // Those who only want headers are told first, so that they never wait for others' reads.
+  private final Set<Subscriber> ofBlocks = ConcurrentHashMap.newKeySet();
+  private final Set<Subscriber> ofState = ConcurrentHashMap.newKeySet();
+
+  Feeds(ChainView view, StateMethods state) {
+    this.view = view;
+    this.state = state;
+  }
+
+  void addTo(Methods methods) {
+    Methods.Feed heads = (_, to) -> start(ofBlocks, to, new OnChange(to, Forms::header));
+    add(methods, "chain_subscribeNewHeads", "chain_newHead", heads);
+    add(methods, "chain_subscribeNewHead", "chain_newHead", heads);
+    add(
+        methods,
+        "chain_subscribeFinalizedHeads",
+        "chain_finalizedHead",
+        (_, to) -> start(ofBlocks, to, new EachFinalized(to, Forms::header)));
+    add(
+        methods,
+        "grandpa_subscribeJustifications",
+        "grandpa_justifications",
+        (_, to) -> start(ofBlocks, to, new EachFinalized(to, this::justification)));
+    add(
+        methods,
+        "state_subscribeRuntimeVersion",
+        "state_runtimeVersion",
+        (_, to) -> start(ofState, to, new OnChange(to, state::version)));
+    add(methods, "state_subscribeStorage", "state_storage", this::startStorage);
+  }
+
+  void advance() {
+    ofBlocks.forEach(Subscriber::advance);
+    ofState.forEach(Subscriber::advance);
+  }
+
+  private static void add(
+      Methods methods, String subscribe, String notification, Methods.Feed feed) {
+    methods.addFeed(subscribe, subscribe.replace("subscribe", "unsubscribe"), notification, feed);
+  }
+
+  private Runnable startStorage(Arguments arguments, Subscription to) {
+    return start(
+        ofState, to, new ChangedValues(to, arguments.listOfBytes(0, StateMethods.MAX_KEYS)));
+  }
+
+  private Runnable start(Set<Subscriber> subscribers, Subscription to, Consumer<Standing> feed) {
+    if (subscribers.size() >= MAX_SUBSCRIBERS) {
+      throw RpcError.invalidParams("this node has too many subscribers");
+    }
+    Subscriber subscriber = new Subscriber(to, feed);
+    subscribers.add(subscriber);
+    subscriber.advance();
+    return () -> subscribers.remove(subscriber);
+  }
+
+  private @Nullable String justification(Header block) {
+    Justification justification = view.store().blocks().justification(block.hash());
+    return justification == null ? null : Hex.encode(justification.encode());
+  }
+
+  private final class Subscriber {
+    private final Subscription to;
+    private final Consumer<Standing> feed;
+
+    Subscriber(Subscription to, Consumer<Standing> feed) {
+      this.to = to;
+      this.feed = feed;
+    }
+
+    /** The standing is read under the lock, or two threads could tell it out of order. */
+    synchronized void advance() {
+      Standing now = view.standing();
+      try {
+        if (now.caughtUp()) {
+          feed.accept(now);
+        }
+      } catch (RuntimeException e) {
+        log.warn("Dropping a subscriber whose feed failed: {}", e.toString());
+        to.abandon();
+      }
+    }
+  }
+
+  /** Asks one thing of each new head, and tells the answer if it is new. */
+  private final class OnChange implements Consumer<Standing> {
+    private final Subscription to;
+    private final Function<Header, @Nullable Object> question;
+
+    private @Nullable Object told;
+
+    OnChange(Subscription to, Function<Header, @Nullable Object> question) {
+      this.to = to;
+      this.question = question;
+    }
+
+    @Override
+    public void accept(Standing now) {
+      Object answer = view.at(null, question);
+      if (answer != null && !answer.equals(told)) {
+        told = answer;
+        to.send(answer);
+      }
+    }
+  }
+
+  private final class EachFinalized implements Consumer<Standing> {
+    private final Subscription to;
+    private final Function<Header, @Nullable Object> form;
+    private long next = -1;
+
+    EachFinalized(Subscription to, Function<Header, @Nullable Object> form) {
+      this.to = to;
+      this.form = form;
+    }
+
+    @Override
+    public void accept(Standing now) {
+      long last = now.finalized().number();
+      for (next = next < 0 ? last : next; next <= last; next++) {
+        Object result = form.apply(view.finalizedHeader(next));
+        if (result != null) {
+          to.send(result);
+        }
+      }
+    }
+  }
+
+  private final class ChangedValues implements Consumer<Standing> {
+    private final Subscription to;
+    private final List<byte[]> keys;
+    private Forms.@Nullable Changes told;
+
+    ChangedValues(Subscription to, List<byte[]> keys) {
+      this.to = to;
+      this.keys = keys;
+    }
+
+    @Override
+    public void accept(Standing now) {
+      Forms.Changes values = view.at(null, head -> state.values(head, keys));
+      List<List<@Nullable String>> changed = new ArrayList<>();
+      for (int i = 0; i < keys.size(); i++) {
+        if (told == null || !values.changes().get(i).equals(told.changes().get(i))) {
+          changed.add(values.changes().get(i));
+        }
+      }
+      if (told == null || !changed.isEmpty()) {
+        to.send(new Forms.Changes(values.block(), changed));
+      }
+      told = values;
+    }
+  }
+}

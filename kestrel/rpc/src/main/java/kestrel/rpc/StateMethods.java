@@ -1,0 +1,76 @@
+package kestrel.rpc;
+
+import java.util.List;
+import java.util.Map;
+import kestrel.codec.Header;
+import kestrel.execution.Importer;
+import kestrel.execution.RuntimeVersion;
+import kestrel.rpc.json.Arguments;
+import kestrel.rpc.json.Methods;
+import kestrel.rpc.json.RpcError;
+import kestrel.trie.State;
+import org.jspecify.annotations.Nullable;
+
+/** Storage, proofs and the program's description, at any block whose state is kept (R1). */
+record StateMethods(ChainView view, Importer importer) {
+  static final int MAX_KEYS = 1_000;
+
+  private static final int MAX_VALUE_BYTES = 16 << 20;
+
+  void addTo(Methods methods) {
+    methods.add("state_getStorage", this::storage);
+    methods.add("state_getKeysPaged", this::keysPaged);
+    methods.add("state_queryStorageAt", this::storageOfKeys);
+    methods.add("state_getReadProof", this::readProof);
+    methods.add(
+        "state_getMetadata",
+        arguments -> view.at(arguments.optionalHash(0), at -> Forms.hex(importer.metadata(at))));
+    methods.add(
+        "state_getRuntimeVersion", arguments -> view.at(arguments.optionalHash(0), this::version));
+  }
+
+  @Nullable Object version(Header at) {
+    RuntimeVersion version = importer.version(at);
+    return version == null ? null : Forms.version(version);
+  }
+
+  private @Nullable String storage(Arguments arguments) {
+    byte[] key = arguments.bytes(0);
+    return view.at(arguments.optionalHash(1), at -> Forms.hex(view.state(at).get(key)));
+  }
+
+  private List<String> keysPaged(Arguments arguments) {
+    byte[] prefix = arguments.has(0) ? arguments.bytes(0) : new byte[0];
+    int count = (int) arguments.number(1, MAX_KEYS);
+    byte[] after = arguments.has(2) ? arguments.bytes(2) : null;
+    return view.at(
+        arguments.optionalHash(3), at -> Forms.hex(view.state(at).keys(prefix, after, count)));
+  }
+
+  private List<Forms.Changes> storageOfKeys(Arguments arguments) {
+    List<byte[]> keys = arguments.listOfBytes(0, MAX_KEYS);
+    return view.at(arguments.optionalHash(1), at -> List.of(values(at, keys)));
+  }
+
+  Forms.Changes values(Header at, List<byte[]> keys) {
+    State state = view.state(at);
+    Forms.Changes values = new Forms.Changes(at);
+    long bytes = 0;
+    for (byte[] key : keys) {
+      byte[] value = state.get(key);
+      bytes += value == null ? 0 : value.length;
+      if (bytes > MAX_VALUE_BYTES) {
+        throw RpcError.invalidParams("these values are too large together; ask for fewer keys");
+      }
+      values.add(key, value);
+    }
+    return values;
+  }
+
+  private Object readProof(Arguments arguments) {
+    List<byte[]> keys = arguments.listOfBytes(0, MAX_KEYS);
+    return view.at(
+        arguments.optionalHash(1),
+        at -> Map.of("at", at.hash().toString(), "proof", Forms.hex(view.state(at).prove(keys))));
+  }
+}

@@ -1,0 +1,74 @@
+package kestrel.rpc.json;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import kestrel.codec.DecodeException;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** A request's positional parameters. Null counts as omitted (R1); a wrong one names its place. */
+public final class Arguments {
+  private final JsonNode values;
+
+  Arguments(JsonNode values) {
+    this.values = values;
+  }
+
+  public boolean has(int place) {
+    return values.hasNonNull(place);
+  }
+
+  /** Reads a string, through a parser that throws on text that it does not accept. */
+  public <T> T parsed(int place, Function<String, T> parser) {
+    return parse(place, values.path(place), parser);
+  }
+
+  public byte[] bytes(int place) {
+    return parsed(place, Hex::decode);
+  }
+
+  public @Nullable Hash optionalHash(int place) {
+    return has(place) ? parsed(place, Hash::fromHex) : null;
+  }
+
+  public List<byte[]> listOfBytes(int place, int maxCount) {
+    JsonNode list = values.path(place);
+    if (!list.isArray() || list.size() > maxCount) {
+      throw wrong(place, "expected an array of at most " + maxCount + " items");
+    }
+    List<byte[]> items = new ArrayList<>();
+    list.forEach(item -> items.add(parse(place, item, Hex::decode)));
+    return items;
+  }
+
+  /** A JSON number or a hex string, from 0 to {@code max}. */
+  public long number(int place, long max) {
+    JsonNode value = values.path(place);
+    long number =
+        value.isIntegralNumber() && value.canConvertToLong()
+            ? value.longValue()
+            : parsed(place, Long::decode);
+    if (number < 0 || number > max) {
+      throw wrong(place, "expected a number from 0 to " + max);
+    }
+    return number;
+  }
+
+  private static <T> T parse(int place, JsonNode value, Function<String, T> parser) {
+    if (!value.isString()) {
+      throw wrong(place, value.isMissingNode() ? "it is missing" : "it has the wrong type");
+    }
+    try {
+      return parser.apply(value.stringValue());
+    } catch (IllegalArgumentException | DecodeException e) {
+      throw wrong(place, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static RpcError wrong(int place, String why) {
+    return RpcError.invalidParams("parameter " + (place + 1) + ": " + why);
+  }
+}

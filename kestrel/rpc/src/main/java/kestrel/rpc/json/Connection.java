@@ -1,0 +1,120 @@
+package kestrel.rpc.json;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries one client's HTTP requests or WebSocket frames to the workers, and the answers back. */
+final class Connection extends SimpleChannelInboundHandler<Object> {
+  private static final Logger log = LoggerFactory.getLogger(Connection.class);
+  private static final int MAX_WAITING_REQUESTS = 64;
+
+  private final Channel channel;
+  private final Executor workers;
+  private final Session overHttp;
+  private final Session overWebSocket;
+  private int waitingRequests;
+
+  Connection(Channel channel, Methods methods, Executor workers) {
+    this.channel = channel;
+    this.workers = workers;
+    this.overHttp = new Session(methods, null, channel::close);
+    this.overWebSocket = new Session(methods, this::sendFrame, channel::close);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, Object message) {
+    if (message instanceof WebSocketFrame frame) {
+      dispatch(overWebSocket, ByteBufUtil.getBytes(frame.content()), this::sendFrame);
+    } else if (message instanceof FullHttpRequest request) {
+      boolean wellFormed = request.decoderResult().isSuccess();
+      boolean keepAlive = wellFormed && HttpUtil.isKeepAlive(request);
+      if (wellFormed && request.method().equals(HttpMethod.POST)) {
+        byte[] body = ByteBufUtil.getBytes(request.content());
+        dispatch(overHttp, body, answer -> respond(HttpResponseStatus.OK, answer, keepAlive));
+      } else {
+        String hint = "{\"error\":\"send JSON-RPC by POST or over a WebSocket\"}";
+        respond(
+            HttpResponseStatus.METHOD_NOT_ALLOWED, hint.getBytes(StandardCharsets.UTF_8), false);
+      }
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    workers.execute(overWebSocket::close);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    log.debug("Closing the RPC connection from {}", channel.remoteAddress(), cause);
+    channel.close();
+  }
+
+  private void dispatch(Session session, byte[] message, Consumer<byte[]> reply) {
+    countWaiting(1);
+    workers.execute(() -> {
+      try {
+        if (channel.isActive()) {
+          session.handle(message, reply);
+        }
+      } finally {
+        channel.eventLoop().execute(() -> countWaiting(-1));
+      }
+    });
+  }
+
+  private void countWaiting(int change) {
+    waitingRequests += change;
+    channel.config().setAutoRead(waitingRequests < MAX_WAITING_REQUESTS);
+  }
+
+  private void sendFrame(byte[] message) {
+    if (message.length > 0 && isReading()) {
+      channel.writeAndFlush(new TextWebSocketFrame(Unpooled.wrappedBuffer(message)));
+    }
+  }
+
+  private void respond(HttpResponseStatus status, byte[] body, boolean keepAlive) {
+    if (!isReading()) {
+      return;
+    }
+    FullHttpResponse response =
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+    response.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+    HttpUtil.setContentLength(response, body.length);
+    HttpUtil.setKeepAlive(response, keepAlive);
+    var written = channel.writeAndFlush(response);
+    if (!keepAlive) {
+      written.addListener(ChannelFutureListener.CLOSE);
+    }
+  }
+
+  /** Drops the client if its unread answers have passed the channel's high water mark. */
+  private boolean isReading() {
+    if (channel.isActive() && !channel.isWritable()) {
+      log.info("Dropping the RPC client {}, which is not reading", channel.remoteAddress());
+      channel.close();
+    }
+    return channel.isWritable();
+  }
+}

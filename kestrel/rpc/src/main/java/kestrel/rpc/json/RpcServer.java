@@ -1,0 +1,111 @@
+package kestrel.rpc.json;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import kestrel.codec.wire.Address;
+
+/** Listens on one port for both WebSocket and HTTP clients. */
+public final class RpcServer implements AutoCloseable {
+  private static final int MAX_CONNECTIONS = 512;
+  private static final int MAX_REQUEST_BYTES = 2 << 20;
+  private static final int MAX_UNREAD_BYTES = 16 << 20;
+
+  private final EventLoopGroup loop =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("rpc-io", true), NioIoHandler.newFactory());
+  private final Semaphore places = new Semaphore(MAX_CONNECTIONS);
+  private final Channel listener;
+
+  public RpcServer(Address address, Methods methods, Executor workers) throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loop)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(
+                ChannelOption.WRITE_BUFFER_WATER_MARK,
+                new WriteBufferWaterMark(MAX_UNREAD_BYTES / 2, MAX_UNREAD_BYTES))
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    accept(channel, methods, workers);
+                  }
+                })
+            .bind(address.host(), address.port())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      close();
+      throw new IOException(
+          "cannot serve RPC on " + address + ": " + bound.cause().getMessage(), bound.cause());
+    }
+    listener = bound.channel();
+  }
+
+  public int port() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  @Override
+  public void close() {
+    loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private void accept(Channel channel, Methods methods, Executor workers) {
+    if (!places.tryAcquire()) {
+      channel.close();
+      return;
+    }
+    channel.closeFuture().addListener(_ -> places.release());
+    channel
+        .pipeline()
+        .addLast(new HttpServerCodec())
+        .addLast(new HttpObjectAggregator(MAX_REQUEST_BYTES))
+        .addLast(new Upgrade())
+        .addLast(new Connection(channel, methods, workers));
+  }
+
+  /** Turns the connection into a WebSocket if a request asks for that, whatever its path. */
+  private static final class Upgrade extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      if (message instanceof HttpRequest request
+          && request.headers().containsValue(HttpHeaderNames.UPGRADE, "websocket", true)) {
+        var config =
+            WebSocketServerProtocolConfig.newBuilder()
+                .websocketPath(request.uri())
+                .maxFramePayloadLength(MAX_REQUEST_BYTES)
+                .build();
+        context
+            .pipeline()
+            .addAfter(context.name(), null, new WebSocketFrameAggregator(MAX_REQUEST_BYTES))
+            .addAfter(context.name(), null, new WebSocketServerProtocolHandler(config));
+      }
+      context.fireChannelRead(message);
+    }
+  }
+}

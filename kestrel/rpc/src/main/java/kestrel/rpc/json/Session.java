@@ -1,0 +1,188 @@
+package kestrel.rpc.json;
+
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.NullNode;
+
+/** One connection's requests and subscriptions. Several threads may handle its requests at once. */
+final class Session {
+  static final JsonMapper JSON = JsonMapper.shared();
+
+  private static final Logger log = LoggerFactory.getLogger(Session.class);
+  private static final int MAX_BATCH = 1_000;
+  private static final int MAX_BATCH_ANSWER_BYTES = 16 << 20;
+  private static final int MAX_SUBSCRIPTIONS = 65_536;
+  private static final Runnable NOT_STARTED = () -> {};
+
+  private final Methods methods;
+  private final @Nullable Consumer<byte[]> socket;
+  private final Runnable disconnect;
+  private final Map<String, Runnable> stopsById = new ConcurrentHashMap<>();
+  private final AtomicLong ids = new AtomicLong();
+  private volatile boolean closed;
+
+  /** Without a socket to push to, as over HTTP, there are no subscriptions. */
+  Session(Methods methods, @Nullable Consumer<byte[]> socket, Runnable disconnect) {
+    this.methods = methods;
+    this.socket = socket;
+    this.disconnect = disconnect;
+  }
+
+  /** Replies exactly once; with no bytes if the message held only notifications. */
+  void handle(byte[] message, Consumer<byte[]> reply) {
+    List<Subscription> started = new ArrayList<>();
+    reply.accept(answer(message, started));
+    started.forEach(Subscription::open);
+  }
+
+  void push(byte[] message) {
+    if (socket != null) {
+      socket.accept(message);
+    }
+  }
+
+  void forget(String id) {
+    stopsById.remove(id);
+  }
+
+  void disconnect() {
+    disconnect.run();
+  }
+
+  void close() {
+    closed = true;
+    stopsById.keySet().forEach(this::unsubscribe);
+  }
+
+  private byte[] answer(byte[] message, List<Subscription> started) {
+    JsonNode request;
+    try {
+      request = JSON.readTree(message);
+    } catch (JacksonException notJson) {
+      return failure(NullNode.instance, RpcError.parse());
+    }
+    if (!request.isArray()) {
+      return answerOne(request, started);
+    }
+    if (request.isEmpty() || request.size() > MAX_BATCH) {
+      String why = "a batch holds 1 to " + MAX_BATCH + " requests";
+      return failure(NullNode.instance, RpcError.invalidRequest(why));
+    }
+    return answerBatch(request, started);
+  }
+
+  private byte[] answerBatch(JsonNode batch, List<Subscription> started) {
+    var out = new ByteArrayOutputStream();
+    for (JsonNode request : batch) {
+      byte[] answer =
+          out.size() < MAX_BATCH_ANSWER_BYTES
+              ? answerOne(request, started)
+              : failure(idOf(request), RpcError.invalidRequest("the batch's answer is too large"));
+      if (answer.length > 0) {
+        out.write(out.size() == 0 ? '[' : ',');
+        out.writeBytes(answer);
+      }
+    }
+    if (out.size() > 0) {
+      out.write(']');
+    }
+    return out.toByteArray();
+  }
+
+  private byte[] answerOne(JsonNode request, List<Subscription> started) {
+    JsonNode id = idOf(request);
+    JsonNode name = request.path("method");
+    if (!name.isString() || !request.path("jsonrpc").equals(JSON.stringNode("2.0"))) {
+      return failure(id, RpcError.invalidRequest("expected jsonrpc \"2.0\" and a method"));
+    }
+    byte[] answer;
+    try {
+      answer = envelope(id, "result", call(name.stringValue(), request.path("params"), started));
+    } catch (RpcError error) {
+      answer = failure(id, error);
+    } catch (RuntimeException e) {
+      log.error("{} failed", name.stringValue(), e);
+      answer = failure(id, RpcError.internal(String.valueOf(e.getMessage())));
+    }
+    return request.has("id") ? answer : new byte[0];
+  }
+
+  private @Nullable Object call(String name, JsonNode params, List<Subscription> started) {
+    Methods.Method method = methods.find(name);
+    if (!params.isArray() && !params.isMissingNode() && !params.isNull()) {
+      throw RpcError.invalidParams("parameters are positional");
+    }
+    Arguments arguments = new Arguments(params);
+    return switch (method) {
+      case Methods.Plain(Methods.Call call) -> call.answer(arguments);
+      case Methods.Subscribe subscribe -> subscribe(subscribe, arguments, started);
+      case Methods.Unsubscribe _ -> unsubscribe(arguments.parsed(0, id -> id));
+    };
+  }
+
+  private String subscribe(
+      Methods.Subscribe method, Arguments arguments, List<Subscription> started) {
+    if (socket == null) {
+      throw RpcError.methodNotFound("subscriptions need a WebSocket");
+    }
+    if (stopsById.size() >= MAX_SUBSCRIPTIONS) {
+      throw RpcError.invalidRequest(
+          "a connection may have " + MAX_SUBSCRIPTIONS + " subscriptions");
+    }
+    String id = Long.toString(ids.incrementAndGet(), Character.MAX_RADIX);
+    Subscription subscription = new Subscription(this, id, method.notification());
+    // The feed may finish, or the connection close, before start returns.
+    stopsById.put(id, NOT_STARTED);
+    try {
+      Runnable stop = method.feed().start(arguments, subscription);
+      if (stopsById.replace(id, stop) == null || closed) {
+        stop.run();
+      }
+    } catch (RuntimeException e) {
+      forget(id);
+      throw e;
+    }
+    started.add(subscription);
+    return id;
+  }
+
+  private boolean unsubscribe(String id) {
+    Runnable stop = stopsById.remove(id);
+    if (stop != null) {
+      stop.run();
+    }
+    return stop != null;
+  }
+
+  private static JsonNode idOf(JsonNode request) {
+    JsonNode id = request.path("id");
+    return id.isString() || id.isNumber() ? id : NullNode.instance;
+  }
+
+  private static byte[] failure(JsonNode id, RpcError error) {
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+    fields.put("code", error.code());
+    fields.put("message", error.getMessage());
+    if (error.data() != null) {
+      fields.put("data", error.data());
+    }
+    return envelope(id, "error", fields);
+  }
+
+  private static byte[] envelope(JsonNode id, String field, @Nullable Object value) {
+    return JSON.writeValueAsBytes(
+        JSON.createObjectNode().put("jsonrpc", "2.0").set("id", id).putPOJO(field, value));
+  }
+}

@@ -1,0 +1,51 @@
+package kestrel.rpc.json;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One client's stream of notifications. Sending never blocks, and any thread may do it. */
+public final class Subscription {
+  private final Session session;
+  private final String id;
+  private final String notification;
+
+  /** What was sent before the client had learned the id; null once it has. */
+  private @Nullable List<byte[]> early = new ArrayList<>();
+
+  Subscription(Session session, String id, String notification) {
+    this.session = session;
+    this.id = id;
+    this.notification = notification;
+  }
+
+  public synchronized void send(Object result) {
+    Map<String, Object> params = Map.of("subscription", id, "result", result);
+    byte[] message =
+        Session.JSON.writeValueAsBytes(
+            Map.of("jsonrpc", "2.0", "method", notification, "params", params));
+    if (early != null) {
+      early.add(message);
+    } else {
+      session.push(message);
+    }
+  }
+
+  /** Says that the feed has stopped by itself. */
+  public void finish() {
+    session.forget(id);
+  }
+
+  /** Disconnects the client, when that is the only way to tell it that the stream has broken. */
+  public void abandon() {
+    session.disconnect();
+  }
+
+  synchronized void open() {
+    if (early != null) {
+      early.forEach(session::push);
+      early = null;
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package kestrel.rpc.json;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.WebSocket;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.LinkedBlockingQueue;
+import kestrel.codec.wire.Address;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class RpcServerTest {
+  private static final String SUBSCRIBE = "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"sub\"}";
+
+  private final CompletableFuture<Subscription> subscribed = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+  private final HttpClient client = HttpClient.newHttpClient();
+  private final RpcServer server;
+
+  RpcServerTest() throws IOException {
+    Methods methods = new Methods();
+    methods.add("length", arguments -> arguments.bytes(0).length);
+    methods.addFeed(
+        "sub",
+        "unsub",
+        "news",
+        (_, subscription) -> {
+          subscription.send("first");
+          subscribed.complete(subscription);
+          return () -> stopped.complete(true);
+        });
+    server = new RpcServer(new Address("127.0.0.1", 0), methods, Thread::startVirtualThread);
+  }
+
+  @AfterEach
+  void stop() {
+    server.close();
+    client.shutdownNow();
+  }
+
+  @Test
+  void eachKindOfBadRequestGetsItsOwnError() throws Exception {
+    assertThat(post("{").at("/error/code").intValue()).isEqualTo(-32700);
+    assertThat(post("[]").at("/error/code").intValue()).isEqualTo(-32600);
+    assertThat(post("7").at("/error/code").intValue()).isEqualTo(-32600);
+    assertThat(post(call("nothing", "")).at("/error/code").intValue()).isEqualTo(-32601);
+    assertThat(post(SUBSCRIBE).at("/error/code").intValue()).isEqualTo(-32601);
+    assertThat(post(call("length", "\"0x1\"")).at("/error/code").intValue()).isEqualTo(-32602);
+  }
+
+  @Test
+  void aBatchIsAnsweredInOrder() throws Exception {
+    JsonNode answers = post("[" + call("length", "\"0x0102\"") + "," + call("length", "3") + "]");
+    assertThat(answers.at("/0/result").intValue()).isEqualTo(2);
+    assertThat(answers.at("/1/error/data").stringValue()).startsWith("parameter 1");
+  }
+
+  @Test
+  void aSubscriberLearnsItsIdBeforeTheFirstNotification() throws Exception {
+    BlockingQueue<JsonNode> heard = new LinkedBlockingQueue<>();
+    WebSocket socket =
+        connect(
+            new WebSocket.Listener() {
+              @Override
+              public @Nullable CompletionStage<?> onText(
+                  WebSocket from, CharSequence text, boolean last) {
+                heard.add(Session.JSON.readTree(text.toString()));
+                from.request(1);
+                return null;
+              }
+            });
+    socket.sendText(SUBSCRIBE, true).join();
+    JsonNode id = heard.take().get("result");
+    assertThat(heard.take().at("/params/subscription")).isEqualTo(id);
+    socket.sendText(call("unsub", id.toString()), true).join();
+    assertThat(stopped.get(60, SECONDS)).isTrue();
+  }
+
+  @Test
+  void aSubscriberThatDoesNotReadIsDropped() throws Exception {
+    WebSocket.Listener deaf =
+        new WebSocket.Listener() {
+          @Override
+          public void onOpen(WebSocket socket) {}
+        };
+    WebSocket socket = connect(deaf);
+    socket.sendText(SUBSCRIBE, true).join();
+    Subscription subscription = subscribed.get(60, SECONDS);
+    for (int megabytes = 0; megabytes < 100; megabytes++) {
+      subscription.send("x".repeat(1 << 20));
+    }
+    assertThat(stopped.get(60, SECONDS)).isTrue();
+    socket.abort();
+  }
+
+  private static String call(String method, String params) {
+    return "{\"jsonrpc\":\"2.0\",\"id\":2,\"method\":\"%s\",\"params\":[%s]}"
+        .formatted(method, params);
+  }
+
+  private WebSocket connect(WebSocket.Listener listener) {
+    return client.newWebSocketBuilder().buildAsync(uri("ws"), listener).join();
+  }
+
+  private JsonNode post(String body) throws Exception {
+    var request =
+        HttpRequest.newBuilder(uri("http")).POST(HttpRequest.BodyPublishers.ofString(body));
+    return Session.JSON.readTree(
+        client.send(request.build(), HttpResponse.BodyHandlers.ofString()).body());
+  }
+
+  private URI uri(String scheme) {
+    return URI.create(scheme + "://127.0.0.1:" + server.port());
+  }
+}
