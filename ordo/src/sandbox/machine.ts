@@ -145,7 +145,7 @@ export class Machine {
       if (!this.call.trace) return host(this, first, second, third);
       this.tracedArguments = [];
       const result = host(this, first, second, third);
-      this.call.trace.push({ name, fuel: this.fuelUsed, args: this.tracedArguments });
+      this.call.trace.push({ name, fuel: this.fuelUsed, args: this.tracedArguments.splice(0) });
       return result;
     };
   }

@@ -1,0 +1,39 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { plant } from "../src/plants.js";
+import { replay } from "./replay.js";
+
+/** For each plant, a file, and a vector in it that shows the bug. */
+const CAUGHT_BY = {
+  "map-order": ["hosts", "H3 next_key takes new keys in key order"],
+  "allocator-kept": ["calls", "P7 globals, memory and top start afresh, second time"],
+  "fuel-off-by-one": ["calls", "P7 nothing, with exactly its fuel"],
+  "stack-off-by-one": ["calls", "P10 narrow frames that sum to 16,384"],
+  "memory-off-by-one": ["calls", "P11 top at 16777216"],
+  "inline-node-boundary": ["tries", "T3 a leaf child of 31 bytes"],
+  "hashed-value-boundary": ["tries", "T2 a leaf's value of 32"],
+  "long-partial-key": ["tries", "T2 leaf with a partial key of 317"],
+  "unmerged-branch": ["chains", "T1 awkward block"],
+  "stale-code-after-reorg": ["chains", "X2 the fork runs the old code"],
+  "stale-value-after-reorg": ["chains", "X2 the fork runs the old code, on its own state"],
+  "strict-signatures": ["signatures", "E7 S = L - 1"],
+  "failed-writes-kept": ["chains", "X4 every outcome"],
+  "next-key-skip-free": ["hosts", "H3 next_key skips cleared keys"],
+  "wrong-root@2": ["chains", "B2 rank 1"],
+};
+
+for (const [name, [file, vector]] of Object.entries(CAUGHT_BY)) {
+  test(`the vectors catch ${name}`, async () => {
+    const failures = await replay(file, "--plant", name);
+    assert.ok(
+      failures.some((it) => it.startsWith(vector)),
+      failures.slice(0, 3).join("\n"),
+    );
+  });
+}
+
+test("a misspelt plant is refused", () => {
+  for (const name of ["map", "map-order@1", "wrong-root", "wrong-root@", "wrong-root@x"]) {
+    assert.throws(() => plant(name), /no plant/);
+  }
+});

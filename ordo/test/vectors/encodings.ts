@@ -1,0 +1,208 @@
+/** E1 to E8, and the header of X9. */
+
+import { announcement, bytes, compact, ERROR, filled, FULL_PRESET, header, hex } from "./vector.js";
+import { join, noise, paramsItem, preDigest, range, seal, uint, vec } from "./vector.js";
+import type { Params, Part, Vector } from "./vector.js";
+
+const HASH = noise("hash", 32);
+const SIGNATURE = noise("signature", 64);
+const SLOT = preDigest(7, 0);
+const SEAL = seal(SIGNATURE);
+const keys = (count: number) => range(count).map((i) => noise(`key ${i}`, 32));
+const SET = announcement(keys(2));
+const withItems = (...items: Buffer[]) => header(HASH, 5, HASH, [], items);
+const HEADER = withItems(SLOT, SEAL);
+
+function decodes(type: string, valid: boolean, name: string, ...parts: Part[]): Vector {
+  return {
+    name: `${type}: ${name}`,
+    request: { op: "decode", type, bytes: join(parts) },
+    expect: { valid },
+  };
+}
+
+function* exactly(type: string, name: string, ...parts: Part[]) {
+  yield decodes(type, true, name, parts);
+  yield decodes(type, false, `E2 ${name}, a byte short`, join(parts).subarray(0, -1));
+  yield decodes(type, false, `E2 ${name}, a byte over`, parts, 0);
+}
+
+function* compacts() {
+  for (const value of [0, 63, 64, 2 ** 14 - 1, 2 ** 14, 2 ** 30 - 1, 2 ** 30, 2 ** 32 - 1]) {
+    yield* exactly("compact", `${value}`, compact(value));
+  }
+  for (const padded of [
+    "0100",
+    "fd00",
+    "02000000",
+    "feff0000",
+    "0300000000",
+    "03ffffff3f",
+    "07ffffffff00",
+  ]) {
+    yield decodes("compact", false, `E2 not shortest, ${padded}`, hex(padded));
+  }
+  yield decodes("compact", false, "E2 2^32", hex("070000000001"));
+  yield decodes("compact", false, "E2 the longest form", 255, filled(67, 1));
+}
+
+function* headers() {
+  const good = (name: string, ...items: Buffer[]) =>
+    decodes("header", true, name, withItems(...items));
+  const bad = (name: string, ...items: Buffer[]) =>
+    decodes("header", false, `E4 ${name}`, withItems(...items));
+  yield* exactly("header", "plain", HEADER);
+  yield* exactly("header", "change block", withItems(SLOT, SET, SEAL));
+  yield decodes(
+    "header",
+    true,
+    "greatest number",
+    header(HASH, 2 ** 32 - 1, HASH, [], [SLOT, SEAL]),
+  );
+  yield decodes("header", false, "E2 padded number", HASH, hex("1500"), HEADER.subarray(33));
+  yield good("greatest slot and rank", preDigest(2 ** 48 - 1, 255), SEAL);
+  yield good("slot 0", preDigest(0, 0), SEAL);
+  yield good("1,000 keys", SLOT, announcement(keys(1000)), SEAL);
+  yield bad("slot 2^48", preDigest(2 ** 48, 0), SEAL);
+  yield bad("no items");
+  yield bad("no seal", SLOT);
+  yield bad("an announcement in place of the seal", SLOT, SET);
+  yield bad("no slot", SET, SEAL);
+  yield bad("seal first", SEAL, SLOT);
+  yield bad("announcement last", SLOT, SEAL, SET);
+  yield bad("two seals", SLOT, SEAL, SEAL);
+  yield bad("two announcements", SLOT, SET, SET, SEAL);
+  yield bad("parameters after genesis", SLOT, paramsItem(FULL_PRESET), SEAL);
+  yield bad("another engine", join(6, "BABE", bytes(uint(7, 8), 0)), SEAL);
+  yield bad("a spare byte in the slot item", join(6, "TSRA", bytes(uint(7, 8), 0, 0)), SEAL);
+  yield bad("a seal of 63 bytes", SLOT, seal(filled(63)));
+  yield bad("a seal of 65 bytes", SLOT, seal(filled(65)));
+  yield bad("no keys", SLOT, announcement([]), SEAL);
+  yield bad("1,001 keys", SLOT, announcement(keys(1001)), SEAL);
+  yield bad("a key twice", SLOT, announcement([...keys(3), ...keys(1)]), SEAL);
+  for (const weight of [0, 2, 2 ** 32 + 1])
+    yield bad(`weight ${weight}`, SLOT, announcement(keys(1), weight), SEAL);
+  yield bad("delay 1", SLOT, announcement(keys(1), 1, 1), SEAL);
+  yield bad("a forced change", SLOT, announcement(keys(1), 1, 0, 2), SEAL);
+}
+
+function* genesisHeaders() {
+  const items = (changes: Partial<Params>) => [paramsItem({ ...FULL_PRESET, ...changes }), SET];
+  const genesis = (digest: Buffer[], parent: Buffer = filled(32), body: Buffer[] = []) =>
+    header(parent, 0, HASH, body, digest);
+  yield* exactly("header", "genesis", genesis(items({})));
+  yield decodes("header", false, "X9 genesis with a parent", genesis(items({}), HASH));
+  yield decodes(
+    "header",
+    false,
+    "X9 genesis with a body",
+    genesis(items({}), filled(32), [bytes()]),
+  );
+  yield decodes("header", false, "X9 genesis with a seal", genesis([...items({}), SEAL]));
+  yield decodes("header", false, "X9 genesis with no set", genesis(items({}).slice(0, 1)));
+  yield decodes("header", false, "X9 genesis with its items swapped", genesis(items({}).reverse()));
+  yield decodes("header", false, "X9 an ordinary header numbered 0", genesis([SLOT, SEAL]));
+  const allowed = {
+    genesis_millis: [0, 2 ** 48 - 1],
+    slot_millis: [60, 2 ** 32 - 1],
+    ranks: [1, 3],
+    max_transactions: [0, 65_535],
+    max_body_bytes: [1, 2 ** 24],
+    begin_fuel: [0, 2 ** 48 - 1],
+    admit_fuel: [0, 2 ** 48 - 1],
+    end_fuel: [0, 2 ** 48 - 1],
+    block_fuel: [0, 2 ** 48 - 1],
+  };
+  for (const [name, [least, most]] of Object.entries(allowed)) {
+    for (const value of [least - 1, least, most, most + 1].filter(
+      (it) => it >= 0 && it !== 2 ** 32,
+    )) {
+      yield decodes(
+        "header",
+        value >= least && value <= most,
+        `X9 ${name} ${value}`,
+        genesis(items({ [name]: value })),
+      );
+    }
+  }
+}
+
+function* blocks() {
+  yield* exactly("block", "empty", HEADER, vec([]));
+  yield* exactly(
+    "block",
+    "E6 decoding ignores the body root",
+    HEADER,
+    vec([bytes(), bytes(filled(64))]),
+  );
+  yield decodes("block", false, "E2 a padded length", HEADER, vec([hex("0500aa")]));
+  yield decodes("block", false, "E2 a huge count", HEADER, compact(2 ** 32 - 1));
+  yield decodes("block", false, "E2 a huge transaction", HEADER, vec([compact(2 ** 32 - 1)]));
+  for (const count of [65_535, 65_536]) {
+    yield decodes(
+      "block",
+      count === 65_535,
+      `E5 ${count} transactions`,
+      HEADER,
+      compact(count),
+      filled(count),
+    );
+  }
+}
+
+function* signed() {
+  const vote = (kind: number, round: number, set: number) =>
+    join(kind, HASH, uint(2 ** 32 - 1, 4), uint(round, 8), uint(set, 8), HASH, SIGNATURE);
+  const beat = (set: number, round: number, slot: number) =>
+    join(uint(set, 8), uint(round, 8), uint(slot, 8), HASH, SIGNATURE);
+  const precommit = join(HASH, uint(5, 4), SIGNATURE, HASH);
+  const justification = (round: number, precommits: Buffer[], ancestry: Buffer[]) =>
+    join(uint(round, 8), HASH, uint(5, 4), vec(precommits), vec(ancestry));
+
+  yield* exactly("vote", "prevote", vote(0, 1, 0));
+  yield* exactly("heartbeat", "plain", beat(0, 1, 0));
+  yield* exactly(
+    "justification",
+    "with ancestry",
+    justification(1, [precommit, precommit], [HEADER]),
+  );
+  yield decodes("justification", true, "no precommits", justification(1, [], []));
+  yield decodes(
+    "justification",
+    false,
+    "E4 a bad ancestor",
+    justification(1, [], [withItems(SLOT)]),
+  );
+  for (const kind of [1, 2, 3])
+    yield decodes("vote", kind < 3, `E8 kind ${kind}`, vote(kind, 1, 0));
+  for (const round of [0, 2 ** 48 - 1, 2 ** 48, 2 ** 63]) {
+    const valid = round === 2 ** 48 - 1;
+    yield decodes("vote", valid, `E8 round ${round}`, vote(0, round, 0));
+    yield decodes("heartbeat", valid, `E8 round ${round}`, beat(0, round, 0));
+    yield decodes("heartbeat", valid || round === 0, `E8 slot ${round}`, beat(0, 1, round));
+    yield decodes("justification", valid, `E8 round ${round}`, justification(round, [], []));
+  }
+  for (const set of [2 ** 49 - 1, 2 ** 49]) {
+    yield decodes("vote", set < 2 ** 49, `E8 set ${set}`, vote(0, 1, set));
+    yield decodes("heartbeat", set < 2 ** 49, `E8 set ${set}`, beat(set, 1, 0));
+  }
+}
+
+function* malformedRequests() {
+  const requests = {
+    "an unknown op": { op: "constructor" },
+    "an unknown type": { op: "decode", type: "toString", bytes: "0x" },
+    "a missing field": { op: "decode", type: "compact" },
+    "an odd number of digits": { op: "decode", type: "compact", bytes: "0x0" },
+    "a bad digit": { op: "decode", type: "compact", bytes: "0x0g" },
+    "no 0x": { op: "decode", type: "compact", bytes: "00" },
+    "no chain yet": { op: "reopen" },
+  };
+  for (const [name, request] of Object.entries(requests))
+    yield { name: `C1 ${name}`, request, expect: ERROR };
+}
+
+export function* encodings(): Iterable<Vector> {
+  for (const part of [malformedRequests, compacts, headers, genesisHeaders, blocks, signed])
+    yield* part();
+}

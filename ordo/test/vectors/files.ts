@@ -1,0 +1,27 @@
+/** The generator of each file in spec/vectors/. */
+
+import { calls } from "./calls.js";
+import { chains } from "./chains.js";
+import { encodings } from "./encodings.js";
+import { hosts } from "./hosts.js";
+import { programs } from "./programs.js";
+import { signatures } from "./signatures.js";
+import { proofs, tries } from "./tries.js";
+import { toLine, type Vector } from "./vector.js";
+import { witnesses } from "./witnesses.js";
+
+export const FILES: Record<string, () => Iterable<Vector>> = {
+  encodings,
+  signatures,
+  tries,
+  proofs,
+  programs,
+  calls,
+  hosts,
+  chains,
+  witnesses,
+};
+
+export function contentOf(file: string): string {
+  return [...FILES[file]()].map((vector) => toLine(vector) + "\n").join("");
+}

@@ -1,0 +1,386 @@
+/** H1 to H4, and the trace of C2. */
+
+import { blake2b, KeyPair } from "../../src/crypto.js";
+import { HEAP_BASE, HOSTS, program, span } from "./assembler.js";
+import {
+  aborts,
+  atTheLimit,
+  fuelToStart,
+  PAGE,
+  PAGE_FUEL,
+  quiet,
+  returns,
+  type Case,
+} from "./call.js";
+import { bytes, filled, hex, join, noise, uint, type Part, type Vector } from "./vector.js";
+
+const NONE = join(0);
+const some = (value: Part) => join(1, bytes(value));
+const state = (...keys: string[]) => keys.map((key) => [join(key), join("old")]);
+
+/** A storage function's name, then its arguments. */
+type Step = ["get" | "clear" | "next_key", Part] | ["set", Part, Part];
+
+const FIRST_CHARGE = {
+  get: [25_000, 10],
+  set: [100_000, 50],
+  clear: [100_000, 50],
+  next_key: [50_000, 10],
+};
+
+/** Takes the steps on arguments given in the input. `then` is the fuel beyond the first charges. */
+function storage(steps: Step[], then: number, rest: Partial<Case>): Case {
+  const it = { code: "", input: join(), extra: then };
+  for (const [name, ...args] of steps) {
+    for (const arg of args.map((part) => join(part))) {
+      it.code += `i64.const ${span(HEAP_BASE + it.input.length, arg.length)} `;
+      it.input = join(it.input, arg);
+    }
+    it.code += `call ${name} `;
+    it.extra += FIRST_CHARGE[name][0] + FIRST_CHARGE[name][1] * join(args).length;
+  }
+  return { ...it, code: rest.output ? `${it.code} return` : quiet(it.code), ...rest };
+}
+
+const written = (...writes: [string, string | null][]) =>
+  writes.map(([key, value]) => [join(key), value === null ? null : join(value)]);
+
+function* hashing() {
+  const asSpan = (length: number) => `i64.extend_i32_u i64.const ${span(0, length)} i64.or`;
+  for (const [host, size] of [
+    ["blake128", 16],
+    ["blake256", 32],
+  ] as const) {
+    for (const input of [0, 128, 129].map((length) => noise("hashed", length))) {
+      const code = `i64.const ${span(HEAP_BASE, input.length)} call ${host} ${asSpan(size)}`;
+      yield* atTheLimit(`H1 ${host} of ${input.length} bytes`, {
+        code,
+        input,
+        extra: 500 + 3 * input.length,
+        output: blake2b(input, size),
+      });
+    }
+    const code = `i64.const 0 call ${host} ${asSpan(size)}`;
+    const output = blake2b(filled(0), size);
+    yield returns(`H1 ${host}'s result just fits`, {
+      code,
+      output,
+      heapBase: PAGE - size,
+      extra: 500,
+    });
+    yield returns(`H1 ${host}'s result grows memory`, {
+      code,
+      output,
+      heapBase: PAGE - size + 1,
+      extra: 500 + PAGE_FUEL,
+    });
+  }
+}
+
+function* verifying() {
+  const pair = new KeyPair(noise("seed", 32));
+  const key = hex(pair.key.slice(2));
+  const verify = (signatureAt: number, keyAt: number) =>
+    `i32.const 0 i32.const ${signatureAt} i64.const ${span(HEAP_BASE + 96, 5)} i32.const ${keyAt} call verify i32.store 2 0 i64.const ${span(0, 4)}`;
+  const cases = [
+    ["a good signature", join(pair.sign(join("hello")), key, "hello"), 1],
+    ["a bad signature", join(pair.sign(join("hello")), key, "jello"), 0],
+    ["a key off the curve", join(filled(64), uint(2, 32), "hello"), 0],
+  ] as const;
+  for (const [name, input, valid] of cases) {
+    yield* atTheLimit(`H1 ${name}`, {
+      code: verify(HEAP_BASE, HEAP_BASE + 64),
+      input,
+      extra: 80_015,
+      output: uint(valid, 4),
+    });
+  }
+  yield returns("H1 zeros at the end of memory are a valid signature", {
+    code: verify(PAGE - 64, PAGE - 32),
+    extra: 80_015,
+    output: uint(1, 4),
+  });
+  yield aborts("H1 a signature past the end", { code: verify(PAGE - 63, 0) });
+  yield aborts("H1 a key past the end", { code: verify(0, PAGE - 31) });
+  yield aborts("H1 a key at -1", { code: verify(0, -1) });
+}
+
+function* checks() {
+  const uses = [
+    "call blake128 drop",
+    "call blake256 drop",
+    "call get drop",
+    "call clear",
+    "call next_key drop",
+    "i64.const 0 call set",
+  ];
+  for (const use of uses) {
+    const passing = (address: number, length: number) => ({
+      code: quiet(`i64.const ${span(address, length)} ${use}`),
+    });
+    yield aborts(`H1 ${use}: an empty range past the end`, passing(PAGE + 1, 0));
+    yield aborts(`H1 ${use}: a range that would wrap`, passing(2 ** 32 - 1, 2));
+    if (!use.includes("blake")) yield aborts(`H2 ${use}: a key of 513 bytes`, passing(0, 513));
+  }
+  const key = filled(512, 1);
+  const longest: Step[] = [
+    ["clear", key],
+    ["set", key, "v"],
+    ["next_key", key],
+    ["get", key],
+  ];
+  yield returns(
+    "H2 a key of 512 bytes",
+    storage(longest, 10, { output: some("v"), writes: [[key, join("v")]] }),
+  );
+  const large = (length: number) =>
+    quiet(
+      `i32.const 64 memory.grow 0 drop i64.const 0 i64.const ${span(0, length)} call set i64.const 0 call clear`,
+    );
+  const extra = 64 * PAGE_FUEL + 200_000 + 50 * 2 ** 22;
+  yield returns("H2 a value of 4,194,304 bytes", {
+    code: large(2 ** 22),
+    extra,
+    writes: written(["", null]),
+  });
+  yield aborts("H2 a value of 4,194,305 bytes", { code: large(2 ** 22 + 1) });
+}
+
+function* readingAndWriting() {
+  const pairs = [...state("a"), [join(""), filled(0)], [join("long"), filled(64, 7)]];
+  yield* atTheLimit("H1 get of an absent key", storage([["get", "b"]], 0, { pairs, output: NONE }));
+  yield* atTheLimit(
+    "H1 get of an empty value",
+    storage([["get", ""]], 0, { pairs, output: some("") }),
+  );
+  yield* atTheLimit(
+    "H1 get of a hashed value",
+    storage([["get", "long"]], 640, { pairs, output: some(filled(64, 7)) }),
+  );
+  yield* atTheLimit(
+    "H2 get after set",
+    storage(
+      [
+        ["set", "a", "newer"],
+        ["get", "a"],
+      ],
+      50,
+      { pairs, output: some("newer"), writes: written(["a", "newer"]) },
+    ),
+  );
+  yield* atTheLimit(
+    "H2 get after clear",
+    storage(
+      [
+        ["clear", "a"],
+        ["get", "a"],
+      ],
+      0,
+      { pairs, output: NONE, writes: written(["a", null]) },
+    ),
+  );
+  const steps: Step[] = [
+    ["set", "z", "1"],
+    ["clear", "q"],
+    ["set", "a", "old"],
+    ["set", "z", ""],
+    ["set", "é", "2"],
+  ];
+  yield returns(
+    "C2 the last write to each key, in key order",
+    storage(steps, 0, { pairs, writes: written(["a", "old"], ["q", null], ["z", ""], ["é", "2"]) }),
+  );
+  const setting = `i64.const ${span(0, 1)} i64.const ${span(0, 1)} call set`;
+  yield aborts("P8 a trap undoes writes", { code: `${setting} unreachable` });
+  yield returns("H2 set copies its arguments", {
+    code: quiet(`${setting} i32.const 0 i32.const 9 i32.store8 0 0`),
+    extra: 100_100,
+    writes: written(["\0", "\0"]),
+  });
+}
+
+function* nextKeys() {
+  const pairs = state("", "a", "ab", "b", "d", "é");
+  const cases: [string, Step[], string, string | null, number][] = [
+    ["never gives its argument", [], "", "a", 0],
+    ["gives an extension first", [], "a", "ab", 0],
+    ["starts from an absent key", [], "c", "d", 0],
+    ["compares unsigned", [], "d", "é", 0],
+    ["finds nothing after the last", [], "é", null, 0],
+    [
+      "takes new keys in key order",
+      [
+        ["set", "cc", ""],
+        ["set", "c", ""],
+        ["set", "cb", ""],
+      ],
+      "b",
+      "c",
+      0,
+    ],
+    [
+      "skips cleared keys",
+      [
+        ["clear", "ab"],
+        ["clear", "b"],
+      ],
+      "a",
+      "d",
+      2,
+    ],
+    [
+      "skips to the end",
+      [
+        ["clear", "d"],
+        ["clear", "é"],
+      ],
+      "b",
+      null,
+      2,
+    ],
+    ["does not skip its argument", [["clear", "b"]], "b", "d", 0],
+    [
+      "skips only up to a new key",
+      [
+        ["clear", "b"],
+        ["clear", "d"],
+        ["set", "c", ""],
+      ],
+      "ab",
+      "c",
+      1,
+    ],
+    ["does not skip a key that was never there", [["clear", "c"]], "b", "d", 0],
+    [
+      "does not skip a key made and cleared",
+      [
+        ["set", "c", ""],
+        ["clear", "c"],
+      ],
+      "b",
+      "d",
+      0,
+    ],
+    [
+      "does not skip a key set again",
+      [
+        ["clear", "d"],
+        ["set", "d", ""],
+      ],
+      "b",
+      "d",
+      0,
+    ],
+    [
+      "skips a key set and then cleared",
+      [
+        ["set", "d", ""],
+        ["clear", "d"],
+      ],
+      "b",
+      "é",
+      1,
+    ],
+    [
+      "sees writes made since it last ran",
+      [
+        ["set", "c", ""],
+        ["next_key", "b"],
+        ["clear", "c"],
+        ["set", "cc", ""],
+      ],
+      "b",
+      "cc",
+      0,
+    ],
+  ];
+  for (const [name, steps, after, answer, skips] of cases) {
+    const last = new Map(
+      steps.filter(([op]) => op !== "next_key").map(([, key, value]) => [key, value ?? null]),
+    );
+    const writes = written(
+      ...([...last].sort(([a], [b]) => (a < b ? -1 : 1)) as [string, string | null][]),
+    );
+    const output = answer === null ? NONE : some(answer);
+    yield* atTheLimit(
+      `H3 next_key ${name}`,
+      storage([...steps, ["next_key", after]], 50_000 * skips, { pairs, output, writes }),
+    );
+  }
+}
+
+function* code() {
+  const valid = program();
+  for (const key of [":code", ":code:next"]) {
+    const steps: Step[] = [
+      ["set", key, valid],
+      ["get", key],
+    ];
+    yield* atTheLimit(
+      `H4 setting ${key}`,
+      storage(steps, 210 * valid.length, { output: some(valid), writes: [[join(key), valid]] }),
+    );
+    yield aborts(
+      `H4 setting ${key} to an invalid program`,
+      storage([["set", key, program({ pages: 17 })]], 0, {}),
+    );
+    yield aborts(`H4 setting ${key} to nothing`, storage([["set", key, ""]], 0, {}));
+  }
+  yield aborts("H4 clearing :code, even when absent", storage([["clear", ":code"]], 0, {}));
+  yield returns(
+    "H4 clearing :code:next",
+    storage([["clear", ":code:next"]], 0, { writes: written([":code:next", null]) }),
+  );
+  yield returns(
+    "H4 :code: is an ordinary key",
+    storage([["set", ":code:", "x"]], 0, { writes: written([":code:", "x"]) }),
+  );
+}
+
+function* traces() {
+  const key = `i64.const ${span(HEAP_BASE, 1)}`;
+  // Each with the fuel from the end of the step before to the end of its host function.
+  const steps: [string, string, number, Buffer[]][] = [
+    ["malloc", `i32.const ${PAGE}`, 2 + 50 + PAGE_FUEL, []],
+    ["blake128", `drop ${key}`, 3 + 503, [join("k")]],
+    ["blake256", "drop i64.const 0", 3 + 500, [join()]],
+    [
+      "verify",
+      `drop i32.const 0 ${key} i32.const 0`,
+      5 + 80_003,
+      [filled(64), join("k"), filled(32)],
+    ],
+    ["set", `drop ${key} i64.const ${span(0, 2)}`, 4 + 100_150, [join("k"), filled(2)]],
+    ["get", key, 2 + 25_030, [join("k")]],
+    ["next_key", `drop ${key}`, 3 + 50_010, [join("k")]],
+    ["clear", `drop ${key}`, 3 + 100_050, [join("k")]],
+  ];
+  const it = {
+    code: quiet(steps.map(([host, before]) => `${before} call ${host}`).join(" ")),
+    input: join("k"),
+  };
+  let fuel = fuelToStart({}, 1);
+  const host = steps.map(([name, , more, args]) => ({
+    name: HOSTS[name].name,
+    fuel: (fuel += more),
+    args,
+  }));
+  const limits = [
+    ["every host function", fuel + 1, false, host],
+    ["fuel runs out after the last", fuel, true, host],
+    ["fuel runs out in the last", fuel - 1, true, host.slice(0, -1)],
+  ] as const;
+  for (const [name, limit, aborted, completed] of limits) {
+    const { request } = aborts(name, it, limit);
+    yield {
+      name: `C2 a trace: ${name}`,
+      request: { ...request, trace: true },
+      expect: { aborted, fuel: limit, host: completed },
+    };
+  }
+}
+
+export function* hosts(): Iterable<Vector> {
+  for (const part of [hashing, verifying, checks, readingAndWriting, nextKeys, code, traces])
+    yield* part();
+}

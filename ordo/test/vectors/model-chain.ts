@@ -1,0 +1,240 @@
+/** B2 and X1 to X10 for chains of the puppet program, and the requests of C4 that go with them. */
+
+import { KeyPair } from "../../src/crypto.js";
+import { ModelTrie, type State } from "./model-trie.js";
+import { CODE, Puppet, PUPPETS, transactionFor, type Orders } from "./puppet.js";
+import { announcement, bytes, filled, FULL_PRESET, H, header, hex, join, noise } from "./vector.js";
+import {
+  paramsItem,
+  preDigest,
+  range,
+  seal,
+  uint,
+  vec,
+  type Params,
+  type Vector,
+} from "./vector.js";
+
+export const SEEDS = range(5).map((i) => noise(`validator ${i}`, 32));
+const PAIRS = SEEDS.map((seed) => new KeyPair(seed));
+export const KEYS = PAIRS.map(({ key }) => hex(key.slice(2)));
+
+export interface ModelBlock {
+  number: number;
+  slot: number;
+  header: Buffer;
+  hash: Buffer;
+  trie: ModelTrie;
+  /** The set that authors its children. */
+  set: Buffer[];
+}
+
+export interface Child extends ModelBlock {
+  parent: ModelBlock;
+  rank: number;
+  author: Buffer;
+  block: Buffer;
+  puppet: Puppet;
+  /** What importing it gives, if its header is not forged. */
+  result: {
+    verdict: string;
+    rule?: string;
+    receipts?: { admit_fuel: number; dispatch_fuel: number }[];
+    begin_fuel?: number;
+    end_fuel?: number;
+  };
+}
+
+/** The slot and rank of a block, and anything in it that is not as an honest author would have it. */
+export interface Choices {
+  slot?: number;
+  rank?: number;
+  number?: number;
+  root?: Buffer;
+  announced?: Buffer[];
+  signer?: Buffer;
+}
+
+const isSet = (keys: Buffer[]) =>
+  keys.length > 0 && new Set(keys.map((key) => key.join())).size === keys.length;
+
+export function genesisFile(genesisHeader: Buffer, pairs: [string, Buffer][]): Buffer {
+  return join(
+    "TSRG",
+    bytes(genesisHeader),
+    pairs.map(([key, value]) => [bytes(hex(key)), bytes(value)]),
+  );
+}
+
+export const sorted = (state: State) => [...state].sort(([a], [b]) => (a < b ? -1 : 1));
+
+export class ModelChain {
+  readonly params: Params;
+  readonly genesis: ModelBlock;
+
+  constructor(
+    params: Partial<Params> = {},
+    pairs: Iterable<[string, Buffer]> = [],
+    set = KEYS.slice(0, 4),
+  ) {
+    this.params = { ...FULL_PRESET, ...params };
+    const trie = new ModelTrie(new Map([[CODE, PUPPETS[0]], ...pairs]));
+    const encoded = header(
+      filled(32),
+      0,
+      trie.root,
+      [],
+      [paramsItem(this.params), announcement(set)],
+    );
+    this.genesis = { number: 0, slot: 0, header: encoded, hash: H(encoded), trie, set };
+  }
+
+  init(name: string, seeds = SEEDS): Vector {
+    const { header, hash, trie } = this.genesis;
+    const request = { op: "init", genesis: genesisFile(header, sorted(trie.state)), seeds };
+    return { name, request, expect: { hash, root: trie.root, finalized: hash } };
+  }
+
+  author(parent: ModelBlock, slot: number, rank: number): Buffer {
+    const members = [...parent.set];
+    const drawn = range(Math.min(rank + 1, members.length)).map((r) => {
+      const x = H(this.genesis.hash, uint(slot, 8), r).readBigUInt64LE();
+      return members.splice(Number(x % BigInt(members.length)), 1)[0];
+    });
+    return drawn.at(-1)!;
+  }
+
+  child(parent: ModelBlock, orders: Orders[] = [], choices: Choices = {}): Child {
+    const { slot = parent.slot + 1, rank = 0, number = parent.number + 1 } = choices;
+    const author = this.author(parent, slot, rank);
+    const puppet = new Puppet(parent.trie.state);
+    const context = join(this.genesis.hash, parent.hash, uint(parent.number + 1, 4));
+    const { elected = [], ...result } = this.execute(
+      puppet,
+      context,
+      join(uint(slot, 8), author),
+      orders,
+    );
+
+    const trie = new ModelTrie(puppet.state);
+    const { root = trie.root, announced = elected, signer = author } = choices;
+    const body = orders.map(transactionFor);
+    const items = [
+      preDigest(slot, rank),
+      ...(announced.length > 0 ? [announcement(announced)] : []),
+    ];
+    const message = join("tessera/seal", H(header(parent.hash, number, root, body, items)));
+    const signature = PAIRS[KEYS.findIndex((key) => key.equals(signer))].sign(message);
+    const sealed = header(parent.hash, number, root, body, [...items, seal(signature)]);
+    const hash = H(sealed);
+    if (result.verdict === "valid") Object.assign(result, { hash, root });
+    const set = announced.length > 0 ? announced : parent.set;
+    return {
+      parent,
+      number,
+      slot,
+      rank,
+      author,
+      header: sealed,
+      hash,
+      block: join(sealed, vec(body)),
+      trie,
+      set,
+      puppet,
+      result,
+    };
+  }
+
+  /** X3, up to step 4. */
+  private execute(
+    puppet: Puppet,
+    context: Buffer,
+    authorship: Buffer,
+    orders: Orders[],
+  ): Child["result"] & { elected?: Buffer[] } {
+    const { params } = this;
+    const rejected = (rule: string) => ({ verdict: "rejected", rule });
+    const body = orders.map(transactionFor);
+    const tooLarge =
+      body.some(({ length }) => length > 278_528) || vec(body).length > params.max_body_bytes;
+    if (tooLarge || body.length > params.max_transactions) return rejected("limits");
+    const begin = puppet.begin(join(context, authorship), params.begin_fuel);
+    if (!begin.output) return rejected("begin");
+
+    const receipts = [];
+    const encoded = [];
+    let used = 0;
+    for (const [index, it] of orders.entries()) {
+      const input = join(context, body[index]);
+      const admit = puppet.admit(index, input, it, params.admit_fuel);
+      if (!admit.output || admit.output.length > 256 || it.admitReturns !== undefined)
+        return rejected("admit");
+      const limit = Number(admit.output.readBigUInt64LE(1));
+      if (used + admit.fuel + limit > params.block_fuel) return rejected("block_fuel");
+      const admitted = new Map(puppet.state);
+      const { output, fuel } = puppet.dispatch(index, input, it, limit);
+      const outcome = !output ? 2 : output[0] === 0 ? 0 : 1;
+      if (outcome !== 0) puppet.state = admitted;
+      used += admit.fuel + fuel;
+      receipts.push({
+        outcome,
+        admit_fuel: admit.fuel,
+        dispatch_fuel: fuel,
+        output: output ?? join(),
+      });
+      encoded.push(
+        join(
+          admit.output.subarray(9),
+          outcome,
+          bytes(output ?? []),
+          uint(admit.fuel, 8),
+          uint(fuel, 8),
+        ),
+      );
+    }
+
+    const input = join(context, authorship, uint(begin.fuel, 8), vec(encoded));
+    const { output, fuel } = puppet.end(input, params.end_fuel + 200 * input.length);
+    if (!output) return rejected("end");
+    const elected = range(output.length >> 5).map((i) => output.subarray(2 + 32 * i, 34 + 32 * i));
+    if (!output.equals(isSet(elected) ? join(1, vec(elected)) : join(0))) return rejected("end");
+    return { verdict: "valid", begin_fuel: begin.fuel, end_fuel: fuel, receipts, elected };
+  }
+
+  /** Holds exactly the entries that X8 lists, less any that `keep` drops. */
+  witness({ parent, puppet, block, author }: Child, keep = (_: Buffer) => true): Buffer {
+    const { trie } = parent;
+    const cleared = [...puppet.cleared].flatMap((key) => trie.path(key));
+    const siblings = cleared
+      .map(({ children }) => [...children.values()].filter((child) => !cleared.includes(child)))
+      .flatMap((others) => (others.length === 1 ? others : []));
+    const nodes = [...[...puppet.paths].flatMap((key) => trie.path(key)), ...siblings];
+    const entries = trie.entries(nodes, [...puppet.values]).filter(keep);
+    return join(
+      this.genesis.header,
+      parent.header,
+      block,
+      author,
+      vec(entries.map((it) => bytes(it))),
+    );
+  }
+}
+
+export function imports(name: string, child: Child, expect: object = child.result): Vector {
+  return { name, request: { op: "import", block: child.block }, expect };
+}
+
+export function buildRequest({ parent, slot, rank }: Child, candidates: Orders[]) {
+  return {
+    op: "build",
+    parent: parent.hash,
+    slot,
+    rank,
+    transactions: candidates.map(transactionFor),
+  };
+}
+
+export function builds(name: string, child: Child, candidates: Orders[]): Vector {
+  const block = child.result.verdict === "valid" ? child.block : undefined;
+  return { name, request: buildRequest(child, candidates), expect: { ...child.result, block } };
+}
