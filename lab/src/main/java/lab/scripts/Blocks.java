@@ -98,6 +98,24 @@ final class Blocks {
     deliver(seal(bad, author));
   }
 
+  /** A chain that the node will reject, though the verdict may come late. Returns its tip. */
+  Link disputed() {
+    Link parent = stage.head();
+    Link tip = make(parent, parent.header().slot() + 1, 0);
+    stage.send(step(tip.header(), "whole"));
+    if (dice.percent(30)) {
+      stage.holdBack(step(tip.header(), "rejected"));
+    } else {
+      stage.send(step(tip.header(), "rejected"));
+    }
+    for (int more = dice.below(3); more > 0; more--) {
+      tip = make(tip, tip.header().slot() + 1, 0);
+      deliver(tip);
+    }
+    stage.tick(stage.params.windowMillis(tip.header().slot(), 0));
+    return tip;
+  }
+
   /** Gives a block again, to move its status on. */
   void advance() {
     stage.send(step(recent().header(), dice.percent(70) ? "valid" : status()));

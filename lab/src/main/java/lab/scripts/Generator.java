@@ -113,6 +113,7 @@ final class Generator {
     maybe.accept(2, outages::stall);
     maybe.accept(1, outages::beat);
     maybe.accept(1, stage::repeatRecent);
+    always.accept(stage.dice.oneOf(0, 0, 0, 0, 0, 2), () -> votes.insist(blocks.disputed()));
     return moves;
   }
 }

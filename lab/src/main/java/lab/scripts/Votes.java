@@ -31,8 +31,21 @@ final class Votes {
 
   /** The others do their part of this round, for what the node voted or would. */
   void agree() {
+    agreeOn(expected());
+  }
+
+  /** The others finalize a block whatever the node thinks of it. */
+  void insist(Link block) {
+    if (dice.percent(50)) {
+      agreeOn(block);
+    } else {
+      justify(Chain.capped(block, stage.finalized()));
+    }
+  }
+
+  private void agreeOn(Link block) {
     Position position = stage.position();
-    BlockId target = expected().header().id();
+    BlockId target = block.header().id();
     send(votes(stage.others(), new Ballot(position, VoteKind.PREVOTE, target)));
     if (dice.percent(15)) {
       stage.tick(stage.nowMillis() + 2 * stage.params.gossipMillis());
@@ -112,7 +125,10 @@ final class Votes {
 
   /** A justification that is valid, or misses in one of F7's ways. */
   void justify() {
-    Link target = dice.percent(70) ? Chain.capped(plausible(), stage.finalized()) : plausible();
+    justify(dice.percent(70) ? Chain.capped(plausible(), stage.finalized()) : plausible());
+  }
+
+  private void justify(Link target) {
     Position position = round(dice.oneOf(-1, 0, 0, 0, 1, 4));
     List<Link> named = dice.percent(50) ? List.of(target) : stage.chain.atOrAbove(target);
     List<Precommit> precommits = new ArrayList<>();
