@@ -6,6 +6,8 @@
 import { Chain } from "./chain/chain.js";
 import { Execution, FAILED } from "./chain/execution.js";
 import { verifiers } from "./crypto.js";
+import { MISBEHAVIOURS } from "./misbehaviours.js";
+import { patch, type Plant } from "./patch.js";
 import { Abort } from "./sandbox/host.js";
 import { Machine } from "./sandbox/machine.js";
 import { stack } from "./sandbox/meter.js";
@@ -13,26 +15,6 @@ import { Overlay } from "./sandbox/overlay.js";
 import { Program } from "./sandbox/program.js";
 import { Edit } from "./trie/edit.js";
 import { layout } from "./trie/node.js";
-
-interface Plant {
-  about: string;
-  /** Takes the N of a name that ends in `@N`. */
-  apply(n: number): void;
-}
-
-type Method = (...args: never[]) => unknown;
-
-/** Replaces a method. The replacement gets the honest one, bound, then `this` and the arguments. */
-export function patch<K extends string, T extends Record<K, Method>>(
-  prototype: T,
-  name: K,
-  replacement: (honest: T[K], self: T, ...args: Parameters<T[K]>) => ReturnType<T[K]>,
-): void {
-  const honest = prototype[name];
-  prototype[name] = function (this: T, ...args: Parameters<T[K]>) {
-    return replacement(honest.bind(this) as T[K], this, ...args);
-  } as Method as T[K];
-}
 
 export const PLANTS: Record<string, Plant> = {
   "map-order": {
@@ -145,6 +127,7 @@ export const PLANTS: Record<string, Plant> = {
         return { ...outcome, fuel: outcome.fuel + extra };
       }),
   },
+  ...MISBEHAVIOURS,
 };
 
 /** The empty name plants nothing. */

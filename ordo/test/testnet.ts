@@ -1,9 +1,9 @@
 /** A network of real Ordo processes on loopback, running the real program. */
 
 import { spawn, spawnSync, type ChildProcess } from "node:child_process";
+import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import * as fs from "node:fs";
-import { createServer, type AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -19,6 +19,7 @@ import { REPOSITORY, type Json } from "./process.js";
 
 const MAIN = fileURLToPath(new URL("../src/main.js", import.meta.url));
 const ACCOUNT_PREFIX = "26aa394eea5630e07c48ae0c9558cef7b99d880ec681799c0cf30e8886371da9";
+const FIRST_PORT = 10_400;
 const DEADLINE_MILLIS = 90_000;
 
 const seed = (label: string) => blake2b(Buffer.from(label));
@@ -41,14 +42,6 @@ export async function until<T>(what: string, probe: () => Promise<T> | T): Promi
   throw new Error(`gave up waiting until ${what}`, { cause });
 }
 
-async function freePort(): Promise<number> {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address() as AddressInfo;
-  await once(server.close(), "close");
-  return port;
-}
-
 export class TestNode {
   output = "";
   private child?: ChildProcess;
@@ -56,8 +49,8 @@ export class TestNode {
 
   constructor(
     readonly folder: string,
-    readonly port: number,
-    readonly rpcPort: number,
+    readonly address: string,
+    readonly rpcAddress: string,
   ) {
     this.config = join(folder, "node.toml");
   }
@@ -87,7 +80,7 @@ export class TestNode {
 
   async answer(method: string, ...params: unknown[]): Promise<Json> {
     const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method, params });
-    return (await fetch(`http://127.0.0.1:${this.rpcPort}`, { method: "POST", body })).json();
+    return (await fetch(`http://${this.rpcAddress}`, { method: "POST", body })).json();
   }
 
   async call(method: string, ...params: unknown[]) {
@@ -119,6 +112,8 @@ export class Testnet {
   readonly nodes: TestNode[] = [];
   readonly users: KeyPair[];
   readonly genesis: Header;
+  /** A loopback address of its own, so that its ports stay free while a node is down. */
+  private readonly host = `127.${randomBytes(2).join(".")}.2`;
   private readonly folder = fs.mkdtempSync(join(tmpdir(), "ordo-net-"));
 
   constructor(validators: number, { slotMillis = 300, users = 4, delayMillis = 0 } = {}) {
@@ -141,15 +136,16 @@ export class Testnet {
   }
 
   /** A node with the keys of those members, which knows only the first node. Not yet started. */
-  async add(members: number[], network: Json = {}): Promise<TestNode> {
+  add(members: number[], network: Json = {}): TestNode {
     const folder = join(this.folder, `node-${this.nodes.length}`);
-    const node = new TestNode(folder, await freePort(), await freePort());
-    const bootNodes = this.nodes.slice(0, 1).map(({ port }) => `127.0.0.1:${port}`);
+    const port = FIRST_PORT + 2 * this.nodes.length;
+    const node = new TestNode(folder, `${this.host}:${port}`, `${this.host}:${port + 1}`);
+    const bootNodes = this.nodes.slice(0, 1).map(({ address }) => address);
     const config = {
       genesis: "../genesis.bin",
       data: "data",
-      network: { listen: `127.0.0.1:${node.port}`, boot_nodes: bootNodes, ...network },
-      rpc: { listen: `127.0.0.1:${node.rpcPort}` },
+      network: { listen: node.address, boot_nodes: bootNodes, ...network },
+      rpc: { listen: node.rpcAddress },
       validator: { seed_file: "seeds.txt", mirror: "mirror" },
     };
     fs.mkdirSync(folder);
@@ -161,8 +157,8 @@ export class Testnet {
   }
 
   /** The genesis time has passed, so an operator must say that the new logs can be trusted. */
-  async addTrusted(members: number[]): Promise<TestNode> {
-    const node = await this.add(members);
+  addTrusted(members: number[]): TestNode {
+    const node = this.add(members);
     node.command("history", "trust");
     return node;
   }

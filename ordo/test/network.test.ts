@@ -1,0 +1,155 @@
+/** Real processes, sockets and disks. */
+
+import assert from "node:assert/strict";
+import { cpSync, readFileSync, rmSync } from "node:fs";
+import { join } from "node:path";
+import { describe, it, type TestContext } from "node:test";
+import { fromHex } from "../src/codec/scale.js";
+import { hashOf } from "../src/crypto.js";
+import type { Json } from "./process.js";
+import { Testnet, until, type TestNode } from "./testnet.js";
+
+/** Four validators, of which the last may run with a plant. */
+async function fourNodes(context: TestContext, plant = "") {
+  const net = new Testnet(4);
+  context.after(() => net.close());
+  for (const member of [0, 1, 2, 3]) net.addTrusted([member]);
+  net.nodes.forEach((node, index) => node.start("--plant", index === 3 ? plant : ""));
+  await Promise.all(net.nodes.slice(0, 3).map((node) => node.finalizesMore()));
+  return net;
+}
+
+async function assertAgreement(nodes: TestNode[]): Promise<void> {
+  const { finalized } = await nodes[0].finalizesMore();
+  for (const node of nodes) {
+    await node.reaches("it is as far", (now) => now.finalized.number >= finalized.number);
+    assert.equal(await node.call("chain_getBlockHash", finalized.number), finalized.hash);
+  }
+}
+
+/** Submits a transfer to one node, and waits until another has finalized it. */
+async function transfer(net: Testnet, from: TestNode, to: TestNode): Promise<void> {
+  const [alice, bob] = net.users;
+  await from.reaches("it is caught up", ({ caughtUp }) => caughtUp);
+  const nonce = await from.call("system_accountNextIndex", alice.key);
+  const transaction = net.transfer(alice, bob, nonce);
+  assert.equal(
+    await from.call("author_submitExtrinsic", transaction),
+    hashOf(fromHex(transaction)),
+  );
+  let number = 0;
+  await until("the transfer is final", async () => {
+    for (const { finalized } = await to.call("tessera_status"); number < finalized.number;) {
+      const hash = await to.call("chain_getBlockHash", ++number);
+      if ((await to.call("chain_getBlock", hash)).block.extrinsics.includes(transaction))
+        return true;
+    }
+  });
+}
+
+const isStalled = (blocks: number) => (now: Json) =>
+  now.head.number > now.finalized.number + blocks;
+
+describe("a network of four", { concurrency: 4 }, () => {
+  it("carries a transaction from a late joiner, and stops cleanly", async (context) => {
+    const net = await fourNodes(context);
+    const joiner = net.add([]).start();
+    await joiner.reaches("it has found everyone", ({ peers }) => peers === 4);
+    await transfer(net, joiner, net.nodes[1]);
+    await assertAgreement(net.nodes);
+    for (const node of net.nodes) assert.equal(await node.stop("SIGTERM"), 0);
+  });
+
+  it("loses nothing final when all are killed, and resumes by heartbeats", async (context) => {
+    const net = await fourNodes(context);
+    await transfer(net, net.nodes[0], net.nodes[1]);
+    const before = await Promise.all(net.nodes.map((node) => node.call("tessera_status")));
+    await Promise.all(net.nodes.map((node) => node.stop()));
+    for (const [index, node] of net.nodes.entries()) {
+      const { finalized } = await node.start().reaches("it answers", () => true);
+      assert.ok(finalized.number >= before[index].finalized.number);
+      if (index === 0) assert.equal((await node.answer("chain_getFinalizedHead")).error.code, 4001);
+    }
+    await assertAgreement(net.nodes);
+  });
+
+  it("takes back a validator that lost its disk, and then relies on it", async (context) => {
+    const net = await fourNodes(context);
+    const [first, second, third, last] = net.nodes;
+    await last.votes();
+    await last.stop();
+    rmSync(join(last.folder, "data"), { recursive: true });
+    await last.start().votes();
+    await third.stop();
+    await assertAgreement([first, second, last]);
+  });
+
+  it("does not let a rolled-back log end a stall, but recovers from a long one", async (context) => {
+    const net = await fourNodes(context);
+    const [first, , third, last] = net.nodes;
+    const [data, backup] = ["data", "backup"].map((name) => join(last.folder, name));
+    await last.stop();
+    cpSync(data, backup, { recursive: true });
+    await last.start().votes();
+    await last.finalizesMore(4);
+    await Promise.all([third.stop(), last.stop()]);
+    rmSync(data, { recursive: true });
+    cpSync(backup, data, { recursive: true });
+    await first.reaches("it is stalled", isStalled(5));
+    const stalled = await last.start().reaches("the stall is long", isStalled(30));
+    assert.deepEqual([stalled.keys[0].trusted, stalled.keys[0].voting], [false, false]);
+    await third.start().reaches("it has the chain", isStalled(30));
+    await last.votes();
+    await assertAgreement(net.nodes);
+  });
+
+  it("moves a key to another node by its history", async (context) => {
+    const net = await fourNodes(context);
+    const old = net.nodes[3];
+    const file = join(old.folder, "history.json");
+    await old.votes();
+    assert.equal(old.command("history", "export", "--file", file).status, 1);
+    await old.stop();
+    assert.equal(old.command("history", "export", "--file", file).status, 0);
+    assert.equal(JSON.parse(readFileSync(file, "utf8")).logs[0].retired, true);
+    const heir = net.add([3]);
+    assert.match(heir.command("history", "import", "--file", file).stdout, /: trusted\n/);
+    await net.nodes[2].stop();
+    await heir.start().votes();
+    assert.equal((await old.start().finalizesMore(12)).keys[0].voting, false);
+  });
+
+  it("stops a node that disagrees, until it is restarted with a fix", async (context) => {
+    const net = await fourNodes(context, "wrong-root@3");
+    const odd = net.nodes[3];
+    const { divergence } = await odd.reaches("it diverges", (now) => now.divergence);
+    assert.equal(divergence.rule, "state_root");
+    assert.notEqual(divergence.computedRoot, divergence.headerRoot);
+    assert.equal((await odd.answer("author_submitExtrinsic", "0x00")).error.code, 4004);
+    await odd.stop();
+    const again = await odd.start("--plant", "wrong-root@3").reaches("it answers", () => true);
+    assert.deepEqual(again.divergence, divergence);
+    await odd.stop();
+    await odd.start().votes();
+    await assertAgreement(net.nodes);
+  });
+
+  /** What shows, in an honest node's log, that the misbehaviour took place. */
+  const SIGNS = {
+    "equivocate-votes": /finalized/,
+    "equivocate-blocks": /rejected #/,
+    "bad-block": /rejected #/,
+    "forge-justification": /bad justification/,
+    "withhold-bodies": /rank [12]/,
+  };
+  for (const [plant, sign] of Object.entries(SIGNS)) {
+    it(`carries on past a member that does ${plant}`, async (context) => {
+      const net = await fourNodes(context, plant);
+      const honest = net.nodes.slice(0, 3);
+      await until("it misbehaves", () => honest.some(({ output }) => sign.test(output)));
+      await transfer(net, honest[0], honest[1]);
+      await assertAgreement(honest);
+      assert.equal((await net.nodes[3].call("tessera_status")).divergence, null);
+    });
+  }
+});
