@@ -1,5 +1,7 @@
 package kestrel.node;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -15,7 +17,7 @@ public final class PlainErrors implements CommandLine.IExecutionExceptionHandler
   @Override
   public int handleExecutionException(
       Exception thrown, CommandLine command, CommandLine.ParseResult parsed) throws Exception {
-    String advice = adviceFor(thrown instanceof NodeFailure ? thrown.getCause() : thrown);
+    String advice = adviceFor(thrown);
     if (advice == null) {
       throw thrown;
     }
@@ -23,7 +25,7 @@ public final class PlainErrors implements CommandLine.IExecutionExceptionHandler
     return 1;
   }
 
-  private static @Nullable String adviceFor(@Nullable Throwable failure) {
+  private static @Nullable String adviceFor(Throwable failure) {
     return switch (failure) {
       case OperatorError _, StoreRefused _, SignerException _ -> failure.getMessage();
       case LocalFault _ ->
@@ -31,11 +33,11 @@ public final class PlainErrors implements CommandLine.IExecutionExceptionHandler
               + failure.getMessage()
               + ". Check the disk and start again. If that fails too, delete the chain folder, but"
               + " not the signing folder, and the node will fetch the chain anew.";
-      case UncheckedIOException wrapper -> adviceFor(wrapper.getCause());
+      case NodeFailure _, UncheckedIOException _ -> adviceFor(requireNonNull(failure.getCause()));
       case FileSystemException _ ->
           failure.getMessage() + " (" + failure.getClass().getSimpleName() + ")";
       case IOException _ -> failure.getMessage();
-      case null, default -> null;
+      default -> null;
     };
   }
 }

@@ -1,6 +1,6 @@
 package kestrel.execution.pool;
 
-import static kestrel.execution.pool.ToyChain.from;
+import static kestrel.execution.pool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -33,70 +33,76 @@ class PoolTest {
 
   @Test
   void offersTheHighestTipFirstThenTheOldestAndKeepsNoncesRising() {
-    offer(from(1, 0, 0), from(1, 1, 9), from(2, 0, 0), from(3, 0, 5));
+    offer(sentBy(1, 0, 0), sentBy(1, 1, 9), sentBy(2, 0, 0), sentBy(3, 0, 5));
     assertThat(pool.best(9))
-        .containsExactly(from(3, 0, 5), from(1, 0, 0), from(1, 1, 9), from(2, 0, 0));
+        .containsExactly(sentBy(3, 0, 5), sentBy(1, 0, 0), sentBy(1, 1, 9), sentBy(2, 0, 0));
   }
 
   @Test
   void holdsATransactionBehindAGapUntilTheGapIsFilled() {
-    List<Fate> fates = watch(from(1, 1, 0));
+    List<Fate> fates = watch(sentBy(1, 1, 0));
     assertThat(pool.best(9)).isEmpty();
-    offer(from(1, 0, 0));
+    offer(sentBy(1, 0, 0));
     assertThat(fates).containsExactly(new Fate.Future(), new Fate.Ready());
     assertThat(pool.nextNonce(ToyChain.account(1))).isEqualTo(2);
   }
 
   @Test
   void aBlockCanFillAGapWithATransactionThatWasNeverPooled() {
-    offer(from(1, 1, 0));
-    extend(from(1, 0, 0));
-    assertThat(pool.best(9)).containsExactly(from(1, 1, 0));
+    offer(sentBy(1, 1, 0));
+    extend(sentBy(1, 0, 0));
+    assertThat(pool.best(9)).containsExactly(sentBy(1, 1, 0));
   }
 
   @Test
   void onlyAHigherTipReplacesATransaction() {
-    List<Fate> fates = watch(from(1, 0, 5));
-    assertThat(pool.offer(from(1, 0, 4))).isEqualTo(new Admission.Outbid());
-    offer(from(1, 0, 6));
-    assertThat(fates).endsWith(new Fate.Usurped(from(1, 0, 6).hash()));
-    assertThat(pool.best(9)).containsExactly(from(1, 0, 6));
-    assertThat(gossiped).containsExactly(from(1, 0, 6));
+    List<Fate> fates = watch(sentBy(1, 0, 5));
+    assertThat(pool.offer(sentBy(1, 0, 4))).isEqualTo(new Admission.Outbid());
+    offer(sentBy(1, 0, 6));
+    assertThat(fates).endsWith(new Fate.Usurped(sentBy(1, 0, 6).hash()));
+    assertThat(pool.best(9)).containsExactly(sentBy(1, 0, 6));
+    assertThat(gossiped).containsExactly(sentBy(1, 0, 6));
   }
 
   @Test
   void aRefusalCarriesTheProgramsReason() {
     chain.broke.add(1);
-    assertThat(pool.offer(from(1, 0, 0))).isEqualTo(new Admission.Refused("fee"));
+    assertThat(pool.offer(sentBy(1, 0, 0))).isEqualTo(new Admission.Refused("fee"));
   }
 
   @Test
   void oneSenderAndGapsEachGetOnlyPartOfThePool() {
-    offer(from(1, 0, 0), from(1, 1, 0), from(1, 2, 0), from(1, 3, 0), from(2, 5, 0), from(3, 5, 0));
-    assertThat(pool.offer(from(1, 4, 0))).isInstanceOf(Admission.Full.class);
-    assertThat(pool.offer(from(4, 5, 0))).isInstanceOf(Admission.Full.class);
+    offer(
+        sentBy(1, 0, 0),
+        sentBy(1, 1, 0),
+        sentBy(1, 2, 0),
+        sentBy(1, 3, 0),
+        sentBy(2, 5, 0),
+        sentBy(3, 5, 0));
+    assertThat(pool.offer(sentBy(1, 4, 0))).isInstanceOf(Admission.Full.class);
+    assertThat(pool.offer(sentBy(4, 5, 0))).isInstanceOf(Admission.Full.class);
   }
 
   @Test
   void aFullPoolDropsTheCheapestOnlyForABetterOffer() {
     for (int sender = 1; sender <= 7; sender++) {
-      offer(from(sender, 0, 2));
+      offer(sentBy(sender, 0, 2));
     }
-    List<Fate> cheapest = watch(from(8, 0, 1));
-    assertThat(pool.offer(from(9, 0, 1))).isInstanceOf(Admission.Full.class);
-    offer(from(9, 0, 2));
+    List<Fate> cheapest = watch(sentBy(8, 0, 1));
+    assertThat(pool.offer(sentBy(9, 0, 1))).isInstanceOf(Admission.Full.class);
+    offer(sentBy(9, 0, 2));
     assertThat(cheapest).endsWith(new Fate.Dropped());
     assertThat(pool.size()).isEqualTo(8);
   }
 
   @Test
   void aTransactionOfAnAbandonedBlockReturnsAndIsFinalizedElsewhere() {
-    List<Fate> fates = watch(from(1, 0, 0));
-    Block lost = extend(from(1, 0, 0));
+    List<Fate> fates = watch(sentBy(1, 0, 0));
+    Block lost = extend(sentBy(1, 0, 0));
     pool.retract(lost, chain.genesis);
     extend();
-    assertThat(pool.best(9)).containsExactly(from(1, 0, 0));
-    Block won = extend(from(1, 0, 0));
+    assertThat(pool.best(9)).containsExactly(sentBy(1, 0, 0));
+    Block won = extend(sentBy(1, 0, 0));
     pool.finalized(won.header());
     assertThat(fates)
         .containsExactly(
@@ -111,18 +117,18 @@ class PoolTest {
 
   @Test
   void afterAReorgARefusedTransactionWaitsForWhatFundsIt() {
-    pool.retract(extend(from(1, 0, 0)), chain.genesis);
+    pool.retract(extend(sentBy(1, 0, 0)), chain.genesis);
     chain.broke.add(1);
     extend();
     chain.broke.clear();
     extend();
-    assertThat(pool.best(9)).containsExactly(from(1, 0, 0));
+    assertThat(pool.best(9)).containsExactly(sentBy(1, 0, 0));
   }
 
   @Test
   void anUpgradeHasEveryTransactionCheckedAgain() {
-    offer(from(1, 0, 0));
-    List<Fate> second = watch(from(1, 1, 0));
+    offer(sentBy(1, 0, 0));
+    List<Fate> second = watch(sentBy(1, 1, 0));
     chain.broke.add(1);
     pool.suspectAll();
     pool.check();
@@ -132,8 +138,8 @@ class PoolTest {
 
   @Test
   void aTransactionWhoseNonceARivalUsedIsInvalid() {
-    List<Fate> fates = watch(from(1, 0, 0));
-    extend(from(1, 0, 7));
+    List<Fate> fates = watch(sentBy(1, 0, 0));
+    extend(sentBy(1, 0, 7));
     extend();
     extend();
     assertThat(fates).endsWith(new Fate.Invalid());
@@ -141,9 +147,9 @@ class PoolTest {
 
   @Test
   void submittingAFinalizedTransactionAgainSaysWhereItIs() {
-    Block block = extend(from(1, 0, 0));
+    Block block = extend(sentBy(1, 0, 0));
     pool.finalized(block.header());
-    assertThat(watch(from(1, 0, 0)))
+    assertThat(watch(sentBy(1, 0, 0)))
         .containsExactly(new Fate.InBlock(block.hash()), new Fate.Finalized(block.hash()));
   }
 

@@ -34,7 +34,7 @@ final class ToyChain implements Judge {
     return Key.fromBytes(bytes);
   }
 
-  static Transaction from(int sender, int nonce, int tip) {
+  static Transaction sentBy(int sender, int nonce, int tip) {
     return Transaction.ofContent(new byte[] {(byte) sender, (byte) nonce, (byte) tip});
   }
 

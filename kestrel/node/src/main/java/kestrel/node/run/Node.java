@@ -51,7 +51,8 @@ public final class Node {
   public void run() throws Exception {
     try {
       start();
-      if (ended.join() instanceof Throwable failure) {
+      Throwable failure = ended.join();
+      if (failure != null) {
         throw new NodeFailure(failure);
       }
     } finally {

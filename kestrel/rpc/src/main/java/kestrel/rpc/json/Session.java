@@ -24,7 +24,6 @@ final class Session {
   private static final int MAX_BATCH = 1_000;
   private static final int MAX_BATCH_ANSWER_BYTES = 16 << 20;
   private static final int MAX_SUBSCRIPTIONS = 65_536;
-  private static final Runnable NOT_STARTED = () -> {};
 
   private final Methods methods;
   private final @Nullable Consumer<byte[]> socket;
@@ -144,7 +143,7 @@ final class Session {
     String id = Long.toString(ids.incrementAndGet(), Character.MAX_RADIX);
     Subscription subscription = new Subscription(this, id, method.notification());
     // The feed may finish, or the connection close, before start returns.
-    stopsById.put(id, NOT_STARTED);
+    stopsById.put(id, () -> {});
     try {
       Runnable stop = method.feed().start(arguments, subscription);
       if (stopsById.replace(id, stop) == null || closed) {
