@@ -1,0 +1,152 @@
+package lab.wasm;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A module being put together. It checks nothing, so that it can hold an invalid one. */
+public final class Assembly {
+  public static final List<String> ENTRIES =
+      List.of(
+          "Tessera_begin",
+          "Tessera_admit",
+          "Tessera_dispatch",
+          "Tessera_end",
+          "Tessera_validate",
+          "Tessera_nonce");
+
+  static final int PAGE_BYTES = 65_536;
+
+  /** In the order of their ids, which start at 1. */
+  enum Section {
+    TYPE,
+    IMPORT,
+    FUNCTION,
+    TABLE,
+    MEMORY,
+    GLOBAL,
+    EXPORT,
+    START,
+    ELEMENT,
+    CODE,
+    DATA
+  }
+
+  private final Map<Section, List<byte[]>> sections = new EnumMap<>(Section.class);
+  private final List<Host> imports;
+  private final List<Body> bodies = new ArrayList<>();
+  private final Code trailer = new Code();
+
+  /** Starts with what P3 and P4 ask of all: the memory as import 0, the heap's base as global 0. */
+  Assembly(List<Host> imports, int pages, int heapBase) {
+    this.imports = imports;
+    add(Section.IMPORT, importOf("memory").op(2, 0).number(pages));
+    for (Host host : imports) {
+      add(Section.IMPORT, importOf(host.importName).with(0, type(host.type())));
+    }
+    add(Section.GLOBAL, Code.of(Op.I32, 0).i32(heapBase).op(Op.END));
+    add(Section.EXPORT, new Code().name("__heap_base").op(3, 0));
+  }
+
+  /** The same program under another hash: a custom section is added, of at least four bytes. */
+  public static byte[] relabelled(byte[] program, byte[] label) {
+    return new Code().raw(program).op(0).sized(Code.of(0).raw(label).toBytes()).toBytes();
+  }
+
+  static Code importOf(String name) {
+    return new Code().name("env").name(name);
+  }
+
+  public byte[] encode() {
+    return encode(statements());
+  }
+
+  /** The module with only these of its {@link #statements}. */
+  public byte[] encode(List<byte[]> statements) {
+    Set<byte[]> kept = Collections.newSetFromMap(new IdentityHashMap<>());
+    kept.addAll(statements);
+    Code module = Code.of(0, 'a', 's', 'm', 1, 0, 0, 0);
+    for (Section section : Section.values()) {
+      List<byte[]> entries = section == Section.CODE ? code(kept) : entries(section);
+      if (!entries.isEmpty()) {
+        Code content = section == Section.START ? Code.of().raw(entries.getFirst()) : Code.of().vector(entries);
+        module.op(section.ordinal() + 1).sized(content.toBytes());
+      }
+    }
+    return module.raw(trailer.toBytes()).toBytes();
+  }
+
+  public List<byte[]> statements() {
+    return bodies.stream().flatMap(body -> body.statements().stream()).toList();
+  }
+
+  List<byte[]> entries(Section section) {
+    return sections.computeIfAbsent(section, unused -> new ArrayList<>());
+  }
+
+  List<Body> bodies() {
+    return bodies;
+  }
+
+  /** Bytes to follow the last section. */
+  Code trailer() {
+    return trailer;
+  }
+
+  /** Returns the entry's index in its section. */
+  int add(Section section, Code entry) {
+    entries(section).add(entry.toBytes());
+    return entries(section).size() - 1;
+  }
+
+  /** Declares the type afresh each time: engines must compare types by shape, not by index. */
+  int type(Type type) {
+    return add(Section.TYPE, type.encode());
+  }
+
+  int indexOf(Host host) {
+    return imports.indexOf(host);
+  }
+
+  int nextFunction() {
+    return imports.size() + bodies.size();
+  }
+
+  int function(int type, Body body) {
+    add(Section.FUNCTION, new Code().number(type));
+    bodies.add(body);
+    return nextFunction() - 1;
+  }
+
+  void export(String name, int function) {
+    add(Section.EXPORT, new Code().name(name).with(0, function));
+  }
+
+  void table(int size) {
+    add(Section.TABLE, Code.of(Op.FUNCREF, 0).number(size));
+  }
+
+  void elements(int offset, List<Integer> functions) {
+    Code segment = Code.of(0).i32(offset).op(Op.END).number(functions.size());
+    functions.forEach(segment::number);
+    add(Section.ELEMENT, segment);
+  }
+
+  void data(int offset, byte[] bytes) {
+    add(Section.DATA, Code.of(0).i32(offset).op(Op.END).sized(bytes));
+  }
+
+  private List<byte[]> code(Set<byte[]> kept) {
+    List<byte[]> entries = new ArrayList<>();
+    for (Body body : bodies) {
+      List<byte[]> statements = body.statements().stream().filter(kept::contains).toList();
+      byte[] encoded = new Body(body.locals(), statements, body.result()).encode();
+      entries.add(new Code().sized(encoded).toBytes());
+    }
+    return entries;
+  }
+}

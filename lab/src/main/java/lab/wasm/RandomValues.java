@@ -1,0 +1,209 @@
+package lab.wasm;
+
+import static lab.wasm.Op.I32;
+import static lab.wasm.Op.I64;
+
+import java.util.List;
+
+/** The part of a random function that computes: constants, arithmetic, globals and memory. */
+final class RandomValues {
+  /** A load or store, the type it moves, and the log of its width in bytes. */
+  private record Access(int opcode, int type, int logWidth) {}
+
+  private static final List<Access> LOADS =
+      List.of(
+          new Access(0x28, I32, 2),
+          new Access(0x29, I64, 3),
+          new Access(0x2c, I32, 0),
+          new Access(0x2d, I32, 0),
+          new Access(0x2e, I32, 1),
+          new Access(0x2f, I32, 1),
+          new Access(0x30, I64, 0),
+          new Access(0x31, I64, 0),
+          new Access(0x32, I64, 1),
+          new Access(0x33, I64, 1),
+          new Access(0x34, I64, 2),
+          new Access(0x35, I64, 2));
+  private static final List<Access> STORES =
+      List.of(
+          new Access(0x36, I32, 2),
+          new Access(0x37, I64, 3),
+          new Access(0x3a, I32, 0),
+          new Access(0x3b, I32, 1),
+          new Access(0x3c, I64, 0),
+          new Access(0x3d, I64, 1),
+          new Access(0x3e, I64, 2));
+
+  // Both integer types number their instructions alike, from eqz, clz and add.
+  private static final int COMPARISONS = 10;
+  private static final int UNARY = 3;
+  private static final int BINARY = 15;
+  private static final int FIRST_DIVISION = 3;
+  private static final int LAST_DIVISION = 6;
+  private static final int OR = 8;
+
+  private final RandomFunction function;
+
+  RandomValues(RandomFunction function) {
+    this.function = function;
+  }
+
+  void leaf(int type) {
+    switch (below(8)) {
+      case 0, 1, 2 -> code().constant(type, edgeNumber(type));
+      case 3 -> function.indexed(Op.GLOBAL_GET, global(type, false));
+      default -> function.indexed(Op.LOCAL_GET, function.local(type));
+    }
+  }
+
+  void computed(int type) {
+    switch (below(14)) {
+      case 0 -> unary(type);
+      case 1, 2 -> converted(type);
+      case 3, 4 -> load(type);
+      case 5 -> select(type);
+      case 6 -> tee(type);
+      case 7 -> compared(type);
+      case 8 -> memoryPages(type);
+      default -> binary(type);
+    }
+  }
+
+  /** An {@code i32} with only these bits. */
+  void masked(int mask) {
+    function.value(I32);
+    code().i32(mask).op(Op.I32_AND);
+  }
+
+  void setGlobal() {
+    int type = function.anyType();
+    int global = global(type, true);
+    function.value(type);
+    if (global == Scope.DIGEST_GLOBAL) {
+      Scope.digest(code(), type);
+    } else {
+      function.indexed(Op.GLOBAL_SET, global);
+    }
+  }
+
+  void store() {
+    Access access = function.anyOf(STORES);
+    long offset = address(access);
+    function.value(access.type());
+    code().op(access.opcode(), below(access.logWidth() + 1)).number(offset);
+  }
+
+  /** An {@code i32}: the memory's size in bytes, less so many. */
+  void beforeMemoryEnd(int bytes) {
+    code().op(Op.MEMORY_SIZE, 0).i32(16).op(Op.I32_SHL).i32(bytes).op(Op.I32_SUB);
+  }
+
+  private long edgeNumber(int type) {
+    int bits = type == I32 ? 32 : 64;
+    return switch (below(5)) {
+      case 0 -> below(5) - 2;
+      case 1 -> (1L << (bits - 1)) - below(2);
+      case 2 -> (1L << below(bits)) + below(3) - 1;
+      case 3 -> below(130);
+      default -> function.random.nextLong();
+    };
+  }
+
+  private int global(int type, boolean toSet) {
+    List<Scope.Global> fitting =
+        function.scope.globals.stream()
+            .filter(global -> global.type() == type && (global.mutable() || !toSet))
+            .toList();
+    return function.anyOf(fitting).index();
+  }
+
+  private void unary(int type) {
+    function.value(type);
+    code().op((type == I32 ? Op.I32_CLZ : Op.I64_CLZ) + below(UNARY));
+  }
+
+  private void binary(int type) {
+    int add = type == I32 ? Op.I32_ADD : Op.I64_ADD;
+    int operation = below(BINARY);
+    function.value(type);
+    function.value(type);
+    if (operation >= FIRST_DIVISION && operation <= LAST_DIVISION && !function.risks()) {
+      code().constant(type, 1L << below(4)).op(add + OR);
+    }
+    code().op(add + operation);
+  }
+
+  private void converted(int type) {
+    function.value(type == I32 ? I64 : I32);
+    code().op(type == I32 ? Op.I32_WRAP : Op.I64_EXTEND_S + below(2));
+  }
+
+  private void compared(int type) {
+    int operands = function.anyType();
+    int comparison = below(COMPARISONS + 1);
+    function.value(operands);
+    if (comparison > 0) {
+      function.value(operands);
+    }
+    code().op((operands == I32 ? Op.I32_EQZ : Op.I64_EQZ) + comparison);
+    widen(type);
+  }
+
+  private void select(int type) {
+    function.value(type);
+    function.value(type);
+    function.condition();
+    code().op(Op.SELECT);
+  }
+
+  private void tee(int type) {
+    function.value(type);
+    function.indexed(Op.LOCAL_TEE, function.local(type));
+  }
+
+  private void memoryPages(int type) {
+    if (function.oneIn(3)) {
+      int pages = function.risks() ? function.anyOf(List.of(240, 255, 256, 65_536, -1)) : below(2);
+      code().i32(pages).op(Op.MEMORY_GROW, 0);
+    } else {
+      code().op(Op.MEMORY_SIZE, 0);
+    }
+    widen(type);
+  }
+
+  private void load(int type) {
+    Access access = function.anyOf(LOADS.stream().filter(load -> load.type() == type).toList());
+    long offset = address(access);
+    code().op(access.opcode(), below(access.logWidth() + 1)).number(offset);
+  }
+
+  /** Pushes an address and returns the offset for it. Their sum must not wrap, and may be huge. */
+  private long address(Access access) {
+    if (function.risks()) {
+      code().i32(function.anyOf(List.of(-1, -8, Integer.MAX_VALUE, Integer.MIN_VALUE, 8)));
+      return function.anyOf(List.of(0L, 8L, 1L << 31, 0xffff_fff8L, 0xffff_ffffL));
+    }
+    int offset = below(Layout.SCRATCH_BYTES / 2 - 8);
+    if (function.oneIn(10)) {
+      beforeMemoryEnd((1 << access.logWidth()) + offset - (function.risks() ? 1 : 0));
+    } else {
+      masked(Layout.SCRATCH_BYTES / 2 - 1);
+    }
+    return offset;
+  }
+
+  /** Turns the {@code i32} on the stack into the type. */
+  void widen(int type) {
+    if (type == I64) {
+      code().op(Op.I64_EXTEND_U);
+    }
+  }
+
+  private int below(int bound) {
+    return function.random.nextInt(bound);
+  }
+
+  private Code code() {
+    return function.code();
+  }
+}
