@@ -1,5 +1,7 @@
 package lab;
 
+import lab.diff.DiffCommand;
+import lab.ledger.GenesisCommand;
 import lab.scripts.ScriptsCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -14,6 +16,8 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      DiffCommand.class,
+      GenesisCommand.class,
       HelpCommand.class,
       ScriptsCommand.class,
     })

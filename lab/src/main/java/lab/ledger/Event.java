@@ -1,5 +1,6 @@
 package lab.ledger;
 
+import java.util.ArrayList;
 import java.util.List;
 import kestrel.codec.DecodeException;
 import kestrel.codec.Reader;
@@ -54,6 +55,17 @@ public record Event(int transaction, Kind kind, byte[] fields) {
 
   public static List<Event> decodeAll(byte[] events) {
     return Reader.decode(events, in -> in.list(Event::read));
+  }
+
+  /** The events that a dispatch which succeeded announces in its output. */
+  public static List<Kind> kindsIn(byte[] output) {
+    Reader in = new Reader(output);
+    in.expect(new byte[1], "a success");
+    List<Kind> kinds = new ArrayList<>();
+    while (in.remaining() > 0) {
+      kinds.add(Kind.read(new Reader(in.raw(in.u8()))));
+    }
+    return kinds;
   }
 
   private static Event read(Reader in) {

@@ -3,20 +3,24 @@ package lab.ledger;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.math.BigInteger;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import kestrel.codec.Header;
 import kestrel.codec.Params;
+import kestrel.codec.ValidatorSet;
 import kestrel.codec.Writer;
 import kestrel.crypto.Key;
+import kestrel.store.GenesisFile;
+import kestrel.trie.Pair;
 
 /**
  * Builds a chain's first state (X9, X10) from a seed. The state is streamed in key order and never
@@ -41,7 +45,7 @@ public final class Genesis {
   private final Params params;
   private final Accounts validators;
   private final Accounts users;
-  private final NavigableMap<byte[], byte[]> chosen = new TreeMap<>(Arrays::compareUnsigned);
+  private final NavigableMap<byte[], Pair> chosen = new TreeMap<>(Arrays::compareUnsigned);
   private int fillers;
   private int owners;
   private int itemsEach;
@@ -97,7 +101,7 @@ public final class Genesis {
 
   /** Adds any pair, or replaces one. */
   public Genesis put(byte[] key, byte[] value) {
-    chosen.put(key, value);
+    chosen.put(key, new Pair(key, value));
     return this;
   }
 
@@ -117,21 +121,26 @@ public final class Genesis {
     return params;
   }
 
+  /** Writes the genesis file, and returns its header. */
+  public Header write(Path file) {
+    return GenesisFile.write(file, params, new ValidatorSet(validators.keys()), this::pairs);
+  }
+
   /** The state, in ascending key order. */
-  public Iterator<Map.Entry<byte[], byte[]>> pairs() {
+  public Iterator<Pair> pairs() {
     int accounts = Math.addExact(users.count(), fillers);
     if (owners > accounts) {
       throw new IllegalArgumentException(
           owners + " owners of storage, in " + accounts + " accounts");
     }
-    Iterator<Map.Entry<byte[], byte[]>> storage =
+    Iterator<Pair> storage =
         inOrder(new KeyOrder(owners, 0, i -> holder(i).toBytes()), itemsEach, this::items);
-    Iterator<Map.Entry<byte[], byte[]>> balances =
+    Iterator<Pair> balances =
         inOrder(
             new KeyOrder(accounts, PREFIX_BYTES, i -> Storage.account(holder(i))),
             1,
             this::balance);
-    return new Overlaid(chosen.entrySet().iterator(), new Overlaid(storage, balances));
+    return new Overlaid(chosen.values().iterator(), new Overlaid(storage, balances));
   }
 
   private Key holder(int index) {
@@ -139,23 +148,22 @@ public final class Genesis {
   }
 
   /** Fillers' balances differ, so that the state does not compress better than a real one. */
-  private List<Map.Entry<byte[], byte[]>> balance(int index) {
+  private List<Pair> balance(int index) {
     long free =
         index < users.count() ? FUNDS : randomOf(index).nextLong(Amounts.MINIMUM_BALANCE, STAKE);
-    return List.of(
-        Map.entry(Storage.account(holder(index)), AccountState.funded(free, 0).encode()));
+    return List.of(new Pair(Storage.account(holder(index)), AccountState.funded(free, 0).encode()));
   }
 
-  private List<Map.Entry<byte[], byte[]>> items(int index) {
+  private List<Pair> items(int index) {
     Key owner = holder(index);
     SplittableRandom random = randomOf(index);
-    List<Map.Entry<byte[], byte[]>> items = new ArrayList<>();
+    List<Pair> items = new ArrayList<>();
     for (int n = 0; n < itemsEach; n++) {
       byte[] value =
           new byte
               [Math.min(Call.MAX_VALUE_BYTES, (int) (meanValueBytes * random.nextExponential()))];
       random.nextBytes(value);
-      items.add(Map.entry(Storage.userData(owner, itemKey(n)), value));
+      items.add(new Pair(Storage.userData(owner, itemKey(n)), value));
     }
     return items;
   }
@@ -165,8 +173,8 @@ public final class Genesis {
   }
 
   /** Derives the pairs a chunk at a time, each chunk on all cores. */
-  private static Iterator<Map.Entry<byte[], byte[]>> inOrder(
-      KeyOrder order, int pairsEach, IntFunction<List<Map.Entry<byte[], byte[]>>> pairsOf) {
+  private static Iterator<Pair> inOrder(
+      KeyOrder order, int pairsEach, IntFunction<List<Pair>> pairsOf) {
     int step = PAIRS_PER_CHUNK / Math.max(1, pairsEach);
     return Stream.iterate(0L, start -> start < order.count(), start -> start + step)
         .flatMap(start ->

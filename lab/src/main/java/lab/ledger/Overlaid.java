@@ -1,19 +1,18 @@
 package lab.ledger;
 
-import java.util.Arrays;
 import java.util.Iterator;
-import java.util.Map;
 import java.util.NoSuchElementException;
+import kestrel.trie.Pair;
 import org.jspecify.annotations.Nullable;
 
 /** Two runs of pairs in key order, merged. Where both have a key, the upper one's value stands. */
-final class Overlaid implements Iterator<Map.Entry<byte[], byte[]>> {
-  private final Iterator<Map.Entry<byte[], byte[]>> upper;
-  private final Iterator<Map.Entry<byte[], byte[]>> lower;
-  private Map.@Nullable Entry<byte[], byte[]> above;
-  private Map.@Nullable Entry<byte[], byte[]> below;
+final class Overlaid implements Iterator<Pair> {
+  private final Iterator<Pair> upper;
+  private final Iterator<Pair> lower;
+  private @Nullable Pair above;
+  private @Nullable Pair below;
 
-  Overlaid(Iterator<Map.Entry<byte[], byte[]>> upper, Iterator<Map.Entry<byte[], byte[]>> lower) {
+  Overlaid(Iterator<Pair> upper, Iterator<Pair> lower) {
     this.upper = upper;
     this.lower = lower;
     above = nextOf(upper);
@@ -26,10 +25,10 @@ final class Overlaid implements Iterator<Map.Entry<byte[], byte[]>> {
   }
 
   @Override
-  public Map.Entry<byte[], byte[]> next() {
-    Map.Entry<byte[], byte[]> least = above;
+  public Pair next() {
+    Pair least = above;
     if (below != null) {
-      int order = least == null ? 1 : Arrays.compareUnsigned(least.getKey(), below.getKey());
+      int order = least == null ? 1 : Pair.BY_KEY.compare(least, below);
       if (order > 0) {
         least = below;
         below = nextOf(lower);
@@ -46,8 +45,7 @@ final class Overlaid implements Iterator<Map.Entry<byte[], byte[]>> {
     return least;
   }
 
-  private static Map.@Nullable Entry<byte[], byte[]> nextOf(
-      Iterator<Map.Entry<byte[], byte[]>> pairs) {
+  private static @Nullable Pair nextOf(Iterator<Pair> pairs) {
     return pairs.hasNext() ? pairs.next() : null;
   }
 }

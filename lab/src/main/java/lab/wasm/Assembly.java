@@ -73,7 +73,10 @@ public final class Assembly {
     for (Section section : Section.values()) {
       List<byte[]> entries = section == Section.CODE ? code(kept) : entries(section);
       if (!entries.isEmpty()) {
-        Code content = section == Section.START ? Code.of().raw(entries.getFirst()) : Code.of().vector(entries);
+        Code content =
+            section == Section.START
+                ? Code.of().raw(entries.getFirst())
+                : Code.of().vector(entries);
         module.op(section.ordinal() + 1).sized(content.toBytes());
       }
     }

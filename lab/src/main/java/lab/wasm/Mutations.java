@@ -52,7 +52,8 @@ public final class Mutations {
     switch (random.nextInt(3)) {
       case 0 -> statements.addFirst(deadSoup(random));
       case 1 -> damageOne(statements, random);
-      default -> damageOne(program.entries(WITH_ENTRIES.get(random.nextInt(WITH_ENTRIES.size()))), random);
+      default ->
+          damageOne(program.entries(WITH_ENTRIES.get(random.nextInt(WITH_ENTRIES.size()))), random);
     }
   }
 

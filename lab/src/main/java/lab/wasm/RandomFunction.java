@@ -88,7 +88,8 @@ final class RandomFunction {
   }
 
   int local(int wanted) {
-    return anyOf(IntStream.range(0, locals.size()).filter(i -> locals.get(i) == wanted).boxed().toList());
+    return anyOf(
+        IntStream.range(0, locals.size()).filter(i -> locals.get(i) == wanted).boxed().toList());
   }
 
   /** An instruction with an index, which is now and then padded. */

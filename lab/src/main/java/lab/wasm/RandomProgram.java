@@ -61,7 +61,8 @@ public final class RandomProgram {
   public Transaction transaction() {
     byte[] note = new byte[oneOf(245, 246, 8, 8, 8, 12, 63, 64)];
     random.nextBytes(note);
-    Writer wish = new Writer().u8(oneOf(0, 0, 0, 0, 1, 255)).u16(oneOf(0, 1, 16, 16, 64, 4096, 4097));
+    Writer wish =
+        new Writer().u8(oneOf(0, 0, 0, 0, 1, 255)).u16(oneOf(0, 1, 16, 16, 64, 4096, 4097));
     System.arraycopy(wish.toBytes(), 0, note, note.length - wish.length(), wish.length());
     long limit = random.nextInt(8) == 0 ? oneOf(0, -1, -90_000, 30_000, 400_000) : 20_000_000;
     Writer content = new Writer().u8(random.nextInt(20) == 0 ? 1 : 0).u64(limit).bytes(note);
@@ -126,7 +127,8 @@ public final class RandomProgram {
       List<Integer> parameters = Stream.generate(() -> oneOf(I32, I64)).limit(count).toList();
       Type type = new Type(parameters, oneOf(I32, I64, Op.VOID));
       int typeIndex = assembly.type(type);
-      int function = assembly.function(typeIndex, new RandomFunction(scope, type, random).generate());
+      int function =
+          assembly.function(typeIndex, new RandomFunction(scope, type, random).generate());
       scope.callees.add(new Scope.Callee(function, typeIndex, type));
       all.statements().add(callWithInput(scope.callees.getLast()).toBytes());
     }
@@ -139,7 +141,8 @@ public final class RandomProgram {
   private Code callWithInput(Scope.Callee callee) {
     Code code = new Code();
     for (int parameter : callee.type().parameters()) {
-      beforeInputEnd(code, 8 + random.nextInt(4)).access(parameter == I32 ? Op.I32_LOAD : Op.I64_LOAD, 0);
+      beforeInputEnd(code, 8 + random.nextInt(4))
+          .access(parameter == I32 ? Op.I32_LOAD : Op.I64_LOAD, 0);
     }
     code.with(Op.CALL, callee.function());
     return callee.type().result() == Op.VOID ? code : Scope.digest(code, callee.type().result());

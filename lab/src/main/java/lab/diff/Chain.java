@@ -1,0 +1,130 @@
+package lab.diff;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Optional;
+import kestrel.codec.Block;
+import kestrel.codec.Header;
+import kestrel.codec.Schedule;
+import kestrel.codec.Transaction;
+import kestrel.crypto.Key;
+import lab.conform.Json;
+import lab.conform.Target;
+import lab.diff.Mismatch.Claim;
+import lab.ledger.AccountState;
+import lab.ledger.Storage;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Grows branches on both targets: one builds a block, and the other imports it. */
+final class Chain {
+  /** They take turns in streaks, because each change of builder leaves one of them waiting. */
+  private static final int MEAN_STREAK = 12;
+
+  /**
+   * An import cannot show that the builder wrongly left a candidate out, so at times both build.
+   */
+  private static final int BLOCKS_PER_DOUBLE_BUILD = 5;
+
+  private final Targets targets;
+  private final Header genesis;
+  private final Cast cast;
+  private final Coverage coverage;
+  private final Tally tally;
+  private final Dice dice;
+  private final Dice roles;
+  private Target builder;
+
+  /**
+   * @param dice decide what the blocks are
+   * @param roles decide only who is asked what
+   */
+  Chain(Targets targets, Header genesis, Cast cast, Coverage coverage, Dice dice, Dice roles) {
+    this.targets = targets;
+    this.genesis = genesis;
+    this.cast = cast;
+    this.coverage = coverage;
+    this.tally = new Tally(coverage);
+    this.dice = dice;
+    this.roles = roles;
+    this.builder = roles.anyOf(targets.both());
+  }
+
+  Header genesis() {
+    return genesis;
+  }
+
+  /** Mostly the next slot, under any rank. Now and then a slot that needs more than 32 bits. */
+  Turn turnAfter(Branch branch) {
+    long gap = dice.oneIn(5000) ? 1L << 32 : dice.oneOf(1, 1, 1, 2, 7);
+    long slot = branch.head().slot() + gap;
+    List<Key> authors = Schedule.authors(genesis, branch.authors(), slot);
+    int rank = dice.nextInt(authors.size());
+    return new Turn(branch.head(), slot, rank, cast.author(authors.get(rank)));
+  }
+
+  /** Adds a block of the offer to its branch. */
+  Built extend(Offer offer) {
+    Branch branch = offer.branch();
+    List<Offer.Candidate> candidates = offer.sign();
+    List<Transaction> transactions = candidates.stream().map(Offer.Candidate::transaction).toList();
+    Built built =
+        build(turnAfter(branch), transactions)
+            .orElseThrow(
+                () -> new IllegalStateException("neither target can build on " + branch.head()));
+    branch.append(built.block());
+    tally.count(candidates, built).forEach(branch::countTransactionOf);
+    return built;
+  }
+
+  /** Empty if both say that there is no block (X5). */
+  Optional<Built> build(Turn turn, List<Transaction> candidates) {
+    if (roles.oneIn(MEAN_STREAK)) {
+      builder = targets.other(builder);
+    }
+    ObjectNode request = turn.build(candidates);
+    Subject subject = new Subject.Candidates(turn, candidates);
+    JsonNode result = targets.ask(builder, request, subject);
+    Claim claim = new Claim(builder.name(), result);
+    Target follower = targets.other(builder);
+    if (!Answers.isValid(result)) {
+      targets.expect(follower, request, subject, claim);
+      targets.settle();
+      coverage.count("executed: no block, by " + result.path("rule").asString());
+      return Optional.empty();
+    }
+    Block block = Block.decode(Json.bytes(result.path("block")));
+    if (roles.oneIn(BLOCKS_PER_DOUBLE_BUILD)) {
+      targets.expect(follower, request, subject, claim);
+      coverage.count("executed: built by both");
+    } else {
+      ((ObjectNode) result).remove("block");
+      ObjectNode importing = Requests.importing(block.encode());
+      targets.expect(follower, importing, new Subject.Imported(turn, block), claim);
+      coverage.count("executed: built by " + builder.name() + ", imported by " + follower.name());
+    }
+    Built built = new Built(turn, block, result);
+    tally.count(built);
+    return Optional.of(built);
+  }
+
+  /** Offers both a block that neither built, and returns their verdict. */
+  JsonNode offer(Turn turn, Block block) {
+    return targets.agree(Requests.importing(block.encode()), new Subject.Imported(turn, block));
+  }
+
+  /** Asks only the builder, which is the one sure to have the head by now. */
+  Optional<byte[]> read(Branch branch, byte[] key) {
+    JsonNode answer =
+        targets.ask(builder, Requests.read(branch.head(), List.of(key)), new Subject.Whole());
+    JsonNode value = answer.path("values").path(0);
+    return value.isNull() ? Optional.empty() : Optional.of(Json.bytes(value));
+  }
+
+  /** An absent account has nothing. */
+  AccountState account(Branch branch, Key key) {
+    return read(branch, Storage.account(key))
+        .map(AccountState::decode)
+        .orElse(new AccountState(0, BigInteger.ZERO, BigInteger.ZERO));
+  }
+}

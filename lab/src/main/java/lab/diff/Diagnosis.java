@@ -1,0 +1,175 @@
+package lab.diff;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import kestrel.codec.Block;
+import kestrel.codec.Transaction;
+import kestrel.codec.ValidatorSet;
+import kestrel.crypto.Hash;
+import lab.conform.Json;
+import lab.conform.Target;
+import lab.diff.Answers.Difference;
+import lab.diff.Mismatch.Claim;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Turns a mismatch into something to act on: where it starts, and a small case that shows it. */
+final class Diagnosis {
+  private static final Pattern IN_TRACE = Pattern.compile("^(/calls/\\d+)?(/host/(\\d+))?");
+
+  private final Targets targets;
+  private final List<String> findings = new ArrayList<>();
+  private JsonNode request;
+
+  Diagnosis(Targets targets, Mismatch mismatch) {
+    this.targets = targets;
+    this.request = mismatch.request;
+    findings.add(mismatch.getMessage());
+    describe(mismatch.first, mismatch.second);
+    switch (mismatch.subject) {
+      case Subject.Whole _ -> {}
+      case Subject.Parts<?> parts -> shrink(parts);
+      case Subject.Candidates(Turn turn, List<Transaction> transactions) ->
+          examine(turn, transactions, null);
+      case Subject.Imported(Turn turn, Block block) ->
+          examine(turn, block.body().transactions(), block.header().announcement());
+    }
+  }
+
+  List<String> findings() {
+    return findings;
+  }
+
+  /** In C7's form. It expects the first target's answer, and notes the other's for the reader. */
+  ObjectNode vector(String name) {
+    ObjectNode vector = Json.object().put("name", name).set("request", request);
+    vector.set("expect", Answers.essence(targets.first().ask(request)));
+    return vector.set("disputed", Answers.essence(targets.second().ask(request)));
+  }
+
+  private <T> void shrink(Subject.Parts<T> subject) {
+    List<T> kept =
+        Shrinker.shrink(subject.parts(), parts -> targets.differ(subject.request().apply(parts)));
+    findings.add("Shrunk from %d parts to %d.".formatted(subject.parts().size(), kept.size()));
+    request = subject.request().apply(kept);
+  }
+
+  /** A forged block has a new hash and no builder's choices, so each trial is executed afresh. */
+  private void examine(
+      Turn turn, List<Transaction> transactions, @Nullable ValidatorSet announcement) {
+    findings.add(
+        "In block %d, on parent %s.".formatted(turn.parent().number() + 1, turn.parent().hash()));
+    Function<List<Transaction>, Block> forging = body -> turn.forge(body, Hash.ZERO, announcement);
+    Function<List<Transaction>, JsonNode> importing =
+        body -> Requests.importing(forging.apply(body).encode()).put("trace", true);
+    List<Transaction> suspects =
+        targets.differ(importing.apply(transactions))
+            ? transactions
+            : throughFirstDisputed(turn, transactions);
+    if (!targets.differ(importing.apply(suspects))) {
+      findings.add(
+          "They agree when they import these transactions afresh, so suspect a builder, a header check or a cache.");
+      return;
+    }
+    locate(importing.apply(suspects), suspects);
+    List<Transaction> kept =
+        Shrinker.shrink(suspects, body -> targets.differ(importing.apply(body)));
+    findings.add("Shrunk from %d transactions to %d.".formatted(transactions.size(), kept.size()));
+    request = importing.apply(kept);
+    detach(forging.apply(kept));
+  }
+
+  /** What the more lenient builder includes: the other then rejects the first that it left out. */
+  private List<Transaction> throughFirstDisputed(Turn turn, List<Transaction> candidates) {
+    List<Transaction> longest = List.of();
+    for (Target target : targets.both()) {
+      JsonNode built = target.ask(turn.build(candidates)).path("block");
+      List<Transaction> body =
+          built.isString() ? Block.decode(Json.bytes(built)).body().transactions() : List.of();
+      longest = body.size() > longest.size() ? body : longest;
+    }
+    return longest;
+  }
+
+  private void locate(JsonNode traced, List<Transaction> transactions) {
+    Claim first = new Claim(targets.first().name(), targets.first().ask(traced));
+    Claim second = new Claim(targets.second().name(), targets.second().ask(traced));
+    Optional<Difference> difference = Answers.firstDifference(first.answer(), second.answer());
+    String call = difference.map(found -> inTrace(found).group(1)).orElse(null);
+    if (call == null) {
+      findings.add("Every host call is the same, so suspect the trie or the undoing of writes.");
+    } else {
+      JsonNode made =
+          first.answer().at(call).isObject() ? first.answer().at(call) : second.answer().at(call);
+      JsonNode index = made.path("transaction");
+      String of =
+          index.isNumber()
+              ? " of transaction %d, %s"
+                  .formatted(index.asInt(), transactions.get(index.asInt()).hash())
+              : "";
+      findings.add(
+          "The first differing call is %s%s.".formatted(made.path("entry").asString(""), of));
+    }
+    describe(first, second);
+  }
+
+  /** Replaces the request by a witness, which needs no chain, if the mismatch survives that. */
+  private void detach(Block block) {
+    for (Target writer : targets.both()) {
+      JsonNode witness = writer.ask(Requests.witness(block.encode())).path("witness");
+      if (witness.isString()) {
+        ObjectNode executing = Requests.executeWitness(witness.asString()).put("trace", true);
+        if (targets.differ(executing)) {
+          request = executing;
+          return;
+        }
+      }
+    }
+    findings.add(
+        "They agree on its witness, so the case needs the chain's history: suspect a cache or the database.");
+  }
+
+  private void describe(Claim first, Claim second) {
+    Difference difference = Answers.firstDifference(first.answer(), second.answer()).orElse(null);
+    if (difference == null) {
+      return;
+    }
+    findings.add("At %s:".formatted(difference.pointer()));
+    findings.add("  %s has %s".formatted(first.source(), Answers.brief(difference.first())));
+    findings.add("  %s has %s".formatted(second.source(), Answers.brief(difference.second())));
+    if (difference.pointer().startsWith("/values/")) {
+      findings.add(
+          "  for key " + request.at(difference.pointer().replace("values", "keys")).asString(""));
+    }
+    Matcher place = inTrace(difference);
+    if (place.group(2) != null) {
+      String calls = place.group().substring(0, place.group().lastIndexOf('/'));
+      describeHostCall(first, calls, Integer.parseInt(place.group(3)));
+      describeHostCall(second, calls, Integer.parseInt(place.group(3)));
+    }
+  }
+
+  /** The call before is shown too: a wrong value read shows only in what is done with it. */
+  private void describeHostCall(Claim claim, String calls, int index) {
+    for (int i = Math.max(0, index - 1); i <= index; i++) {
+      JsonNode call = claim.answer().at(calls).path(i);
+      String name = call.path("name").asString("nothing");
+      String key =
+          name.startsWith("ext_storage") ? " on key " + call.path("args").path(0).asString("") : "";
+      findings.add("  host call %d of %s is %s%s".formatted(i, claim.source(), name, key));
+    }
+  }
+
+  private static Matcher inTrace(Difference difference) {
+    Matcher matcher = IN_TRACE.matcher(difference.pointer());
+    if (!matcher.find()) {
+      throw new IllegalStateException("every part of the pattern is optional");
+    }
+    return matcher;
+  }
+}

@@ -1,0 +1,214 @@
+package lab.diff;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import lab.conform.Json;
+import lab.conform.Target;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code lab diff}. */
+@Command(
+    name = "diff",
+    description = {
+      "Has two conformance targets execute the same generated chains, and compares every answer.",
+      "Exits with 1 on a mismatch, and with 2 if a target fails or the run cannot start."
+    },
+    showDefaultValues = true,
+    sortOptions = false)
+public final class DiffCommand implements Callable<Integer> {
+  private static final Duration BETWEEN_PROGRESS_LINES = Duration.ofSeconds(10);
+  private static final long DEFAULT_TRANSACTIONS = 20_000;
+
+  @Spec private CommandSpec command;
+
+  @Option(names = "--seed", description = "Decides the whole chain.")
+  private long seed = 1;
+
+  @Option(
+      names = "--transactions",
+      description = "Runs until the chain holds this many. With no goal given, 20000.")
+  private long transactions = 0;
+
+  @Option(names = "--blocks", description = "Runs until the chain is this long.")
+  private long blocks = 0;
+
+  @Option(
+      names = "--rounds",
+      description = "Runs until each kind of episode has been played this often.")
+  private long rounds = 0;
+
+  @Option(names = "--accounts", description = "Accounts that send everyday traffic.")
+  private int accounts = 10_000;
+
+  @Option(names = "--block-size", description = "Candidates for a block of steady traffic.")
+  private int blockSize = 500;
+
+  @Option(names = "--steady-blocks", description = "Blocks of steady traffic in a round.")
+  private int steadyBlocks = 20;
+
+  @Option(names = "--programs", description = "Random programs in a round.")
+  private int programs = 120;
+
+  @Option(
+      names = "--first",
+      paramLabel = "COMMAND",
+      description = "A target: kestrel, ordo, or any shell command.")
+  private String first = "kestrel";
+
+  @Option(names = "--second", paramLabel = "COMMAND", description = "The other target.")
+  private String second = "ordo";
+
+  @Option(
+      names = "--dir",
+      description =
+          "Keeps the chain here. Stop the run at any time; the same command resumes it. Default: a temporary folder.")
+  private @Nullable Path dir;
+
+  @Option(
+      names = "--report",
+      paramLabel = "FILE",
+      description = "Writes the result and coverage as JSON.")
+  private @Nullable Path report;
+
+  @Override
+  public Integer call() throws IOException {
+    if (accounts < 1 || blockSize < 1) {
+      throw new ParameterException(
+          command.commandLine(), "--accounts and --block-size must be at least 1.");
+    }
+    if (transactions == 0 && blocks == 0 && rounds == 0) {
+      transactions = DEFAULT_TRANSACTIONS;
+    }
+    Path folder =
+        dir == null
+            ? Files.createTempDirectory("lab-diff")
+            : Files.createDirectories(dir.toAbsolutePath());
+    int status;
+    try (Targets targets = new Targets(start(first, "first"), start(second, "second"))) {
+      status = compare(targets, folder);
+    } catch (Target.Failure | IOException failure) {
+      command.commandLine().getErr().println("lab diff: " + failure.getMessage());
+      status = 2;
+    }
+    if (dir == null && status != 1) {
+      delete(folder);
+    }
+    return status;
+  }
+
+  private int compare(Targets targets, Path folder) throws IOException {
+    say(
+        "Seed %d: %s against %s, over %,d accounts.",
+        seed, targets.first().name(), targets.second().name(), accounts);
+    Run run = null;
+    try {
+      run =
+          new Run(new Settings(seed, accounts, blockSize, steadyBlocks, programs), targets, folder);
+      play(run);
+    } catch (Mismatch mismatch) {
+      explain(targets, mismatch, run, folder.resolve("mismatch.jsonl"));
+      return 1;
+    }
+    run.coverage().counts().forEach((name, count) -> say("%,14d  %s", count, name));
+    say(
+        "No mismatch in %s. The head is %s, with root %s.",
+        progress(run), run.head().hash(), run.head().stateRoot());
+    writeReport(run, List.of());
+    return 0;
+  }
+
+  private void play(Run run) throws IOException {
+    Duration lastShown = run.elapsed();
+    while (run.coverage().get(Coverage.CHAIN_TRANSACTIONS) < transactions
+        || run.head().number() < blocks
+        || run.episodes() < rounds * Episode.values().length) {
+      run.playNext();
+      if (run.elapsed().minus(lastShown).compareTo(BETWEEN_PROGRESS_LINES) > 0) {
+        lastShown = run.elapsed();
+        say("%s", progress(run));
+      }
+    }
+  }
+
+  private void explain(Targets targets, Mismatch mismatch, @Nullable Run run, Path file)
+      throws IOException {
+    String when =
+        run == null
+            ? "at the start"
+            : "in episode %d (%s), after %s".formatted(run.episodes(), run.next(), progress(run));
+    say("MISMATCH with seed %d, %s.", seed, when);
+    Diagnosis diagnosis = new Diagnosis(targets, mismatch);
+    diagnosis.findings().forEach(finding -> say("%s", finding));
+    ObjectNode vector = diagnosis.vector("lab diff, seed " + seed);
+    Files.writeString(file, new String(Json.toBytes(vector), UTF_8) + "\n");
+    say(
+        "The case is in %s. Check its \"expect\" against the spec before making it a vector.",
+        file);
+    writeReport(run, diagnosis.findings());
+  }
+
+  private void writeReport(@Nullable Run run, List<String> findings) {
+    if (report == null) {
+      return;
+    }
+    Coverage coverage = run == null ? new Coverage(Map.of()) : run.coverage();
+    ObjectNode fields =
+        Json.object()
+            .put("seed", seed)
+            .put("transactions", coverage.get(Coverage.TRANSACTIONS))
+            .put("blocks", coverage.get(Coverage.BLOCKS))
+            .put("mismatches", findings.isEmpty() ? 0 : 1);
+    if (run != null) {
+      fields.put("seconds", run.elapsed().toMillis() / 1000.0);
+      fields
+          .put("head", run.head().hash().toString())
+          .put("root", run.head().stateRoot().toString());
+    }
+    Json.write(report, fields.putPOJO("findings", findings).putPOJO("coverage", coverage.counts()));
+  }
+
+  private static String progress(Run run) {
+    return "a chain of %,d blocks and %,d transactions, in %,d s"
+        .formatted(
+            run.head().number(),
+            run.coverage().get(Coverage.CHAIN_TRANSACTIONS),
+            run.elapsed().toSeconds());
+  }
+
+  private Target start(String target, String role) {
+    boolean ours = target.equals("kestrel") || target.equals("ordo");
+    String name = ours && !first.equals(second) ? target : role;
+    return Target.start(name, ours ? Target.commandOf(target) : target);
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
+  private void say(String format, Object... arguments) {
+    PrintWriter out = command.commandLine().getOut();
+    out.println(format.formatted(arguments));
+    out.flush();
+  }
+
+  private static void delete(Path folder) throws IOException {
+    try (Stream<Path> paths = Files.walk(folder)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+}

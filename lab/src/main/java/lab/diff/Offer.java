@@ -1,0 +1,71 @@
+package lab.diff;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import kestrel.codec.Transaction;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import lab.ledger.Call;
+import lab.ledger.Draft;
+
+/**
+ * The candidates for one block, being drawn up. Each has a label that its fate is counted under.
+ */
+final class Offer {
+  record Candidate(String label, Sender sender, Draft draft, Transaction transaction) {}
+
+  private record Unsigned(
+      String label, Sender sender, Draft draft, Function<Draft, Transaction> finish) {
+    Candidate sign() {
+      return new Candidate(label, sender, draft, finish.apply(draft));
+    }
+  }
+
+  /** Fewer are signed faster than they can be handed to other threads. */
+  private static final int WORTH_PARALLEL = 32;
+
+  private final Hash genesis;
+  private final Branch branch;
+  private final Map<Key, Integer> offered = new HashMap<>();
+  private final List<Unsigned> entries = new ArrayList<>();
+
+  Offer(Hash genesis, Branch branch) {
+    this.genesis = genesis;
+    this.branch = branch;
+  }
+
+  Branch branch() {
+    return branch;
+  }
+
+  int size() {
+    return entries.size();
+  }
+
+  Offer add(String label, Sender sender, Call call) {
+    return add(label, sender, call, sender::sign);
+  }
+
+  /** Adds a transaction that should be admitted, so that the sender's next follows it. */
+  Offer add(String label, Sender sender, Call call, Function<Draft, Transaction> finish) {
+    addDoomed(label, sender, call, finish);
+    offered.merge(sender.key(), 1, Integer::sum);
+    return this;
+  }
+
+  /** Adds one that should be refused, so that the sender's next takes the same nonce. */
+  Offer addDoomed(String label, Sender sender, Call call, Function<Draft, Transaction> finish) {
+    long nonce = branch.nonce(sender.key()) + (long) offered.getOrDefault(sender.key(), 0);
+    entries.add(new Unsigned(label, sender, new Draft(genesis, nonce, call), finish));
+    return this;
+  }
+
+  List<Candidate> sign() {
+    return (size() < WORTH_PARALLEL ? entries.stream() : entries.parallelStream())
+        .map(Unsigned::sign)
+        .toList();
+  }
+}

@@ -1,0 +1,114 @@
+package lab.diff;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import kestrel.codec.Header;
+import kestrel.codec.Writer;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import kestrel.crypto.Signature;
+import kestrel.trie.Pair;
+import lab.conform.Json;
+import lab.ledger.Storage;
+import lab.wasm.Mutations;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The episode that tests tries, signatures, decoders and proof readers with no block around them.
+ */
+record PrimitiveChecks(Stage stage) {
+  private static final int ROUNDS = 40;
+  private static final int MAX_KEY_BYTES = 512;
+
+  void play(Branch branch) {
+    byte[] key = Storage.account(stage.traffic.user().key());
+    ObjectNode proving =
+        Requests.at("prove", branch.head()).set("keys", Json.hexArray(List.of(key)));
+    JsonNode proof =
+        stage.targets.ask(stage.targets.first(), proving, new Subject.Whole()).path("proof");
+    // In a fixed order, whatever the target's, so that the run stays the same.
+    List<byte[]> entries =
+        proof.valueStream().map(Json::bytes).sorted(Arrays::compareUnsigned).toList();
+    for (int i = 0; i < ROUNDS; i++) {
+      trieRoot();
+      signature();
+      header(stage.dice.nextBoolean() ? branch.head() : stage.chain.genesis());
+      compact();
+      damagedProof(entries, branch.head().stateRoot(), key);
+    }
+  }
+
+  private void trieRoot() {
+    OddPairs odd = new OddPairs(stage.dice, MAX_KEY_BYTES);
+    Map<byte[], Pair> distinct = new TreeMap<>(Arrays::compareUnsigned);
+    for (int left = stage.dice.nextInt(1 << stage.dice.nextInt(7)); left > 0; left--) {
+      byte[] key = odd.key();
+      distinct.put(key, new Pair(key, odd.value()));
+    }
+    List<Pair> pairs = new ArrayList<>(distinct.values());
+    Collections.shuffle(pairs, stage.dice);
+    Subject.Parts<Pair> subject =
+        new Subject.Parts<>(
+            pairs, kept -> Json.request("trie_root").set("pairs", Requests.pairs(kept)));
+    stage.targets.agree(subject.request().apply(pairs), subject);
+    stage.coverage.count("primitives: trie roots");
+  }
+
+  private void signature() {
+    Dice dice = stage.dice;
+    Sender sender = dice.anyOf(dice.oneIn(4) ? stage.cast.hoarders : stage.cast.oddSigners);
+    byte[] message = dice.bytes(dice.nextInt(200));
+    Signature signature = sender.signer().apply(message);
+    byte[] signed = (dice.oneIn(6) ? OddSigners.unreduced(signature) : signature).toBytes();
+    ObjectNode request =
+        Json.request("verify")
+            .put("key", Hex.encode(atTimesDamaged(sender.key().toBytes())))
+            .put("message", Hex.encode(atTimesDamaged(message)))
+            .put("signature", Hex.encode(atTimesDamaged(signed)));
+    countValidity("signatures", request);
+  }
+
+  private void header(Header header) {
+    decode("header", Mutations.damaged(header.encode(), stage.dice));
+  }
+
+  private void compact() {
+    long value = (1L << stage.dice.oneOf(6, 14, 30, 31)) - stage.dice.nextInt(2);
+    decode("compact", Mutations.damaged(new Writer().compact(value).toBytes(), stage.dice));
+  }
+
+  private void decode(String type, byte[] bytes) {
+    countValidity(
+        "damaged " + type + "s",
+        Json.request("decode").put("type", type).put("bytes", Hex.encode(bytes)));
+  }
+
+  /** Damage to the top node moves the root with it, so that the reader must judge the node (T5). */
+  private void damagedProof(List<byte[]> entries, Hash root, byte[] key) {
+    Dice dice = new Dice(stage.dice.nextLong(), "proof", 0);
+    List<byte[]> damaged = new ArrayList<>(entries);
+    int index = dice.nextInt(entries.size());
+    damaged.set(index, Mutations.damaged(entries.get(index), dice));
+    Hash top = dice.nextBoolean() ? root : Hash.of(damaged.get(index));
+    ObjectNode request =
+        Json.request("read_proof").put("root", top.toString()).put("key", Hex.encode(key));
+    JsonNode answer =
+        stage.targets.agree(request.set("proof", Json.hexArray(damaged)), new Subject.Whole());
+    stage.coverage.count(
+        "primitives: damaged proofs, " + (answer.has("error") ? "refused" : "read"));
+  }
+
+  private byte[] atTimesDamaged(byte[] bytes) {
+    return stage.dice.oneIn(8) ? Mutations.damaged(bytes, stage.dice) : bytes;
+  }
+
+  private void countValidity(String what, JsonNode request) {
+    boolean valid = stage.targets.agree(request).path("valid").asBoolean();
+    stage.coverage.count("primitives: " + what + (valid ? ", valid" : ", invalid"));
+  }
+}

@@ -1,0 +1,142 @@
+package lab.diff;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import kestrel.crypto.Hex;
+import kestrel.trie.Pair;
+import lab.conform.Json;
+import lab.diff.Mismatch.Claim;
+import lab.wasm.Assembly;
+import lab.wasm.Boundaries;
+import lab.wasm.Mutations;
+import lab.wasm.RandomProgram;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The episode that tests the sandboxes alone, through {@code check_code} and {@code call}. */
+record ProgramChecks(Stage stage) {
+  private static final long AMPLE_FUEL = 10_000_000;
+  private static final int DAMAGED_PER_PROGRAM = 3;
+
+  void play() {
+    int programs = stage.settings.programs();
+    if (programs >= Boundaries.ALL.size()) {
+      Boundaries.ALL.forEach(this::boundary);
+    }
+    for (int i = 0; i < programs; i++) {
+      if (programs < Boundaries.ALL.size()) {
+        boundary(stage.dice.anyOf(Boundaries.ALL));
+      }
+      RandomProgram program = new RandomProgram(stage.dice);
+      check("random", program);
+      damageFile(program.assembly().encode());
+      // Damage piles up only while the program stays valid, so that each piece of it is judged.
+      for (int left = DAMAGED_PER_PROGRAM; left > 0; left--) {
+        Mutations.damage(program.assembly(), stage.dice);
+        if (!check("damaged", program)) {
+          program = new RandomProgram(stage.dice);
+        }
+      }
+    }
+  }
+
+  /** Here the lab knows the right answer, so that it also notices when both targets are wrong. */
+  private void boundary(Boundaries.Case program) {
+    ObjectNode request = checking(program.code());
+    Boundaries.Fate fate = Boundaries.Fate.INVALID;
+    if (stage.targets.agree(request).path("valid").asBoolean()) {
+      request = calling(program.code(), new byte[0], List.of(), AMPLE_FUEL);
+      boolean aborted = stage.targets.agree(request).path("aborted").asBoolean();
+      fate = aborted ? Boundaries.Fate.ABORTS : Boundaries.Fate.RETURNS;
+    }
+    Claim expected =
+        new Claim(
+            "the spec, on " + program.name(), Json.object().put("outcome", program.fate().name()));
+    Mismatch.check(
+        request,
+        new Subject.Whole(),
+        expected,
+        new Claim("both targets", Json.object().put("outcome", fate.name())));
+    stage.coverage.count("programs: on a boundary, " + fate);
+  }
+
+  private boolean check(String kind, RandomProgram program) {
+    boolean valid = agree(program.assembly(), ProgramChecks::checking).path("valid").asBoolean();
+    stage.coverage.count("programs: " + kind + (valid ? ", valid" : ", invalid"));
+    if (valid) {
+      run(program);
+    }
+    return valid;
+  }
+
+  private void damageFile(byte[] code) {
+    boolean valid =
+        stage
+            .targets
+            .agree(checking(Mutations.damaged(code, stage.dice)))
+            .path("valid")
+            .asBoolean();
+    stage.coverage.count("programs: damaged" + (valid ? ", valid" : ", invalid"));
+  }
+
+  /** With ample fuel; then, if it returns, with its exact need, one below, and some way below. */
+  private void run(RandomProgram program) {
+    byte[] input = stage.dice.bytes(stage.dice.nextInt(40));
+    List<Pair> state = stateFor(program);
+    Function<Long, JsonNode> call =
+        fuel -> agree(program.assembly(), code -> calling(code, input, state, fuel));
+    JsonNode ample = call.apply(AMPLE_FUEL);
+    countCall("ample fuel", ample);
+    ample
+        .path("host")
+        .forEach(host -> stage.coverage.count("programs: called " + host.path("name").asString()));
+    if (!ample.path("aborted").asBoolean(true)) {
+      long need = ample.path("fuel").asLong();
+      countCall("exactly the need", call.apply(need));
+      countCall("one below the need", call.apply(need - 1));
+      countCall("less still", call.apply(stage.dice.nextLong(need)));
+    }
+  }
+
+  private List<Pair> stateFor(RandomProgram program) {
+    OddPairs odd = new OddPairs(stage.dice, 0);
+    Map<byte[], Pair> pairs = new TreeMap<>(Arrays::compareUnsigned);
+    for (int left = stage.dice.nextInt(12); left > 0; left--) {
+      byte[] key = program.storageKey();
+      pairs.put(key, new Pair(key, odd.value()));
+    }
+    return new ArrayList<>(pairs.values());
+  }
+
+  private void countCall(String limit, JsonNode answer) {
+    String fate =
+        answer.has("error")
+            ? "no such entry"
+            : answer.path("aborted").asBoolean() ? "aborted" : "returned";
+    stage.coverage.count("programs: call with " + limit + ", " + fate);
+  }
+
+  private JsonNode agree(Assembly program, Function<byte[], JsonNode> request) {
+    Subject subject =
+        new Subject.Parts<>(program.statements(), kept -> request.apply(program.encode(kept)));
+    return stage.targets.agree(request.apply(program.encode()), subject);
+  }
+
+  private static ObjectNode checking(byte[] code) {
+    return Json.request("check_code").put("code", Hex.encode(code));
+  }
+
+  private static ObjectNode calling(byte[] code, byte[] input, List<Pair> state, long fuel) {
+    return Json.request("call")
+        .put("code", Hex.encode(code))
+        .put("entry", RandomProgram.ENTRY)
+        .put("input", Hex.encode(input))
+        .put("fuel", fuel)
+        .put("trace", true)
+        .set("pairs", Requests.pairs(state));
+  }
+}

@@ -1,0 +1,40 @@
+package lab.diff;
+
+import java.util.List;
+import kestrel.codec.Header;
+import kestrel.crypto.Hex;
+import kestrel.trie.Pair;
+import lab.conform.Json;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The requests of C1 and C4 that are made in more than one place. */
+final class Requests {
+  private Requests() {}
+
+  static ObjectNode importing(byte[] block) {
+    return Json.request("import").put("block", Hex.encode(block));
+  }
+
+  static ObjectNode witness(byte[] block) {
+    return Json.request("witness").put("block", Hex.encode(block));
+  }
+
+  static ObjectNode executeWitness(String witness) {
+    return Json.request("execute_witness").put("witness", witness);
+  }
+
+  static ObjectNode at(String op, Header block) {
+    return Json.request(op).put("at", block.hash().toString());
+  }
+
+  static ObjectNode read(Header block, List<byte[]> keys) {
+    return at("read", block).set("keys", Json.hexArray(keys));
+  }
+
+  static ArrayNode pairs(List<Pair> pairs) {
+    ArrayNode array = Json.array();
+    pairs.forEach(pair -> array.add(Json.hexArray(List.of(pair.key(), pair.value()))));
+    return array;
+  }
+}

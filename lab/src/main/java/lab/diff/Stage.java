@@ -1,0 +1,55 @@
+package lab.diff;
+
+import kestrel.codec.Header;
+
+/** All that one episode works with. Nothing in it outlives the episode but the coverage. */
+final class Stage {
+  private static final int LIGHT_BLOCK = 8;
+
+  /** A probe costs about as much as executing its block twice more. */
+  private static final int BLOCKS_PER_PROBE = 60;
+
+  final Settings settings;
+  final Targets targets;
+  final Cast cast;
+  final Coverage coverage;
+  final Dice dice;
+  final Chain chain;
+  final Traffic traffic;
+  final Probes probes;
+
+  Stage(
+      Settings settings,
+      long episode,
+      Targets targets,
+      Header genesis,
+      Cast cast,
+      Coverage coverage) {
+    this.settings = settings;
+    this.targets = targets;
+    this.cast = cast;
+    this.coverage = coverage;
+    this.dice = new Dice(settings.seed(), "chain", episode);
+    Dice roles = new Dice(settings.seed(), "roles", episode);
+    this.chain = new Chain(targets, genesis, cast, coverage, dice, roles);
+    this.traffic = new Traffic(chain, cast, dice);
+    this.probes = new Probes(targets, cast, coverage, roles);
+  }
+
+  /** A few candidates, half of which seek an edge. */
+  Offer lightOffer(Branch branch) {
+    return traffic.offer(branch, 1 + dice.nextInt(Math.min(LIGHT_BLOCK, settings.blockSize())), 2);
+  }
+
+  Built extend(Offer offer) {
+    Built built = chain.extend(offer);
+    probes.sometimes(built, BLOCKS_PER_PROBE);
+    return built;
+  }
+
+  void grow(Branch branch, int blocks) {
+    for (int i = 0; i < blocks; i++) {
+      extend(lightOffer(branch));
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package lab.diff;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import lab.conform.Json;
+import lab.conform.Target;
+import lab.diff.Mismatch.Claim;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The two targets. One may run ahead while the other works through a queue, so that the slower is
+ * never idle. Comparisons are made in order, so the mismatch that is thrown is always the first.
+ */
+record Targets(Target first, Target second, Queue<Runnable> comparisons) implements AutoCloseable {
+  private static final int MAX_AHEAD = 8;
+
+  Targets(Target first, Target second) {
+    this(first, second, new ArrayDeque<>());
+  }
+
+  List<Target> both() {
+    return List.of(first, second);
+  }
+
+  Target other(Target target) {
+    return target.equals(first) ? second : first;
+  }
+
+  /** Asks both, and returns what they agree on, which may be an error. */
+  JsonNode agree(JsonNode request, Subject subject) {
+    Target.Reply ofFirst = first.send(request);
+    Target.Reply ofSecond = second.send(request);
+    settle();
+    JsonNode answer = ofFirst.get();
+    Mismatch.check(
+        request,
+        subject,
+        new Claim(first.name(), answer),
+        new Claim(second.name(), ofSecond.get()));
+    return answer;
+  }
+
+  /** Asks both for something that cannot fail. */
+  JsonNode agree(JsonNode request) {
+    return required(
+        "both targets", request, new Subject.Whole(), agree(request, new Subject.Whole()));
+  }
+
+  /** Asks one for something that cannot fail. */
+  JsonNode ask(Target target, JsonNode request, Subject subject) {
+    return required(target.name(), request, subject, target.ask(request));
+  }
+
+  /** Sends a request, to be compared later with an answer that is already known. */
+  void expect(Target target, JsonNode request, Subject subject, Claim known) {
+    Target.Reply reply = target.send(request);
+    comparisons.add(
+        () -> Mismatch.check(request, subject, known, new Claim(target.name(), reply.get())));
+    if (comparisons.size() > MAX_AHEAD) {
+      comparisons.remove().run();
+    }
+  }
+
+  /** Waits for every answer still owed, and compares it. */
+  void settle() {
+    while (!comparisons.isEmpty()) {
+      comparisons.remove().run();
+    }
+  }
+
+  /** Whether they differ, outside the order of comparisons. */
+  boolean differ(JsonNode request) {
+    Target.Reply ofFirst = first.send(request);
+    return Answers.firstDifference(second.ask(request), ofFirst.get()).isPresent();
+  }
+
+  @Override
+  public void close() {
+    first.close();
+    second.close();
+  }
+
+  private JsonNode required(String source, JsonNode request, Subject subject, JsonNode answer) {
+    if (answer.has("error")) {
+      // An earlier mismatch may be the cause.
+      settle();
+      throw new Mismatch(
+          request, subject, new Claim("the spec", Json.object()), new Claim(source, answer));
+    }
+    return answer;
+  }
+}

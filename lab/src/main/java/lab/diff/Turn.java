@@ -1,0 +1,38 @@
+package lab.diff;
+
+import java.util.List;
+import kestrel.codec.Block;
+import kestrel.codec.Body;
+import kestrel.codec.Header;
+import kestrel.codec.Transaction;
+import kestrel.codec.UnsealedHeader;
+import kestrel.codec.ValidatorSet;
+import kestrel.crypto.Hash;
+import kestrel.crypto.SigningKey;
+import lab.conform.Json;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A place for a block, and the key that the schedule (B2) gives it to. */
+record Turn(Header parent, long slot, int rank, SigningKey author) {
+  ObjectNode build(List<Transaction> candidates) {
+    return Json.request("build")
+        .put("parent", parent.hash().toString())
+        .put("slot", slot)
+        .put("rank", rank)
+        .set("transactions", Json.hexArray(candidates.stream().map(Transaction::encode).toList()));
+  }
+
+  /** A block that no builder made. It passes B3 and E6 whatever it holds, and so is executed. */
+  Block forge(List<Transaction> transactions, Hash root, @Nullable ValidatorSet announcement) {
+    Body body = new Body(transactions);
+    UnsealedHeader header =
+        new UnsealedHeader(
+            parent.hash(), parent.number() + 1, root, body.root(), slot, rank, announcement);
+    return new Block(seal(header), body);
+  }
+
+  Header seal(UnsealedHeader header) {
+    return header.seal(author.sign(header.sealMessage()));
+  }
+}

@@ -1,0 +1,133 @@
+package lab.diff;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import kestrel.codec.Transaction;
+import lab.ledger.Call;
+import lab.ledger.LastBlock;
+import lab.ledger.Program;
+import lab.ledger.Storage;
+import lab.wasm.Assembly;
+import lab.wasm.Boundaries;
+import lab.wasm.RandomProgram;
+
+/** Episodes that change the program (X2). The two versions charge different fees, so it shows. */
+record Upgrades(Stage stage) {
+  private static final int PUPPET_BLOCKS = 12;
+
+  private static final List<Boundaries.Case> INVALID =
+      Boundaries.ALL.stream()
+          .filter(program -> program.fate() == Boundaries.Fate.INVALID)
+          .filter(program -> program.code().length < Call.MAX_VALUE_BYTES)
+          .toList();
+
+  /** Attempts that must not take effect, then one that does. */
+  Branch plain(Branch branch) {
+    Program next = otherThanRunning(branch);
+    long now = branch.head().number() + 1;
+    Sender authority = stage.cast.authority;
+    stage.extend(
+        stage
+            .lightOffer(branch)
+            .add(
+                "upgrade to invalid code",
+                authority,
+                new Call.Upgrade(stage.dice.anyOf(INVALID).code(), now + 1))
+            .add("upgrade too early", authority, new Call.Upgrade(next.code(), now))
+            .add(
+                "upgrade without authority",
+                stage.traffic.user(),
+                new Call.Upgrade(next.code(), now + 1)));
+    stage.grow(branch, schedule(branch, codeOf(next)) + 2);
+    countIfRunning(branch, next, "enacted");
+    return branch;
+  }
+
+  /** Two branches enact different programs, and grow by turns. */
+  Branch rivals(Branch start) {
+    Branch rival = start.fork();
+    int wait = Math.max(schedule(start, codeOf(Program.V1)), schedule(rival, codeOf(Program.V2)));
+    for (int i = 0; i < wait + 3; i++) {
+      stage.grow(start, 1);
+      stage.grow(rival, 1);
+    }
+    countIfRunning(start, Program.V1, "enacted beside a rival");
+    countIfRunning(rival, Program.V2, "enacted beside a rival");
+    return stage.dice.nextBoolean() ? start : rival;
+  }
+
+  /** The new program runs for a while, and then a branch that never had it wins. */
+  Branch abandoned(Branch start) {
+    Program next = otherThanRunning(start);
+    Branch upgraded = start.fork();
+    stage.grow(upgraded, schedule(upgraded, codeOf(next)) + stage.dice.nextInt(1, 5));
+    countIfRunning(upgraded, next, "enacted, then reorged away");
+    new Forks(stage).overtake(start, upgraded);
+    return start;
+  }
+
+  /**
+   * A doomed branch upgrades to a random program. That reaches what the real one never does: odd
+   * outputs from every entry, short keys, and storage calls in any order.
+   */
+  Branch toPuppet(Branch start) {
+    RandomProgram puppet = new RandomProgram(stage.dice);
+    Branch doomed = start.fork();
+    stage.grow(doomed, schedule(doomed, puppet.assembly().encode()));
+    for (int i = 0; i < PUPPET_BLOCKS; i++) {
+      List<Transaction> candidates =
+          Stream.generate(puppet::transaction).limit(stage.dice.nextInt(8)).toList();
+      Turn turn = stage.chain.turnAfter(doomed);
+      new Forgeries(stage).offerUnchecked("a puppet's, unchecked", turn, candidates);
+      Optional<Built> built = stage.chain.build(turn, candidates);
+      built.ifPresent(this::examinePuppet);
+      // Nobody holds the seeds of a set that the puppet announces.
+      built
+          .map(Built::block)
+          .filter(block -> block.header().announcement() == null)
+          .ifPresent(doomed::append);
+    }
+    stage.grow(start, 2);
+    return start;
+  }
+
+  private void examinePuppet(Built built) {
+    built
+        .result()
+        .path("receipts")
+        .forEach(receipt -> stage.coverage.count("puppet: dispatch " + Tally.outcome(receipt)));
+    stage.probes.sometimes(built, 2);
+  }
+
+  /** Adds the block that schedules it, and returns how many more run the old code. */
+  private int schedule(Branch branch, byte[] code) {
+    int wait = stage.dice.nextInt(1, 4);
+    Call upgrade = new Call.Upgrade(code, branch.head().number() + 1 + wait);
+    stage.extend(stage.lightOffer(branch).add("upgrade", stage.cast.authority, upgrade));
+    return wait;
+  }
+
+  /** Often under a hash that no cache has seen. */
+  private byte[] codeOf(Program program) {
+    return stage.dice.nextBoolean()
+        ? program.code()
+        : Assembly.relabelled(program.code(), stage.dice.bytes(8));
+  }
+
+  /** A block comes first, since the head may be the last to run its program. */
+  private Program otherThanRunning(Branch branch) {
+    stage.grow(branch, 1);
+    return running(branch) == Program.V1 ? Program.V2 : Program.V1;
+  }
+
+  private Program running(Branch branch) {
+    byte[] last = stage.chain.read(branch, Storage.LAST_BLOCK.key()).orElseThrow();
+    return LastBlock.decode(last).programVersion() == 1 ? Program.V1 : Program.V2;
+  }
+
+  private void countIfRunning(Branch branch, Program program, String what) {
+    stage.coverage.count(
+        "upgrades: " + (running(branch) == program ? what : "left out of a full block"));
+  }
+}

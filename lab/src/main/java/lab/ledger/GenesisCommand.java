@@ -1,0 +1,105 @@
+package lab.ledger;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import kestrel.codec.Header;
+import kestrel.codec.Params;
+import kestrel.crypto.Hex;
+import lab.conform.Json;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code lab genesis}. */
+@Command(
+    name = "genesis",
+    description = "Writes a genesis file. All of its keys follow from the seed, so none is secret.",
+    showDefaultValues = true,
+    sortOptions = false)
+public final class GenesisCommand implements Callable<Integer> {
+  private static final int USERS_REPORTED = 100;
+
+  @Parameters(paramLabel = "FILE", description = "Where to write it.")
+  private Path file;
+
+  @Option(names = "--seed", description = "Decides every key and value.")
+  private long seed = 1;
+
+  @Option(names = "--validators", description = "Members of the first set.")
+  private int validators = 4;
+
+  @Option(names = "--accounts", description = "Funded accounts that have keys.")
+  private int users = 1000;
+
+  @Option(names = "--fillers", description = "Further accounts, with no keys.")
+  private int fillers = 0;
+
+  @Option(names = "--owners", description = "Accounts that start with stored items.")
+  private int owners = 0;
+
+  @Option(names = "--items", description = "Items of each owner, at most 256.")
+  private int items = 4;
+
+  @Option(names = "--item-bytes", description = "The mean length of an item.")
+  private int itemBytes = 128;
+
+  @Option(names = "--slot-millis", description = "The length of a slot.")
+  private long slotMillis = 6000;
+
+  @Option(names = "--genesis-millis", description = "Unix time of slot 0. Default: now.")
+  private @Nullable Long genesisMillis;
+
+  @Option(names = "--epoch-blocks", description = "Blocks between elections; 0 for none.")
+  private int epochBlocks = 0;
+
+  @Option(
+      names = "--report",
+      description =
+          "Writes the header, and the seeds of the validators and first accounts, as JSON.")
+  private @Nullable Path report;
+
+  @Override
+  public Integer call() throws IOException {
+    long start = genesisMillis == null ? System.currentTimeMillis() : genesisMillis;
+    Genesis genesis =
+        new Genesis(seed, Params.preset(start, slotMillis), validators, users)
+            .fillers(fillers)
+            .userStorage(owners, items, itemBytes)
+            .elections(epochBlocks, validators);
+    System.out.printf("Writing %,d accounts to %s...%n", (long) users + fillers, file);
+    Header header = genesis.write(file);
+    System.out.printf(
+        "genesis %s%nroot    %s%nbytes   %,d%n",
+        header.hash(), header.stateRoot(), Files.size(file));
+    if (report != null) {
+      Json.write(report, describe(genesis, header));
+    }
+    return 0;
+  }
+
+  private ObjectNode describe(Genesis genesis, Header header) {
+    ObjectNode description =
+        Json.object()
+            .put("hash", header.hash().toString())
+            .put("root", header.stateRoot().toString())
+            .put("header", Hex.encode(header.encode()));
+    description.set("validators", describe(genesis.validators(), validators));
+    description.set("accounts", describe(genesis.users(), Math.min(users, USERS_REPORTED)));
+    return description.set("authority", describe(Accounts.authorities(seed), 1).get(0));
+  }
+
+  private static ArrayNode describe(Accounts accounts, int count) {
+    ArrayNode list = Json.array();
+    for (int i = 0; i < count; i++) {
+      list.addObject()
+          .put("seed", Hex.encode(accounts.secret(i)))
+          .put("key", accounts.key(i).toString());
+    }
+    return list;
+  }
+}
