@@ -1,7 +1,9 @@
 package lab.diff;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import lab.conform.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -12,32 +14,16 @@ final class Answers {
   /** Causes come before their effects, so that the first difference is the most telling. */
   private static final List<String> FIELDS =
       List.of(
-          "error",
-          "calls",
-          "verdict",
-          "rule",
-          "valid",
-          "entry",
-          "transaction",
-          "host",
-          "name",
-          "args",
-          "aborted",
-          "outcome",
-          "fuel",
-          "begin_fuel",
-          "receipts",
-          "admit_fuel",
-          "dispatch_fuel",
-          "output",
-          "end_fuel",
-          "writes",
-          "root",
-          "hash",
-          "block",
-          "value",
-          "values",
-          "keys");
+          ("error calls verdict rule valid host aborted fuel begin_fuel receipts output end_fuel"
+                  + " writes root hash block value values keys")
+              .split(" "));
+
+  /** The fields of the objects in each list. */
+  private static final Map<String, List<String>> NESTED_FIELDS =
+      Map.of(
+          "calls", List.of("entry", "transaction", "host", "aborted", "fuel"),
+          "host", List.of("name", "args", "fuel"),
+          "receipts", List.of("outcome", "admit_fuel", "dispatch_fuel", "output"));
 
   private static final int SHOWN_CHARS = 140;
 
@@ -56,48 +42,60 @@ final class Answers {
 
   /** The answer as a vector would expect it (C7): spec fields only, and any error alike. */
   static JsonNode essence(JsonNode answer) {
-    if (answer.isArray()) {
-      ArrayNode items = Json.array();
-      answer.forEach(item -> items.add(essence(item)));
-      return items;
-    }
-    if (!answer.isObject()) {
-      return answer;
-    }
-    if (answer.has("error")) {
-      return Json.object().put("error", true);
-    }
-    ObjectNode fields = Json.object();
-    FIELDS.stream()
-        .filter(answer::has)
-        .forEach(name -> fields.set(name, essence(answer.get(name))));
-    return fields;
+    return answer.has("error") ? Json.object().put("error", true) : essence(answer, FIELDS);
   }
 
   static Optional<Difference> firstDifference(JsonNode first, JsonNode second) {
-    if (first.equals(second) || (first.has("error") && second.has("error"))) {
-      return Optional.empty();
-    }
-    if (first.isObject() && second.isObject()) {
-      return FIELDS.stream()
-          .flatMap(name ->
-              firstDifference(first.path(name), second.path(name)).map(d -> d.under(name)).stream())
-          .findFirst();
-    }
-    if (first.isArray() && second.isArray()) {
-      for (int i = 0; i < Math.max(first.size(), second.size()); i++) {
-        Optional<Difference> difference = firstDifference(first.path(i), second.path(i));
-        if (difference.isPresent()) {
-          return Optional.of(difference.get().under(i));
-        }
-      }
-      return Optional.empty();
-    }
-    return Optional.of(new Difference("", first, second));
+    return first.has("error") && second.has("error")
+        ? Optional.empty()
+        : compare(first, second, FIELDS);
   }
 
   static String brief(JsonNode node) {
     String text = node.isMissingNode() ? "nothing" : node.toString();
     return text.length() <= SHOWN_CHARS ? text : text.substring(0, SHOWN_CHARS) + "...";
+  }
+
+  private static JsonNode essence(JsonNode node, List<String> fields) {
+    if (node.isArray()) {
+      ArrayNode items = Json.array();
+      node.forEach(item -> items.add(essence(item, fields)));
+      return items;
+    }
+    if (!node.isObject()) {
+      return node;
+    }
+    ObjectNode kept = Json.object();
+    fields.stream()
+        .filter(node::has)
+        .forEach(name -> kept.set(name, essence(node.get(name), within(name))));
+    return kept;
+  }
+
+  private static Optional<Difference> compare(
+      JsonNode first, JsonNode second, List<String> fields) {
+    if (first.equals(second)) {
+      return Optional.empty();
+    }
+    if (first.isObject() && second.isObject()) {
+      return fields.stream()
+          .flatMap(name ->
+              compare(first.path(name), second.path(name), within(name))
+                  .map(d -> d.under(name))
+                  .stream())
+          .findFirst();
+    }
+    if (first.isArray() && second.isArray()) {
+      return IntStream.range(0, Math.max(first.size(), second.size()))
+          .boxed()
+          .flatMap(
+              i -> compare(first.path(i), second.path(i), fields).map(d -> d.under(i)).stream())
+          .findFirst();
+    }
+    return Optional.of(new Difference("", first, second));
+  }
+
+  private static List<String> within(String field) {
+    return NESTED_FIELDS.getOrDefault(field, List.of());
   }
 }

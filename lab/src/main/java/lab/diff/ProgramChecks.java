@@ -55,12 +55,12 @@ record ProgramChecks(Stage stage) {
     }
     Claim expected =
         new Claim(
-            "the spec, on " + program.name(), Json.object().put("outcome", program.fate().name()));
+            "the spec, on " + program.name(), Json.object().put("verdict", program.fate().name()));
     Mismatch.check(
         request,
         new Subject.Whole(),
         expected,
-        new Claim("both targets", Json.object().put("outcome", fate.name())));
+        new Claim("both targets", Json.object().put("verdict", fate.name())));
     stage.coverage.count("programs: on a boundary, " + fate);
   }
 
