@@ -22,6 +22,11 @@
       <groupId>org.tessera</groupId>
       <artifactId>kestrel-crypto</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,0 +1,115 @@
+package kestrel.consensus;
+
+import static kestrel.codec.VoteKind.PRECOMMIT;
+import static kestrel.codec.VoteKind.PREVOTE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import kestrel.codec.Header;
+import kestrel.codec.Vote;
+import org.junit.jupiter.api.Test;
+
+/** S3 and F11, with a disk that takes its time. */
+class SigningOrderTest {
+  private static boolean isWrite(Effect effect) {
+    return effect instanceof Effect.Persist
+        || effect instanceof Effect.Sign
+        || effect instanceof Effect.Finalize;
+  }
+
+  @Test
+  void aVoteIsPersistedThenSignedAndOnlyThenHeld() {
+    Story story = new Story(4, 0);
+    story.slowDown(SigningOrderTest::isWrite);
+    Header block = story.nextBlock();
+    assertThat(story.unanswered()).singleElement().isInstanceOf(Effect.Persist.class);
+    assertThat(story.effects(Effect.Persist.class).getFirst().headers()).containsExactly(block);
+
+    story.finishOne();
+    assertThat(story.unanswered()).singleElement().isInstanceOf(Effect.Sign.class);
+    assertThat(story.node.heldVotes(1)).isEmpty();
+
+    story.finishOne();
+    assertThat(story.node.takeNews()).contains(new News.VoteHeld(story.cast.getFirst(), true));
+  }
+
+  @Test
+  void blocksAreImportedWhileTheDiskIsBusy() {
+    Story story = new Story(4, 0);
+    story.slowDown(SigningOrderTest::isWrite);
+    story.nextBlock();
+    Header second = story.nextBlock();
+
+    assertThat(story.node.head()).isEqualTo(second);
+    assertThat(story.unanswered()).hasSize(1);
+  }
+
+  @Test
+  void nobodyHearsOfFinalityBeforeItIsDurable() {
+    Story story = new Story(4);
+    story.slowDown(SigningOrderTest::isWrite);
+    Header block = story.nextBlock();
+    story.finalizeBy(block, 0, 1, 2);
+    assertThat(story.node.status().finalized().header()).isEqualTo(story.genesis);
+    assertThat(story.node.takeNews()).noneMatch(News.Finalized.class::isInstance);
+
+    story.finishOne();
+    assertThat(story.finalized()).isEqualTo(block);
+  }
+
+  @Test
+  void twentyKeysShareOneBatchInAscendingOrder() {
+    Story story = new Story(40, IntStream.range(0, 20).toArray());
+    story.nextBlock();
+
+    assertThat(story.effects(Effect.Persist.class)).hasSize(1);
+    assertThat(story.cast.stream().map(Vote::voter).toList()).hasSize(20).isSorted();
+  }
+
+  @Test
+  void aPrecommitPersistsTheOthersVotesAndWhatCameLateOfTheirBlocks() {
+    Story story = new Story(7, 0);
+    Header parent = story.block(story.genesis, 70);
+    Header orphan = story.headerOnly(story.block(parent, 71));
+    story.prevote(orphan, 6);
+    Header block = story.nextBlock();
+    assertThat(story.effects(Effect.Persist.class).getLast().headers())
+        .containsExactly(block, orphan);
+
+    story.headerOnly(parent);
+    story.whole(orphan);
+    story.prevote(block, 1, 2, 3, 4);
+    Effect.Persist second = story.effects(Effect.Persist.class).getLast();
+    assertThat(story.own(PRECOMMIT)).hasSize(1);
+    assertThat(second.headers()).containsExactly(parent, orphan);
+    assertThat(second.rounds().votes()).hasSize(6);
+  }
+
+  @Test
+  void aVoteIsWithdrawnIfATwinSignsWhileTheDiskIsBusy() {
+    Story story = new Story(4, 0);
+    story.slowDown(Effect.Persist.class::isInstance);
+    story.nextBlock();
+    story.prevote(story.genesis, 0);
+    story.finishOne();
+
+    assertThat(story.own(PREVOTE)).isEmpty();
+    assertThat(story.effects(Effect.Sign.class).getLast().orders())
+        .singleElement()
+        .isInstanceOf(Order.Distrust.class);
+  }
+
+  @Test
+  void afterAFailedWriteTheNodeSignsNothingButStillFinalizes() {
+    Story story = new Story(4, 0);
+    story.slowDown(Effect.Persist.class::isInstance);
+    Header block = story.nextBlock();
+    story.node.signingFailed();
+    story.finalizeBy(block, 1, 2, 3);
+    story.atSlot(story.slotWhere(0, 0, 20));
+
+    assertThat(story.finalized()).isEqualTo(block);
+    assertThat(story.effects(Effect.Sign.class)).isEmpty();
+    assertThat(story.node.status().signing()).isFalse();
+  }
+}

@@ -1,0 +1,58 @@
+package kestrel.signer;
+
+import java.util.List;
+import kestrel.codec.Ballot;
+import kestrel.codec.BlockId;
+import kestrel.codec.Position;
+import kestrel.codec.VoteKind;
+import kestrel.consensus.KeyLog;
+import kestrel.consensus.Order;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+
+/** One machine's two disks, and a validator's key. */
+final class Machine {
+  static final Hash GENESIS = Hash.of(new byte[] {1});
+  static final byte[] SEED = new byte[32];
+  static final Key KEY = Signer.keyOf(SEED);
+
+  MemoryDisk logDisk = new MemoryDisk();
+  MemoryDisk mirrorDisk = new MemoryDisk();
+
+  /** A machine on which the key has just been generated. */
+  static Machine trusted() throws SignerException {
+    Machine machine = new Machine();
+    try (SigningLogs logs = machine.openLogs()) {
+      logs.trust(List.of(KEY));
+    }
+    return machine;
+  }
+
+  static Ballot ballot(long round, VoteKind kind, int target) {
+    return new Ballot(new Position(7, round), kind, new BlockId(new Hash(0, 0, 0, target), target));
+  }
+
+  static List<Order> prevote(long round, int target) {
+    return List.of(new Order.Cast(KEY, ballot(round, VoteKind.PREVOTE, target)));
+  }
+
+  /** Starts a process, after a power cut. */
+  Signer start() throws SignerException {
+    cutPower(0);
+    return Signer.open(GENESIS, List.of(SEED), logDisk, mirrorDisk, true);
+  }
+
+  SigningLogs openLogs() throws SignerException {
+    cutPower(0);
+    return SigningLogs.open(GENESIS, List.of(KEY), logDisk, mirrorDisk, true);
+  }
+
+  KeyLog logAtStart() throws SignerException {
+    return start().logs().getFirst();
+  }
+
+  void cutPower(int tornBytes) {
+    logDisk.cutPower(tornBytes);
+    mirrorDisk.cutPower(tornBytes);
+  }
+}

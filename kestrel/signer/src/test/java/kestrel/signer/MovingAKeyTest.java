@@ -1,0 +1,78 @@
+package kestrel.signer;
+
+import static kestrel.signer.Machine.KEY;
+import static kestrel.signer.Machine.prevote;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import kestrel.consensus.Order;
+import kestrel.crypto.Hash;
+import org.junit.jupiter.api.Test;
+
+class MovingAKeyTest {
+  private static History exportAfter(Machine machine, List<Order> orders) throws SignerException {
+    machine.start().carryOut(orders);
+    return History.fromJson(machine.openLogs().export().toJson());
+  }
+
+  @Test
+  void theOldMachineStopsAndTheNewOneCarriesOn() throws Exception {
+    Machine from = Machine.trusted();
+    Machine to = new Machine();
+    to.openLogs().importHistory(exportAfter(from, prevote(4, 1)));
+
+    assertThat(from.start().logs()).isEmpty();
+    assertThatThrownBy(() -> from.start().carryOut(prevote(5, 1))).hasMessageContaining("retired");
+    assertThatThrownBy(() -> to.start().carryOut(prevote(4, 2))).hasMessageContaining("refused");
+    assertThat(to.start().carryOut(prevote(5, 1)).cast()).hasSize(1);
+  }
+
+  @Test
+  void importingTheSameFileAfterSigningMoreTakesTrustAway() throws Exception {
+    History history = exportAfter(Machine.trusted(), prevote(4, 1));
+    Machine to = new Machine();
+    to.openLogs().importHistory(history);
+    to.start().carryOut(prevote(5, 1));
+    to.logDisk = new MemoryDisk();
+    to.openLogs().importHistory(history);
+
+    assertThat(to.logAtStart().trusted()).isFalse();
+  }
+
+  @Test
+  void aFileWhoseKeyWasNotRetiredGivesNoTrust() throws Exception {
+    String json = exportAfter(Machine.trusted(), prevote(4, 1)).toJson();
+    Machine to = Machine.trusted();
+    to.openLogs()
+        .importHistory(History.fromJson(json.replace("\"retired\" : true", "\"retired\" : false")));
+
+    assertThat(to.logAtStart().trusted()).isFalse();
+  }
+
+  @Test
+  void aConflictingVoteAnotherChainAndNonsenseAreRefused() throws Exception {
+    History history = exportAfter(Machine.trusted(), prevote(4, 1));
+    Machine to = Machine.trusted();
+    to.start().carryOut(prevote(4, 2));
+    History foreign = new History(Hash.ZERO, history.logs());
+
+    assertThatThrownBy(() -> to.openLogs().importHistory(history))
+        .hasMessageContaining("conflicts");
+    assertThatThrownBy(() -> to.openLogs().importHistory(foreign))
+        .hasMessageContaining("another chain");
+    assertThatThrownBy(() -> History.fromJson("{}")).isInstanceOf(SignerException.class);
+  }
+
+  @Test
+  void trustingAnOldLogSkipsWhatOnlyTheMirrorRemembers() throws Exception {
+    Machine machine = Machine.trusted();
+    machine.start().carryOut(prevote(4, 1));
+    machine.logDisk = new MemoryDisk();
+    machine.openLogs().trust(List.of(KEY));
+
+    assertThatThrownBy(() -> machine.start().carryOut(prevote(4, 2)))
+        .hasMessageContaining("refused");
+    assertThat(machine.start().carryOut(prevote(5, 1)).cast()).hasSize(1);
+  }
+}
