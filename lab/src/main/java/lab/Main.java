@@ -1,8 +1,10 @@
 package lab;
 
+import kestrel.node.PlainErrors;
 import lab.diff.DiffCommand;
 import lab.ledger.GenesisCommand;
 import lab.scripts.ScriptsCommand;
+import lab.up.UpCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -19,12 +21,14 @@ import picocli.CommandLine.ScopeType;
       DiffCommand.class,
       GenesisCommand.class,
       HelpCommand.class,
+      UpCommand.class,
       ScriptsCommand.class,
     })
 public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(new CommandLine(new Main()).execute(args));
+    System.exit(
+        new CommandLine(new Main()).setExecutionExceptionHandler(new PlainErrors()).execute(args));
   }
 }

@@ -1,0 +1,50 @@
+package lab.load;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import kestrel.codec.Transaction;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import tools.jackson.databind.JsonNode;
+
+/** Reads the finalized chain in order, from whichever node answers. One thread polls it. */
+public final class FinalizedBlocks {
+  public record Found(String node, Hash hash, long number, List<Transaction> transactions) {}
+
+  private final List<Endpoint> endpoints;
+  private int turn;
+  private long next = 1;
+
+  public FinalizedBlocks(List<Endpoint> endpoints) {
+    this.endpoints = List.copyOf(endpoints);
+  }
+
+  /** The blocks finalized since the last call. */
+  public List<Found> poll() {
+    Endpoint node = endpoints.get(turn % endpoints.size());
+    List<Found> found = new ArrayList<>();
+    try {
+      String top = node.rpc().call("chain_getFinalizedHead").join().asString();
+      long last =
+          Long.decode(node.rpc().call("chain_getHeader", top).join().get("number").asString());
+      for (; next <= last; next++) {
+        found.add(fetch(node, next));
+      }
+    } catch (CompletionException downOrCatchingUp) {
+      turn++;
+    }
+    return found;
+  }
+
+  private static Found fetch(Endpoint node, long number) {
+    String hash = node.rpc().call("chain_getBlockHash", number).join().asString();
+    JsonNode extrinsics = node.rpc().call("chain_getBlock", hash).join().at("/block/extrinsics");
+    List<Transaction> transactions =
+        extrinsics
+            .valueStream()
+            .map(hex -> Transaction.decode(Hex.decode(hex.asString())))
+            .toList();
+    return new Found(node.name(), Hash.fromHex(hash), number, transactions);
+  }
+}

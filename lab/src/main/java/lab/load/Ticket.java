@@ -1,0 +1,43 @@
+package lab.load;
+
+import kestrel.codec.Transaction;
+import kestrel.crypto.Hash;
+import org.jspecify.annotations.Nullable;
+
+/** One transaction on its way to finality. */
+public final class Ticket {
+  /** Who said that the transaction was final, in which block, and when that was heard. */
+  public record Notice(String node, Hash block, long atMillis) {}
+
+  private final Transaction transaction;
+  private final long intendedMillis;
+  private volatile @Nullable Notice notice;
+
+  Ticket(Transaction transaction, long intendedMillis) {
+    this.transaction = transaction;
+    this.intendedMillis = intendedMillis;
+  }
+
+  public Transaction transaction() {
+    return transaction;
+  }
+
+  public long intendedMillis() {
+    return intendedMillis;
+  }
+
+  public @Nullable Notice notice() {
+    return notice;
+  }
+
+  public double waitSeconds() {
+    Notice heard = notice;
+    return heard == null ? Double.POSITIVE_INFINITY : (heard.atMillis() - intendedMillis) / 1e3;
+  }
+
+  synchronized void settle(Notice heard) {
+    if (notice == null) {
+      notice = heard;
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package lab.load;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import kestrel.codec.Transaction;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import lab.network.RpcClient;
+import lab.network.RpcFailure;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Submits transactions and waits for their finality, as a careful client would: if a node fails or
+ * loses one, the same bytes go to the next node.
+ */
+public final class Wallet implements AutoCloseable {
+  /** Hears everything that is sent and answered, on many threads. */
+  public interface Observer {
+    default void sent(Ticket ticket, String node) {}
+
+    default void heard(Ticket ticket, String node, JsonNode status) {}
+
+    default void failed(Ticket ticket, String node, RpcFailure why) {}
+  }
+
+  private static final long FIRST_RETRY_MILLIS = 50;
+  private static final long LAST_RETRY_MILLIS = 5_000;
+
+  private final List<Endpoint> endpoints;
+  private final Observer observer;
+  private final Map<Hash, Ticket> open = new ConcurrentHashMap<>();
+
+  /** Tickets that no node is watching just now. */
+  private final Map<Hash, Ticket> unwatched = new ConcurrentHashMap<>();
+
+  private volatile boolean closed;
+
+  public Wallet(List<Endpoint> endpoints, Observer observer) {
+    this.endpoints = List.copyOf(endpoints);
+    this.observer = observer;
+  }
+
+  /** The same {@code route} picks the same node, so one sender's transactions stay together. */
+  public Ticket send(Transaction transaction, int route, long intendedMillis) {
+    Ticket ticket = new Ticket(transaction, intendedMillis);
+    open.put(transaction.hash(), ticket);
+    new Attempt(ticket, route, FIRST_RETRY_MILLIS).start();
+    return ticket;
+  }
+
+  public int outstanding() {
+    return open.size();
+  }
+
+  /**
+   * For a transaction found in a finalized block. This settles it only if its watch was lost, since
+   * a node refuses to watch again what it finalized long ago.
+   */
+  public void found(Hash transaction, Ticket.Notice notice) {
+    Ticket ticket = unwatched.get(transaction);
+    if (ticket != null) {
+      settle(ticket, notice);
+    }
+  }
+
+  /** Stops retrying. */
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private void settle(Ticket ticket, Ticket.Notice notice) {
+    ticket.settle(notice);
+    open.remove(ticket.transaction().hash());
+    unwatched.remove(ticket.transaction().hash());
+  }
+
+  private final class Attempt implements RpcClient.Listener {
+    private final Ticket ticket;
+    private final int route;
+    private final long retryMillis;
+    private final Endpoint endpoint;
+
+    Attempt(Ticket ticket, int route, long retryMillis) {
+      this.ticket = ticket;
+      this.route = route;
+      this.retryMillis = retryMillis;
+      this.endpoint = endpoints.get(Math.floorMod(route, endpoints.size()));
+    }
+
+    void start() {
+      if (!closed && ticket.notice() == null) {
+        observer.sent(ticket, endpoint.name());
+        String hex = Hex.encode(ticket.transaction().encode());
+        endpoint.rpc().subscribe("author_submitAndWatchExtrinsic", this, hex);
+      }
+    }
+
+    @Override
+    public boolean heard(JsonNode status) {
+      long nowMillis = System.currentTimeMillis();
+      observer.heard(ticket, endpoint.name(), status);
+      if (status.has("finalized")) {
+        Hash block = Hash.fromHex(status.get("finalized").asString());
+        settle(ticket, new Ticket.Notice(endpoint.name(), block, nowMillis));
+        return false;
+      }
+      String word = status.isString() ? status.asString() : "";
+      if (status.has("usurped") || word.equals("dropped") || word.equals("invalid")) {
+        retry();
+        return false;
+      }
+      unwatched.remove(ticket.transaction().hash());
+      return true;
+    }
+
+    @Override
+    public void lost(RpcFailure why) {
+      observer.failed(ticket, endpoint.name(), why);
+      retry();
+    }
+
+    private void retry() {
+      unwatched.put(ticket.transaction().hash(), ticket);
+      Attempt next = new Attempt(ticket, route + 1, Math.min(2 * retryMillis, LAST_RETRY_MILLIS));
+      CompletableFuture.delayedExecutor(retryMillis, MILLISECONDS).execute(next::start);
+    }
+  }
+}

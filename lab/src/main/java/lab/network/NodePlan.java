@@ -1,0 +1,85 @@
+package lab.network;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import kestrel.codec.wire.Address;
+import kestrel.crypto.Hex;
+import kestrel.node.OperatorError;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * All that sets one node apart.
+ *
+ * @param seeds its validator keys; none for a full node
+ * @param settings further lines for its configuration, by dotted name
+ */
+public record NodePlan(
+    String name,
+    Client client,
+    Address listen,
+    Address rpc,
+    Address http,
+    List<byte[]> seeds,
+    List<Address> bootNodes,
+    Map<String, Object> settings) {
+
+  public URI rpcUri() {
+    return URI.create("ws://" + rpc);
+  }
+
+  /** Writes {@code node.toml} and the seeds. The mirror is beside the data folder, not in it. */
+  public void writeTo(Path folder, Path genesis) throws IOException {
+    Map<String, Object> all = new TreeMap<>();
+    all.put("name", name);
+    all.put("genesis", genesis.toAbsolutePath().toString());
+    all.put("data", "data");
+    all.put("network.listen", listen.toString());
+    all.put("network.boot_nodes", bootNodes.stream().map(Address::toString).toList());
+    all.put("rpc.listen", rpc.toString());
+    all.put("http.listen", http.toString());
+    Files.createDirectories(folder);
+    if (!seeds.isEmpty()) {
+      all.put("validator.seed_file", "seeds.txt");
+      all.put("validator.mirror", "mirror");
+      Path file =
+          Files.write(folder.resolve("seeds.txt"), seeds.stream().map(Hex::encode).toList());
+      Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+    }
+    all.putAll(settings);
+    // Strings, numbers, flags and lists of them are written the same way in JSON and TOML.
+    String toml =
+        all.entrySet().stream()
+            .map(each ->
+                each.getKey()
+                    + " = "
+                    + JsonMapper.shared().writeValueAsString(each.getValue())
+                    + "\n")
+            .collect(joining());
+    Files.writeString(folder.resolve("node.toml"), toml);
+  }
+
+  public void requireFreePorts() {
+    for (Address address :
+        client == Client.KESTREL ? List.of(listen, rpc, http) : List.of(listen, rpc)) {
+      try (ServerSocket probe = new ServerSocket()) {
+        probe.setReuseAddress(true);
+        probe.bind(new InetSocketAddress(address.host(), address.port()));
+      } catch (IOException e) {
+        throw new OperatorError(
+            "%s needs %s, which is taken. Stop what uses it, or choose other ports."
+                .formatted(name, address),
+            e);
+      }
+    }
+  }
+}

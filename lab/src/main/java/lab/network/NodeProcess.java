@@ -1,0 +1,105 @@
+package lab.network;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/** One run of a node's program. None outlives the lab, however the lab ends. */
+public final class NodeProcess {
+  private static final int STOP_SECONDS = 10;
+  private static final Path SETPRIV = Path.of("/usr/bin/setpriv");
+  private static final Set<NodeProcess> RUNNING = ConcurrentHashMap.newKeySet();
+
+  /** Linux kills a child when the thread that started it ends, so one lasting thread starts all. */
+  private static final Executor PARENT =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("parent").daemon().factory());
+
+  static {
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAll(RUNNING)));
+  }
+
+  private final Process process;
+  private final Path log;
+
+  private NodeProcess(Process process, Path log) {
+    this.process = process;
+    this.log = log;
+  }
+
+  /** Runs a command of the client, such as {@code run}, on the configuration in this folder. */
+  public static NodeProcess start(
+      Client client, Path folder, Map<String, String> environment, String... command) {
+    List<String> line = new ArrayList<>();
+    if (Files.isExecutable(SETPRIV)) {
+      line.addAll(List.of(SETPRIV.toString(), "--pdeathsig", "KILL"));
+    }
+    line.add(client.command().toString());
+    line.addAll(List.of(command));
+    line.addAll(List.of("--config", folder.resolve("node.toml").toString()));
+    Path log = folder.resolve("node.log");
+    ProcessBuilder builder =
+        new ProcessBuilder(line)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+    builder.environment().put("TESSERA_NO_BUILD", "1");
+    builder.environment().putAll(environment);
+    NodeProcess node =
+        new NodeProcess(CompletableFuture.supplyAsync(() -> launch(builder), PARENT).join(), log);
+    RUNNING.add(node);
+    node.process.onExit().thenRun(() -> RUNNING.remove(node));
+    return node;
+  }
+
+  /** Asks all to stop, then kills any that have not. */
+  public static void stopAll(Collection<NodeProcess> nodes) {
+    List<NodeProcess> stopping = List.copyOf(nodes);
+    stopping.forEach(node -> node.process.destroy());
+    CompletableFuture.allOf(
+            stopping.stream().map(NodeProcess::exit).toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, STOP_SECONDS, SECONDS)
+        .join();
+    stopping.forEach(NodeProcess::kill);
+  }
+
+  public long pid() {
+    return process.pid();
+  }
+
+  public Path log() {
+    return log;
+  }
+
+  public boolean isAlive() {
+    return process.isAlive();
+  }
+
+  /** Completes with the exit code. */
+  public CompletableFuture<Integer> exit() {
+    return process.onExit().thenApply(Process::exitValue);
+  }
+
+  /** SIGKILL, and waits until the process is gone. */
+  public void kill() {
+    process.destroyForcibly().onExit().join();
+  }
+
+  private static Process launch(ProcessBuilder builder) {
+    try {
+      return builder.start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

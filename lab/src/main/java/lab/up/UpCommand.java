@@ -1,0 +1,211 @@
+package lab.up;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import kestrel.codec.Header;
+import kestrel.codec.Params;
+import kestrel.codec.wire.Address;
+import kestrel.crypto.Hex;
+import kestrel.node.OperatorError;
+import lab.conform.Json;
+import lab.ledger.Accounts;
+import lab.ledger.Genesis;
+import lab.ledger.TrafficMix;
+import lab.load.Arrivals;
+import lab.load.Endpoint;
+import lab.network.Client;
+import lab.network.NodePlan;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "up",
+    description = "Starts a mixed network under load, and shows it until Ctrl-C.",
+    showDefaultValues = true)
+public final class UpCommand implements Callable<Integer> {
+  private static final int USERS = 10_000;
+  private static final int GUESTS = 16;
+  private static final int BOOT_NODES = 3;
+  private static final int OVERDUE_SLOTS = 10;
+  private static final long MAX_LEAD_MILLIS = 300_000;
+
+  @Option(names = "--kestrel", paramLabel = "N", description = "Kestrel validators.")
+  private int kestrels = 4;
+
+  @Option(names = "--ordo", paramLabel = "N", description = "Ordo validators.")
+  private int ordos = 6;
+
+  @Option(names = "--slot-millis", paramLabel = "MS", description = "The length of a slot.")
+  private long slotMillis = 6_000;
+
+  @Option(names = "--rate", paramLabel = "TX_PER_S", description = "The load; 0 for none.")
+  private double rate = 50;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "For the nodes' files and network.json.")
+  private Path folder = Path.of(System.getProperty("repository.root"), "runs", "up");
+
+  @Option(names = "--seed", description = "Decides the keys and the traffic.")
+  private long seed = 1;
+
+  @Option(names = "--rpc-port", description = "The first node's RPC port; the others follow.")
+  private int rpcPort = 9944;
+
+  @Option(names = "--http-port", description = "The first node's status page.")
+  private int httpPort = 9615;
+
+  @Option(names = "--peer-port", description = "The first node's port for peers.")
+  private int peerPort = 30_333;
+
+  @Option(names = "--seconds", description = "Stop after this long.")
+  private @Nullable Integer seconds;
+
+  @Option(
+      names = "--report",
+      paramLabel = "FILE",
+      description = "Keeps the load's figures, as JSON.")
+  private @Nullable Path report;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (kestrels < 0 || ordos < 0 || kestrels + ordos < 1 || kestrels + ordos > 300) {
+      throw new OperatorError("--kestrel and --ordo must add up to between 1 and 300");
+    }
+    if (slotMillis < 60 || rate < 0) {
+      throw new OperatorError("--slot-millis must be at least 60, and --rate at least 0");
+    }
+    List<NodePlan> plans = plans();
+    plans.forEach(NodePlan::requireFreePorts);
+    Files.createDirectories(folder);
+    Files.deleteIfExists(folder.resolve("network.json"));
+
+    // A node that starts too close to genesis cannot know that it has never voted (S2).
+    int cores = Runtime.getRuntime().availableProcessors();
+    for (long leadMillis = 5_000 + 2_000L * plans.size() / cores;
+        leadMillis < MAX_LEAD_MILLIS;
+        leadMillis *= 2) {
+      System.out.printf(
+          "Starting %d Kestrel and %d Ordo validators in %s%n", kestrels, ordos, folder);
+      Genesis genesis = genesis(System.currentTimeMillis() + leadMillis);
+      Path file = folder.resolve("genesis.bin");
+      Header header = genesis.write(file);
+      try (LocalNetwork network = new LocalNetwork(plans, folder, file)) {
+        if (network.awaitStart()) {
+          describe(network);
+          watch(network, genesis, header);
+          return 0;
+        }
+      }
+      System.out.println("The nodes were slow to start; trying again with a later genesis.");
+    }
+    throw new OperatorError("this machine is too busy to start that many nodes");
+  }
+
+  private List<NodePlan> plans() {
+    int count = kestrels + ordos;
+    Accounts validators = Accounts.validators(seed, count);
+    List<NodePlan> plans = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      Client client = i < kestrels ? Client.KESTREL : Client.ORDO;
+      int self = i;
+      List<Address> bootNodes =
+          IntStream.rangeClosed(1, Math.min(BOOT_NODES, count - 1))
+              .mapToObj(step -> loopback(peerPort + (self + step) % count))
+              .toList();
+      plans.add(
+          new NodePlan(
+              client + "-" + (i < kestrels ? i : i - kestrels),
+              client,
+              loopback(peerPort + i),
+              loopback(rpcPort + i),
+              loopback(httpPort + i),
+              List.of(validators.secret(i)),
+              bootNodes,
+              Map.of()));
+    }
+    return plans;
+  }
+
+  private static Address loopback(int port) {
+    return new Address("127.0.0.1", port);
+  }
+
+  /** Funded accounts that the built-in load leaves alone. */
+  private Accounts guests() {
+    return new Accounts("guest", seed, GUESTS);
+  }
+
+  private Genesis genesis(long genesisMillis) {
+    Genesis genesis =
+        new Genesis(seed, Params.preset(genesisMillis, slotMillis), kestrels + ordos, USERS);
+    guests().keys().forEach(guest -> genesis.account(guest, Genesis.FUNDS, 0));
+    return genesis;
+  }
+
+  /** Scripts wait for this file, so it appears whole. */
+  private void describe(LocalNetwork network) throws IOException {
+    List<Map<String, Object>> nodes = new ArrayList<>();
+    for (LocalNetwork.Member member : network.members()) {
+      NodePlan plan = member.plan();
+      Map<String, Object> node = new LinkedHashMap<>();
+      node.put("name", plan.name());
+      node.put("client", plan.client().toString());
+      node.put("rpc", plan.rpcUri().toString());
+      node.put("http", "http://" + (plan.client() == Client.KESTREL ? plan.http() : plan.rpc()));
+      node.put("pid", member.process().pid());
+      node.put(
+          "config", folder.resolve(plan.name()).resolve("node.toml").toAbsolutePath().toString());
+      nodes.add(node);
+    }
+    Accounts guests = guests();
+    List<Map<String, String>> accounts =
+        IntStream.range(0, GUESTS)
+            .mapToObj(i -> Map.of("seed", Hex.encode(guests.secret(i))))
+            .toList();
+    Path partial = folder.resolve("network.json.partial");
+    Json.write(partial, Map.of("nodes", nodes, "accounts", accounts));
+    Path whole =
+        Files.move(partial, folder.resolve("network.json"), StandardCopyOption.ATOMIC_MOVE);
+    System.out.printf("Addresses and funded accounts are in %s%n", whole);
+    if (kestrels > 0) {
+      System.out.printf(
+          "Status page: %s    RPC: %s%n",
+          nodes.getFirst().get("http"), nodes.getFirst().get("rpc"));
+    }
+  }
+
+  private void watch(LocalNetwork network, Genesis genesis, Header header)
+      throws InterruptedException {
+    List<Endpoint> all = network.members().stream().map(LocalNetwork.Member::endpoint).toList();
+    // The wait that counts ends with a Kestrel node's notice.
+    List<Endpoint> entries = kestrels > 0 ? all.subList(0, kestrels) : all;
+    TrafficMix mix =
+        new TrafficMix(genesis.users(), seed, header.hash(), TrafficMix.Shape.of(USERS, 0), seed);
+    long fromMillis = Math.max(System.currentTimeMillis(), genesis.params().genesisMillis());
+    long untilMillis = seconds == null ? Long.MAX_VALUE : fromMillis + 1000L * seconds;
+    LiveTable table = new LiveTable();
+    try (Traffic traffic =
+        new Traffic(
+            new Arrivals(mix, rate, seed), entries, all, fromMillis, OVERDUE_SLOTS * slotMillis)) {
+      while (System.currentTimeMillis() < untilMillis) {
+        Traffic.Figures figures = traffic.figures();
+        table.show(network, figures);
+        if (report != null) {
+          Json.write(report, figures);
+        }
+        Thread.sleep(table.isTerminal() ? 1_000 : Math.max(2_000, slotMillis));
+      }
+    }
+  }
+}
