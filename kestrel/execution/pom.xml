@@ -22,5 +22,12 @@
       <groupId>org.tessera</groupId>
       <artifactId>kestrel-store</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
+      <artifactId>kestrel-sandbox</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

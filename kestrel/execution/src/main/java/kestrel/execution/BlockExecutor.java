@@ -99,7 +99,19 @@ public final class BlockExecutor {
     return trace(context, witness.block(), witness.author(), detail, null);
   }
 
+  /** A rejection stands only if a second run, which trusts no cache, ends the same way. */
   Executed execute(Context context, Block block, Key author) {
+    Executed executed = executeQuickly(context, block, author);
+    if (executed.verdict() instanceof Verdict.Rejected rejected
+        && !rejected.equals(executeAfresh(context, block, author))) {
+      throw new LocalFault(
+          "block %s broke the rule %s (%s), but not without caches: suspect this machine's memory"
+              .formatted(block.header(), rejected.rule(), rejected.detail()));
+    }
+    return executed;
+  }
+
+  private Executed executeQuickly(Context context, Block block, Key author) {
     return guarded(() -> {
       Supplier<Session> sessions = sessions(context);
       try (RunAhead ahead = runAhead(context, sessions, block.body().transactions())) {
@@ -109,7 +121,7 @@ public final class BlockExecutor {
   }
 
   /** Trusts nothing that an earlier run left: no cached node, signature or compiled code. */
-  Verdict executeAfresh(Context context, Block block, Key author) {
+  private static Verdict executeAfresh(Context context, Block block, Key author) {
     State state = context.state().checked();
     return guarded(() -> {
       Program program = Programs.UNCACHED.of(state);

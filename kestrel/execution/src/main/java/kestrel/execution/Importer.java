@@ -63,14 +63,9 @@ public final class Importer {
 
   /** Executes a block (X3). If it is valid, the store has it and its state on return. */
   public Verdict importBlock(Block block, Key author) {
-    Context context = contextOf(block);
-    BlockExecutor.Executed executed = executor.execute(context, block, author);
+    BlockExecutor.Executed executed = executor.execute(contextOf(block), block, author);
     if (executed.state() != null) {
       keep(block, executed.state());
-    } else if (!executed.verdict().equals(executor.executeAfresh(context, block, author))) {
-      throw new LocalFault(
-          "block %s gave %s, but not when executed again without caches: suspect this machine's memory or database"
-              .formatted(block.header(), executed.verdict()));
     }
     return executed.verdict();
   }

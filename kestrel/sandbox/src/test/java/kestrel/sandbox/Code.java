@@ -37,6 +37,18 @@ public final class Code {
     return op(Op.UNREACHABLE);
   }
 
+  /** Pushes the span of an entry's input. */
+  public Code input() {
+    op(Op.LOCAL_GET, 0).op(Op.I64_EXTEND_I32_U).op(Op.LOCAL_GET, 1).op(Op.I64_EXTEND_I32_U);
+    return i64(32).op(Op.I64_SHL).op(Op.I64_OR);
+  }
+
+  /** Returns what the given code leaves, if the entry's input is longer than this. */
+  public Code returnIfInputOver(int length, Code result) {
+    op(Op.LOCAL_GET, 1).i32(length).op(Op.I32_GT_U);
+    return op(Op.IF, VOID).then(result).op(Op.RETURN).end();
+  }
+
   Code op(Op op, long... immediates) {
     return raw(op.code).unsigned(immediates);
   }
