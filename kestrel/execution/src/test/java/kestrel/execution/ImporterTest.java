@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -138,7 +139,8 @@ class ImporterTest {
         .usingRecursiveComparison()
         .isEqualTo(draft.verdict());
     for (byte[] lost : witness.nodes()) {
-      List<byte[]> rest = witness.nodes().stream().filter(node -> node != lost).toList();
+      List<byte[]> rest =
+          witness.nodes().stream().filter(node -> !Arrays.equals(node, lost)).toList();
       Witness partial = new Witness(genesis, genesis, witness.block(), AUTHOR, rest);
       BlockExecutor cold = new BlockExecutor(new Importer.Options(1, false));
       assertThatThrownBy(() -> cold.execute(partial, Detail.NOTHING))

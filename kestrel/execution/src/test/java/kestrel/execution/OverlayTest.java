@@ -76,7 +76,8 @@ class OverlayTest {
   }
 
   private static State stateOf(NavigableMap<byte[], byte[]> pairs) {
-    List<Pair> list = pairs.entrySet().stream().map(e -> new Pair(e.getKey(), e.getValue())).toList();
+    List<Pair> list =
+        pairs.entrySet().stream().map(e -> new Pair(e.getKey(), e.getValue())).toList();
     return State.of(list);
   }
 

@@ -52,7 +52,8 @@ final class Scribe {
     return source
         .entry("Tessera_admit", admit.i64(admission))
         .entry("Tessera_dispatch", copy.i64(zero))
-        .entry("Tessera_end", code().returnIfInputOver(END_INPUT_WITH_EIGHT, code().trap()).i64(zero))
+        .entry(
+            "Tessera_end", code().returnIfInputOver(END_INPUT_WITH_EIGHT, code().trap()).i64(zero))
         .entry("Tessera_validate", code().returnIfInputOver(LONGEST_INPUT, refusal).i64(validity))
         .entry("Tessera_nonce", code().i64(constant(new Writer().u64(5).toBytes())))
         .custom("runtime_version", version.compact(0).u32(4).u8(1).ascii("more").toBytes())

@@ -17,7 +17,8 @@ import tools.jackson.databind.json.JsonMapper;
 /** C7: every vector of the spec, through the conformance target. */
 class VectorsTest {
   static List<Path> files() throws IOException {
-    try (Stream<Path> all = Files.list(Path.of(System.getProperty("repository.root"), "spec/vectors"))) {
+    try (Stream<Path> all =
+        Files.list(Path.of(System.getProperty("repository.root"), "spec/vectors"))) {
       return all.filter(file -> file.toString().endsWith(".jsonl")).sorted().toList();
     }
   }
@@ -42,9 +43,11 @@ class VectorsTest {
       for (String line : lines) {
         JsonNode vector = JsonMapper.shared().readTree(line);
         JsonNode expected = vector.get("expect");
-        JsonNode answer = JsonMapper.shared().readTree(target.answer(vector.get("request").toString()));
+        JsonNode answer =
+            JsonMapper.shared().readTree(target.answer(vector.get("request").toString()));
         if (expected.has("error") ? !answer.has("error") : !matches(expected, answer)) {
-          failures.add("%s: expected %.300s, got %.300s%n".formatted(vector.get("name"), expected, answer));
+          failures.add(
+              "%s: expected %.300s, got %.300s%n".formatted(vector.get("name"), expected, answer));
         }
       }
     }
@@ -54,7 +57,9 @@ class VectorsTest {
   private static boolean matches(JsonNode expected, JsonNode actual) {
     if (expected.isObject()) {
       return actual.isObject()
-          && expected.propertyStream().allMatch(f -> matches(f.getValue(), actual.path(f.getKey())));
+          && expected
+              .propertyStream()
+              .allMatch(f -> matches(f.getValue(), actual.path(f.getKey())));
     }
     if (expected.isArray()) {
       boolean same = actual.isArray() && actual.size() == expected.size();
