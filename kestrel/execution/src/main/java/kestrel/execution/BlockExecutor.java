@@ -95,6 +95,8 @@ public final class BlockExecutor {
       throw new LocalFault("the witness's body is not that of " + header);
     }
     State state = State.ofProof(parent.stateRoot(), witness.nodes());
+    // A witness that lacks the code must fail even if the program is in the cache.
+    state.get(Programs.CODE);
     Context context = new Context(witness.genesis(), parent, state);
     return trace(context, witness.block(), witness.author(), detail, null);
   }

@@ -142,8 +142,7 @@ class ImporterTest {
       List<byte[]> rest =
           witness.nodes().stream().filter(node -> !Arrays.equals(node, lost)).toList();
       Witness partial = new Witness(genesis, genesis, witness.block(), AUTHOR, rest);
-      BlockExecutor cold = new BlockExecutor(new Importer.Options(1, false));
-      assertThatThrownBy(() -> cold.execute(partial, Detail.NOTHING))
+      assertThatThrownBy(() -> executor.execute(partial, Detail.NOTHING))
           .isInstanceOf(LocalFault.class);
     }
   }
