@@ -18,29 +18,39 @@ final class ProofEntries {
   }
 
   @Nullable Subtree top(Hash root) {
-    return root.equals(State.EMPTY_ROOT) ? null : new ProvenSubtree(root.toBytes());
+    return root.equals(State.EMPTY_ROOT) ? null : new ProvenSubtree(root.toBytes(), 0);
   }
 
-  private byte[] entry(Hash hash) {
+  private byte[] entry(Hash hash, int shortestBytes) {
     byte[] entry = entries.get(hash);
     if (entry == null) {
       throw new IncompleteProof(hash);
+    }
+    if (entry.length < shortestBytes) {
+      throw new LocalFault("the proof names by its hash what should be written in place: " + hash);
     }
     return entry;
   }
 
   private final class ProvenSubtree extends Subtree {
+    private final int shortestBytes;
     private volatile @Nullable Node decoded;
 
     ProvenSubtree(byte[] reference) {
+      this(reference, Hash.BYTES);
+    }
+
+    /** Only the top node is hashed however short it is (T4). */
+    ProvenSubtree(byte[] reference, int shortestBytes) {
       super(reference);
+      this.shortestBytes = shortestBytes;
     }
 
     @Override
     public Node open() {
       Node node = decoded;
       if (node == null) {
-        node = decode(isHashed() ? entry(hash()) : reference());
+        node = decode(isHashed() ? entry(hash(), shortestBytes) : reference());
         decoded = node;
       }
       return node;
@@ -74,7 +84,7 @@ final class ProofEntries {
 
     @Override
     public byte[] bytes() {
-      return entry(hash);
+      return entry(hash, HASHED_FROM_BYTES);
     }
   }
 }
