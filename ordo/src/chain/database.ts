@@ -13,7 +13,8 @@ const TUNING = {
   keyEncoding: "buffer",
   valueEncoding: "buffer",
   compression: false,
-  writeBufferSize: 16 << 20,
+  // Hashes are random keys, so each full buffer ends up rewriting most of the database.
+  writeBufferSize: 50_000_000,
   cacheSize: 4 << 20,
 };
 

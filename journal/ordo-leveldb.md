@@ -1,0 +1,25 @@
+# Ordo's import time is LevelDB's compaction
+
+Ordo's first run of 2,000-transfer blocks over a million accounts took a median of 1,306 ms on one core,
+against a target of under a second. In a profile, reads from LevelDB took a third of the time and
+signatures a sixth. LevelDB's compaction thread used over a third of the core: trie entries are keyed by
+hash, so every flushed write buffer overlaps the whole database.
+
+The same 30 blocks, one run each, each pinned to a core of a VM that other jobs were saturating:
+
+| Setting | Median, ms | Worst, ms | Compaction CPU, s | Peak RSS, MB |
+|---|---|---|---|---|
+| 16 MiB write buffer | 1,366 | 2,335 | 13.0 | 574 |
+| The same, with a 32 MiB young generation in V8 | 1,317 | 2,380 | 13.0 | 592 |
+| The same, with 1 s between blocks | 1,192 | 2,381 | 12.8 | 556 |
+| The same, with 32 MiB table files | 785 | 2,795 | 11.1 | 745 |
+| 4 MB write buffer | 1,595 | 2,433 | 18.9 | 573 |
+| **50 MB write buffer** | 709 | 1,224 | 4.9 | 595 |
+
+The large buffer was kept. Garbage collection was a wrong guess. No setting met the 400 MB target:
+LevelDB maps its tables, and about 300 MB of mapped pages count as resident. An append-only file of
+entries addressed by offset would avoid both compaction and mapping, but was not built, since Ordo is
+meant to be the plain hash-keyed design.
+
+The execution vectors found one bug in Ordo on their first run: a call's output was added to the
+arguments of its last traced host function.
