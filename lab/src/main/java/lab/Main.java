@@ -1,6 +1,7 @@
 package lab;
 
 import kestrel.node.PlainErrors;
+import lab.bench.BenchCommand;
 import lab.diff.DiffCommand;
 import lab.ledger.GenesisCommand;
 import lab.scripts.ScriptsCommand;
@@ -18,6 +19,7 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      BenchCommand.class,
       DiffCommand.class,
       GenesisCommand.class,
       HelpCommand.class,

@@ -7,7 +7,7 @@ import kestrel.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
 /** T2: a node's bytes. */
-final class NodeCodec {
+public final class NodeCodec {
   /** The high bits of the first byte, and the mask of those that start the length. */
   private enum Kind {
     LEAF(0x40, 0x3f),
@@ -80,6 +80,12 @@ final class NodeCodec {
       }
     }
     return out;
+  }
+
+  /** The length of the encoding, without hashing a value to make it. */
+  public static int length(Node node) {
+    Value value = node.value();
+    return length(node, Kind.of(node.children() != 0, value), value);
   }
 
   private static int length(Node node, Kind kind, @Nullable Value value) {

@@ -1,0 +1,10 @@
+package lab.bench;
+
+import picocli.CommandLine.Command;
+
+/** The benchmarks' place on the command line. */
+@Command(
+    name = "bench",
+    description = "Measures one node.",
+    subcommands = {ImportBench.class, MeasuredNode.class})
+public final class BenchCommand {}

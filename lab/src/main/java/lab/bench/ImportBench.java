@@ -1,0 +1,159 @@
+package lab.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import kestrel.store.StoreOptions;
+import lab.conform.Json;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code lab bench import}: how quickly one node imports full blocks on a large state. */
+@Command(
+    name = "import",
+    description = {
+      "Times one node importing full blocks of mixed calls, on a state made from a seed.",
+      "A quarter of the blocks come back to back from a cold start. The rest are paced, and are in"
+          + " turn already pooled, never seen, and built by the node. Ordo checks every root."
+    },
+    showDefaultValues = true,
+    sortOptions = false)
+final class ImportBench implements Callable<Integer> {
+  private static final int MIN_ACCOUNTS = 100;
+  private static final int MIN_BLOCKS = 4;
+
+  @Option(names = "--accounts", description = "145000000 make about 40 GB.")
+  private int accounts = 1_000_000;
+
+  @Option(names = "--blocks", description = "Each has 2,000 transactions.")
+  private int blocks = 120;
+
+  @Option(names = "--cores", description = "The node is held to this many.")
+  private int cores = 4;
+
+  @Option(names = "--seed")
+  private long seed = 1;
+
+  @Option(names = "--client", description = "kestrel or ordo.")
+  private String client = "kestrel";
+
+  @Option(names = "--memory-mb", description = "Kestrel's whole budget; 5/8 of it is heap.")
+  private long memoryMb = 8192;
+
+  @Option(names = "--interval-millis", description = "Between paced blocks.")
+  private long intervalMillis = 1000;
+
+  @Option(names = "--page-cache", description = "Let Kestrel read through the page cache.")
+  private boolean pageCache;
+
+  @Option(names = "--row-bytes", description = "The largest subtree in one row; 0 for one node.")
+  private int rowBytes = StoreOptions.defaults().rowBytes();
+
+  @Option(
+      names = "--java-options",
+      description = "More flags for Kestrel's JVM, as for a profiler.")
+  private String javaOptions = "";
+
+  @Option(names = "--dir", description = "Keep the state and blocks here, for later runs.")
+  private @Nullable Path dir;
+
+  @Option(names = "--report", description = "Write the figures here, as JSON.")
+  private @Nullable Path reportFile;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path folder =
+        dir == null ? Files.createTempDirectory("tessera-bench") : Files.createDirectories(dir);
+    try {
+      ObjectNode report = run(new Workspace(folder.toAbsolutePath()));
+      print(report);
+      if (reportFile != null) {
+        Json.write(reportFile, report);
+      }
+      return report.get("wrong_roots").intValue() == 0 ? 0 : 1;
+    } catch (IllegalArgumentException | IllegalStateException | IOException e) {
+      System.err.println("lab: the benchmark failed: " + e.getMessage());
+      return 1;
+    } finally {
+      if (dir == null) {
+        Workspace.deleteTree(folder);
+      }
+    }
+  }
+
+  private ObjectNode run(Workspace workspace) throws IOException, InterruptedException {
+    checkOptions();
+    String coreList = Proc.self().lastCores(cores);
+    Workload workload = new Workload(seed, accounts);
+    StoreOptions making = StoreOptions.defaults().withRowBytes(rowBytes);
+    ObjectNode report = Json.object().put("client", client).put("seed", seed);
+    report.put("accounts", accounts).put("blocks", blocks).put("cores", cores);
+    report.put("state_bytes", workspace.makeState(workload, making).stateBytes());
+    report.put("wrong_roots", workspace.makeBlocks(workload, blocks, making).wrongRoots());
+    report.setAll(
+        client.equals("ordo")
+            ? MeasuredOrdo.measure(workspace, blocks, coreList)
+            : measureKestrel(workspace, workload, coreList));
+    report.put("disk_bytes_at_end", Workspace.size(workspace.node()));
+    Workspace.deleteTree(workspace.node());
+    return report;
+  }
+
+  private void checkOptions() {
+    if (accounts < MIN_ACCOUNTS || blocks < MIN_BLOCKS || cores < 1) {
+      throw new IllegalArgumentException(
+          "it needs %d accounts, %d blocks and a core at least"
+              .formatted(MIN_ACCOUNTS, MIN_BLOCKS));
+    }
+    if (!client.equals("kestrel") && !client.equals("ordo")) {
+      throw new IllegalArgumentException("the client must be kestrel or ordo");
+    }
+  }
+
+  private ObjectNode measureKestrel(Workspace workspace, Workload workload, String coreList)
+      throws IOException, InterruptedException {
+    long heapMb = memoryMb * 5 / 8;
+    StoreOptions options =
+        StoreOptions.defaults()
+            .withCacheBytes((memoryMb << 20) / 4)
+            .withDirectReads(!pageCache)
+            .withThreads(cores)
+            .withRowBytes(rowBytes);
+    Path folder = workspace.path();
+    Json.write(
+        folder.resolve(MeasuredNode.PLAN_FILE),
+        new Plan(workload, blocks, intervalMillis, options));
+    workspace.copyBaseToNode();
+    String lab = Path.of(System.getProperty("repository.root", "."), "bin", "lab").toString();
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            "taskset", "-c", coreList, lab, "bench", "measured-node", folder.toString());
+    builder.environment().put("TESSERA_NO_BUILD", "1");
+    builder
+        .environment()
+        .put("LAB_OPTS", "-Xms%1$dm -Xmx%1$dm %2$s".formatted(heapMb, javaOptions));
+    Process node = builder.inheritIO().start();
+    Runtime.getRuntime().addShutdownHook(new Thread(node::destroyForcibly));
+    if (node.waitFor() != 0) {
+      throw new IllegalStateException("the node ended with status " + node.exitValue());
+    }
+    ObjectNode result = Json.read(folder.resolve(MeasuredNode.RESULT_FILE), ObjectNode.class);
+    return result.put("disk_bytes_at_start", Workspace.size(workspace.base()));
+  }
+
+  private static void print(ObjectNode report) {
+    for (Map.Entry<String, JsonNode> field : report.properties()) {
+      JsonNode value = field.getValue();
+      if (value.isFloatingPointNumber()) {
+        System.out.printf("%-30s %,16.1f%n", field.getKey(), value.doubleValue());
+      } else if (value.isNumber()) {
+        System.out.printf("%-30s %,14d%n", field.getKey(), value.longValue());
+      }
+    }
+  }
+}

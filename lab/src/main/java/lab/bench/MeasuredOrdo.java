@@ -1,0 +1,83 @@
+package lab.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import kestrel.codec.Block;
+import kestrel.codec.Header;
+import kestrel.crypto.Hex;
+import lab.conform.Json;
+import lab.conform.Target;
+import me.tongfei.progressbar.ProgressBar;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Times Ordo on the same blocks, back to back, through its conformance target. That has no pool and
+ * answers no reads meanwhile, and Ordo may use the whole page cache.
+ */
+final class MeasuredOrdo {
+  private MeasuredOrdo() {}
+
+  static ObjectNode measure(Workspace workspace, int blockCount, String cores) throws IOException {
+    Path genesis = workspace.writeGenesisFile();
+    Workspace.deleteTree(workspace.node());
+    ObjectNode init = Json.request("init").put("genesis_file", genesis.toString());
+    init.put("dir", workspace.node().toString()).putArray("seeds");
+    System.err.println("Ordo is loading the state...");
+    try (Target loader = Target.start("ordo", Target.commandOf("ordo"))) {
+      succeed(loader.ask(init));
+    }
+    Path pidFile = workspace.path().resolve("ordo.pid");
+    String command =
+        "echo $$ >'%s'; exec taskset -c %s %s".formatted(pidFile, cores, Target.commandOf("ordo"));
+    try (Target ordo = Target.start("ordo", command)) {
+      succeed(ordo.ask(init));
+      ObjectNode report = importAll(ordo, workspace, blockCount);
+      Proc process = new Proc(Long.parseLong(Files.readString(pidFile).strip()));
+      return report.put("peak_rss_bytes", process.peakResidentBytes());
+    } finally {
+      Files.delete(genesis);
+    }
+  }
+
+  private static ObjectNode importAll(Target ordo, Workspace workspace, int count)
+      throws IOException {
+    Timings unseen = new Timings("unseen");
+    Queue<Header> unfinalized = new ArrayDeque<>();
+    long start = System.nanoTime();
+    try (BlockFile blocks = new BlockFile(workspace.blocks());
+        ProgressBar bar = Progress.of("Importing", count)) {
+      for (int i = 0; i < count; i++) {
+        byte[] bytes = blocks.next();
+        Header header = Block.decode(bytes).header();
+        JsonNode request = Json.request("import").put("block", Hex.encode(bytes));
+        long arrival = System.nanoTime();
+        JsonNode result = ordo.ask(request);
+        unseen.addSince(arrival);
+        if (!WitnessCheck.confirms(result, header)) {
+          throw new IllegalStateException("Ordo did not import " + header);
+        }
+        unfinalized.add(header);
+        if (unfinalized.size() > Plan.FINALITY_LAG_BLOCKS) {
+          String hash = unfinalized.remove().hash().toString();
+          succeed(ordo.ask(Json.request("finalize").put("hash", hash)));
+        }
+        bar.step();
+      }
+    }
+    ObjectNode report = Json.object().putNull("pooled_p99_ms");
+    report.put("catch_up_blocks_per_s", 1000.0 * count / Timings.millisSince(start));
+    unseen.summarize(report);
+    unseen.list(report);
+    return report;
+  }
+
+  private static void succeed(JsonNode answer) {
+    if (answer.has("error")) {
+      throw new IllegalStateException("Ordo failed: " + answer.get("error"));
+    }
+  }
+}

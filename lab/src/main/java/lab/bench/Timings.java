@@ -1,0 +1,42 @@
+package lab.bench;
+
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Every duration of one kind, kept exactly. */
+final class Timings {
+  private final String name;
+  private final List<Double> millis = new ArrayList<>();
+
+  Timings(String name) {
+    this.name = name;
+  }
+
+  static double millisSince(long startNanos) {
+    return Math.round((System.nanoTime() - startNanos) / 1e4) / 100.0;
+  }
+
+  synchronized void addSince(long startNanos) {
+    millis.add(millisSince(startNanos));
+  }
+
+  /** Percentiles are by nearest rank, so with under 100 samples p99 is the worst. */
+  synchronized void summarize(ObjectNode report) {
+    List<Double> sorted = millis.stream().sorted().toList();
+    report.put(name + "_count", sorted.size());
+    report.put(name + "_p50_ms", sorted.isEmpty() ? null : percentile(sorted, 50));
+    report.put(name + "_p99_ms", sorted.isEmpty() ? null : percentile(sorted, 99));
+    report.put(name + "_max_ms", sorted.isEmpty() ? null : sorted.getLast());
+  }
+
+  synchronized void list(ObjectNode report) {
+    ArrayNode all = report.putArray(name + "_ms");
+    millis.forEach(all::add);
+  }
+
+  private static Double percentile(List<Double> sorted, int percent) {
+    return sorted.get(Math.ceilDiv(sorted.size() * percent, 100) - 1);
+  }
+}

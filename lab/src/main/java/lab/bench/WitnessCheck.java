@@ -1,0 +1,65 @@
+package lab.bench;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import kestrel.codec.Header;
+import kestrel.codec.Witness;
+import kestrel.crypto.Hex;
+import lab.conform.Json;
+import lab.conform.Target;
+import tools.jackson.databind.JsonNode;
+
+/** Has several Ordo processes execute blocks from their witnesses, and counts disagreements. */
+final class WitnessCheck implements AutoCloseable {
+  private record Asked(Header header, Target.Reply reply) {}
+
+  private final List<Target> ordos;
+  private final Queue<Asked> asked = new ArrayDeque<>();
+  private int sent;
+  private int wrong;
+
+  WitnessCheck(int processes) {
+    ordos =
+        IntStream.range(0, processes)
+            .mapToObj(i -> Target.start("ordo-" + i, Target.commandOf("ordo")))
+            .toList();
+  }
+
+  void check(Witness witness) {
+    if (asked.size() == 2 * ordos.size()) {
+      judge(asked.remove());
+    }
+    JsonNode request = Json.request("execute_witness").put("witness", Hex.encode(witness.encode()));
+    asked.add(new Asked(witness.block().header(), ordos.get(sent++ % ordos.size()).send(request)));
+  }
+
+  /** Waits for every answer. */
+  int wrongRoots() {
+    while (!asked.isEmpty()) {
+      judge(asked.remove());
+    }
+    return wrong;
+  }
+
+  private void judge(Asked block) {
+    wrong += confirms(block.reply.get(), block.header) ? 0 : 1;
+  }
+
+  /** Whether a result (C3) is valid, with the header's root. If not, it says so. */
+  static boolean confirms(JsonNode result, Header header) {
+    boolean agrees =
+        result.path("verdict").asString("").equals("valid")
+            && result.path("root").asString("").equals(header.stateRoot().toString());
+    if (!agrees) {
+      System.err.printf("Ordo does not confirm block %s: %.300s%n", header, result);
+    }
+    return agrees;
+  }
+
+  @Override
+  public void close() {
+    ordos.forEach(Target::close);
+  }
+}

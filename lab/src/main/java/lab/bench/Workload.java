@@ -1,0 +1,73 @@
+package lab.bench;
+
+import java.util.SplittableRandom;
+import kestrel.codec.Header;
+import kestrel.codec.Params;
+import kestrel.codec.ValidatorSet;
+import kestrel.store.StateLoader;
+import kestrel.trie.Changes;
+import lab.ledger.AccountState;
+import lab.ledger.Accounts;
+import lab.ledger.Amounts;
+import lab.ledger.Genesis;
+import lab.ledger.Storage;
+import me.tongfei.progressbar.ProgressBar;
+
+/** A large first state, from a seed. Up to a million of its accounts have keys and send. */
+record Workload(long seed, int accounts) {
+  private static final int MAX_USERS = 1_000_000;
+  private static final int VALIDATORS = 4;
+  private static final int ACCOUNTS_PER_OWNER = 100;
+  private static final int ITEMS_EACH = 4;
+  private static final int MEAN_ITEM_BYTES = 200;
+  private static final int ACCOUNTS_PER_AGED = 100;
+  private static final int AGED_PER_PART = 4000;
+
+  int users() {
+    return Math.min(accounts / 2, MAX_USERS);
+  }
+
+  int fillers() {
+    return accounts - users();
+  }
+
+  Genesis genesis() {
+    return new Genesis(seed, Params.preset(0, 6000), VALIDATORS, users())
+        .fillers(fillers())
+        .userStorage(accounts / ACCOUNTS_PER_OWNER, ITEMS_EACH, MEAN_ITEM_BYTES);
+  }
+
+  Header load(StateLoader loader) {
+    Genesis genesis = genesis();
+    long pairs = accounts + (long) accounts / ACCOUNTS_PER_OWNER * ITEMS_EACH;
+    try (ProgressBar bar = Progress.of("Making the state", pairs)) {
+      genesis
+          .pairs()
+          .forEachRemaining(pair -> {
+            loader.add(pair.key(), pair.value());
+            bar.step();
+          });
+    }
+    age(loader);
+    ValidatorSet validators = new ValidatorSet(genesis.validators().keys());
+    return Header.genesis(genesis.params(), validators, loader.state().root());
+  }
+
+  /** Rewrites and deletes, a block's worth at a time, scatter a fresh database as use would. */
+  private void age(StateLoader loader) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int parts = Math.ceilDiv(accounts / ACCOUNTS_PER_AGED, AGED_PER_PART);
+    try (ProgressBar bar = Progress.of("Ageing it", parts)) {
+      for (int part = 0; part < parts; part++) {
+        Changes.Builder changes = Changes.builder();
+        for (int i = Math.min(AGED_PER_PART, accounts / ACCOUNTS_PER_AGED); i > 0; i--) {
+          byte[] key = Storage.account(Accounts.filler(seed, random.nextInt(fillers())));
+          long free = random.nextLong(Amounts.MINIMUM_BALANCE, Genesis.STAKE);
+          changes.put(key, random.nextInt(4) == 0 ? null : AccountState.funded(free, 0).encode());
+        }
+        loader.add(changes.build());
+        bar.step();
+      }
+    }
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * Benchmarks of one node. Start at {@link lab.bench.ImportBench}.
+ *
+ * <p>Whatever is slow and not being measured happens first, in the lab's own process: making the
+ * state, signing and building the blocks, and having Ordo check them. The measured process then
+ * starts cold, on its own cores, from a copy of the state that has seen none of those blocks.
+ */
+package lab.bench;
