@@ -56,6 +56,11 @@ public final class DiffCommand implements Callable<Integer> {
   @Option(names = "--accounts", description = "Accounts that send everyday traffic.")
   private int accounts = 10_000;
 
+  @Option(
+      names = "--skew",
+      description = "The account of rank r is picked in proportion to r^-skew.")
+  private double skew = 0.9;
+
   @Option(names = "--block-size", description = "Candidates for a block of steady traffic.")
   private int blockSize = 500;
 
@@ -119,7 +124,10 @@ public final class DiffCommand implements Callable<Integer> {
     Run run = null;
     try {
       run =
-          new Run(new Settings(seed, accounts, blockSize, steadyBlocks, programs), targets, folder);
+          new Run(
+              new Settings(seed, accounts, skew, blockSize, steadyBlocks, programs),
+              targets,
+              folder);
       play(run);
     } catch (Mismatch mismatch) {
       explain(targets, mismatch, run, folder.resolve("mismatch.jsonl"));

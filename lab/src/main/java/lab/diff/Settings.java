@@ -7,4 +7,5 @@ package lab.diff;
  * @param steadyBlocks blocks in an episode of steady traffic
  * @param programs random programs in an episode of them
  */
-record Settings(long seed, int accounts, int blockSize, int steadyBlocks, int programs) {}
+record Settings(
+    long seed, int accounts, double skew, int blockSize, int steadyBlocks, int programs) {}

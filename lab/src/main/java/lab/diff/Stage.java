@@ -6,8 +6,10 @@ import kestrel.codec.Header;
 final class Stage {
   private static final int LIGHT_BLOCK = 8;
 
-  /** A probe costs about as much as executing its block twice more. */
   private static final int BLOCKS_PER_PROBE = 60;
+
+  /** A probe costs several executions of its block, so large blocks get fewer. */
+  private static final int TRANSACTIONS_PER_RARER_PROBE = 10;
 
   final Settings settings;
   final Targets targets;
@@ -32,7 +34,7 @@ final class Stage {
     this.dice = new Dice(settings.seed(), "chain", episode);
     Dice roles = new Dice(settings.seed(), "roles", episode);
     this.chain = new Chain(targets, genesis, cast, coverage, dice, roles);
-    this.traffic = new Traffic(chain, cast, dice);
+    this.traffic = new Traffic(chain, cast, settings.skew(), dice);
     this.probes = new Probes(targets, cast, coverage, roles);
   }
 
@@ -43,7 +45,7 @@ final class Stage {
 
   Built extend(Offer offer) {
     Built built = chain.extend(offer);
-    probes.sometimes(built, BLOCKS_PER_PROBE);
+    probes.sometimes(built, BLOCKS_PER_PROBE + offer.size() / TRANSACTIONS_PER_RARER_PROBE);
     return built;
   }
 

@@ -40,11 +40,11 @@ final class Traffic {
   private final Noise noise;
   private final Weighted<Consumer<Offer>> edges;
 
-  Traffic(Chain chain, Cast cast, Dice dice) {
+  Traffic(Chain chain, Cast cast, double skew, Dice dice) {
     this.chain = chain;
     this.cast = cast;
     this.dice = dice;
-    TrafficMix.Shape shape = TrafficMix.Shape.of(cast.users.count(), 0);
+    TrafficMix.Shape shape = TrafficMix.Shape.of(cast.users.count(), 0).withSkew(skew);
     this.mix =
         new TrafficMix(cast.users, cast.seed(), chain.genesis().hash(), shape, dice.nextLong());
     this.pairs = new OddPairs(dice, Call.MAX_KEY_BYTES);

@@ -28,6 +28,10 @@ public final class TrafficMix {
     public static Shape of(int users, long fillers) {
       return new Shape(0, users, fillers, 0.9, 200);
     }
+
+    public Shape withSkew(double other) {
+      return new Shape(firstSender, senders, fillers, other, picksPerDrift);
+    }
   }
 
   /** A transaction before signing, and which user sends it. */
