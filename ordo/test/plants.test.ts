@@ -20,6 +20,11 @@ const CAUGHT_BY = {
   "failed-writes-kept": ["chains", "X4 every outcome"],
   "next-key-skip-free": ["hosts", "H3 next_key skips cleared keys"],
   "wrong-root@2": ["chains", "B2 rank 1"],
+  "threshold-low": ["finality", "F1: a set of 600"],
+  "tie-break": ["forks", "B6: number, then slot, then rank"],
+  "vote-target": ["finality", "F5: the vote stays on the estimate's chain"],
+  "no-cap-at-change": ["finality", "F3: the old set votes no further"],
+  "no-silence": ["restarts", "S2: a start 2,000 ms before genesis"],
 };
 
 for (const [name, [file, vector]] of Object.entries(CAUGHT_BY)) {

@@ -3,8 +3,12 @@
 import { calls } from "./calls.js";
 import { chains } from "./chains.js";
 import { encodings } from "./encodings.js";
+import { finality } from "./finality.js";
+import { forks } from "./forks.js";
 import { hosts } from "./hosts.js";
+import { messages } from "./messages.js";
 import { programs } from "./programs.js";
+import { restarts } from "./restarts.js";
 import { signatures } from "./signatures.js";
 import { proofs, tries } from "./tries.js";
 import { toLine, type Vector } from "./vector.js";
@@ -20,6 +24,10 @@ export const FILES: Record<string, () => Iterable<Vector>> = {
   hosts,
   chains,
   witnesses,
+  forks,
+  finality,
+  restarts,
+  messages,
 };
 
 export function contentOf(file: string): string {

@@ -1,0 +1,150 @@
+/** Wire messages that decode, and ones that do not (N2). */
+
+import { Story } from "./story.js";
+import { bytes, filled, H, join, range, uint, vec, type Part, type Vector } from "./vector.js";
+
+const story = new Story();
+const [block, child] = story.chain(story.genesis, 1, 2);
+const justification = story.justification(1, block, story.precommits([0, 1, 2], 1, block));
+const [{ heartbeat }] = story.beats([0], 5);
+const [hash, key, signature] = [H("hash"), H("key"), filled(64, 7)];
+const [id, shortId, transaction] = [uint(9, 4), filled(8, 1), bytes("transaction")];
+const many = (count: number, item: Part) => vec(range(count).map(() => item));
+
+const hello = (client: number, address: number, proofs = 1) =>
+  join(
+    0,
+    1,
+    hash,
+    bytes(filled(client, 97)),
+    bytes(filled(address, 97)),
+    many(proofs, [key, signature]),
+  );
+const status = (setId: number, round: number) =>
+  join(1, hash, uint(2, 4), hash, uint(1, 4), uint(setId, 8), uint(round, 8));
+const votes = (round: number, kind: number, signatures = 1) =>
+  join(
+    3,
+    uint(5, 8),
+    uint(round, 8),
+    kind,
+    hash,
+    uint(1, 4),
+    bytes(3),
+    bytes(signatures),
+    many(signatures, signature),
+  );
+const getBlocks = (from: Part, count: number, bodies = 1) =>
+  join(10, id, from, uint(count, 2), bodies);
+const getMissing = (...indices: number[]) =>
+  join(12, id, hash, vec(indices.map((i) => uint(i, 2))));
+const getState = (from: number, until: Part) =>
+  join(16, id, hash, bytes(filled(from)), until, uint(4096, 4));
+const peers = (count: number, address = 3) => join(9, many(count, [bytes(filled(address, 97)), 0]));
+const bare = join(block.bytes, uint(1, 8), block.hash, uint(1, 4), 0, 0);
+
+/** One of each tag. Each is also tried a byte short, and a byte long. */
+const TYPICAL: Record<string, Buffer> = {
+  Hello: hello(4, 9),
+  Status: status(5, 1),
+  Announce: join(
+    2,
+    block.bytes,
+    1,
+    vec([
+      [0, shortId],
+      [1, transaction],
+    ]),
+  ),
+  Votes: votes(1, 0),
+  Heartbeats: join(4, vec([heartbeat])),
+  HaveTransactions: join(5, vec([shortId])),
+  WantTransactions: join(6, vec([shortId])),
+  Transactions: join(7, vec([transaction, bytes()])),
+  GetPeers: join(8),
+  Peers: join(
+    9,
+    vec([
+      [bytes("[::1]:30333"), 1, key],
+      [bytes("host:1"), 0],
+    ]),
+  ),
+  GetBlocks: getBlocks([0, hash], 1),
+  Blocks: join(
+    11,
+    id,
+    vec([
+      [child.bytes, 0, 0],
+      [block.bytes, 1, vec([transaction]), 1, justification],
+    ]),
+  ),
+  GetMissing: getMissing(0, 1, 256),
+  Missing: join(13, id, vec([transaction])),
+  GetJustifications: join(14, id, uint(5, 8)),
+  Justifications: join(15, id, vec([[block.bytes, justification]])),
+  GetState: getState(0, 0),
+  State: join(17, id, vec([bytes(0)])),
+  GetWitness: join(18, id, hash),
+  Witness: join(
+    19,
+    id,
+    1,
+    story.genesis.bytes,
+    block.bytes,
+    child.bytes,
+    vec([]),
+    key,
+    vec([bytes(0)]),
+  ),
+};
+
+/** The last that decodes, and the first that does not. */
+const LIMITS: Record<string, [Buffer, Buffer]> = {
+  "Hello's client": [hello(64, 0, 0), hello(65, 0, 0)],
+  "Hello's address": [hello(0, 128), hello(0, 129)],
+  "Status's set id": [status(2 ** 49 - 1, 0), status(2 ** 49, 0)],
+  "Status's round": [status(0, 2 ** 48 - 1), status(0, 2 ** 48)],
+  "Announce's option": [join(2, block.bytes, 0), join(2, block.bytes, 2)],
+  "Announce's entry tag": [
+    join(2, block.bytes, 1, vec([[1, 0]])),
+    join(2, block.bytes, 1, vec([[2, 0]])),
+  ],
+  "Votes' round": [votes(1, 1, 0), votes(0, 1, 0)],
+  "Votes' kind": [votes(1, 2), votes(1, 3)],
+  "HaveTransactions' count": [join(5, many(4096, shortId)), join(5, many(4097, shortId))],
+  "WantTransactions' count": [join(6, many(4096, shortId)), join(6, many(4097, shortId))],
+  "Transactions' count": [join(7, many(4096, 0)), join(7, many(4097, 0))],
+  "Peers' count": [peers(128), peers(129)],
+  "Peers' address": [peers(1, 128), peers(1, 129)],
+  "GetBlocks' start tag": [getBlocks([1, id], 1), getBlocks([2, id], 1)],
+  "GetBlocks' least count": [getBlocks([1, id], 1, 0), getBlocks([1, id], 0, 0)],
+  "GetBlocks' greatest count": [getBlocks([0, hash], 256), getBlocks([0, hash], 257)],
+  "GetBlocks' bool": [getBlocks([0, hash], 2, 1), getBlocks([0, hash], 2, 2)],
+  "GetMissing's repeats": [getMissing(), getMissing(1, 1)],
+  "GetMissing's order": [getMissing(255, 256), getMissing(256, 255)],
+  "Justifications' count": [join(15, id, many(64, bare)), join(15, id, many(65, bare))],
+  "GetState's from": [getState(513, 0), getState(514, 0)],
+  "GetState's until": [getState(0, [1, bytes(filled(513))]), getState(0, [1, bytes(filled(514))])],
+  "a count's shortest form": [join(17, id, 0), join(17, id, 1, 0)],
+  "the tag": [join(19, id, 0), join(20, id, 0)],
+};
+
+function vector(name: string, bytes: Buffer, valid: boolean): Vector {
+  return {
+    name: `N2: ${name}`,
+    request: { op: "decode", type: "message", bytes },
+    expect: { valid },
+  };
+}
+
+export function* messages(): Iterable<Vector> {
+  for (const [name, message] of Object.entries(TYPICAL)) {
+    yield vector(name, message, true);
+    yield vector(`${name}, a byte short`, message.subarray(0, -1), false);
+    yield vector(`${name}, a byte long`, join(message, 0), false);
+  }
+  for (const [name, [within, beyond]] of Object.entries(LIMITS)) {
+    yield vector(`${name}, within the rule`, within, true);
+    yield vector(`${name}, beyond the rule`, beyond, false);
+  }
+}

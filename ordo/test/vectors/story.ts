@@ -1,0 +1,243 @@
+/**
+ * Writes a script (C5) step by step, with what each step must lead to. It runs no node: the story's
+ * author states every outcome. A step must sign nothing unless its outcome says otherwise.
+ */
+
+import { toHex } from "../../src/codec/scale.js";
+import { KeyPair } from "../../src/crypto.js";
+import { announcement, compact, FULL_PRESET, H, header, join, paramsItem } from "./vector.js";
+import { preDigest, range, seal, uint, vec, type Vector } from "./vector.js";
+
+export const SLOT = FULL_PRESET.slot_millis;
+export const T = SLOT / 6;
+export const [PREVOTE, PRECOMMIT, PROPOSAL] = [0, 1, 2];
+
+/** Members are numbered, and the first set is 0 to n-1. */
+const seedOf = (member: number) => H("member", uint(member, 2));
+const pairs: KeyPair[] = [];
+const pairOf = (member: number) => (pairs[member] ??= new KeyPair(seedOf(member)));
+const keyOf = (member: number) => Buffer.from(pairOf(member).key.slice(2), "hex");
+
+export const byKey = (members: number[]) => members.toSorted((a, b) => keyOf(a).compare(keyOf(b)));
+export const timeOf = (slot: number, millis = 0) =>
+  FULL_PRESET.genesis_millis + slot * SLOT + millis;
+
+export interface Named {
+  hash: Buffer;
+  number: number;
+}
+
+export interface Block extends Named {
+  bytes: Buffer;
+  root: Buffer;
+  /** Who authors its children. */
+  set: number[];
+}
+
+export const unknown = (label: string, number = 1): Named => ({ hash: H(label), number });
+
+type Signed = { vote: Buffer } | { heartbeat: Buffer } | { header: Buffer };
+
+export interface Outcome {
+  head?: Block;
+  finalized?: Block;
+  /** Counted from the first set. */
+  set?: number;
+  round?: number;
+  caught_up?: boolean;
+  diverged?: boolean;
+  voting?: number[];
+  signed?: Signed[];
+}
+
+export interface Log {
+  trusted?: boolean;
+  lastSlot?: number;
+  floor?: number;
+  votes?: [kind: number, round: number, target: Named][];
+}
+
+interface Opening {
+  own?: number[];
+  /** By default early enough for every key to vote at once (S2). */
+  now?: number;
+  /** For every own key. By default trusted, and with its slots used up, so that it never authors. */
+  log?: Log | null;
+  autoResume?: boolean;
+}
+
+interface Oddities {
+  rank?: number;
+  announce?: number[];
+  /** Makes another block for the same place. */
+  salt?: string;
+  author?: number;
+  number?: number;
+}
+
+export class Story {
+  readonly genesis: Block;
+  private readonly firstSetId: number;
+  private opening: Opening = {};
+  private readonly steps: object[] = [];
+  private readonly states: object[] = [{ signed: [] }];
+
+  constructor(size = 4) {
+    const [set, root] = [range(size), H("state")];
+    const items = [paramsItem(FULL_PRESET), announcement(set.map(keyOf))];
+    const bytes = header(Buffer.alloc(32), 0, root, [], items);
+    this.genesis = { hash: H(bytes), number: 0, bytes, root, set };
+    this.firstSetId = this.genesis.hash.readUIntLE(0, 6);
+  }
+
+  /** B2 */
+  author(slot: number, rank = 0, set = this.genesis.set): number {
+    const left = [...set];
+    const drawn = range(rank + 1).map((r) => {
+      const x = H(this.genesis.hash, uint(slot, 8), r).readBigUInt64LE();
+      return left.splice(Number(x % BigInt(left.length)), 1)[0];
+    });
+    return drawn[rank];
+  }
+
+  /** With no oddities, this is the block that a scripted node would author. */
+  child(parent: Block, slot: number, odd: Oddities = {}): Block {
+    const { rank = 0, number = parent.number + 1, announce } = odd;
+    const root = odd.salt ? H(odd.salt) : parent.root;
+    const items = [preDigest(slot, rank), ...(announce ? [announcement(announce.map(keyOf))] : [])];
+    const message = join("tessera/seal", H(header(parent.hash, number, root, [], items)));
+    const signature = pairOf(odd.author ?? this.author(slot, rank, parent.set)).sign(message);
+    const bytes = header(parent.hash, number, root, [], [...items, seal(signature)]);
+    return { hash: H(bytes), number, bytes, root, set: announce ?? parent.set };
+  }
+
+  /** One block in each slot from `slot` on. */
+  chain(parent: Block, slot: number, length: number, odd: Oddities = {}): Block[] {
+    return range(length).map((index) => (parent = this.child(parent, slot + index, odd)));
+  }
+
+  cast(kind: number, members: number[], round: number, target: Named, set = 0) {
+    const position = join(uint(round, 8), uint(this.firstSetId + set, 8));
+    const message = join(kind, target.hash, uint(target.number, 4), position);
+    return members.map((it) => ({ vote: join(message, keyOf(it), pairOf(it).sign(message)) }));
+  }
+
+  prevotes(members: number[], round: number, target: Named, set = 0) {
+    return this.cast(PREVOTE, members, round, target, set);
+  }
+
+  precommits(members: number[], round: number, target: Named, set = 0) {
+    return this.cast(PRECOMMIT, members, round, target, set);
+  }
+
+  /** Both votes of a round. */
+  both(...args: Parameters<Story["prevotes"]>) {
+    return [...this.prevotes(...args), ...this.precommits(...args)];
+  }
+
+  beats(members: number[], slot: number, round = 1, set = 0, genesis = this.genesis.hash) {
+    const fields = join(uint(this.firstSetId + set, 8), uint(round, 8), uint(slot, 8));
+    const message = join("tessera/beat", genesis, fields);
+    return members.map((it) => ({ heartbeat: join(fields, keyOf(it), pairOf(it).sign(message)) }));
+  }
+
+  justification(round: number, target: Named, votes: { vote: Buffer }[], ancestry: Block[] = []) {
+    const precommits = votes.map(({ vote }) => {
+      return join(vote.subarray(1, 37), vote.subarray(85), vote.subarray(53, 85));
+    });
+    const headers = join(compact(ancestry.length), ...ancestry.map(({ bytes }) => bytes));
+    return join(uint(round, 8), target.hash, uint(target.number, 4), vec(precommits), headers);
+  }
+
+  start(opening: Opening, outcome: Outcome = {}): this {
+    this.opening = opening;
+    this.states[0] = this.state(outcome);
+    return this;
+  }
+
+  tick(slot: number, millis = 0, outcome?: Outcome): this {
+    return this.step({ tick: timeOf(slot, millis) }, outcome);
+  }
+
+  give(block: Block, status: string, outcome?: Outcome): this {
+    return this.step({ block: block.bytes, status }, outcome);
+  }
+
+  /** Gives blocks that lead to nothing being signed. */
+  valid(...blocks: Block[]): this {
+    for (const block of blocks) this.give(block, "valid");
+    return this;
+  }
+
+  votes(votes: { vote: Buffer }[], outcome?: Outcome): this {
+    return this.step({ votes: votes.map(({ vote }) => vote) }, outcome);
+  }
+
+  heartbeats(beats: { heartbeat: Buffer }[], outcome?: Outcome): this {
+    return this.step({ heartbeats: beats.map(({ heartbeat }) => heartbeat) }, outcome);
+  }
+
+  justify(justification: Buffer, outcome?: Outcome): this {
+    return this.step({ justification }, outcome);
+  }
+
+  /** Gives a plain justification by members 1 to 3. */
+  finalize(block: Block, round: number, outcome?: Outcome): this {
+    const precommits = this.precommits([1, 2, 3], round, block);
+    return this.justify(this.justification(round, block, precommits), outcome);
+  }
+
+  restart(now: number, disk: { chain?: "empty"; log?: Log | null }, outcome?: Outcome): this {
+    const logs = disk.log === undefined ? undefined : this.logs(disk.log);
+    return this.step({ restart: now, chain: disk.chain, logs }, outcome);
+  }
+
+  step(step: object, outcome: Outcome = {}): this {
+    this.steps.push(step);
+    this.states.push(this.state(outcome));
+    return this;
+  }
+
+  private state({ head, finalized, set, voting, signed = [], ...rest }: Outcome) {
+    return {
+      head: head?.hash,
+      finalized: finalized?.hash,
+      set: set === undefined ? undefined : this.firstSetId + set,
+      voting: voting && byKey(voting).map(keyOf),
+      ...rest,
+      signed,
+    };
+  }
+
+  private logs(log: Log | null) {
+    if (!log) return [];
+    const set = this.firstSetId;
+    return (this.opening.own ?? []).map((member) => ({
+      key: keyOf(member),
+      trusted: log.trusted ?? true,
+      retired: false,
+      last_slot: log.lastSlot ?? 1_000_000,
+      floor: log.floor ? { set, round: log.floor } : { set: 0, round: 0 },
+      votes: (log.votes ?? []).map(([kind, round, { hash, number }]) => {
+        return { set, round, kind, hash: toHex(hash), number };
+      }),
+    }));
+  }
+
+  told(name: string): Vector {
+    const { own = [], now = timeOf(0, -2001), log = {}, autoResume } = this.opening;
+    const node = { seeds: own.map(seedOf), logs: this.logs(log), auto_resume: autoResume, now };
+    const request = { op: "script", genesis: this.genesis.bytes, ...node, steps: this.steps };
+    return { name, request, expect: { states: this.states } };
+  }
+}
+
+/** Each story gets a fresh set of four, its genesis, and blocks in slots 1 to 3 on top of that. */
+export type Stories = Record<string, (s: Story, genesis: Block, ...chain: Block[]) => Story>;
+
+export function* tell(stories: Stories): Iterable<Vector> {
+  for (const [name, write] of Object.entries(stories)) {
+    const s = new Story();
+    yield write(s, s.genesis, ...s.chain(s.genesis, 1, 3)).told(name);
+  }
+}
