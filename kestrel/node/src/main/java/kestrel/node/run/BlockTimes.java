@@ -34,6 +34,16 @@ final class BlockTimes {
     }
   }
 
+  /** Null for a block that this node built, or has forgotten. */
+  synchronized @Nullable Long importMillis(Hash block) {
+    Map<Moment, Long> known = byBlock.getOrDefault(block, Map.of());
+    Long received = known.get(Moment.RECEIVED);
+    Long imported = known.get(Moment.IMPORTED);
+    return received == null || imported == null || known.containsKey(Moment.BUILT)
+        ? null
+        : imported - received;
+  }
+
   synchronized Map<String, @Nullable Long> of(Hash block) {
     Map<Moment, Long> known = byBlock.getOrDefault(block, Map.of());
     Map<String, @Nullable Long> fields = new LinkedHashMap<>();

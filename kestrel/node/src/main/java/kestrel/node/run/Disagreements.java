@@ -39,8 +39,9 @@ final class Disagreements {
     return block != null && block.number() > chain.store().finalized().number();
   }
 
-  @Nullable Divergence divergence() {
-    return divergence;
+  Divergence.@Nullable Summary summary() {
+    Divergence found = divergence;
+    return found == null ? null : found.summary();
   }
 
   void raise(Effect.Alarm alarm) {

@@ -19,6 +19,19 @@ record Divergence(
     long setId)
     implements Encodable {
 
+  /** R1's form. */
+  record Summary(
+      String hash, long number, String rule, String headerRoot, @Nullable String computedRoot) {}
+
+  Summary summary() {
+    return new Summary(
+        rejected.hash().toString(),
+        rejected.number(),
+        rule,
+        rejected.stateRoot().toString(),
+        computedRoot == null ? null : computedRoot.toString());
+  }
+
   static Divergence decode(byte[] bytes) {
     return Reader.decode(
         bytes,

@@ -11,7 +11,8 @@ record Effects(
     Writes writes,
     PoolGossip transactions,
     Disagreements disagreements,
-    Publisher publisher) {
+    Publisher publisher,
+    Overviews overviews) {
 
   void carryOut(Effect effect) {
     switch (effect) {
@@ -39,5 +40,6 @@ record Effects(
       links.handled(received);
     }
     publisher.publish(engine.consensus());
+    overviews.count(event, engine.consensus());
   }
 }

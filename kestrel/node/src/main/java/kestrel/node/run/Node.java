@@ -13,11 +13,15 @@ import kestrel.consensus.Engine;
 import kestrel.consensus.SavedRounds;
 import kestrel.consensus.Start;
 import kestrel.consensus.net.NetworkSettings;
+import kestrel.execution.pool.Pool;
 import kestrel.network.Identity;
+import kestrel.network.Traffic;
 import kestrel.network.Transport;
 import kestrel.node.Main;
 import kestrel.node.ValidatorKeys;
 import kestrel.node.config.Config;
+import kestrel.node.monitor.Activity;
+import kestrel.node.monitor.MonitorServer;
 import kestrel.rpc.ChainApi;
 import kestrel.rpc.ChainView;
 import kestrel.rpc.Standing;
@@ -83,41 +87,52 @@ public final class Node {
     listeners.push(loop::stop);
 
     PoolGossip transactions = new PoolGossip(chain, config, workers, loop::post);
-    PoolFollower follower = new PoolFollower(chain, transactions.pool());
+    Pool pool = transactions.pool();
+    PoolFollower follower = new PoolFollower(chain, pool);
     Writes writes = new Writes(chain, signer, follower, clock, workers.pool("disk", 1), loop::post);
 
     Header finalized = chain.store().finalized();
+    boolean caughtUp = engine.consensus().isCaughtUp();
     ChainView view =
-        new ChainView(
-            chain.store(),
-            new Standing(finalized, finalized, engine.consensus().isCaughtUp(), diverged));
-    OperatorMethods operator = new OperatorMethods(loop, writes, disagreements, chain.times());
-    ChainApi api =
-        new ChainApi(view, chain.importer(), transactions.pool(), Main.VERSION, operator::peers);
+        new ChainView(chain.store(), new Standing(finalized, finalized, caughtUp, diverged));
+    Overviews overviews =
+        new Overviews(config.name(), chain, loop, pool, disagreements, clock, new Activity());
+    OperatorMethods operator =
+        new OperatorMethods(loop, writes, disagreements, chain.times(), overviews);
+    ChainApi api = new ChainApi(view, chain.importer(), pool, Main.VERSION, operator::peers);
     operator.addTo(api.methods());
 
     Executor consensusThread = workers.pool("consensus", 1);
+    Traffic traffic = new Traffic();
     if (diverged) {
       consensusThread.execute(loop::idle);
     } else {
+      Links links = openLinks(chain, identity, loop);
+      BlockWork blocks = new BlockWork(chain, pool, clock, workers, loop::post);
+      Publisher publisher = publisher(view, follower, api);
       Effects effects =
-          new Effects(
-              openLinks(chain, identity, loop),
-              new BlockWork(chain, transactions.pool(), clock, workers, loop::post),
-              writes,
-              transactions,
-              disagreements,
-              publisher(view, follower, api));
+          new Effects(links, blocks, writes, transactions, disagreements, publisher, overviews);
       consensusThread.execute(() -> loop.run(effects));
+      traffic = links.transport().traffic();
     }
+    listeners.push(
+        new MonitorServer(config.http(), overviews::take, overviews.activity(), traffic));
     listeners.push(new RpcServer(config.rpc(), api.methods(), sharedPool("rpc")));
+    logStart(finalized, signer);
+  }
+
+  private void logStart(Header finalized, Signer signer) {
     log.info(
-        "Kestrel {} ({}) starts at {} with {} keys; RPC at {}",
+        "Kestrel {} starts as {} at {}, with {} validator keys",
         Main.VERSION,
         config.name(),
         finalized,
-        signer.logs().size(),
-        config.rpc());
+        signer.logs().size());
+    log.info(
+        "Peers: {}  RPC: ws://{}  Status: http://{}",
+        config.network().listen(),
+        config.rpc(),
+        config.http());
   }
 
   private Engine restoreEngine(Store store, Signer signer, Identity identity, long startedMillis)

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The {@code tessera_} methods of R1, which are about this node rather than the chain. */
-record OperatorMethods(Loop loop, Writes writes, Disagreements disagreements, BlockTimes times) {
+record OperatorMethods(
+    Loop loop, Writes writes, Disagreements disagreements, BlockTimes times, Overviews overviews) {
   record Status(
       String client,
       boolean caughtUp,
@@ -19,7 +20,7 @@ record OperatorMethods(Loop loop, Writes writes, Disagreements disagreements, Bl
       long round,
       int peers,
       boolean alarm,
-      @Nullable Diverged divergence,
+      Divergence.@Nullable Summary divergence,
       List<OwnKey> keys) {}
 
   record Summary(String hash, long number, String stateRoot) {
@@ -30,11 +31,9 @@ record OperatorMethods(Loop loop, Writes writes, Disagreements disagreements, Bl
 
   record OwnKey(String key, boolean voting, boolean trusted) {}
 
-  record Diverged(
-      String hash, long number, String rule, String headerRoot, @Nullable String computedRoot) {}
-
   void addTo(Methods methods) {
     methods.add("tessera_status", _ -> status());
+    methods.add("tessera_finality", _ -> overviews.finality());
     methods.add(
         "tessera_signingHistory", _ -> JsonMapper.shared().readTree(writes.history().toJson()));
     methods.add("tessera_blockTimes", arguments -> times.of(arguments.parsed(0, Hash::fromHex)));
@@ -46,7 +45,7 @@ record OperatorMethods(Loop loop, Writes writes, Disagreements disagreements, Bl
 
   private Status status() {
     ConsensusStatus now = loop.ask(engine -> engine.consensus().status());
-    Diverged divergence = divergence();
+    Divergence.Summary divergence = disagreements.summary();
     return new Status(
         "kestrel",
         now.caughtUp(),
@@ -59,18 +58,10 @@ record OperatorMethods(Loop loop, Writes writes, Disagreements disagreements, Bl
         divergence,
         now.keys().stream()
             .map(key ->
-                new OwnKey(key.key().toString(), key.voting() && now.signing(), key.trusted()))
+                new OwnKey(
+                    key.key().toString(),
+                    key.voting() && now.signing() && divergence == null,
+                    key.trusted()))
             .toList());
-  }
-
-  private @Nullable Diverged divergence() {
-    Divergence found = disagreements.divergence();
-    if (found == null) {
-      return null;
-    }
-    Summary block = new Summary(found.rejected());
-    String computedRoot = found.computedRoot() == null ? null : found.computedRoot().toString();
-    return new Diverged(
-        block.hash(), block.number(), found.rule(), block.stateRoot(), computedRoot);
   }
 }

@@ -1,0 +1,100 @@
+package kestrel.node.monitor;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import kestrel.codec.Vote;
+import kestrel.codec.VoteKind;
+import kestrel.consensus.Signatures;
+import org.jspecify.annotations.Nullable;
+
+/** Counts what the node has done since it started. */
+public final class Activity {
+  /** A finalized block: from its arrival to its root, and from its slot's start to finality. */
+  public record Timing(long number, @Nullable Long importMillis, long finalityMillis) {}
+
+  private static final int RECENT_BLOCKS = 60;
+
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final Deque<Timing> recent = new ArrayDeque<>();
+
+  private final Histogram importSeconds =
+      histogram("import", "From a block's arrival to its verified root.", 0.005);
+  private final Histogram finalitySeconds =
+      histogram("finality", "From the start of a block's slot to its finality here.", 0.125);
+  private final Counter executed = counter("blocks_executed", "Blocks executed.", "verdict");
+  private final Counter authored = counter("blocks_authored", "Blocks sealed by this node.");
+  private final Counter votes = counter("votes_cast", "Votes signed by this node.", "kind");
+  private final Counter checked =
+      counter("signatures_checked", "Peers' consensus signatures that were found good.");
+
+  public Activity() {
+    // A series that appears only with its first increase hides that increase from rate().
+    executed.initLabelValues("valid");
+    executed.initLabelValues("rejected");
+    for (VoteKind kind : VoteKind.values()) {
+      votes.initLabelValues(label(kind));
+    }
+  }
+
+  public void executed(boolean valid, @Nullable Long importMillis) {
+    executed.labelValues(valid ? "valid" : "rejected").inc();
+    if (importMillis != null) {
+      importSeconds.observe(importMillis / 1e3);
+    }
+  }
+
+  public void signed(Signatures signatures) {
+    authored.inc(signatures.sealed().size());
+    for (Vote vote : signatures.cast()) {
+      votes.labelValues(label(vote.ballot().kind())).inc();
+    }
+  }
+
+  public void checked(int signatures) {
+    checked.inc(signatures);
+  }
+
+  public synchronized void finalized(Timing timing) {
+    finalitySeconds.observe(timing.finalityMillis() / 1e3);
+    recent.addLast(timing);
+    if (recent.size() > RECENT_BLOCKS) {
+      recent.removeFirst();
+    }
+  }
+
+  public synchronized List<Timing> recent() {
+    return List.copyOf(recent);
+  }
+
+  PrometheusRegistry registry() {
+    return registry;
+  }
+
+  private static String label(VoteKind kind) {
+    return kind.name().toLowerCase(Locale.ROOT);
+  }
+
+  private Counter counter(String name, String help, String... labels) {
+    return Counter.builder()
+        .name("kestrel_" + name + "_total")
+        .help(help)
+        .labelNames(labels)
+        .withoutExemplars()
+        .register(registry);
+  }
+
+  private Histogram histogram(String name, String help, double firstBound) {
+    return Histogram.builder()
+        .name("kestrel_" + name + "_seconds")
+        .help(help)
+        .classicOnly()
+        .classicExponentialUpperBounds(firstBound, Math.sqrt(2), 20)
+        .withoutExemplars()
+        .register(registry);
+  }
+}

@@ -1,0 +1,31 @@
+package kestrel.node.monitor;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** The worst thing that is true of a node, worst first. */
+public enum Condition {
+  DIVERGED(false),
+  NOT_SIGNING(false),
+  CATCHING_UP(false),
+  ALARM(true),
+  STALLED(true),
+  HEALTHY(true);
+
+  private final boolean ready;
+
+  Condition(boolean ready) {
+    this.ready = ready;
+  }
+
+  /** A stall is the network's trouble, and restarting a node for it would only make that worse. */
+  public boolean isReady() {
+    return ready;
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

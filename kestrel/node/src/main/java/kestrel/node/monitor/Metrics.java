@@ -1,0 +1,130 @@
+package kestrel.node.monitor;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import kestrel.codec.wire.Tag;
+import kestrel.network.Traffic;
+
+/** Writes Prometheus' text format: the counts of {@link Activity}, and gauges from an overview. */
+final class Metrics {
+  private final Activity activity;
+  private final Traffic traffic;
+  private final PrometheusRegistry process = new PrometheusRegistry();
+
+  Metrics(Activity activity, Traffic traffic) {
+    this.activity = activity;
+    this.traffic = traffic;
+    ProcessMetrics.builder().register(process);
+    JvmMemoryMetrics.builder().register(process);
+    JvmGarbageCollectorMetrics.builder().register(process);
+  }
+
+  byte[] scrape(Overview now) throws IOException {
+    List<MetricSnapshot> all = new ArrayList<>(gauges(now));
+    all.add(bytes("sent", traffic::sentBytes));
+    all.add(bytes("received", traffic::receivedBytes));
+    activity.registry().scrape().forEach(all::add);
+    process.scrape().forEach(all::add);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    PrometheusTextFormatWriter.create().write(out, new MetricSnapshots(all));
+    return out.toByteArray();
+  }
+
+  private static List<MetricSnapshot> gauges(Overview now) {
+    Finality finality = now.finality();
+    return List.of(
+        gauge("head_number", "The best valid block.", finality.head().number()),
+        gauge("finalized_number", "The last finalized block.", finality.finalized().number()),
+        gauge(
+            "finality_lag_slots",
+            "Slots since that of the finalized block.",
+            now.slot() - finality.finalized().slot()),
+        gauge("round", "The voting round.", finality.round()),
+        gauge("validators", "Members of the current set.", finality.members()),
+        gauge("threshold_votes", "Votes that make a quorum.", finality.threshold()),
+        gauge("forks", "Tips of unfinalized chains.", finality.forks().size()),
+        gauge("pooled_transactions", "Transactions in the pool.", now.pooled()),
+        gauge("member_peers", "Peers that are validators.", now.memberPeers()),
+        gauge("peers", "Connected peers.", "client", now.peersByClient()),
+        gauge("round_votes", "Members who have voted in this round.", "kind", voters(finality)),
+        gauge("keys", "This node's validator keys.", "state", keys(now)),
+        gauge(
+            "condition",
+            "1 for the worst thing that is true of the node.",
+            "condition",
+            conditions(now)));
+  }
+
+  private static Map<String, Long> voters(Finality finality) {
+    return finality.tallies().stream()
+        .collect(
+            Collectors.toMap(
+                Finality.Tally::kind, tally -> (long) finality.members() - tally.missing().size()));
+  }
+
+  private static Map<String, Long> keys(Overview now) {
+    return Map.of(
+        "voting", count(now, duty -> duty.member() && duty.voting()),
+        "silent", count(now, duty -> duty.member() && !duty.voting()),
+        "unelected", count(now, duty -> !duty.member()));
+  }
+
+  private static long count(Overview now, Predicate<Overview.Duty> test) {
+    return now.duties().stream().filter(test).count();
+  }
+
+  private static Map<String, Long> conditions(Overview now) {
+    return Arrays.stream(Condition.values())
+        .collect(Collectors.toMap(Condition::toString, each -> each == now.condition() ? 1L : 0L));
+  }
+
+  private static MetricSnapshot gauge(String name, String help, long value) {
+    var point = GaugeSnapshot.GaugeDataPointSnapshot.builder().value((double) value).build();
+    return GaugeSnapshot.builder().name("kestrel_" + name).help(help).dataPoint(point).build();
+  }
+
+  private static MetricSnapshot gauge(
+      String name, String help, String label, Map<String, Long> values) {
+    var gauge = GaugeSnapshot.builder().name("kestrel_" + name).help(help);
+    values.forEach((key, value) ->
+        gauge.dataPoint(
+            GaugeSnapshot.GaugeDataPointSnapshot.builder()
+                .labels(Labels.of(label, key))
+                .value(value.doubleValue())
+                .build()));
+    return gauge.build();
+  }
+
+  private static MetricSnapshot bytes(String direction, ToLongFunction<Tag> total) {
+    var counter =
+        CounterSnapshot.builder()
+            .name("kestrel_" + direction + "_bytes")
+            .help("Bytes of messages " + direction + ", before framing and TLS.");
+    for (Tag tag : Tag.values()) {
+      counter.dataPoint(
+          CounterSnapshot.CounterDataPointSnapshot.builder()
+              .labels(Labels.of("message", tag.name().toLowerCase(Locale.ROOT)))
+              .value((double) total.applyAsLong(tag))
+              .build());
+    }
+    return counter.build();
+  }
+}

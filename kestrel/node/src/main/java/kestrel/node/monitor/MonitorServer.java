@@ -1,0 +1,101 @@
+package kestrel.node.monitor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import kestrel.codec.wire.Address;
+import kestrel.network.Traffic;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Serves {@code /}, {@code /status.json}, {@code /metrics} and {@code /health}. It changes nothing.
+ */
+public final class MonitorServer implements AutoCloseable {
+  private static final String JSON = "application/json";
+
+  static {
+    // The JDK's server takes its bounds only from properties.
+    System.setProperty("jdk.httpserver.maxConnections", "64");
+    System.setProperty("sun.net.httpserver.maxReqTime", "10");
+    System.setProperty("sun.net.httpserver.maxRspTime", "30");
+  }
+
+  private record Answer(int status, String type, byte[] body) {}
+
+  private final HttpServer server;
+  private final Supplier<Overview> overview;
+  private final Metrics metrics;
+
+  public MonitorServer(
+      Address address, Supplier<Overview> overview, Activity activity, Traffic traffic)
+      throws IOException {
+    this.overview = overview;
+    this.metrics = new Metrics(activity, traffic);
+    try {
+      server = HttpServer.create(new InetSocketAddress(address.host(), address.port()), 0);
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot serve the status page on " + address + ": " + e.getMessage(), e);
+    }
+    server.createContext("/", this::serve);
+    server.setExecutor(Thread::startVirtualThread);
+    server.start();
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+
+  private void serve(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      Answer answer = answer(exchange.getRequestURI().getPath());
+      boolean headOnly = exchange.getRequestMethod().equals("HEAD");
+      exchange.getResponseHeaders().set("Content-Type", answer.type());
+      exchange.getResponseHeaders().set("Cache-Control", "no-store");
+      exchange.sendResponseHeaders(answer.status(), headOnly ? -1 : answer.body().length);
+      if (!headOnly) {
+        exchange.getResponseBody().write(answer.body());
+      }
+    }
+  }
+
+  private Answer answer(String path) throws IOException {
+    return switch (path) {
+      case "/" -> asset("status.html", "text/html");
+      case "/status.css" -> asset("status.css", "text/css");
+      case "/status.js" -> asset("status.js", "text/javascript");
+      case "/status.json" ->
+          new Answer(200, JSON, JsonMapper.shared().writeValueAsBytes(overview.get()));
+      case "/metrics" ->
+          new Answer(200, PrometheusTextFormatWriter.CONTENT_TYPE, metrics.scrape(overview.get()));
+      case "/health" -> health(overview.get());
+      default -> new Answer(404, "text/plain", "Try /, /metrics or /health.\n".getBytes(UTF_8));
+    };
+  }
+
+  private static Answer health(Overview now) {
+    Map<String, @Nullable Object> body = new LinkedHashMap<>();
+    body.put("ready", now.condition().isReady());
+    body.put("condition", now.condition());
+    body.put("divergence", now.divergence());
+    return new Answer(
+        now.condition().isReady() ? 200 : 503, JSON, JsonMapper.shared().writeValueAsBytes(body));
+  }
+
+  private static Answer asset(String name, String type) throws IOException {
+    try (InputStream in = requireNonNull(MonitorServer.class.getResourceAsStream(name))) {
+      return new Answer(200, type + "; charset=utf-8", in.readAllBytes());
+    }
+  }
+}

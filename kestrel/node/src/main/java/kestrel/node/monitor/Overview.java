@@ -1,0 +1,26 @@
+package kestrel.node.monitor;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A node at one moment, in the form that the status page reads. */
+public record Overview(
+    String name,
+    String version,
+    Condition condition,
+    long slot,
+    long slotMillis,
+    Finality finality,
+    List<Duty> duties,
+    Map<String, Long> peersByClient,
+    long memberPeers,
+    long bestPeerNumber,
+    int pooled,
+    List<Activity.Timing> recent,
+    @Nullable Object divergence) {
+
+  /** One of this node's keys. {@code nextSlot} is its next turn at rank 0, if that is soon. */
+  public record Duty(
+      String key, boolean member, boolean trusted, boolean voting, @Nullable Long nextSlot) {}
+}

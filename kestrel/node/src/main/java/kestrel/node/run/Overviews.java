@@ -1,0 +1,136 @@
+package kestrel.node.run;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import kestrel.codec.Header;
+import kestrel.codec.Params;
+import kestrel.codec.Schedule;
+import kestrel.consensus.Consensus;
+import kestrel.consensus.ConsensusStatus;
+import kestrel.consensus.Engine;
+import kestrel.consensus.Event;
+import kestrel.consensus.net.PeerSummary;
+import kestrel.crypto.Key;
+import kestrel.execution.pool.Pool;
+import kestrel.node.Main;
+import kestrel.node.monitor.Activity;
+import kestrel.node.monitor.Condition;
+import kestrel.node.monitor.Finality;
+import kestrel.node.monitor.Overview;
+
+/** Gathers what the monitor shows: counts as events pass, and the rest when it is asked for. */
+record Overviews(
+    String name,
+    Chain chain,
+    Loop loop,
+    Pool pool,
+    Disagreements disagreements,
+    Clock clock,
+    Activity activity) {
+
+  /** When members begin to send heartbeats (S7). */
+  private static final int STALL_SLOTS = 5;
+
+  private static final int SLOTS_LOOKED_AHEAD = 1_000;
+
+  private record Reading(ConsensusStatus status, List<Header> headers, List<PeerSummary> peers) {
+    Reading(Engine engine) {
+      this(engine.consensus().status(), engine.consensus().liveAndDeadHeaders(), engine.peers());
+    }
+  }
+
+  /** Call on the consensus thread, after the engine has handled the event. */
+  void count(Event event, Consensus consensus) {
+    switch (event) {
+      case Event.Executed(var block, boolean valid) ->
+          activity.executed(valid, chain.times().importMillis(block));
+      case Event.Signed signed -> activity.signed(signed.signatures());
+      case Event.Checked checked -> activity.checked(checked.good());
+      case Event.Finalized _ when consensus.isCaughtUp() -> {
+        Header block = consensus.checkpoint().header();
+        long sinceSlotMillis = clock.nowMillis() - params().slotStartMillis(block.slot());
+        activity.finalized(
+            new Activity.Timing(
+                block.number(), chain.times().importMillis(block.hash()), sinceSlotMillis));
+      }
+      default -> {}
+    }
+  }
+
+  Finality finality() {
+    Reading now = loop.ask(Reading::new);
+    return Finality.of(now.status(), now.headers());
+  }
+
+  Overview take() {
+    Reading now = loop.ask(Reading::new);
+    long slot = Math.max(0, params().slotAt(clock.nowMillis()));
+    List<PeerSummary> peers = now.peers();
+    return new Overview(
+        name,
+        Main.VERSION,
+        condition(now.status(), slot),
+        slot,
+        params().slotMillis(),
+        Finality.of(now.status(), now.headers()),
+        duties(now.status(), slot),
+        peers.stream().collect(groupingBy(Overviews::clientOf, TreeMap::new, counting())),
+        peers.stream().filter(PeerSummary::member).count(),
+        peers.stream().mapToLong(peer -> peer.status().head().number()).max().orElse(0),
+        pool.size(),
+        activity.recent(),
+        disagreements.summary());
+  }
+
+  private Condition condition(ConsensusStatus status, long slot) {
+    if (status.diverged() || disagreements.summary() != null) {
+      return Condition.DIVERGED;
+    }
+    if (!status.signing()) {
+      return Condition.NOT_SIGNING;
+    }
+    if (!status.caughtUp()) {
+      return Condition.CATCHING_UP;
+    }
+    if (disagreements.isAlarmed()) {
+      return Condition.ALARM;
+    }
+    return slot - status.finalized().header().slot() >= STALL_SLOTS
+        ? Condition.STALLED
+        : Condition.HEALTHY;
+  }
+
+  private List<Overview.Duty> duties(ConsensusStatus status, long slot) {
+    Map<Key, Long> nextSlots = new HashMap<>();
+    for (long ahead = 1; ahead <= SLOTS_LOOKED_AHEAD && !status.keys().isEmpty(); ahead++) {
+      List<Key> authors =
+          Schedule.authors(chain.store().genesis(), status.finalized().set(), slot + ahead);
+      nextSlots.putIfAbsent(authors.getFirst(), slot + ahead);
+    }
+    boolean signing = status.signing() && disagreements.summary() == null;
+    return status.keys().stream()
+        .map(key ->
+            new Overview.Duty(
+                key.key().toString(),
+                key.member(),
+                key.trusted(),
+                key.voting() && signing,
+                nextSlots.get(key.key())))
+        .toList();
+  }
+
+  /** Peers choose their own names, which must not become metric labels without bound. */
+  private static String clientOf(PeerSummary peer) {
+    String client = peer.client().split("/", -1)[0];
+    return client.equals("kestrel") || client.equals("ordo") ? client : "other";
+  }
+
+  private Params params() {
+    return chain.store().genesis().params();
+  }
+}

@@ -1,0 +1,208 @@
+// Draws status.json once a second. Everything is set as text, so nothing from the network is markup.
+
+const WIDTH = 480;
+const SVG_TAGS = new Set(["svg", "g", "rect", "circle", "path", "text"]);
+
+const CONDITIONS = {
+  healthy: () => ["Healthy.", "Caught up, and finality is advancing."],
+  catching_up: (now) => [
+    "Catching up.",
+    `At block ${now.finality.head.number}; the best peer claims ${now.bestPeerNumber}. It will answer clients once a block from after its start is final.`,
+  ],
+  stalled: (now) => [
+    "Finality is stalled.",
+    `No block has been finalized for ${now.slot - now.finality.finalized.slot} slots. The votes below show who is missing.`,
+  ],
+  alarm: () => [
+    "Alarm.",
+    "Over a third of the validators vote for a block that this node rejects. One client has a bug.",
+  ],
+  not_signing: () => [
+    "Not signing.",
+    "A write to the signing log failed. Repair the disk, then restart the node.",
+  ],
+  diverged: ({ divergence }) => [
+    "Diverged.",
+    divergence ? describeDivergence(divergence) : "Writing the report.",
+  ],
+};
+
+function describeDivergence({ number, rule, headerRoot, computedRoot, report }) {
+  const computed = computedRoot ? `; this node computed ${brief(computedRoot)}` : "";
+  const next = report ? ` Run: kestrel explain ${report}` : "";
+  return `A quorum finalized block ${number} with root ${brief(headerRoot)}${computed} (rule ${rule}). It imports and signs nothing more.${next}`;
+}
+
+function make(tag, attributes, ...children) {
+  const element = SVG_TAGS.has(tag)
+    ? document.createElementNS("http://www.w3.org/2000/svg", tag)
+    : document.createElement(tag);
+  for (const [name, value] of Object.entries(attributes)) {
+    element.setAttribute(name, value);
+  }
+  element.append(...children);
+  return element;
+}
+
+const fill = (id, ...children) => document.getElementById(id).replaceChildren(...children);
+const brief = (hex) => hex.slice(0, 10);
+const faint = (text) => make("p", { class: "faint" }, text);
+const chart = (height, ...shapes) => make("svg", { viewBox: `0 0 ${WIDTH} ${height}` }, ...shapes);
+const duration = (millis) => (millis < 1000 ? `${millis} ms` : `${(millis / 1000).toFixed(2)} s`);
+
+function table(headings, rows) {
+  const row = (tag, cells) => make("tr", {}, ...cells.map((cell) => make(tag, {}, cell)));
+  return make("table", {}, row("th", headings), ...rows.map((cells) => row("td", cells)));
+}
+
+function showCondition(name, [title, detail]) {
+  document.getElementById("condition").className = name;
+  fill("condition", make("p", {}, make("strong", {}, title), " ", detail));
+}
+
+function figures({ finality, slot, pooled }) {
+  const all = {
+    Head: finality.head.number,
+    Finalized: finality.finalized.number,
+    Slot: slot,
+    Validators: finality.members,
+    Pooled: pooled,
+  };
+  return Object.entries(all).map(([name, value]) =>
+    make("div", {}, make("dt", {}, name), make("dd", {}, value.toLocaleString("en"))),
+  );
+}
+
+function tally({ kind, targets, missing }, { members, threshold }) {
+  const scale = WIDTH / members;
+  let x = 0;
+  const bars = targets.map((target, place) => {
+    const width = target.members * scale;
+    x += width;
+    return make("rect", {
+      x: x - width,
+      y: 3,
+      width: width - 1,
+      height: 12,
+      class: place > 0 ? "rival" : "",
+    });
+  });
+  const backing = targets
+    .slice(0, 4)
+    .map((each) => `${each.members} for #${each.number} ${brief(each.hash)}`);
+  const absent = missing.slice(0, 5).map(brief).join(" ") + (missing.length > 5 ? " …" : "");
+  return make(
+    "div",
+    {},
+    make("p", {}, `${members - missing.length} ${kind}s, of ${threshold} needed`),
+    chart(
+      18,
+      make("rect", { y: 3, width: WIDTH, height: 12, class: "track" }),
+      ...bars,
+      make("rect", { x: threshold * scale - 2, width: 2, height: 18, class: "threshold" }),
+    ),
+    faint(backing.join(", ")),
+    faint(targets.length > 0 && missing.length > 0 ? `Missing: ${absent}` : ""),
+  );
+}
+
+function forkTree({ finalized, forks }) {
+  const span = Math.max(1, ...forks.map((fork) => fork.tip.number - finalized.number));
+  const x = (number) => 8 + ((number - finalized.number) / span) * (WIDTH - 220);
+  const y = (row) => 32 + 24 * Math.max(0, row);
+  const branches = forks
+    .filter((fork) => fork.tip.number > finalized.number)
+    .map(({ tip, from, parentFork, status }, row) =>
+      make(
+        "g",
+        { class: status },
+        make("path", { d: `M${x(from)} ${y(parentFork)} V${y(row)} H${x(tip.number)}` }),
+        make("circle", { cx: x(tip.number), cy: y(row), r: 5 }),
+        make(
+          "text",
+          { x: x(tip.number) + 10, y: y(row) + 4 },
+          `#${tip.number} ${brief(tip.hash)} ${status}`,
+        ),
+      ),
+    );
+  return [
+    chart(
+      y(branches.length - 1) + 12,
+      ...branches,
+      make("circle", { cx: 8, cy: y(0), r: 7, class: "final" }),
+      make("text", { x: 0, y: 14 }, `#${finalized.number} ${brief(finalized.hash)} final`),
+    ),
+    faint(branches.length === 0 ? "The head is final." : ""),
+  ];
+}
+
+function times(millis) {
+  if (millis.length === 0) {
+    return [faint("Nothing has been finalized since this node caught up.")];
+  }
+  const sorted = millis.toSorted((a, b) => a - b);
+  const most = Math.max(1, sorted.at(-1));
+  const bars = millis.map((value, place) => {
+    const height = Math.max(1, (60 * value) / most);
+    return make("rect", { x: place * 8, y: 60 - height, width: 6, height });
+  });
+  const median = duration(sorted[sorted.length >> 1]);
+  return [
+    chart(60, ...bars),
+    faint(`Median ${median}, worst ${duration(most)}, over the last ${millis.length} blocks`),
+  ];
+}
+
+function duties(now) {
+  if (now.duties.length === 0) {
+    return faint("This node holds no validator key.");
+  }
+  const state = (duty) => (!duty.member ? "not elected" : duty.voting ? "voting" : "silent");
+  const next = ({ nextSlot }) =>
+    nextSlot === null
+      ? "not soon"
+      : `in ${Math.round(((nextSlot - now.slot) * now.slotMillis) / 1000)} s`;
+  return table(
+    ["Key", "State", "Log", "Next block"],
+    now.duties.map((duty) => [
+      brief(duty.key),
+      state(duty),
+      duty.trusted ? "trusted" : "untrusted",
+      next(duty),
+    ]),
+  );
+}
+
+function show(now) {
+  const { finality, recent } = now;
+  document.title = `${now.name}: #${finality.finalized.number}, ${now.condition}`;
+  showCondition(now.condition, CONDITIONS[now.condition](now));
+  fill("name", `${now.name}, version ${now.version}`);
+  fill("figures", ...figures(now));
+  fill("round", `Votes in round ${finality.round}`);
+  fill("votes", ...finality.tallies.map((each) => tally(each, finality)));
+  fill("forks", ...forkTree(finality));
+  fill("finality-times", ...times(recent.map((block) => block.finalityMillis)));
+  fill("import-times", ...times(recent.flatMap((block) => block.importMillis ?? [])));
+  fill("duties", duties(now));
+  fill(
+    "peers",
+    table(["Client", "Connected"], Object.entries(now.peersByClient)),
+    faint(`${now.memberPeers} of them are validators.`),
+  );
+}
+
+async function refresh() {
+  try {
+    const answer = await fetch("status.json", { signal: AbortSignal.timeout(5000) });
+    show(await answer.json());
+  } catch (error) {
+    showCondition("unreachable", [
+      "No answer from the node.",
+      `The figures below are old. (${error.message})`,
+    ]);
+  }
+  setTimeout(refresh, 1000);
+}
+
+refresh();

@@ -1,0 +1,49 @@
+# Prometheus rules for a Kestrel node. docs/operating.md says what to do about each.
+groups:
+  - name: kestrel
+    rules:
+      - alert: KestrelDown
+        expr: up{job="kestrel"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: KestrelDiverged
+        expr: kestrel_condition{condition="diverged"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} rejected a finalized block, and has stopped."
+      - alert: KestrelDisagrees
+        expr: kestrel_condition{condition="alarm"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "Over a third of validators vote for a block that {{ $labels.instance }} rejects."
+      - alert: KestrelNotSigning
+        expr: kestrel_condition{condition="not_signing"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} could not write its signing log."
+      - alert: KestrelFinalityStalled
+        expr: kestrel_finality_lag_slots > 10
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has finalized nothing for {{ $value }} slots."
+      - alert: KestrelKeySilent
+        expr: kestrel_keys{state="silent"} > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "An elected key on {{ $labels.instance }} is not voting."
+      - alert: KestrelFewValidatorPeers
+        expr: kestrel_member_peers < 3 and on(instance) kestrel_keys{state="voting"} > 0 and on(instance) kestrel_validators > 3
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} reaches only {{ $value }} other validators."
+      - alert: KestrelSlowImport
+        expr: histogram_quantile(0.99, rate(kestrel_import_seconds_bucket[10m])) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} takes over a second to import some blocks."
