@@ -103,6 +103,20 @@ describe("a network of four", { concurrency: 4 }, () => {
     await assertAgreement(net.nodes);
   });
 
+  it("hands over to an elected set, and a joiner follows it there", async (context) => {
+    const net = new Testnet(2, { elected: [2, 3, 4] });
+    context.after(() => net.close());
+    const [old, ...heirs] = [net.addTrusted([0, 1]), net.add([2]), net.add([3, 4])];
+    for (const node of net.nodes) node.start();
+    await heirs[0].reaches("the new set finalizes", ({ finalized }) => finalized.number > 6);
+    const joiner = net.add([]).start();
+    await joiner.reaches("it has found everyone", ({ peers }) => peers === 3);
+    await old.stop();
+    await assertAgreement([...heirs, joiner]);
+    const firstSetId = fromHex(net.genesis.hash).readUIntLE(0, 6);
+    assert.equal((await joiner.call("tessera_status")).set, firstSetId + 1);
+  });
+
   it("moves a key to another node by its history", async (context) => {
     const net = await fourNodes(context);
     const old = net.nodes[3];

@@ -11,7 +11,7 @@ import { fileURLToPath } from "node:url";
 import { stringify } from "smol-toml";
 import { Opening, Pair } from "../src/chain/genesis.js";
 import { genesisHeader, type Header } from "../src/codec/block.js";
-import { bytes, compact, encode, fromHex, toHex, u32 } from "../src/codec/scale.js";
+import { bytes, compact, EMPTY, encode, fromHex, toHex, u32 } from "../src/codec/scale.js";
 import { blake2b, KeyPair } from "../src/crypto.js";
 import { CODE } from "../src/sandbox/overlay.js";
 import { trieInMemory } from "../src/trie/edit.js";
@@ -19,10 +19,14 @@ import { REPOSITORY, type Json } from "./process.js";
 
 const MAIN = fileURLToPath(new URL("../src/main.js", import.meta.url));
 const ACCOUNT_PREFIX = "26aa394eea5630e07c48ae0c9558cef7b99d880ec681799c0cf30e8886371da9";
+const RANKING = "5f3e4907f716ac89b6347d15ececedcab4bc022dd2accb88dfee31e318881f38";
+const VALIDATOR_COUNT = "5f3e4907f716ac89b6347d15ececedca138e71612491192d68deab7e6f563fe1";
+const EPOCH_LENGTH = "5f3e4907f716ac89b6347d15ececedca9c3fd13ec9ab7a5533b6c5ccca93a44f";
 const FIRST_PORT = 10_400;
 const DEADLINE_MILLIS = 90_000;
 
 const seed = (label: string) => blake2b(Buffer.from(label));
+const memberKey = (index: number) => new KeyPair(seed(`member ${index}`)).key;
 
 export function accountKey({ key }: KeyPair): string {
   return ACCOUNT_PREFIX + blake2b(fromHex(key), 16).toString("hex") + key.slice(2);
@@ -116,17 +120,26 @@ export class Testnet {
   private readonly host = `127.${randomBytes(2).join(".")}.2`;
   private readonly folder = fs.mkdtempSync(join(tmpdir(), "ordo-net-"));
 
-  constructor(validators: number, { slotMillis = 300, users = 4, delayMillis = 0 } = {}) {
+  /** The members in `elected`, if any, take over at block 4. */
+  constructor(
+    validators: number,
+    { slotMillis = 300, users = 4, delayMillis = 0, elected = [] as number[] } = {},
+  ) {
     this.users = Array.from({ length: users }, (_, index) => new KeyPair(seed(`user ${index}`)));
     const balance = Buffer.alloc(80);
     balance[8] = 1;
     balance.writeBigUInt64LE(10n ** 18n, 16);
     const pairs = new Map<string, Buffer>(this.users.map((user) => [accountKey(user), balance]));
     pairs.set(CODE, fs.readFileSync(join(REPOSITORY, "runtime/build/tessera-v1.wasm")));
+    if (elected.length > 0) {
+      pairs.set(EPOCH_LENGTH, encode(u32, 4)).set(VALIDATOR_COUNT, encode(u32, elected.length));
+      const stake = "00".repeat(16);
+      for (const index of elected) pairs.set(RANKING + stake + memberKey(index).slice(2), EMPTY);
+    }
     const fuel = { beginFuel: 100e6, admitFuel: 5e6, endFuel: 400e6, blockFuel: 1600e6 };
     const limits = { ranks: 3, maxTransactions: 2000, maxBodyBytes: 2 ** 21, ...fuel };
     const params = { genesisMillis: Date.now() + delayMillis, slotMillis, ...limits };
-    const set = Array.from({ length: validators }, (_, i) => new KeyPair(seed(`member ${i}`)).key);
+    const set = Array.from({ length: validators }, (_, index) => memberKey(index));
     this.genesis = genesisHeader(params, trieInMemory(pairs).root, set);
     const encoded = [...pairs.keys()]
       .sort()

@@ -14,6 +14,9 @@ import { ValidatorSet, type Position } from "./set.js";
 import { Slots, STALL_SLOTS } from "./slots.js";
 import { BlockTree, type Status, type TreeBlock } from "./tree.js";
 
+/** How far apart two honest clocks may be (S7). */
+const CLOCK_SPREAD_MILLIS = 1000;
+
 /** What a node finds on its disk when it starts. */
 export interface Saved {
   finalized: Header;
@@ -114,7 +117,8 @@ export class Consensus {
   /** S7. Returns false for a bad signature. */
   takeHeartbeat(beat: Heartbeat): boolean {
     const heldSlot = this.heartbeats.get(beat.key)?.slot ?? -1;
-    const isTimely = this.slot >= 0 && beat.slot > heldSlot && beat.slot <= this.slot + 1;
+    const lastSlot = this.slots.at(this.now + CLOCK_SPREAD_MILLIS) + 1;
+    const isTimely = this.slot >= 0 && beat.slot > heldSlot && beat.slot <= lastSlot;
     if (!isTimely || !this.set.has(beat.key)) return true;
     if (!verify(beat.key, heartbeatMessage(this.genesis.hash, beat), beat.signature)) return false;
     this.heartbeats.set(beat.key, beat);

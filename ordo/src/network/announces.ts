@@ -55,6 +55,9 @@ export class Announces {
     if (!entries) return;
 
     const body = entries.map((entry) => (typeof entry === "string" ? pool.find(entry) : entry));
+    // A few short ids could otherwise stand for gigabytes to hash. Sync fetches an oversized body.
+    const bytes = body.reduce((sum, transaction) => sum + (transaction?.length ?? 0), 0);
+    if (bytes > this.node.store.params.maxBodyBytes) return;
     const indices = [...body.keys()].filter((index) => !body[index]);
     if (indices.length > 0) {
       const answer = await this.sync.whileFetchingBody(header.hash, () =>

@@ -16,7 +16,7 @@ import type { Peer } from "./peer.js";
 const HEADERS_AHEAD = 1024;
 const BODIES_AHEAD = 128;
 const BODIES_PER_REQUEST = 16;
-const MAX_IN_FLIGHT = 16;
+const MAX_REQUESTS_PER_PASS = 16;
 
 interface Need {
   key: string;
@@ -34,7 +34,6 @@ interface Need {
 interface Attempt {
   dueMillis: number;
   asked: Set<Peer>;
-  inFlight?: boolean;
 }
 
 export class Sync {
@@ -85,16 +84,14 @@ export class Sync {
 
     const now = performance.now();
     const earlier = this.attempts;
-    let inFlight = [...earlier.values()].filter(
-      (one) => one.inFlight && one.dueMillis > now,
-    ).length;
+    let requests = 0;
     this.attempts = new Map();
     for (const need of this.needs()) {
       const fresh = { dueMillis: now + (need.graceMillis ?? 0), asked: new Set<Peer>() };
       const attempt = this.attempts.get(need.key) ?? earlier.get(need.key) ?? fresh;
       this.attempts.set(need.key, attempt);
       if (need.isOnItsWay || attempt.dueMillis > now) continue;
-      if (inFlight++ < MAX_IN_FLIGHT) void this.attempt(need, attempt);
+      if (requests++ < MAX_REQUESTS_PER_PASS) void this.attempt(need, attempt);
     }
   }
 
@@ -106,9 +103,7 @@ export class Sync {
     attempt.dueMillis = dueMillis;
     if (!peer) return attempt.asked.clear();
     attempt.asked.add(peer);
-    attempt.inFlight = true;
     const wasUseful = await need.ask(peer);
-    attempt.inFlight = false;
     if (!wasUseful && likely.length > 1 && attempt.dueMillis === dueMillis) attempt.dueMillis = 0;
     this.node.wake();
   }

@@ -32,13 +32,15 @@ export class TransactionGossip {
   /** Oldest first. They expire, so that a transaction that was refused gets another chance. */
   private readonly sightings = new Map<string, Sighting>();
   private readonly awaited = new Map<string, Sighting>();
-  private unoffered: string[] = [];
+  private readonly unoffered: { id: string; isLocal: boolean }[] = [];
+  private pooledEarlier: string[] = [];
+  private offeredInSlot = 0;
 
   constructor(
     private readonly node: Node,
     private readonly peers: Set<Peer>,
   ) {
-    node.pool.on("added", ({ hash }) => this.unoffered.push(shortId(hash)));
+    node.pool.on("added", (hash, isLocal) => this.unoffered.push({ id: shortId(hash), isLocal }));
   }
 
   private sight(id: string): Sighting {
@@ -102,16 +104,16 @@ export class TransactionGossip {
     this.offer(peer, [...this.node.pool.entries.keys()]);
   }
 
-  /** What no peer has sent came from a client, so it is sent unasked. */
+  /** What the node's own clients submitted is sent unasked. */
   flush(): void {
     const { entries } = this.node.pool;
-    const ids = this.unoffered.splice(0).filter((id) => entries.has(id));
-    const own = ids.filter((id) => !this.sightings.has(id));
-    const relayed = ids.filter((id) => this.sightings.has(id));
+    const added = this.unoffered.splice(0).filter(({ id }) => entries.has(id));
+    const own = added.filter(({ isLocal }) => isLocal).map(({ id }) => id);
+    const relayed = added.filter(({ isLocal }) => !isLocal).map(({ id }) => id);
     const transactions = own.map((id) => entries.get(id)!.transaction);
     const holders = relayed.map((id) => this.sight(id).holders);
     for (const id of own) this.arrive(id);
-    for (const peer of ids.length > 0 ? this.peers : []) {
+    for (const peer of added.length > 0 ? this.peers : []) {
       const lacking = relayed.filter((_, index) => !holders[index].includes(peer));
       this.sendTransactions(peer, transactions);
       this.offer(peer, lacking);
@@ -142,7 +144,12 @@ export class TransactionGossip {
       this.sightings.delete(id);
       this.awaited.delete(id);
     }
-    if (slot % STALL_SLOTS === 0) for (const peer of this.peers) this.offerPool(peer);
+    if (slot < this.offeredInSlot + STALL_SLOTS) return;
+    const { entries } = this.node.pool;
+    const lingering = this.pooledEarlier.filter((id) => entries.has(id));
+    for (const peer of this.peers) this.offer(peer, lingering);
+    this.pooledEarlier = [...entries.keys()];
+    this.offeredInSlot = slot;
   }
 
   private offer(peer: Peer, all: string[]): void {

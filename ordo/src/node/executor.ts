@@ -67,6 +67,7 @@ export class Executor {
   private async import(block: TreeBlock): Promise<void> {
     const startMillis = this.node.now();
     const rejection = await this.execute(block.header);
+    if (this.node.consensus.diverged) return;
     if (rejection) this.rejections.set(block, rejection);
     else this.imported("imported", block.header, this.node.now() - startMillis);
     this.node.tree.add(block.header, rejection ? "rejected" : "valid");

@@ -172,8 +172,8 @@ export class Node extends EventEmitter<Events> {
       if (retracted.length > 0) {
         report(`left ${retracted.length} blocks for the chain of ${describe(told.head)}`);
       }
-      this.pool.moveHead(told.head, this.bodies(retracted.toReversed()), this.bodies(enacted));
       this.emit("head", { head: told.head, retracted, enacted });
+      this.pool.moveHead(told.head, this.bodies(retracted.toReversed()), this.bodies(enacted));
     }
     if (told.finalized.hash !== tree.finalized.header.hash) {
       const { enacted } = blocks.route(told.finalized, tree.finalized.header);

@@ -15,7 +15,7 @@ const MAX_TRANSACTION_BYTES = 278_528;
 const RECHECKS_PER_HEAD = 256;
 const SLICE_MILLIS = 5;
 
-export interface Entry {
+interface Entry {
   readonly hash: Hash;
   readonly transaction: Transaction;
   readonly account: Account;
@@ -37,7 +37,10 @@ interface Account {
 export type PoolStatus = "future" | "ready" | "dropped" | "invalid" | { usurped: Hash };
 export type Refusal = { why: "invalid" | "pooled" | "full"; reason: string };
 
-export class Pool extends EventEmitter<{ added: [Entry]; status: [Hash, PoolStatus] }> {
+export class Pool extends EventEmitter<{
+  added: [Hash, isLocal: boolean];
+  status: [Hash, PoolStatus];
+}> {
   /** By short id, oldest first. */
   readonly entries = new Map<string, Entry>();
   private readonly accounts = new Map<Key, Account>();
@@ -82,7 +85,11 @@ export class Pool extends EventEmitter<{ added: [Entry]; status: [Hash, PoolStat
   }
 
   /** Validates now. The bytes are copied, since they may be a small part of a large message. */
-  submit(transaction: Transaction, hash = hashOf(transaction)): Refusal | undefined {
+  submit(
+    transaction: Transaction,
+    hash = hashOf(transaction),
+    isLocal = true,
+  ): Refusal | undefined {
     if (this.entries.has(shortId(hash))) return { why: "pooled", reason: "already pooled" };
     if (transaction.length > MAX_TRANSACTION_BYTES) return { why: "invalid", reason: "too large" };
     const result = this.chain.validate(this.head, transaction);
@@ -103,7 +110,7 @@ export class Pool extends EventEmitter<{ added: [Entry]; status: [Hash, PoolStat
     this.bytes += copy.length;
     this.setNonce(account, accountNonce);
     if (nonce >= account.gap) this.emit("status", hash, "future");
-    this.emit("added", entry);
+    this.emit("added", hash, isLocal);
     return undefined;
   }
 
@@ -227,12 +234,14 @@ export class Pool extends EventEmitter<{ added: [Entry]; status: [Hash, PoolStat
       entry.checkedAt = this.heads;
       const result = this.chain.validate(this.head, entry.transaction);
       if ("refused" in result) this.remove(entry, "invalid");
-      const { account } = entry;
-      this.setNonce(account, this.chain.nonce(this.head, account.key));
+      else this.setNonce(entry.account, result.accountNonce);
+      // A refusal does not tell the account's nonce, so the sender's next transaction must.
+      const [next] = entry.account.entries.values();
+      if ("refused" in result && next) this.doubted.add(next);
     } else if (arrival) {
       const { hash, transaction } = arrival;
       this.dequeue(shortId(hash));
-      const refusal = this.submit(transaction, hash);
+      const refusal = this.submit(transaction, hash, false);
       if (refusal && !this.entry(hash)) {
         this.emit("status", hash, refusal.why === "invalid" ? "invalid" : "dropped");
       }

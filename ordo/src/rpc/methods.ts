@@ -1,7 +1,7 @@
 /** The methods of R1. */
 
 import { digestItems, type Hash, type Header } from "../codec/block.js";
-import { bytes, encode, fixedHex, mapped, Reader, struct, toHex } from "../codec/scale.js";
+import { bytes, encode, fixedHex, mapped, struct, toHex, tryDecode } from "../codec/scale.js";
 import { u32, u8, vec } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import { hashOf } from "../crypto.js";
@@ -21,6 +21,7 @@ const RuntimeVersion = struct({
   apis: vec(struct({ id: fixedHex(8), version: u32 })),
   transactionVersion: u32,
   stateVersion: u8,
+  rest: { read: (reader) => reader.take(reader.remaining), write() {} },
 });
 
 export function headerJson(header: Header) {
@@ -37,11 +38,12 @@ function hexOrNull(value: Buffer | null | undefined) {
   return value ? toHex(value) : null;
 }
 
+/** Null if the section is missing or malformed, which does not make a program invalid. */
 export function runtimeVersion({ chain }: Node, header: Header) {
   const section = chain.customSection(header, "runtime_version");
-  if (!section) throw new RpcError("internal", "the program has no version");
-  const version = RuntimeVersion.read(new Reader(section));
-  return { ...version, apis: version.apis.map((api) => [api.id, api.version]) };
+  const version = section && tryDecode(RuntimeVersion, section);
+  if (!version) return null;
+  return { ...version, apis: version.apis.map((api) => [api.id, api.version]), rest: undefined };
 }
 
 export function storageChanges({ store }: Node, header: Header, keys: Buffer[]) {

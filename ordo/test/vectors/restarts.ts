@@ -135,6 +135,13 @@ const STORIES: Stories = {
     return s.tick(8, -1).tick(8, 0, { signed: s.beats([0], 8) });
   },
 
+  "S7: a heartbeat may be one slot ahead of a clock that is 1,000 ms fast": (s) => {
+    stalled(s)
+      .tick(6, -1001)
+      .heartbeats(s.beats([1, 2], 7), SILENT);
+    return s.tick(6, -1000, SILENT).heartbeats(s.beats([1, 2], 7), VOTING);
+  },
+
   "S8: t fresh heartbeats end the silence, 2T into the slot": (s, _, a) => {
     stalled(s)
       .valid(a)

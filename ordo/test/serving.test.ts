@@ -1,0 +1,186 @@
+/** What one running node gives to a peer (N) and to a client (R), and what it will not take. */
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { after, before, test } from "node:test";
+import { connect } from "node:tls";
+import WebSocket from "ws";
+import { executeWitness } from "../src/chain/witness.js";
+import { ZERO_HASH } from "../src/codec/block.js";
+import { EMPTY, fromHex, toHex } from "../src/codec/scale.js";
+import { isValidJustification } from "../src/consensus/justification.js";
+import { ValidatorSet } from "../src/consensus/set.js";
+import { hashOf } from "../src/crypto.js";
+import { parseAddress } from "../src/network/addresses.js";
+import { identityOf, newIdentityKey } from "../src/network/identity.js";
+import type { Message } from "../src/network/messages.js";
+import { Peer } from "../src/network/peer.js";
+import { provenTrie } from "../src/trie/proof.js";
+import type { Json } from "./process.js";
+import { accountKey, Testnet, until, type TestNode } from "./testnet.js";
+
+const net = new Testnet(1, { users: 300 });
+const { genesis } = net;
+const set = ValidatorSet.first(genesis);
+const node = net.addTrusted([0]);
+const liar = net.add([]);
+const clients: WebSocket[] = [];
+
+before(async () => {
+  liar.start("--plant", "lie-state");
+  await node.start().finalizesMore(3);
+});
+after(async () => {
+  for (const client of clients) client.terminate();
+  await net.close();
+});
+
+async function dial(target: TestNode, hello: Partial<Message<"hello">> = {}) {
+  const socket = connect({ ...identityOf(newIdentityKey()).tls, ...parseAddress(target.address)! });
+  await once(socket, "secureConnect");
+  const heard: Message[] = [];
+  const peer = new Peer(socket, "", target.address, (_, message) => {
+    heard.push(message);
+    if ("id" in message) peer.takeAnswer(message as Message<"blocks">);
+  });
+  const greeting = { version: 1, genesisHash: genesis.hash, client: EMPTY, address: EMPTY };
+  peer.send({ type: "hello", ...greeting, proofs: [], ...hello });
+  const blocks = { head: genesis.hash, headNumber: 0, finalized: genesis.hash, finalizedNumber: 0 };
+  peer.send({ type: "status", ...blocks, setId: set.id, round: 1 });
+  return { peer, socket, heard };
+}
+
+/** Walks the genesis state range by range, as a joining node would (N10). */
+async function fetchState(peer: Peer, until: Buffer | null): Promise<string[]> {
+  const keys: string[] = [];
+  for (let from: Buffer = EMPTY; ;) {
+    const request = { block: genesis.hash, from, until, maxBytes: 2000 };
+    const { nodes } = (await peer.request({ type: "getState", ...request }))!;
+    const before = keys.length;
+    try {
+      const trie = provenTrie(genesis.stateRoot, nodes);
+      for (const key of trie.keys(from)) {
+        if (until && key.compare(until) >= 0) break;
+        assert.ok(trie.get(key));
+        keys.push(toHex(key));
+        from = Buffer.concat([key, Buffer.of(0)]);
+      }
+      return keys;
+    } catch (error) {
+      if (keys.length === before) throw error;
+    }
+  }
+}
+
+test("the state can be fetched in proven ranges, and a liar's cannot", async () => {
+  const keys = await node.call("state_getKeysPaged", "0x", 1000, null, genesis.hash);
+  assert.equal(keys.length, 301);
+  const { peer } = await dial(node);
+  assert.deepEqual(await fetchState(peer, null), keys);
+  assert.deepEqual(await fetchState(peer, fromHex(keys[100])), keys.slice(0, 100));
+  await assert.rejects(fetchState((await dial(liar)).peer, null), /missing/);
+});
+
+test("blocks come in both directions, with justifications and witnesses that check", async () => {
+  const { peer, heard } = await dial(node);
+  const ask = async (from: string | number) =>
+    (await peer.request({ type: "getBlocks", from, count: 3, bodies: true }))!.blocks;
+  const ascending = await ask(1);
+  const { header } = ascending[2];
+  assert.deepEqual(await ask(header.hash), ascending.toReversed());
+  assert.deepEqual([header.number, await ask(ZERO_HASH)], [3, []]);
+  const { justified } = (await peer.request({ type: "getJustifications", setId: set.id }))!;
+  assert.ok(isValidJustification(justified[0].justification, set));
+  const { witness } = (await peer.request({ type: "getWitness", block: header.hash }))!;
+  assert.equal(executeWitness(witness!).verdict, "valid");
+  assert.deepEqual([heard[0].type, heard[1].type], ["hello", "status"]);
+});
+
+test("a peer that breaks the protocol is dropped, and the node carries on", async () => {
+  const { round } = await node.call("tessera_status");
+  const signature = Buffer.alloc(64, 1);
+  const ballot = { setId: set.id, round: round + 1000, kind: 0, targetHash: ZERO_HASH };
+  const votes = { ...ballot, targetNumber: 1, have: Buffer.of(1), signatures: [signature] };
+  const longFrame = Buffer.concat([Buffer.of(0, 255, 255), Buffer.alloc(65_535)]);
+  const garbage: Record<string, Buffer | Message> = {
+    "a bad frame": Buffer.of(4, 1, 0, 8),
+    "unknown tag": Buffer.of(2, 1, 0, 99),
+    "wrong lane": Buffer.of(3, 1, 0, 8),
+    "left over": Buffer.of(2, 2, 0, 8, 0),
+    "too large": Buffer.concat(Array(5).fill(longFrame)),
+    "wrong length": { type: "votes", ...votes, included: Buffer.of(1, 0) },
+    "spare bits": { type: "votes", ...votes, included: Buffer.of(2) },
+    "does not match": { type: "votes", ...votes, included: Buffer.of(0) },
+    "bad signature": { type: "votes", ...votes, included: Buffer.of(1) },
+  };
+  const isDropped = (peer: Peer, why: string) => () => peer.closedBy && node.output.includes(why);
+  for (const [why, bad] of Object.entries(garbage)) {
+    const { peer, socket, heard } = await dial(node);
+    const status = await until("it greets", () => heard.find((it) => it.type === "status"));
+    peer.send({ ...status, round: ballot.round });
+    if (Buffer.isBuffer(bad)) socket.write(bad);
+    else peer.send(bad);
+    await until(`it is dropped: ${why}`, isDropped(peer, why));
+  }
+  const stranger = await dial(node, { genesisHash: ZERO_HASH });
+  await until("a stranger is dropped", isDropped(stranger.peer, "another genesis"));
+  const impostor = await dial(node, { proofs: [{ key: set.keys[0], signature }] });
+  await until("an impostor is dropped", isDropped(impostor.peer, "a bad proof"));
+  await node.finalizesMore();
+});
+
+/** Returns the results so far, a list that grows. */
+async function subscribe(method: string, ...params: unknown[]): Promise<any[]> {
+  const client = new WebSocket(`ws://${node.rpcAddress}`);
+  const results: unknown[] = [];
+  clients.push(client);
+  client.on("message", (data) => {
+    const message: Json = JSON.parse(String(data));
+    if (message.method) results.push(message.params.result);
+  });
+  await once(client, "open");
+  client.send(JSON.stringify({ jsonrpc: "2.0", id: 1, method, params }));
+  assert.equal(typeof JSON.parse(String((await once(client, "message"))[0])).result, "string");
+  return results;
+}
+
+test("a client follows a transfer to finality, and can prove its effect", async () => {
+  const [alice, bob] = net.users;
+  const key = "0x" + accountKey(bob);
+  const heads = await subscribe("chain_subscribeFinalizedHeads");
+  const balances = await subscribe("state_subscribeStorage", [key]);
+  const cheap = await subscribe("author_submitAndWatchExtrinsic", net.transfer(alice, bob, 1));
+  const dear = net.transfer(alice, bob, 1, 5);
+  const updates = await subscribe("author_submitAndWatchExtrinsic", dear);
+  const submit = (transaction: string) => node.answer("author_submitExtrinsic", transaction);
+  assert.equal((await submit(net.transfer(alice, bob, 1, 4))).error.code, 1014);
+  await submit(net.transfer(alice, bob, 0));
+
+  const at = await until("it is final", () => updates.at(-1).finalized);
+  assert.deepEqual(updates, ["future", "ready", { inBlock: at }, { finalized: at }]);
+  assert.deepEqual(cheap, ["future", { usurped: hashOf(fromHex(dear)) }]);
+  assert.deepEqual((await submit(dear)).error, {
+    code: 1010,
+    message: "Invalid Transaction",
+    data: "stale",
+  });
+  const value = await node.call("state_getStorage", key, at);
+  assert.equal(fromHex(value).readBigUInt64LE(16), 10n ** 18n + 2_000_000n);
+  const { proof } = await node.call("state_getReadProof", [key], at);
+  const { stateRoot } = await node.call("chain_getHeader", at);
+  assert.deepEqual(provenTrie(stateRoot, proof.map(fromHex)).get(fromHex(key)), fromHex(value));
+  await until("three heads are final", () => heads.length >= 3);
+  assert.deepEqual(balances.slice(1), [{ block: at, changes: [[key, value]] }]);
+  assert.ok(heads.every(({ number }, index) => Number(number) === Number(heads[0].number) + index));
+});
+
+test("bad calls get their errors", async () => {
+  const code = async (...call: [string, ...unknown[]]) => (await node.answer(...call)).error?.code;
+  assert.equal(await code("no_such"), -32601);
+  assert.equal(await code("state_getStorage", "0xz"), -32602);
+  assert.equal(await code("state_getStorage", "0x", ZERO_HASH), 4003);
+  assert.equal(await node.call("chain_getHeader", ZERO_HASH), null);
+  const address = "5GrwvaEF5zXb26Fz9rcQpDWS57CtERHpNehXCPcNoHGKutQY";
+  assert.equal(await node.call("system_accountNextIndex", address), 0);
+  assert.equal(await code("system_accountNextIndex", address.replace(/Y$/, "Z")), -32602);
+});
