@@ -155,12 +155,13 @@ final class Placement {
       waiting.lookAgain(waiting.childrenOf(header.hash()));
     } else if (parent == null) {
       noteMissingParent(header);
+      admitWithParent(header, nowMillis);
     } else if (!Schedule.passes(genesis, parent.nextAuthors, parent.header, header)) {
       leave(header);
     } else if (!hasOpened(header, nowMillis)) {
       waiting.lookAgainAtWindow(header);
     } else {
-      admit(header, parent, nowMillis);
+      admit(header, parent);
     }
   }
 
@@ -177,35 +178,36 @@ final class Placement {
   }
 
   private void noteMissingParent(Header header) {
-    Header parent = waiting.find(header.parentHash());
-    if (parent != null) {
-      // The parent may be one block too many from its author, which a child can speak for.
-      if (tree.find(parent.parentHash()) != null) {
-        waiting.lookAgain(List.of(parent));
-      }
-    } else if (dead.find(header.parentHash()) == null) {
-      missingParents.put(
-          header.parentHash(), new BlockId(header.parentHash(), header.number() - 1));
+    Hash parent = header.parentHash();
+    if (findHeader(parent) == null) {
+      missingParents.put(parent, new BlockId(parent, header.number() - 1));
     }
   }
 
-  /**
-   * An author's blocks beyond its allowance go on waiting, unless a vote needs them or a block
-   * within its own author's allowance builds on them.
-   */
-  private void admit(Header header, LiveBlock parent, long nowMillis) {
+  /** An author's blocks beyond its allowance go on waiting, unless they are needed or built on. */
+  private void admit(Header header, LiveBlock parent) {
     if (needed.contains(header.hash()) || isWithinAllowance(header, parent.nextAuthors)) {
       makeLive(header, parent);
+    } else {
+      waiting.lookAgain(waiting.childrenOf(header.hash()));
+    }
+  }
+
+  /** A block within its own author's allowance brings in a parent that was one too many. */
+  private void admitWithParent(Header header, long nowMillis) {
+    Header parent = waiting.find(header.parentHash());
+    LiveBlock grandparent = parent == null ? null : tree.find(parent.parentHash());
+    if (parent == null || grandparent == null || !hasOpened(parent, nowMillis)) {
       return;
     }
-    ValidatorSet authors = Objects.requireNonNullElse(header.announcement(), parent.nextAuthors);
-    for (Header child : waiting.childrenOf(header.hash())) {
-      if (hasOpened(child, nowMillis)
-          && Schedule.passes(genesis, authors, header, child)
-          && isWithinAllowance(child, authors)) {
-        makeLive(child, makeLive(header, parent));
-        return;
-      }
+    ValidatorSet authors =
+        Objects.requireNonNullElse(parent.announcement(), grandparent.nextAuthors);
+    if (!hasOpened(header, nowMillis)) {
+      waiting.lookAgainAtWindow(header);
+    } else if (Schedule.passes(genesis, authors, parent, header)
+        && isWithinAllowance(header, authors)
+        && Schedule.passes(genesis, grandparent.nextAuthors, grandparent.header, parent)) {
+      makeLive(header, makeLive(parent, grandparent));
     }
   }
 
@@ -283,10 +285,6 @@ final class Placement {
     deadVersion++;
     needOnly(List.copyOf(named));
     missingParents.clear();
-    for (Header header : waiting.headers()) {
-      if (tree.find(header.parentHash()) == null) {
-        noteMissingParent(header);
-      }
-    }
+    waiting.headers().forEach(this::noteMissingParent);
   }
 }
