@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { cpSync, readFileSync, rmSync } from "node:fs";
+import { availableParallelism } from "node:os";
 import { join } from "node:path";
 import { describe, it, type TestContext } from "node:test";
 import { fromHex } from "../src/codec/scale.js";
@@ -50,7 +51,9 @@ async function transfer(net: Testnet, from: TestNode, to: TestNode): Promise<voi
 const isStalled = (blocks: number) => (now: Json) =>
   now.head.number > now.finalized.number + blocks;
 
-describe("a network of four", { concurrency: 4 }, () => {
+const concurrency = Math.min(Math.ceil(availableParallelism() / 2), 4);
+
+describe("a network of four", { concurrency }, () => {
   it("carries a transaction from a late joiner, and stops cleanly", async (context) => {
     const net = await fourNodes(context);
     const joiner = net.add([]).start();
