@@ -11,7 +11,7 @@ export type State = Map<Hex, Hex>;
 export type Client = "ordo" | "kestrel";
 export const CLIENTS: Client[] = ["ordo"];
 
-const ROOT = fileURLToPath(new URL("../../..", import.meta.url));
+export const ROOT = fileURLToPath(new URL("../../..", import.meta.url));
 
 export function launcher(client: Client): string {
   return `${ROOT}bin/${client}`;

@@ -1,0 +1,166 @@
+// What an operator sees: `bin/lab up`, the status page in a browser, and metrics in a Prometheus.
+
+import assert from "node:assert/strict";
+import { type ChildProcess, execFileSync, spawn, spawnSync } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { ROOT } from "./repository.js";
+
+const DEADLINE_MILLIS = 300_000;
+/** Four blocks of ten ports, below those that the system hands out. */
+const PORT = 20_000 + 40 * (process.pid % 200);
+
+const folder = mkdtempSync(`${tmpdir()}/tessera-operator-`);
+let lab: ChildProcess;
+let nodes: { client: string; http: string; pid: number }[];
+
+const needs = (program: string) => ({
+  skip: spawnSync(program, ["--version"]).error ? `${program} is not installed` : false,
+});
+
+async function eventually(what: string, holds: () => Promise<unknown> | unknown): Promise<void> {
+  const deadline = Date.now() + DEADLINE_MILLIS;
+  while (
+    !(await Promise.resolve()
+      .then(holds)
+      .catch(() => false))
+  ) {
+    assert.ok(Date.now() < deadline, `it never happened that ${what}`);
+    await sleep(250);
+  }
+}
+
+const get = (path: string) => fetch(`${nodes[0].http}${path}`);
+const condition = async () => (await (await get("/health")).json()).condition;
+
+/** The page's text once its script has run. */
+function pageInBrowser(): string {
+  const flags = [
+    "--headless",
+    "--disable-gpu",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--no-first-run",
+    "--virtual-time-budget=900",
+    `--user-data-dir=${folder}/browser`,
+  ];
+  if (process.getuid?.() === 0) flags.push("--no-sandbox");
+  const html = execFileSync("chromium", [...flags, "--dump-dom", nodes[0].http], { stdio: "pipe" });
+  return html
+    .toString()
+    .replace(/<[^>]*>/g, " ")
+    .replace(/\s+/g, " ");
+}
+
+function isAlive(pid: number): boolean {
+  try {
+    return process.kill(pid, 0);
+  } catch {
+    return false;
+  }
+}
+
+describe("a network from bin/lab up", () => {
+  before(async () => {
+    const flags = `--kestrel 2 --ordo 2 --slot-millis 1000 --rate 10 --rpc-port ${PORT} --http-port ${PORT + 10} --peer-port ${PORT + 20}`;
+    lab = spawn(`${ROOT}bin/lab`, ["up", ...flags.split(" "), "--dir", folder], {
+      stdio: ["ignore", "ignore", "inherit"],
+    });
+    await eventually(
+      "lab up started or failed",
+      () => existsSync(`${folder}/network.json`) || lab.exitCode !== null,
+    );
+    nodes = JSON.parse(readFileSync(`${folder}/network.json`, "utf8")).nodes;
+    await eventually(
+      "three blocks were finalized",
+      async () => (await (await get("/status.json")).json()).finality.finalized.number >= 3,
+    );
+  });
+
+  after(() => {
+    lab.kill("SIGKILL");
+    rmSync(folder, { recursive: true, force: true, maxRetries: 5 });
+  });
+
+  test("the metrics pass promtool", needs("promtool"), async () => {
+    execFileSync("promtool", ["check", "metrics"], { input: await (await get("/metrics")).text() });
+  });
+
+  test("every query of the dashboard and the alerts finds data", needs("prometheus"), async (t) => {
+    const address = `127.0.0.1:${PORT + 30}`;
+    const config = {
+      global: { scrape_interval: "1s", evaluation_interval: "1s" },
+      rule_files: [`${ROOT}monitoring/alerts.yml`],
+      scrape_configs: [
+        { job_name: "kestrel", static_configs: [{ targets: [new URL(nodes[0].http).host] }] },
+      ],
+    };
+    writeFileSync(`${folder}/prometheus.yml`, JSON.stringify(config));
+    const prometheus = spawn(
+      "prometheus",
+      [
+        `--config.file=${folder}/prometheus.yml`,
+        `--storage.tsdb.path=${folder}/series`,
+        `--web.listen-address=${address}`,
+      ],
+      { stdio: "ignore" },
+    );
+    t.after(() => prometheus.kill("SIGKILL"));
+    const ask = async (path: string) =>
+      (await (await fetch(`http://${address}/api/v1/${path}`)).json()).data;
+
+    await eventually("Prometheus loaded the rules", async () =>
+      (await ask("rules")).groups[0].rules.every((rule: any) => rule.health === "ok"),
+    );
+    // A quiet alert has no result, so it is the series that it names that must exist.
+    const alerts = readFileSync(`${ROOT}monitoring/alerts.yml`, "utf8").match(
+      /kestrel_\w+(\{.*?\})?/g,
+    )!;
+    const panels = JSON.parse(readFileSync(`${ROOT}monitoring/grafana.json`, "utf8"))
+      .panels.flatMap((panel: any) => panel.targets)
+      .map((target: any) =>
+        target.expr.replaceAll("$instance", ".*").replaceAll("$__rate_interval", "1m"),
+      );
+    for (const query of [...alerts, ...panels]) {
+      await eventually(
+        `${query} had a result`,
+        async () => (await ask(`query?query=${encodeURIComponent(query)}`)).result.length > 0,
+      );
+    }
+  });
+
+  test(
+    "the status page shows health, and in a stall who is missing",
+    needs("chromium"),
+    async () => {
+      await eventually("the page showed health", () =>
+        /Healthy\..* voting trusted .* ordo 2/.test(pageInBrowser()),
+      );
+      const ordos = nodes.filter((node) => node.client === "ordo");
+      ordos.forEach((node) => process.kill(node.pid, "SIGSTOP"));
+      try {
+        await eventually("the node noticed", async () => (await condition()) === "stalled");
+        assert.match(
+          pageInBrowser(),
+          /Finality is stalled\..* of 3 needed .* Missing: 0x\w+ 0x\w+/,
+        );
+      } finally {
+        ordos.forEach((node) => process.kill(node.pid, "SIGCONT"));
+      }
+      await eventually("finality resumed", async () => (await condition()) === "healthy");
+    },
+  );
+
+  test("no node outlives it", async () => {
+    assert.ok(nodes.every((node) => isAlive(node.pid)));
+    lab.kill("SIGTERM");
+    await once(lab, "exit");
+    assert.deepEqual(
+      nodes.filter((node) => isAlive(node.pid)),
+      [],
+    );
+  });
+});
