@@ -28,7 +28,7 @@ record Limits(Stage stage) {
               dice.nextInt(2000),
               dice.nextInt(200),
               dice.nextInt(100),
-              dice.nextInt(2) * dice.nextInt(1 << 20),
+              (long) dice.nextInt(2) * dice.nextInt(1 << 20),
               AMPLE_FUEL);
       Built trial = stage.extend(empty(branch.fork()).add("trial", sender, call));
       long need = trial.lastReceipt().path("dispatch_fuel").asLong();

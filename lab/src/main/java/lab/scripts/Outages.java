@@ -89,7 +89,7 @@ final class Outages {
       long slot = stage.slot();
       Hash chain = stage.genesis.hash();
       switch (dice.percent(oddPercent) ? dice.below(5) : -1) {
-        case 0 -> slot += dice.oneOf(-3, -1, 1, 2);
+        case 0 -> slot += dice.oneOf(-3, -1, 1, 2) + dice.below(2) * (1000 / params.slotMillis());
         case 1 -> position = new Position(position.setId(), position.round() + dice.oneOf(-1, 1));
         case 2 -> position = new Position(position.setId() + dice.oneOf(-1, 1), 1 + dice.below(9));
         case 3 -> chain = dice.hash();

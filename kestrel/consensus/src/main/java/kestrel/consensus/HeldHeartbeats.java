@@ -25,7 +25,7 @@ final class HeldHeartbeats {
     long slot = params.slotAt(nowMillis);
     Heartbeat held = byMember.get(heartbeat.member());
     return slot >= 0
-        && heartbeat.slot() <= slot + 1
+        && heartbeat.slot() <= params.slotAt(nowMillis + 1000) + 1
         && votes.set().contains(heartbeat.member())
         && (held == null || heartbeat.slot() > held.slot());
   }
