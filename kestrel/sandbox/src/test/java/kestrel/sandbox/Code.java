@@ -64,6 +64,11 @@ public final class Code {
     return this;
   }
 
+  Code raw(byte[] bytes) {
+    out.writeBytes(bytes);
+    return this;
+  }
+
   Code unsigned(long... values) {
     for (long value : values) {
       long rest = value;
@@ -88,8 +93,7 @@ public final class Code {
   }
 
   Code sized(byte[] bytes) {
-    unsigned(bytes.length).out.writeBytes(bytes);
-    return this;
+    return unsigned(bytes.length).raw(bytes);
   }
 
   Code then(Code more) {
@@ -113,7 +117,7 @@ public final class Code {
     return out.size();
   }
 
-  byte[] toBytes() {
+  public byte[] toBytes() {
     return out.toByteArray();
   }
 }

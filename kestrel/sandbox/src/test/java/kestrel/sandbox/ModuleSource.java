@@ -44,6 +44,22 @@ public final class ModuleSource {
     }
   }
 
+  /**
+   * A module whose entry "go" is these bytes and a trap, with locals, globals, a table and
+   * functions for them to use. It is valid if they are.
+   */
+  public static byte[] around(byte[] instructions) {
+    ModuleSource source = new ModuleSource();
+    source.add(GLOBALS, code().raw(Code.I32, 1).i32(1).end());
+    source.add(GLOBALS, code().raw(Code.I64, 1).i64(-1).end());
+    int other = source.function("()I", code().i32(7));
+    int go = source.function("(II)J", 4, code().raw(instructions).trap());
+    source.add(TABLES, code().raw(0x70, 0, 3));
+    source.add(ELEMENTS, code().raw(0).i32(0).end().raw(2, other, go));
+    source.exports.put("go", code().unsigned(0, go));
+    return source.toBytes();
+  }
+
   /** The function index of an import. */
   public static int indexOf(HostFunction function) {
     return function.ordinal();
@@ -60,11 +76,7 @@ public final class ModuleSource {
   }
 
   public ModuleSource custom(String name, byte[] content) {
-    Code section = code().name(name);
-    for (byte value : content) {
-      section.raw(value);
-    }
-    customSections.raw(0).sized(section.toBytes());
+    customSections.raw(0).sized(code().name(name).raw(content).toBytes());
     return this;
   }
 
