@@ -17,6 +17,7 @@ import kestrel.codec.Reader;
 import kestrel.codec.Vote;
 import kestrel.codec.Witness;
 import kestrel.codec.wire.Message;
+import kestrel.consensus.Checkpoint;
 import kestrel.crypto.Hash;
 import kestrel.execution.BlockExecutor;
 import kestrel.execution.Importer;
@@ -54,7 +55,8 @@ enum FuzzTarget {
           Vote::read,
           Heartbeat::read,
           Justification::read,
-          Witness::read);
+          Witness::read,
+          Checkpoint::read);
   private static final BlockExecutor EXECUTOR = new BlockExecutor(new Importer.Options(1, true));
   private static final long FUEL = 1_000_000;
 

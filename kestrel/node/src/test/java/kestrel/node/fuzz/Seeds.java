@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.crypto.Hex;
 import tools.jackson.databind.JsonNode;
@@ -21,7 +23,7 @@ final class Seeds {
   static List<byte[]> of(FuzzTarget target) throws IOException {
     return switch (target) {
       case CODEC -> fields("bytes", "block", "witness");
-      case MESSAGE -> fields("bytes");
+      case MESSAGE -> Stream.concat(fields("bytes").stream(), blankMessages()).toList();
       case PROOF -> fields("proof");
       case GENESIS -> fields("genesis");
       case VALIDATOR, MODULE -> fields("code");
@@ -30,6 +32,13 @@ final class Seeds {
               code().returnIfInputOver(8, code().input()).toBytes(),
               code().i32(9).call(0).drop().input().call(4).toBytes());
     };
+  }
+
+  /** Each tag and one more byte, followed by as many zeros as make a message. */
+  private static Stream<byte[]> blankMessages() {
+    return IntStream.range(0, 16 * 8 * 200)
+        .mapToObj(i -> Arrays.copyOf(new byte[] {(byte) (i % 16), (byte) (i / 16 % 8)}, i / 128))
+        .filter(FuzzTarget.MESSAGE::run);
   }
 
   private static List<byte[]> fields(String... names) throws IOException {
