@@ -16,7 +16,9 @@ import kestrel.codec.Justification;
 import kestrel.codec.Reader;
 import kestrel.codec.Vote;
 import kestrel.codec.Witness;
+import kestrel.codec.wire.Hello;
 import kestrel.codec.wire.Message;
+import kestrel.codec.wire.Peers;
 import kestrel.consensus.Checkpoint;
 import kestrel.crypto.Hash;
 import kestrel.execution.BlockExecutor;
@@ -93,7 +95,9 @@ enum FuzzTarget {
     } catch (DecodeException _) {
       return false;
     }
-    check(Arrays.equals(value.encode(), input), "E2: a second encoding was accepted");
+    // N3 has an unusable address ignored, so these two do not keep text that is not UTF-8.
+    boolean lossy = value instanceof Hello || value instanceof Peers;
+    check(lossy || Arrays.equals(value.encode(), input), "E2: a second encoding was accepted");
     return true;
   }
 
