@@ -1,0 +1,169 @@
+// Headers, blocks, votes, justifications and the genesis file (spec E4 to E8, X9, X10).
+
+import { blake256, isSigned } from "./crypto.js";
+import { compact, concat, Cursor, hex, type Hex, uint, unhex } from "./scale.js";
+
+const item = (tag: number, engine: string) => concat(uint(1, tag), Buffer.from(engine));
+const PARAMS = item(4, "TSRA");
+const SLOT = item(6, "TSRA");
+const ANNOUNCEMENT = item(4, "FRNK");
+const SEAL = item(5, "TSRA");
+
+export const PRECOMMIT = 1;
+
+export interface Header {
+  hash: Hex;
+  parentHash: Hex;
+  number: number;
+  stateRoot: Hex;
+  bodyRoot: Hex;
+  slot: number;
+  rank: number;
+  announced?: Hex[];
+  /** Genesis has none. */
+  seal?: { message: Buffer; signature: Buffer };
+}
+
+export interface Transaction {
+  hash: Hex;
+  /** With the length prefix. */
+  bytes: Buffer;
+}
+
+export interface Vote {
+  kind: number;
+  hash: Hex;
+  number: number;
+  round: number;
+  set: number;
+  key: Hex;
+  signature: Buffer;
+}
+
+export interface Justification {
+  round: number;
+  hash: Hex;
+  number: number;
+  precommits: Pick<Vote, "hash" | "number" | "signature" | "key">[];
+  ancestry: Header[];
+}
+
+export interface Genesis {
+  header: Header;
+  genesisMillis: number;
+  slotMillis: number;
+  ranks: number;
+  maxTransactions: number;
+  maxBodyBytes: number;
+  pairs: [Hex, Buffer][];
+}
+
+function readRoots(cursor: Cursor) {
+  return {
+    parentHash: cursor.hash(),
+    number: cursor.count(),
+    stateRoot: cursor.hash(),
+    bodyRoot: cursor.hash(),
+  };
+}
+
+function readItem(cursor: Cursor, kind: Buffer): Cursor {
+  cursor.require(cursor.skip(kind));
+  return new Cursor(cursor.bytes());
+}
+
+function readAnnouncement(cursor: Cursor): Hex[] {
+  const change = readItem(cursor, ANNOUNCEMENT);
+  change.require(change.number(1) === 1);
+  return change.vec(() => {
+    const key = change.hash();
+    change.require(change.number(8) === 1);
+    return key;
+  });
+}
+
+export function readHeader(cursor: Cursor): Header {
+  const start = cursor.at;
+  const roots = readRoots(cursor);
+  const beforeDigest = cursor.since(start);
+  const items = cursor.count(3);
+  cursor.require(items >= 2);
+
+  const digestStart = cursor.at;
+  const claim = readItem(cursor, SLOT);
+  const [slot, rank] = [claim.number(8), claim.number(1)];
+  const announced = items === 3 ? readAnnouncement(cursor) : undefined;
+  const unsealed = concat(beforeDigest, compact(items - 1), cursor.since(digestStart));
+  const seal = {
+    message: concat(Buffer.from("tessera/seal"), blake256(unsealed)),
+    signature: readItem(cursor, SEAL).take(64),
+  };
+  return { hash: hex(blake256(cursor.since(start))), ...roots, slot, rank, announced, seal };
+}
+
+/** A body that does not give the header's root says nothing about the block (spec E6). */
+export function readBlock(cursor: Cursor): { header: Header; body?: Transaction[] } {
+  const header = readHeader(cursor);
+  const body = cursor.vec(() => {
+    const start = cursor.at;
+    cursor.bytes();
+    const bytes = cursor.since(start);
+    return { hash: hex(blake256(bytes)), bytes };
+  });
+  const root = hex(blake256(Buffer.concat(body.map(({ hash }) => unhex(hash)))));
+  return { header, body: root === header.bodyRoot ? body : undefined };
+}
+
+export function readVote(cursor: Cursor): Vote {
+  return {
+    kind: cursor.number(1),
+    hash: cursor.hash(),
+    number: cursor.number(4),
+    round: cursor.number(8),
+    set: cursor.number(8),
+    key: cursor.hash(),
+    signature: cursor.take(64),
+  };
+}
+
+export function isGenuine({ kind, hash, number, round, set, key, signature }: Vote): boolean {
+  const message = concat(uint(1, kind), hash, uint(4, number), uint(8, round), uint(8, set));
+  return isSigned(key, message, signature);
+}
+
+export function readJustification(cursor: Cursor): Justification {
+  return {
+    round: cursor.number(8),
+    hash: cursor.hash(),
+    number: cursor.number(4),
+    precommits: cursor.vec(() => ({
+      hash: cursor.hash(),
+      number: cursor.number(4),
+      signature: cursor.take(64),
+      key: cursor.hash(),
+    })),
+    ancestry: cursor.vec(() => readHeader(cursor)),
+  };
+}
+
+export function readGenesis(file: Cursor): Genesis {
+  file.require(file.skip(Buffer.from("TSRG")));
+  const encoded = file.bytes();
+  const cursor = new Cursor(encoded);
+  const roots = readRoots(cursor);
+  cursor.require(cursor.count() === 2);
+  const params = readItem(cursor, PARAMS);
+  const announced = readAnnouncement(cursor);
+
+  const pairs: [Hex, Buffer][] = [];
+  while (!file.isAtEnd()) pairs.push([hex(file.bytes()), file.bytes()]);
+  return {
+    header: { hash: hex(blake256(encoded)), ...roots, slot: 0, rank: 0, announced },
+    genesisMillis: params.number(8),
+    slotMillis: params.number(4),
+    ranks: params.number(1),
+    maxTransactions: params.number(4),
+    maxBodyBytes: params.number(4),
+    pairs,
+  };
+}

@@ -1,0 +1,139 @@
+// A record, worked through: what the checks share.
+
+import { type Block, Chain, descends, lineage } from "./chain.js";
+import { advances, byTime, distinctBy, groupBy, lastBefore } from "./collections.js";
+import { readGenesis } from "./formats.js";
+import { examineJustifications, type Proof } from "./justifications.js";
+import type { Answer, Lines, LineTypes, Manifest, Named, NodeEntry, RunRecord } from "./record.js";
+import { queriesIn, type Query, replay, type Verdict } from "./replay.js";
+import { Cursor, type Hex } from "./scale.js";
+import { Timeline } from "./timeline.js";
+
+/** A node's word, by any route, that a block is final. */
+export interface Finality extends Answer, Named {
+  /** False for the progress of a node that is catching up (spec S9). */
+  isCurrent: boolean;
+}
+
+export class History {
+  readonly manifest: Manifest;
+  /** Every line, whoever it is from. */
+  readonly lines: Lines;
+  readonly timeline: Timeline;
+  readonly chain: Chain;
+  readonly proofs: Proof[];
+  /** The nodes that hold each validator key. */
+  readonly holders: Map<Hex, NodeEntry[]>;
+
+  /** The rest are honest nodes' words only, in time order. */
+  readonly finalities: Finality[];
+  readonly heads: LineTypes["head"][];
+  readonly statuses: LineTypes["status"][];
+  readonly queries: Query[];
+
+  /** From genesis to the highest block that an honest node finalized, by number. */
+  readonly finalChain: Block[];
+  readonly verdicts: Map<Block, Verdict>;
+  private readonly progress: Map<string, Finality[]>;
+
+  constructor({ manifest, genesis, lines }: RunRecord) {
+    const decoded = Cursor.decode(genesis, readGenesis);
+    if (!decoded) throw new Error("genesis.bin does not decode");
+    this.manifest = manifest;
+    this.lines = lines;
+    this.timeline = new Timeline(manifest, lines);
+    this.chain = new Chain(decoded, lines);
+    this.proofs = examineJustifications(this.chain, lines.justification);
+    const held = manifest.nodes.flatMap((node) =>
+      (node.keys ?? []).map((key) => ({ ...node, key })),
+    );
+    this.holders = groupBy(held, ({ key }) => key);
+
+    this.statuses = this.honest(lines.status);
+    this.heads = this.honest(lines.head);
+    this.queries = this.honest(queriesIn(lines));
+    this.finalities = this.honest(finalitiesIn(lines, this.chain));
+
+    const known = this.finalities.flatMap(({ hash }) => this.chain.get(hash) ?? []);
+    this.finalChain = [...lineage(advances(known).at(-1) ?? this.chain.root)].reverse();
+    const byDisk = groupBy(this.finalities, ({ node, t }) => this.diskOf(node, t));
+    this.progress = new Map([...byDisk].map(([disk, reports]) => [disk, advances(reports)]));
+    this.verdicts = replay(this.chain, this.queries, this.rejectedBlocks());
+  }
+
+  honest<Line extends { node: string; t: number }>(lines: Line[]): Line[] {
+    return byTime(lines.filter(({ node, t }) => this.timeline.isHonest(node, t)));
+  }
+
+  isFinal(hash: Hex): boolean {
+    const block = this.chain.get(hash);
+    return block !== undefined && descends(this.finalChain.at(-1)!, block);
+  }
+
+  verdictAt(hash: Hex): Verdict | undefined {
+    const block = this.chain.get(hash);
+    return block && this.verdicts.get(block);
+  }
+
+  /** The heights that a node had reported finalized before `t`, from the database that it had then. */
+  finalizedBefore(node: string, t: number): { lowest: number; highest: number } {
+    const reports = this.progress.get(this.diskOf(node, t)) ?? [];
+    return { lowest: reports[0]?.number ?? 0, highest: lastBefore(reports, t)?.number ?? -1 };
+  }
+
+  /** The valid justifications, each with its target and the time when it was first seen. */
+  justified(): { target: Block; t: number }[] {
+    return this.proofs.flatMap(({ target, flaw, lines }) =>
+      target && !flaw ? [{ target, t: lines[0].t }] : [],
+    );
+  }
+
+  private diskOf(node: string, t: number): string {
+    return `${node} since ${this.timeline.lastLoss(node, "chain", t)}`;
+  }
+
+  /**
+   * The model cannot see a wrong fuel figure. A conformance target can; failing that, an honest
+   * node is believed about a block whose author was known to have a bug.
+   */
+  private rejectedBlocks(): Map<Hex, string> {
+    const rejected = new Map<Hex, string>();
+    for (const { node, status } of this.statuses) {
+      const block = status.divergence && this.chain.get(status.divergence.hash);
+      if (!block?.author) continue;
+      const during = this.chain.slotStart(block.slot + 1) - 1;
+      if (
+        this.holders.get(block.author)?.some(({ name }) => !this.timeline.isHonest(name, during))
+      ) {
+        rejected.set(block.hash, `${node} rejects it, and its author was faulty`);
+      }
+    }
+    for (const [hash, runs] of groupBy(this.lines.execution, (line) => line.hash)) {
+      rejected.delete(hash);
+      if (runs.every(({ result }) => result.verdict === "rejected")) {
+        rejected.set(
+          hash,
+          `${runs[0].client}'s conformance target rejects it by ${runs[0].result.rule}`,
+        );
+      }
+    }
+    return rejected;
+  }
+}
+
+function finalitiesIn(lines: Lines, chain: Chain): Finality[] {
+  const notices = lines.finalized.map((line) => ({ ...line, isCurrent: true }));
+  const statuses = lines.status.map(({ node, sent, t, status }) => {
+    const { hash, number } = status.finalized;
+    return { node, sent, t, hash, number, isCurrent: status.caughtUp };
+  });
+  const receipts = byTime(lines.transaction.filter(({ outcome }) => outcome === "finalized"));
+  // A receipt names its own block, not the newest, so it answers no question about the height.
+  const blocks = distinctBy(receipts, ({ node, block }) => node + block).flatMap(
+    ({ node, t, block }) => {
+      const { hash, number } = chain.get(block!) ?? {};
+      return hash ? [{ node, sent: -Infinity, t, hash, number: number!, isCurrent: true }] : [];
+    },
+  );
+  return [...notices, ...statuses, ...blocks];
+}

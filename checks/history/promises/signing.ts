@@ -1,0 +1,129 @@
+// Promises 4, 5 and 6: what validators signed. Hostile peers forge votes by the thousand, and so a
+// signature is verified when it is about to be held against someone.
+
+import { type Block, label } from "../chain.js";
+import { byTime, distinctBy, groupBy } from "../collections.js";
+import type { Check } from "../findings.js";
+import { isGenuine, readVote, type Vote } from "../formats.js";
+import type { History } from "../history.js";
+import type { SigningLog } from "../record.js";
+import { Cursor, type Hex, unhex } from "../scale.js";
+
+export type SeenVote = Vote & { t: number };
+type Position = SigningLog["floor"];
+
+function isHonestKey({ holders }: History, key: Hex | undefined): boolean {
+  return key !== undefined && (holders.get(key)?.every((node) => !node.byzantine) ?? false);
+}
+
+/** The votes in honest keys' names, alone or in justifications, each at its first sighting. */
+export function seenVotes(history: History): Map<Hex, SeenVote[]> {
+  const alone = history.lines.vote.flatMap(({ t, vote }) => {
+    const decoded = Cursor.decode(unhex(vote), readVote);
+    return decoded ? [{ ...decoded, t }] : [];
+  });
+  const justifying = history.proofs.flatMap(({ precommits, lines }) =>
+    precommits.map((vote) => ({ ...vote, t: lines[0].t })),
+  );
+  const votes = byTime([...alone, ...justifying]).filter(({ key }) => isHonestKey(history, key));
+  const identity = (vote: Vote) =>
+    [duty(vote), target(vote), vote.signature.toString("base64")].join();
+  return groupBy(distinctBy(votes, identity), ({ key }) => key);
+}
+
+export function sealedBlocks(history: History): Map<Hex | undefined, Block[]> {
+  const blocks = [...history.chain.blocks.values()];
+  return groupBy(
+    blocks.filter(({ author }) => isHonestKey(history, author)),
+    ({ author }) => author,
+  );
+}
+
+function duty({ set, round, kind }: Pick<Vote, "set" | "round" | "kind">): string {
+  return `set ${set}, round ${round}, kind ${kind}`;
+}
+
+function target({ number, hash }: Pick<Vote, "number" | "hash">): string {
+  return `#${number} ${hash}`;
+}
+
+export const noDoubleBlock: Check = {
+  name: "no-double-block",
+  unit: "slots that an honest key authored",
+  run(history, findings) {
+    for (const [key, blocks] of sealedBlocks(history)) {
+      for (const [slot, sealed] of groupBy(blocks, ({ slot }) => slot)) {
+        findings.expect(
+          sealed.length === 1,
+          () => `${key} sealed ${sealed.map(label)} in slot ${slot}`,
+        );
+      }
+    }
+  },
+};
+
+export const noDoubleVote: Check = {
+  name: "no-double-vote",
+  unit: "rounds and kinds in which an honest key voted",
+  run(history, findings) {
+    for (const [key, votes] of seenVotes(history)) {
+      for (const [when, cast] of groupBy(votes, duty)) {
+        const targets = new Set((cast.length > 1 ? cast.filter(isGenuine) : cast).map(target));
+        findings.expect(targets.size <= 1, () => `${key} voted for ${[...targets]} in ${when}`);
+      }
+    }
+  },
+};
+
+export const durableBeforeSent: Check = {
+  name: "durable-before-sent",
+  unit: "signatures looked up in a log after a restart",
+  run(history, findings) {
+    const { timeline, chain, holders, manifest } = history;
+    const [votes, blocks] = [seenVotes(history), sealedBlocks(history)];
+    const powerCuts = new Set();
+    for (const { node, sent, t, history: file } of history.lines.signing_history) {
+      const incarnation = timeline.at(node, t);
+      if (!incarnation?.previous) continue;
+      const seenBy = sent - (manifest.clock_error_millis ?? 0);
+      const logSince = timeline.lastLoss(node, "log", t);
+      const isOwed = (seen: number | undefined, block: Block | undefined) =>
+        (seen ?? Infinity) < seenBy &&
+        (block ? chain.slotStart(block.slot) : -Infinity) >= logSince;
+      const evidenceBefore = findings.evidence;
+
+      // Of a key that has moved between nodes, the record cannot say who signed what.
+      for (const key of (incarnation.node.keys ?? []).filter(
+        (key) => holders.get(key)!.length === 1,
+      )) {
+        const log = file.logs.find((log) => log.key === key);
+        for (const vote of votes.get(key) ?? []) {
+          if (!isOwed(vote.t, chain.get(vote.hash))) continue;
+          findings.expect(
+            (log && barsConflicts(log, vote)) || !isGenuine(vote),
+            () => `${node}'s log at ${t} lacks its vote in ${duty(vote)}, seen at ${vote.t}`,
+          );
+        }
+        for (const block of blocks.get(key) ?? []) {
+          if (!isOwed(block.seen, block)) continue;
+          findings.expect(
+            block.slot <= (log?.last_slot ?? -1),
+            () =>
+              `${node}'s log at ${t} lacks slot ${block.slot}, whose block was seen at ${block.seen}`,
+          );
+        }
+      }
+      const wasCut = incarnation.previous.exitCause === "power";
+      if (wasCut && findings.evidence > evidenceBefore) powerCuts.add(incarnation);
+    }
+    findings.count("power cuts", powerCuts.size);
+  },
+};
+
+/** Spec S3: whether this log would refuse every other vote of that kind at that position. */
+function barsConflicts(log: SigningLog, vote: Vote): boolean {
+  const isPast = (a: Position, b: Position) => (a.set - b.set || a.round - b.round) > 0;
+  const recorded = log.votes.find((logged) => duty(logged) === duty(vote));
+  if (recorded) return target(recorded) === target(vote);
+  return !isPast(vote, log.floor) || log.votes.some((logged) => isPast(logged, vote));
+}

@@ -1,0 +1,164 @@
+// The record of a run, as docs/history-format.md defines it.
+
+import { createReadStream, readdirSync, readFileSync } from "node:fs";
+import { createInterface } from "node:readline";
+import { constants, createGunzip } from "node:zlib";
+import type { Hex } from "./scale.js";
+
+const FORMAT = "tessera-record-1";
+
+export interface NodeEntry {
+  name: string;
+  client: string;
+  keys?: Hex[];
+  byzantine?: boolean;
+  watched?: boolean;
+  auto_resume?: boolean;
+}
+
+export interface Manifest {
+  format: string;
+  nodes: NodeEntry[];
+  deadlines: { finality_millis: number; catch_up_millis: number; divergence_millis: number };
+  clock_error_millis?: number;
+  require?: Record<string, number>;
+}
+
+export interface Named {
+  hash: Hex;
+  number: number;
+}
+
+export interface Answer {
+  node: string;
+  sent: number;
+  t: number;
+}
+
+export interface Status {
+  caughtUp: boolean;
+  head: Named & { stateRoot: Hex };
+  finalized: Named & { stateRoot: Hex };
+  divergence?: (Named & { rule: string; headerRoot: Hex; computedRoot?: Hex | null }) | null;
+}
+
+/** Spec S11. */
+export interface SigningLog {
+  key: Hex;
+  last_slot: number;
+  floor: { set: number; round: number };
+  votes: (Named & { set: number; round: number; kind: number })[];
+}
+
+/** Spec C3. */
+export interface Result {
+  verdict: "valid" | "rejected";
+  rule?: string;
+  root?: Hex;
+  begin_fuel?: number;
+  end_fuel?: number;
+  receipts?: { outcome: number; admit_fuel: number; dispatch_fuel: number; output: Hex }[];
+}
+
+export interface LineTypes {
+  start: { node: string; t: number; lost?: string[]; plant?: string };
+  exit: { node: string; t: number; cause: string };
+  partition: { t: number; sides: string[][] };
+  fault: { name: string; nodes: string[]; t: number; until?: number };
+  end: { t: number };
+  block: { block: Hex; events?: Hex; last_block?: Hex };
+  header: { t: number; header: Hex };
+  vote: { t: number; vote: Hex };
+  justification: { t: number; justification: Hex; node?: string };
+  execution: { client: string; hash: Hex; result: Result };
+  finalized: Answer & Named;
+  head: Omit<Answer, "sent"> & Named;
+  status: Answer & { status: Status };
+  block_hash: Answer & { number: number; hash?: Hex | null };
+  read: Answer & { at: Hex; key: Hex; value?: Hex | null; error?: number };
+  keys: Answer & { at: Hex; prefix: Hex; count: number; after?: Hex | null; keys: Hex[] };
+  version: Answer & { at: Hex; spec_version: number };
+  signing_history: Answer & { history: { logs: SigningLog[] } };
+  transaction: Answer & { hash: Hex; outcome: string; block?: Hex; expect?: "finalized" | "never" };
+}
+
+export type Lines = { [Type in keyof LineTypes]: LineTypes[Type][] };
+
+export interface RunRecord {
+  manifest: Manifest;
+  genesis: Buffer;
+  lines: Lines;
+}
+
+/** A missing time would compare as false everywhere, and so pass checks that it should fail. */
+const REQUIRED: { [Type in keyof LineTypes]: (keyof LineTypes[Type])[] } = {
+  start: ["node", "t"],
+  exit: ["node", "t", "cause"],
+  partition: ["t", "sides"],
+  fault: ["nodes", "t"],
+  end: ["t"],
+  block: ["block"],
+  header: ["t", "header"],
+  vote: ["t", "vote"],
+  justification: ["t", "justification"],
+  execution: ["client", "hash", "result"],
+  finalized: ["node", "sent", "t", "hash", "number"],
+  head: ["node", "t", "hash", "number"],
+  status: ["node", "sent", "t", "status"],
+  block_hash: ["node", "sent", "t", "number"],
+  read: ["node", "sent", "t", "at", "key"],
+  keys: ["node", "sent", "t", "at", "prefix", "count", "keys"],
+  version: ["node", "sent", "t", "at", "spec_version"],
+  signing_history: ["node", "sent", "t", "history"],
+  transaction: ["node", "sent", "t", "hash", "outcome"],
+};
+
+export function noLines(): Lines {
+  return Object.fromEntries(Object.keys(REQUIRED).map((type) => [type, []])) as unknown as Lines;
+}
+
+export async function readRecord(folder: string): Promise<RunRecord> {
+  const manifest: Manifest = JSON.parse(readFileSync(`${folder}/manifest.json`, "utf8"));
+  if (manifest.format !== FORMAT) throw new Error(`manifest.json is not of format ${FORMAT}`);
+  const { finality_millis, catch_up_millis, divergence_millis } = manifest.deadlines ?? {};
+  if (![finality_millis, catch_up_millis, divergence_millis].every((millis) => millis > 0)) {
+    throw new Error("manifest.json must give all three deadlines");
+  }
+
+  const lines = noLines();
+  const names = readdirSync(folder, { recursive: true, encoding: "utf8" });
+  for (const name of names.filter((name) => /\.jsonl(\.gz)?$/.test(name)).sort()) {
+    await readLines(`${folder}/${name}`, lines);
+  }
+  return { manifest, genesis: readFileSync(`${folder}/genesis.bin`), lines };
+}
+
+async function readLines(path: string, lines: Lines): Promise<void> {
+  const file = createReadStream(path);
+  // Ending on a flush, not a finish, accepts a file that a crash cut short.
+  const input = path.endsWith(".gz")
+    ? file.pipe(createGunzip({ finishFlush: constants.Z_SYNC_FLUSH }))
+    : file;
+
+  let number = 0;
+  let torn = false;
+  for await (const text of createInterface({ input })) {
+    if (torn) throw new Error(`${path}:${number} is not JSON`);
+    number++;
+    const line = parse(text);
+    torn = !line;
+    if (!line || !Object.hasOwn(REQUIRED, line.type)) continue;
+    const type: keyof Lines = line.type;
+    const missing = REQUIRED[type].find((field) => line[field] == null);
+    if (missing) throw new Error(`${path}:${number}: a ${type} line needs "${missing}"`);
+    lines[type].push(line);
+  }
+}
+
+function parse(text: string): any {
+  try {
+    return JSON.parse(text || "{}");
+  } catch {
+    return undefined;
+  }
+}

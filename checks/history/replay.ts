@@ -1,0 +1,135 @@
+// Runs the model over every block, forks included, and asks it each question that a node was asked.
+
+import { type Block, type Chain, label } from "./chain.js";
+import { groupBy } from "./collections.js";
+import { model, type Modelled, programVersion } from "./ledger/model.js";
+import { Key } from "./ledger/state.js";
+import { Trie } from "./ledger/trie.js";
+import type { Answer, Lines } from "./record.js";
+import { compact, hex, type Hex } from "./scale.js";
+
+const SHOWN_CHARACTERS = 80;
+
+export interface Verdict {
+  kind: Modelled["kind"];
+  /** Why it is invalid or unknown. */
+  reason?: string;
+  /** The block that made it so: itself or an ancestor. */
+  origin?: Block;
+  inadmissible?: boolean;
+  /** Whether the model computed its state root. */
+  exact?: boolean;
+  /** The version of the program in its state, which runs its children. */
+  version?: number;
+  /** Whether an upgrade was scheduled in this block or an ancestor. */
+  sawUpgrade?: boolean;
+}
+
+/** A question about the state of one block, with a node's answer. */
+export interface Query extends Answer {
+  at: Hex;
+  question: string;
+  answer?: string;
+  /** The RPC error that came in place of an answer. */
+  error?: number;
+  isAboutCode: boolean;
+  ask(state: Trie, exact: boolean): string | undefined;
+  /** The model's answer, if it has one. */
+  expected?: string;
+}
+
+export function queriesIn(lines: Lines): Query[] {
+  const reads = lines.read.map(({ node, sent, t, at, key, value, error }): Query => {
+    const needsFuel = key === Key.Events || key === Key.LastBlock;
+    return {
+      ...{ node, sent, t, at, question: key, error: error ?? undefined },
+      answer: error == null ? (value ?? "null") : undefined,
+      isAboutCode: [Key.Code, Key.NextCode, Key.At, Key.LastBlock].includes(key),
+      ask(state, exact) {
+        if (needsFuel && !exact) return undefined;
+        const found = state.get(key);
+        return found ? hex(found) : "null";
+      },
+    };
+  });
+  const pages = lines.keys.map(({ node, sent, t, at, prefix, count, after, keys }): Query => ({
+    ...{ node, sent, t, at, answer: String(keys), isAboutCode: false },
+    question: `${count} keys under ${prefix} after ${after}`,
+    ask: (state) => String(state.keys(prefix, count, after ?? undefined)),
+  }));
+  const versions = lines.version.map(({ node, sent, t, at, spec_version }): Query => ({
+    ...{ node, sent, t, at, answer: String(spec_version), isAboutCode: true },
+    question: "the program's version",
+    ask: (state) => String(programVersion(state)),
+  }));
+  return [...reads, ...pages, ...versions];
+}
+
+export function describeQuery({ node, t, at, question, answer, error }: Query): string {
+  const said = answer?.slice(0, SHOWN_CHARACTERS) ?? `error ${error}`;
+  return `${node} at ${t} answered ${said} for ${question} at ${at}`;
+}
+
+/** Gives every block a verdict, and fills in each query's `expected`. */
+export function replay(
+  chain: Chain,
+  queries: Query[],
+  rejected: Map<Hex, string>,
+): Map<Block, Verdict> {
+  const queriesAt = groupBy(queries, (query) => query.at);
+  const children = groupBy(chain.blocks.values(), (block) => block.parent);
+  const verdicts = new Map<Block, Verdict>();
+  // A state lives only as long as a block that is waiting for it.
+  const pending: [Block, Trie | undefined][] = [[chain.root, undefined]];
+
+  for (let next; (next = pending.pop());) {
+    const [block, parentState] = next;
+    const inherited = block.parent && verdicts.get(block.parent)!;
+    const reason = block.parent && (brokenRule(chain, block) ?? rejected.get(block.hash));
+    let state: Trie | undefined;
+    if (inherited && (inherited.kind === "invalid" || (inherited.kind === "unknown" && !reason))) {
+      verdicts.set(block, inherited);
+    } else if (reason) {
+      verdicts.set(block, { kind: "invalid", reason, origin: block });
+    } else {
+      const result = parentState ? model(block, parentState, chain.root.hash) : firstState(chain);
+      verdicts.set(block, verdictOf(result, block, inherited));
+      if (result.kind === "valid") {
+        state = result.trie;
+        for (const query of queriesAt.get(block.hash) ?? []) {
+          query.expected = query.ask(state, result.exact);
+        }
+      }
+    }
+    for (const child of children.get(block) ?? []) pending.push([child, state]);
+  }
+  return verdicts;
+}
+
+export function describeVerdict({ origin, reason }: Verdict): string {
+  return `block ${label(origin!)}: ${reason}`;
+}
+
+/** Spec B3 and the `limits` of X3. */
+export function brokenRule({ genesis }: Chain, block: Block): string | undefined {
+  const body = block.body ?? [];
+  const size = body.reduce((sum, { bytes }) => sum + bytes.length, compact(body.length).length);
+  if (block.number !== block.parent!.number + 1) return "its number does not follow its parent's";
+  if (block.slot <= block.parent!.slot) return "its slot is not after its parent's";
+  if (!block.author) return "it is not sealed by the scheduled author";
+  if (body.length > genesis.maxTransactions) return `it has ${body.length} transactions`;
+  return size > genesis.maxBodyBytes ? `its body has ${size} bytes` : undefined;
+}
+
+function verdictOf(result: Modelled, block: Block, parent?: Verdict): Verdict {
+  if (result.kind !== "valid") return { ...result, origin: block };
+  const sawUpgrade = parent?.sawUpgrade || result.trie.get(Key.At) !== undefined;
+  return { kind: "valid", exact: result.exact, version: programVersion(result.trie), sawUpgrade };
+}
+
+function firstState({ genesis }: Chain): Modelled {
+  const trie = genesis.pairs.reduce((trie, [key, value]) => trie.with(key, value), new Trie());
+  if (trie.root() !== genesis.header.stateRoot)
+    throw new Error("genesis.bin does not give its own root");
+  return { kind: "valid", trie, exact: true };
+}

@@ -1,0 +1,73 @@
+import { type Check, Findings } from "./findings.js";
+import { History } from "./history.js";
+import * as answers from "./promises/answers.js";
+import * as divergence from "./promises/divergence.js";
+import * as execution from "./promises/execution.js";
+import * as finality from "./promises/finality.js";
+import { pausesAreLimited } from "./promises/progress.js";
+import * as signing from "./promises/signing.js";
+import { wholeRecord } from "./promises/whole-record.js";
+import type { RunRecord } from "./record.js";
+
+/** Each at the number of its promise. */
+export const CHECKS: Check[] = [
+  wholeRecord,
+  finality.agreement,
+  finality.oneChain,
+  finality.realFinality,
+  signing.noDoubleBlock,
+  signing.noDoubleVote,
+  signing.durableBeforeSent,
+  finality.finalizedHeightNeverFalls,
+  answers.stateSurvives,
+  answers.finalizedReadsNeverChange,
+  answers.bestReads,
+  divergence.divergenceStopsTheNode,
+  divergence.noFalseHalt,
+  pausesAreLimited,
+  finality.sameForkChoice,
+  execution.sameExecution,
+  answers.upgrade,
+  answers.exactRollback,
+  execution.honestReceipts,
+  answers.rightAnswers,
+  finality.blockLimits,
+];
+
+export type Report = ReturnType<typeof checkRecord>;
+
+export function checkRecord(record: RunRecord) {
+  const history = new History(record);
+  const found = CHECKS.map((check) => {
+    const findings = new Findings();
+    check.run(history, findings);
+    return findings;
+  });
+
+  for (const [name, least] of Object.entries(record.manifest.require ?? {})) {
+    const evidence = found[CHECKS.findIndex((check) => check.name === name)]?.evidence;
+    if (evidence === undefined) throw new Error(`the manifest requires ${name}, which is no check`);
+    found[0].expect(
+      evidence >= least,
+      () => `${name} needs ${least} pieces of evidence, and has ${evidence}`,
+    );
+  }
+
+  const checks = CHECKS.map(({ name, unit }, promise) => {
+    const { evidence, details, violations, examples } = found[promise];
+    const verdict = violations > 0 ? "violated" : evidence > 0 ? "held" : "no evidence";
+    return { promise, name, verdict, evidence, unit, details, violations, examples };
+  });
+  const violations = checks.reduce((sum, check) => sum + check.violations, 0);
+  return { passed: violations === 0, violations, checks };
+}
+
+export function describeReport({ passed, violations, checks }: Report): string {
+  const rows = checks.flatMap(({ promise, name, verdict, evidence, unit, details, examples }) => {
+    const extras = Object.entries(details).map(([detail, value]) => `; ${detail}: ${value}`);
+    const columns = [String(promise).padStart(2), name.padEnd(28), verdict.padEnd(11)];
+    const row = `${columns.join(" ")} ${evidence} ${unit}${extras.join("")}`;
+    return [row, ...examples.map((example) => `     ! ${example}`)];
+  });
+  return [...rows, passed ? "No violations." : `Violations: ${violations}.`].join("\n");
+}

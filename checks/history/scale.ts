@@ -1,0 +1,118 @@
+// SCALE (spec E1). Hashes and keys are hex, as in the record; everything else is bytes.
+
+export type Hex = `0x${string}`;
+
+export class Malformed extends Error {}
+
+export function hex(bytes: Buffer): Hex {
+  return `0x${bytes.toString("hex")}`;
+}
+
+export function unhex(text: Hex): Buffer {
+  return Buffer.from(text.slice(2), "hex");
+}
+
+export function uint(size: number, value: number | bigint): Buffer {
+  return Buffer.from(value.toString(16).padStart(2 * size, "0"), "hex").reverse();
+}
+
+export function toUint(bytes: Buffer): bigint {
+  return BigInt(`0x0${Buffer.from(bytes).reverse().toString("hex")}`);
+}
+
+/** A `Compact` below 2^30. */
+export function compact(value: number): Buffer {
+  if (value < 2 ** 6) return uint(1, 4 * value);
+  return value < 2 ** 14 ? uint(2, 4 * value + 1) : uint(4, 4 * value + 2);
+}
+
+export function concat(...parts: (Buffer | Hex)[]): Buffer {
+  return Buffer.concat(parts.map((part) => (typeof part === "string" ? unhex(part) : part)));
+}
+
+export function vec(items: Buffer[]): Buffer {
+  return Buffer.concat([compact(items.length), ...items]);
+}
+
+/** Throws `Malformed` at anything but the canonical encoding (spec E2). */
+export class Cursor {
+  at = 0;
+
+  constructor(private readonly source: Buffer) {}
+
+  /** Reads exactly these bytes, or gives undefined. */
+  static decode<T>(source: Buffer, read: (cursor: Cursor) => T): T | undefined {
+    try {
+      const cursor = new Cursor(source);
+      const value = read(cursor);
+      return cursor.isAtEnd() ? value : undefined;
+    } catch (error) {
+      if (error instanceof Malformed) return undefined;
+      throw error;
+    }
+  }
+
+  require(condition: boolean): void {
+    if (!condition) throw new Malformed(`malformed at byte ${this.at}`);
+  }
+
+  isAtEnd(): boolean {
+    return this.at === this.source.length;
+  }
+
+  take(size: number): Buffer {
+    this.require(this.at + size <= this.source.length);
+    this.at += size;
+    return this.since(this.at - size);
+  }
+
+  since(start: number): Buffer {
+    return this.source.subarray(start, this.at);
+  }
+
+  /** Consumes these bytes if they are next. */
+  skip(expected: Buffer): boolean {
+    const found = this.source.subarray(this.at, this.at + expected.length).equals(expected);
+    if (found) this.at += expected.length;
+    return found;
+  }
+
+  hash(): Hex {
+    return hex(this.take(32));
+  }
+
+  /** An integer of this many bytes, for those that the spec keeps below 2^53. */
+  number(size: number): number {
+    return size <= 6 ? this.take(size).readUIntLE(0, size) : Number(toUint(this.take(size)));
+  }
+
+  compact(below: bigint): bigint {
+    const first = this.number(1);
+    const mode = first & 3;
+    let value = BigInt(first >> 2);
+    if (mode === 3) {
+      const bytes = this.take((first >> 2) + 4);
+      value = toUint(bytes);
+      this.require(bytes.at(-1) !== 0 && value >= 2n ** 30n);
+    } else if (mode > 0) {
+      value += BigInt(this.number(2 * mode - 1) * 64);
+      this.require(value >= (mode === 1 ? 2n ** 6n : 2n ** 14n));
+    }
+    this.require(value < below);
+    return value;
+  }
+
+  count(most = 2 ** 32 - 1): number {
+    return Number(this.compact(BigInt(most + 1)));
+  }
+
+  bytes(most?: number): Buffer {
+    return this.take(this.count(most));
+  }
+
+  vec<T>(read: () => T, most?: number): T[] {
+    const items: T[] = [];
+    for (let left = this.count(most); left > 0; left--) items.push(read());
+    return items;
+  }
+}

@@ -1,0 +1,103 @@
+// What was done to each node, and when.
+
+import { byTime, distinctBy, groupBy } from "./collections.js";
+import type { Lines, LineTypes, Manifest, NodeEntry } from "./record.js";
+
+/** One run of one node's process. */
+export interface Incarnation {
+  node: NodeEntry;
+  start: number;
+  exit: number;
+  exitCause?: string;
+  plant: string;
+  lost: string[];
+  previous?: Incarnation;
+}
+
+export class Timeline {
+  /** When deadlines stop counting. */
+  readonly end: number;
+  private readonly incarnations = new Map<string, Incarnation[]>();
+  private readonly partitions: { t: number; sideOf: Map<string, number> }[];
+  private readonly faults: Map<string, LineTypes["fault"][]>;
+
+  constructor(
+    manifest: Manifest,
+    private readonly lines: Lines,
+  ) {
+    this.end = Math.min(...lines.end.map(({ t }) => t));
+    const starts = groupBy(byTime(lines.start), (line) => line.node);
+    const exits = groupBy(byTime(lines.exit), (line) => line.node);
+    for (const node of manifest.nodes) {
+      const { name } = node;
+      this.incarnations.set(
+        name,
+        incarnationsOf(node, starts.get(name) ?? [], exits.get(name) ?? []),
+      );
+    }
+    this.partitions = byTime(lines.partition).map(({ t, sides }) => ({
+      t,
+      sideOf: new Map(sides.flatMap((side, index) => side.map((name) => [name, index]))),
+    }));
+    const faults = lines.fault.flatMap((fault) => fault.nodes.map((node) => ({ ...fault, node })));
+    this.faults = groupBy(faults, (fault) => fault.node);
+  }
+
+  /** The node's latest incarnation at that time, which may have exited. */
+  at(node: string, t: number): Incarnation | undefined {
+    return this.incarnations.get(node)?.findLast(({ start }) => start <= t);
+  }
+
+  /** Whether what the node said at that time is to be judged. */
+  isHonest(node: string, t: number): boolean {
+    const incarnation = this.at(node, t);
+    return incarnation !== undefined && !incarnation.node.byzantine && !incarnation.plant;
+  }
+
+  /** When the node last started without this part of its disk, or -Infinity. */
+  lastLoss(node: string, part: string, t: number): number {
+    const loses = ({ start, lost }: Incarnation) => start <= t && lost.includes(part);
+    return this.incarnations.get(node)?.findLast(loses)?.start ?? -Infinity;
+  }
+
+  /** Whether one process ran for all of that time, with no fault on it. */
+  isUndisturbed(node: string, from: number, to: number): boolean {
+    const overlaps = ({ t, until }: LineTypes["fault"]) => t <= to && (until ?? Infinity) >= from;
+    return (this.at(node, from)?.exit ?? -Infinity) >= to && !this.faults.get(node)?.some(overlaps);
+  }
+
+  /** Nodes with the same answer could reach each other for all of that time; "" if it was on no side. */
+  sides(node: string, from: number, to: number): string {
+    const first = Math.max(
+      0,
+      this.partitions.findLastIndex(({ t }) => t <= from),
+    );
+    const inForce = this.partitions.slice(first).filter(({ t }) => t < to);
+    const sides = inForce.map(({ sideOf }) => sideOf.get(node));
+    return sides.some((side) => side !== undefined) ? sides.join() : "";
+  }
+
+  /** Every moment after which more nodes may be able to work together than before. */
+  recoveries(): number[] {
+    const { start, partition, fault } = this.lines;
+    const afterFaults = fault.map(({ until }) => (until ?? Infinity) + 1);
+    return [...[...start, ...partition].map(({ t }) => t), ...afterFaults];
+  }
+}
+
+function incarnationsOf(node: NodeEntry, starts: LineTypes["start"][], exits: LineTypes["exit"][]) {
+  const incarnations: Incarnation[] = [];
+  for (const { t: start, plant, lost } of distinctBy(starts, ({ t }) => t)) {
+    const exit = exits.find(({ t }) => t > start);
+    incarnations.push({
+      node,
+      start,
+      exit: exit?.t ?? Infinity,
+      exitCause: exit?.cause,
+      plant: plant ?? "",
+      lost: lost ?? [],
+      previous: incarnations.at(-1),
+    });
+  }
+  return incarnations;
+}
