@@ -8,8 +8,8 @@ export type Hex = `0x${string}`;
 /** Hex keys sort as their bytes do. */
 export type State = Map<Hex, Hex>;
 
-export type Client = "ordo" | "kestrel";
-export const CLIENTS: Client[] = ["ordo"];
+export const CLIENTS = ["ordo", "kestrel"] as const;
+export type Client = (typeof CLIENTS)[number];
 
 export const ROOT = fileURLToPath(new URL("../../..", import.meta.url));
 
