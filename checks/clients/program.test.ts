@@ -3,43 +3,23 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Call } from "@polkadot/types/interfaces";
 import { CODE, makeGenesis, PRESET } from "./genesis.js";
 import { Random } from "./random.js";
 import { CLIENTS, type Hex, program, type State } from "./repository.js";
 import { bytes, join, slice, u32, u64, u8, vec } from "./scale.js";
 import * as smoldot from "./smoldot.js";
 import { type BuiltBlock, Outcome, Target } from "./target.js";
+import { RICH, STAKE, Traffic } from "./traffic.js";
 import { account, person, stored, tx, Wallet } from "./wallet.js";
 
 const BLOCKS = 12;
 const TRANSACTIONS_PER_BLOCK = 12;
 const UPGRADE_AT = 6;
-const RICH = 10n ** 21n;
-const STAKE = 10n ** 12n;
 const NOTE_OFFSET = 9;
 
 const author = person("validator");
 const senders = ["alice", "bob", "carol"].map(person);
 const visitor = person("visitor");
-
-function randomCall(random: Random, keys: Hex[]): Call {
-  const dest = random.pick([random.bytes(32), ...senders.map(({ id }) => id)]);
-  const value = random.pick([0n, 5n, STAKE, 2n ** 64n, 2n * RICH]);
-  const newKey = () => keys[keys.push(random.awkwardKey(keys, 448)) - 1];
-  const put = () => tx.store.put(newKey(), random.awkwardValue());
-  return random.pick([
-    put,
-    () => tx.utility.batchAll([put(), put(), put(), tx.balances.transferKeepAlive(dest, value)]),
-    () => tx.balances.transferAllowDeath(dest, value),
-    () => tx.store.delete(random.pick(keys)),
-    () => tx.store.clearPrefix(slice(random.pick(keys), 0, random.below(3)), random.below(4)),
-    () =>
-      tx.compute.run(1000, random.below(99), random.below(99), 200_000, random.pick([3e4, 1e6])),
-    // Only the author bonds much, so it stays the only validator, and can seal every block.
-    () => tx.staking[random.pick(["bond", "unbond"])](random.pick([5n, STAKE])),
-  ])();
-}
 
 class Replay {
   constructor(
@@ -102,7 +82,7 @@ for (const client of CLIENTS) {
     const random = new Random("program");
     const wallet = new Wallet(genesis.hash);
     const replay = new Replay(target, genesis.state);
-    const keys: Hex[] = ["0x"];
+    const traffic = new Traffic(random, senders);
     const hashes = [genesis.hash];
     const outcomes = new Set<Outcome>();
     for (let number = 1; number <= BLOCKS; number++) {
@@ -115,7 +95,7 @@ for (const client of CLIENTS) {
           hash: hashes[born],
         }),
         ...Array.from({ length: TRANSACTIONS_PER_BLOCK }, () =>
-          wallet.sign(random.pick(senders), randomCall(random, keys)),
+          wallet.sign(random.pick(senders), traffic.nextCall()),
         ),
       ];
       if (number === 2)

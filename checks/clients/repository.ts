@@ -13,8 +13,8 @@ export type Client = (typeof CLIENTS)[number];
 
 export const ROOT = fileURLToPath(new URL("../../..", import.meta.url));
 
-export function launcher(client: Client): string {
-  return `${ROOT}bin/${client}`;
+export function launcher(command: Client | "check-history"): string {
+  return `${ROOT}bin/${command}`;
 }
 
 export function program(version: 1 | 2): Hex {

@@ -1,0 +1,53 @@
+import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import {
+  appendFileSync,
+  mkdirSync,
+  mkdtempSync,
+  readFileSync,
+  rmSync,
+  writeFileSync,
+} from "node:fs";
+import { tmpdir } from "node:os";
+import { test } from "node:test";
+import { gzipSync } from "node:zlib";
+import { launcher } from "../clients/repository.js";
+import { Story } from "./stories/story.js";
+
+test("check-history merges hosts' files, and exits by what it found", (t) => {
+  const folder = mkdtempSync(`${tmpdir()}/tessera-record-`);
+  t.after(() => rmSync(folder, { recursive: true }));
+  const { manifest, genesis, lines } = new Story().record;
+  const texts = Object.entries(lines).flatMap(([type, all]) =>
+    all.map((line) => `${JSON.stringify({ type, ...line })}\n`),
+  );
+  const half = (parity: number) => texts.filter((_, index) => index % 2 === parity).join("");
+  mkdirSync(`${folder}/host-1`);
+  writeFileSync(`${folder}/manifest.json`, JSON.stringify(manifest));
+  writeFileSync(`${folder}/genesis.bin`, genesis);
+  writeFileSync(`${folder}/host-0.jsonl`, half(0));
+  writeFileSync(
+    `${folder}/host-1/all.jsonl.gz`,
+    gzipSync(`${half(1)}{"type": "cut sh`).subarray(0, -8),
+  );
+
+  const run = () =>
+    spawnSync(launcher("check-history"), [folder, "--report", `${folder}/report.json`], {
+      encoding: "utf8",
+    });
+  const report = () => JSON.parse(readFileSync(`${folder}/report.json`, "utf8"));
+  assert.equal(run().status, 0);
+  assert.equal(report().passed, true);
+
+  appendFileSync(
+    `${folder}/host-0.jsonl`,
+    `${JSON.stringify({ ...lines.read[0], type: "read", value: null })}\n`,
+  );
+  assert.equal(run().status, 1);
+  assert.equal(report().passed, false);
+
+  appendFileSync(`${folder}/host-0.jsonl`, `{"type": "end"}\n`);
+  const { status, stderr } = run();
+  assert.equal(status, 2);
+  assert.match(stderr, /host-0.jsonl:\d+: .* needs "t"/);
+});

@@ -1,0 +1,105 @@
+// Real blocks from a conformance target, and the forgeries and votes that a story needs.
+
+import type { Genesis } from "../../clients/genesis.js";
+import { Target } from "../../clients/target.js";
+import type { Person } from "../../clients/wallet.js";
+import { blake256 } from "../crypto.js";
+import { type Header, readBlock } from "../formats.js";
+import { Key } from "../ledger/state.js";
+import type { Result } from "../record.js";
+import { compact, concat, Cursor, hex, type Hex, uint, unhex, vec } from "../scale.js";
+
+export interface StoryBlock extends Header {
+  line: { block: Hex; events?: Hex; last_block?: Hex };
+  header: Hex;
+  transactions: Hex[];
+  author: Person;
+  result: Result;
+  /** The values of the story's watched keys. */
+  values: (Hex | null)[];
+}
+
+export class Builder {
+  readonly target = new Target("ordo");
+
+  constructor(
+    private readonly validators: Person[],
+    private readonly watched: Hex[],
+  ) {}
+
+  async init(genesis: Genesis): Promise<void> {
+    await this.target.ask("init", {
+      genesis: genesis.file,
+      seeds: this.validators.map(({ seed }) => seed),
+    });
+  }
+
+  async build(parent: Hex, slot: number, transactions: Hex[]): Promise<StoryBlock> {
+    const built = await this.target.build(parent, slot, transactions);
+    if (built.receipts.length < transactions.length) throw new Error("a transaction was left out");
+    const keys = [Key.Events, Key.LastBlock, ...this.watched];
+    const [events, last_block, ...values] = (
+      await this.target.ask("read", { at: built.hash, keys })
+    ).values;
+    return {
+      ...decode(built.block),
+      line: { block: built.block, events, last_block },
+      transactions,
+      author: this.validators.find(({ id }) => last_block.includes(id.slice(2)))!,
+      result: { ...built, verdict: "valid" },
+      values,
+    };
+  }
+}
+
+function decode(block: Hex): Header & { header: Hex } {
+  const { header, body } = Cursor.decode(unhex(block), readBlock)!;
+  const bodySize = vec(body!.map(({ bytes }) => bytes)).length;
+  return { ...header, header: hex(unhex(block).subarray(0, -bodySize)) };
+}
+
+export function transactionHash(transaction: Hex): Hex {
+  return hex(blake256(unhex(transaction)));
+}
+
+function sign({ pair }: Person, message: Buffer): Buffer {
+  return Buffer.from(pair.sign(message));
+}
+
+/** A block that no honest node would build: this one with changes, sealed by its author. */
+export function reseal(original: StoryBlock, changes: Partial<StoryBlock>): StoryBlock {
+  const block = { ...original, ...changes };
+  const item = (tag: Hex, contents: Buffer) =>
+    concat(tag, Buffer.from("TSRA"), compact(contents.length), contents);
+  const bodyRoot = blake256(concat(...block.transactions.map(transactionHash)));
+  const roots = concat(block.parentHash, compact(block.number), block.stateRoot, bodyRoot);
+  const claim = item("0x06", concat(uint(8, block.slot), uint(1, block.rank)));
+  const message = concat(Buffer.from("tessera/seal"), blake256(concat(roots, vec([claim]))));
+  const digest = vec([claim, item("0x05", sign(block.author, message))]);
+  const encoded = hex(concat(roots, digest, vec(block.transactions.map(unhex))));
+  return { ...block, ...decode(encoded), line: { ...block.line, block: encoded } };
+}
+
+export interface Position {
+  set: number;
+  round: number;
+}
+
+export function vote(voter: Person, kind: number, block: Header, { set, round }: Position): Hex {
+  const message = concat(
+    uint(1, kind),
+    block.hash,
+    uint(4, block.number),
+    uint(8, round),
+    uint(8, set),
+  );
+  return hex(concat(message, voter.id, sign(voter, message)));
+}
+
+export function justify(voters: Person[], block: Header, position: Position): Hex {
+  const named = concat(block.hash, uint(4, block.number));
+  const precommits = voters.map((voter) =>
+    concat(named, unhex(vote(voter, 1, block, position)).subarray(-64), voter.id),
+  );
+  return hex(concat(uint(8, position.round), named, vec(precommits), vec([])));
+}

@@ -1,0 +1,91 @@
+// The blocks of the story: a main chain with a set change and an upgrade, and a long fork that carries
+// an upgrade of its own. Block n has slot 2n on the main chain, and 2n + 1 on the fork.
+
+import { makeGenesis } from "../../clients/genesis.js";
+import { Random } from "../../clients/random.js";
+import { program } from "../../clients/repository.js";
+import { RICH, STAKE, Traffic } from "../../clients/traffic.js";
+import { account, person, stored, tx, Wallet } from "../../clients/wallet.js";
+import { Key } from "../ledger/state.js";
+import type { Hex } from "../scale.js";
+import { Builder, type StoryBlock } from "./blocks.js";
+
+export const CLOCK = { genesisMillis: 1_000_000, slotMillis: 1000 };
+export const SET_CHANGE = 4;
+export const UPGRADE = 8;
+export const FORK_POINT = 12;
+export const FORK_END = 64;
+export const LAST = 72;
+
+/** The last one replaces the first at the set change. */
+export const validators = [0, 1, 2, 3, 4].map((index) => person(`validator ${index}`));
+const senders = ["alice", "bob", "carol"].map(person);
+const [authority, visitor] = [validators[1], person("visitor")];
+
+export const BALANCE = account(senders[0].id, 0n)[0];
+export const WATCHED: Hex[] = [BALANCE, Key.Total];
+
+export const genesis = await makeGenesis(
+  validators.slice(0, 4),
+  [
+    ...[...validators, ...senders].map(({ id }) => account(id, RICH)),
+    stored("upgrade.authority", authority.id),
+    stored("staking.epochLength", SET_CHANGE),
+    stored("staking.validatorCount", 4),
+  ],
+  CLOCK,
+);
+
+const builder = new Builder(validators, WATCHED);
+await builder.init(genesis);
+const random = new Random("story");
+const traffic = new Traffic(random, senders);
+const wallet = new Wallet(genesis.hash);
+
+function transactionsOf(number: number, parent: Hex): Hex[] {
+  const transactions = [0, 1, 2, 3].map(() =>
+    wallet.sign(random.pick(senders), traffic.nextCall()),
+  );
+  if (number === 1) {
+    transactions.push(
+      ...validators.slice(1).map((one) => wallet.sign(one, tx.staking.bond(1000n * STAKE))),
+    );
+    transactions.push(wallet.sign(authority, tx.upgrade.schedule(program(2), UPGRADE)));
+  }
+  if (number % 5 === 0) {
+    const leave = random.pick([
+      tx.balances.transferAll(authority.id, false),
+      tx.balances.transferAllowDeath(authority.id, STAKE - 10n ** 9n),
+    ]);
+    transactions.push(wallet.sign(senders[0], tx.balances.transferKeepAlive(visitor.id, STAKE)));
+    transactions.push(wallet.sign(visitor, leave, { number: number - 1, hash: parent }));
+  }
+  return transactions;
+}
+
+async function extend(
+  chain: StoryBlock[],
+  last: number,
+  offset: number,
+  fill: typeof transactionsOf,
+) {
+  for (let number = Math.max(1, chain.length); number <= last; number++) {
+    const parent = chain[number - 1]?.hash ?? genesis.hash;
+    chain[number] = await builder.build(parent, 2 * number + offset, fill(number, parent));
+  }
+  return chain;
+}
+
+/** Both are indexed by number, from 1. */
+export const main = await extend([], LAST, 0, transactionsOf);
+export const fork = await extend(main.slice(0, FORK_POINT + 1), FORK_END, 1, (number) =>
+  number === FORK_POINT + 1 ? [wallet.sign(authority, tx.upgrade.schedule(program(1), 20))] : [],
+);
+
+const page = await builder.target.ask("keys", {
+  at: main[FORK_POINT].hash,
+  after: Key.Data,
+  count: 3,
+});
+export const firstUserKeys: Hex[] = page.keys;
+await builder.target.close();
