@@ -179,7 +179,8 @@ function show(now) {
   showCondition(now.condition, CONDITIONS[now.condition](now));
   fill("name", `${now.name}, version ${now.version}`);
   fill("figures", ...figures(now));
-  fill("round", `Votes in round ${finality.round}`);
+  const asleep = finality.tallies.every((each) => each.targets.length === 0);
+  fill("round", `Votes in round ${finality.round}${asleep ? ", which waits for a block" : ""}`);
   fill("votes", ...finality.tallies.map((each) => tally(each, finality)));
   fill("forks", ...forkTree(finality));
   fill("finality-times", ...times(recent.map((block) => block.finalityMillis)));
@@ -188,7 +189,7 @@ function show(now) {
   fill(
     "peers",
     table(["Client", "Connected"], Object.entries(now.peersByClient)),
-    faint(`${now.memberPeers} of them are validators.`),
+    faint(`Validators among them: ${now.memberPeers}`),
   );
 }
 
