@@ -6,6 +6,7 @@ import lab.diff.DiffCommand;
 import lab.ledger.GenesisCommand;
 import lab.scripts.ScriptsCommand;
 import lab.up.UpCommand;
+import lab.sim.SimCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -25,6 +26,7 @@ import picocli.CommandLine.ScopeType;
       HelpCommand.class,
       UpCommand.class,
       ScriptsCommand.class,
+      SimCommand.class,
     })
 public final class Main {
   private Main() {}

@@ -1,0 +1,164 @@
+package lab.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import kestrel.codec.Block;
+import kestrel.codec.BlockId;
+import kestrel.codec.Body;
+import kestrel.codec.Header;
+import kestrel.codec.Justification;
+import kestrel.codec.Transaction;
+import kestrel.codec.Witness;
+import kestrel.consensus.Checkpoint;
+import kestrel.consensus.Effect;
+import kestrel.consensus.SavedRounds;
+import kestrel.consensus.net.StoredChain;
+import kestrel.crypto.Hash;
+import org.jspecify.annotations.Nullable;
+
+/** A chain database that makes durable only what an effect says it must. */
+final class ChainDisk implements StoredChain {
+  record Stored(Header header, @Nullable Body body) {}
+
+  private final Map<Hash, Stored> finalBlocks = new HashMap<>();
+  private final List<Header> chain = new ArrayList<>();
+  private final Map<Hash, Justification> justifications = new HashMap<>();
+  private final Map<Long, Header> setEnds = new HashMap<>();
+  private final Set<Transaction> included = new HashSet<>();
+  private final SequencedMap<Hash, Stored> written = new LinkedHashMap<>();
+  private final SequencedMap<Hash, Stored> synced = new LinkedHashMap<>();
+  private Checkpoint checkpoint;
+  private @Nullable SavedRounds rounds;
+
+  ChainDisk(Header genesis) {
+    checkpoint = Checkpoint.genesis(genesis);
+    chain.add(genesis);
+    finalBlocks.put(genesis.hash(), new Stored(genesis, Body.EMPTY));
+  }
+
+  ChainDisk copy() {
+    ChainDisk copy = new ChainDisk(chain.getFirst());
+    copy.finalBlocks.putAll(finalBlocks);
+    copy.chain.addAll(chain.subList(1, chain.size()));
+    copy.justifications.putAll(justifications);
+    copy.setEnds.putAll(setEnds);
+    copy.included.addAll(included);
+    copy.written.putAll(written);
+    copy.synced.putAll(written);
+    copy.checkpoint = checkpoint;
+    copy.rounds = rounds;
+    return copy;
+  }
+
+  Checkpoint checkpoint() {
+    return checkpoint;
+  }
+
+  @Nullable SavedRounds rounds() {
+    return rounds;
+  }
+
+  List<Stored> unfinalized() {
+    return written.values().stream()
+        .sorted(Comparator.comparingLong(stored -> stored.header.number()))
+        .toList();
+  }
+
+  boolean hasFinalized(Transaction transaction) {
+    return included.contains(transaction);
+  }
+
+  /** Whether the block's header and body would outlast a power cut. */
+  boolean isDurable(BlockId block) {
+    Stored stored = synced.get(block.hash());
+    return block.number() < chain.size() || (stored != null && stored.body != null);
+  }
+
+  void store(Block block) {
+    written.put(block.hash(), new Stored(block.header(), block.body()));
+  }
+
+  void persist(Effect.Persist effect) {
+    rounds = effect.rounds();
+    for (Header header : effect.headers()) {
+      synced.put(
+          header.hash(), written.computeIfAbsent(header.hash(), _ -> new Stored(header, null)));
+    }
+  }
+
+  void finalizeBy(Effect.Finalize effect) {
+    if (checkpoint.header().announcement() == null) {
+      justifications.remove(checkpoint.header().hash());
+    }
+    for (Header header : effect.chain()) {
+      Body body = requireNonNull(body(header.hash()), "a finalized block was never stored");
+      chain.add(header);
+      finalBlocks.put(header.hash(), new Stored(header, body));
+      included.addAll(body.transactions());
+    }
+    checkpoint = effect.checkpoint();
+    Header last = checkpoint.header();
+    justifications.put(last.hash(), effect.justification());
+    if (last.announcement() != null) {
+      setEnds.put(effect.signedBySetId(), last);
+    }
+    written.values().removeIf(stored -> stored.header.number() <= last.number());
+    synced.values().removeIf(stored -> stored.header.number() <= last.number());
+  }
+
+  void cutPower() {
+    written.clear();
+    written.putAll(synced);
+  }
+
+  @Override
+  public @Nullable Header header(Hash block) {
+    Stored stored = find(block);
+    return stored == null ? null : stored.header;
+  }
+
+  @Override
+  public @Nullable Header finalizedAt(long number) {
+    return number < chain.size() ? chain.get((int) number) : null;
+  }
+
+  @Override
+  public @Nullable Body body(Hash block) {
+    Stored stored = find(block);
+    return stored == null ? null : stored.body;
+  }
+
+  @Override
+  public @Nullable Justification justification(Hash block) {
+    return justifications.get(block);
+  }
+
+  @Override
+  public @Nullable Header endOfSet(long setId) {
+    return setEnds.get(setId);
+  }
+
+  @Override
+  public List<byte[]> proveRange(Hash block, byte[] from, byte @Nullable [] until, int maxBytes) {
+    return List.of();
+  }
+
+  @Override
+  public @Nullable Witness witness(Hash block) {
+    return null;
+  }
+
+  private @Nullable Stored find(Hash block) {
+    Stored stored = written.get(block);
+    return stored == null ? finalBlocks.get(block) : stored;
+  }
+}

@@ -1,0 +1,214 @@
+package lab.sim;
+
+import java.util.List;
+import kestrel.codec.wire.Announce;
+import kestrel.codec.wire.Message;
+import kestrel.codec.wire.Votes;
+import kestrel.consensus.Effect;
+import kestrel.signer.MemoryDisk;
+import lab.scripts.Dice;
+
+/** Strikes at random, until the world is healed. */
+final class Faults {
+  enum Kind {
+    PARTITION,
+    ONE_WAY_PARTITION,
+    LOSS_AND_DELAY,
+    RESET,
+    PAUSE,
+    CLOCK_SKEW,
+    CRASH,
+    CRASH_BETWEEN_EFFECTS,
+    CRASH_AFTER_SIGNING,
+    CRASH_OF_MANY,
+    FAILED_WRITE
+  }
+
+  private final World world;
+  private final Dice dice;
+  private long partitions;
+
+  Faults(World world) {
+    this.world = world;
+    this.dice = world.dice;
+  }
+
+  void begin() {
+    if (!world.scenario.faults().isEmpty()) {
+      long meanGapMillis =
+          world.slots(dice.oneOf(1, 2, 4)) * Math.ceilDiv(world.scenario.faultySlots(), 40);
+      every(meanGapMillis, () -> strike(dice.oneOf(world.scenario.faults())));
+    }
+    for (Machine machine : world.machines) {
+      if (machine.role == Scenario.Role.DOOMED) {
+        later(dice.between(0, world.slots(world.scenario.faultySlots())), () -> retire(machine));
+      } else if (machine.role == Scenario.Role.FORGETFUL) {
+        every(world.slots(3), machine::backUp);
+        every(world.slots(world.scenario.faultySlots()) / 4, () -> crashAndForget(machine));
+      }
+    }
+  }
+
+  void heal() {
+    world.isHealed = true;
+    world.note("all", "healings");
+    world.wires.mend();
+    world.wires.setWeather(0, 0);
+    for (Machine machine : world.machines) {
+      boolean isPatched = machine.hasBug && dice.percent(50);
+      if (machine.process != null && (isPatched || machine.process.needsRestart())) {
+        machine.process.kill();
+      }
+      machine.hasBug &= !isPatched;
+      if (machine.process != null) {
+        machine.process.resume();
+      }
+      world.start(machine);
+    }
+  }
+
+  private void strike(Kind kind) {
+    NodeProcess victim = dice.oneOf(world.machines).process;
+    switch (kind) {
+      case PARTITION -> partition(true);
+      case ONE_WAY_PARTITION -> partition(false);
+      case LOSS_AND_DELAY -> {
+        world.note("all", "spells of loss and delay");
+        world.wires.setWeather(dice.oneOf(0, 5, 20), dice.between(0, world.slots(1)));
+        later(spellMillis(), () -> world.wires.setWeather(0, 0));
+      }
+      case CRASH_OF_MANY -> crashMany();
+      case CLOCK_SKEW -> {}
+      default -> {
+        if (victim != null) {
+          strike(kind, victim);
+        }
+      }
+    }
+  }
+
+  private void strike(Kind kind, NodeProcess victim) {
+    Runnable crash = () -> crash(victim.machine);
+    switch (kind) {
+      case RESET -> {
+        world.note(victim.machine, "connection resets");
+        victim.peers().stream().filter(_ -> dice.percent(50)).limit(1).forEach(victim::reset);
+      }
+      case PAUSE -> {
+        world.note(victim.machine, "pauses");
+        victim.pause();
+        later(spellMillis(), victim::resume);
+      }
+      case CRASH_BETWEEN_EFFECTS -> victim.doom(_ -> dice.percent(3), crash);
+      case CRASH_AFTER_SIGNING ->
+          victim.doom(
+              effect -> isSigned(effect) && dice.percent(30),
+              dice.percent(50) ? crash : this::crashMany);
+      case FAILED_WRITE ->
+          victim.breakDisk(dice.percent(70) ? crash : () -> later(spellMillis(), crash));
+      default -> crash.run();
+    }
+  }
+
+  private static boolean isSigned(Effect effect) {
+    return effect instanceof Effect.Send(_, Message message)
+        && (message instanceof Votes || message instanceof Announce);
+  }
+
+  private void partition(boolean bothWays) {
+    world.note("all", bothWays ? "partitions" : "one-way partitions");
+    world.wires.mend();
+    int sides = dice.oneOf(2, 2, 3);
+    int[] side = world.machines.stream().mapToInt(_ -> dice.below(sides)).toArray();
+    for (Machine from : world.machines) {
+      for (Machine to : world.machines) {
+        // A traitor can reach both sides, and tell each what it likes.
+        boolean bridges = from.role == Scenario.Role.TRAITOR || to.role == Scenario.Role.TRAITOR;
+        int order = Integer.compare(side[from.index], side[to.index]);
+        if (!bridges && (order < 0 || (order > 0 && bothWays))) {
+          world.wires.cut(from, to);
+        }
+      }
+    }
+    long thisOne = ++partitions;
+    later(
+        2 * spellMillis(),
+        () -> {
+          if (partitions == thisOne) {
+            world.wires.mend();
+          }
+        });
+  }
+
+  private void crashMany() {
+    int percent = dice.oneOf(50, 100);
+    world.note("all", percent == 100 ? "crashes of all" : "crashes of many");
+    world.machines.stream().filter(_ -> dice.percent(percent)).forEach(this::crash);
+  }
+
+  private void crash(Machine machine) {
+    if (machine.process == null || world.isHealed) {
+      return;
+    }
+    if (dice.percent(70)) {
+      machine.process.cutPower();
+    } else {
+      machine.process.kill();
+    }
+    later(dice.percent(40) ? dice.between(0, 100) : spellMillis(), () -> world.start(machine));
+  }
+
+  private void retire(Machine machine) {
+    crash(machine);
+    machine.isRetired = true;
+  }
+
+  private void crashAndForget(Machine machine) {
+    crash(machine);
+    Machine.Backup backup = dice.percent(60) ? machine.backup : null;
+    int depth = dice.below(3);
+    world.note(
+        machine,
+        (backup == null ? "empty " : "old ")
+            + List.of("chains", "data folders", "machines").get(depth));
+    machine.chain = backup == null ? new ChainDisk(world.genesis) : backup.chain().copy();
+    machine.hasLostChain = true;
+    if (depth >= 1) {
+      machine.log = backup == null ? new MemoryDisk() : backup.log().copy();
+      machine.identity = backup == null ? world.newIdentity() : machine.identity;
+      machine.hasLostLog = true;
+    }
+    if (depth == 2) {
+      machine.mirror = backup == null ? new MemoryDisk() : backup.mirror().copy();
+      machine.autoResume &= dice.percent(50);
+      if (backup != null && machine.autoResume) {
+        // The one case that the spec does not promise: nothing shows that the log is old.
+        world.promises.excuse(machine);
+      }
+    }
+  }
+
+  private long spellMillis() {
+    int slots = dice.oneOf(1, 3, 8, world.scenario.faultySlots() / 2);
+    return dice.between(0, world.slots(slots));
+  }
+
+  private void every(long meanMillis, Runnable action) {
+    later(
+        dice.between(1, 2 * meanMillis),
+        () -> {
+          action.run();
+          every(meanMillis, action);
+        });
+  }
+
+  private void later(long millis, Runnable action) {
+    world.agenda.after(
+        millis,
+        () -> {
+          if (!world.isHealed) {
+            action.run();
+          }
+        });
+  }
+}

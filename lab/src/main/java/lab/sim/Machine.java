@@ -1,0 +1,51 @@
+package lab.sim;
+
+import java.util.List;
+import kestrel.codec.Header;
+import kestrel.codec.wire.Address;
+import kestrel.crypto.Key;
+import kestrel.signer.MemoryDisk;
+import org.jspecify.annotations.Nullable;
+
+/** What outlasts a process: an address, an identity, perhaps a key, and three disks. */
+final class Machine {
+  record Backup(ChainDisk chain, MemoryDisk log, MemoryDisk mirror) {}
+
+  final int index;
+  final Scenario.Role role;
+  final Address address;
+  final List<byte[]> seeds;
+  Key identity;
+  ChainDisk chain;
+  MemoryDisk log = new MemoryDisk();
+  MemoryDisk mirror = new MemoryDisk();
+  boolean autoResume = true;
+  boolean hasBug;
+  boolean isRetired;
+
+  /** Whether it has lost a disk since it last ran, and so what it had promised. */
+  boolean hasLostChain;
+
+  boolean hasLostLog;
+  @Nullable Backup backup;
+  @Nullable NodeProcess process;
+
+  Machine(int index, Scenario.Role role, List<byte[]> seeds, Key identity, Header genesis) {
+    this.index = index;
+    this.role = role;
+    this.address = new Address("node" + index, 1);
+    this.seeds = seeds;
+    this.identity = identity;
+    this.chain = new ChainDisk(genesis);
+    this.hasBug = role == Scenario.Role.DISSENTER;
+  }
+
+  void backUp() {
+    backup = new Backup(chain.copy(), log.copy(), mirror.copy());
+  }
+
+  @Override
+  public String toString() {
+    return address.host();
+  }
+}

@@ -1,0 +1,332 @@
+package lab.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import kestrel.codec.Block;
+import kestrel.codec.Header;
+import kestrel.codec.Transaction;
+import kestrel.codec.wire.Address;
+import kestrel.codec.wire.Message;
+import kestrel.codec.wire.Status;
+import kestrel.consensus.Effect;
+import kestrel.consensus.Engine;
+import kestrel.consensus.Event;
+import kestrel.consensus.Evidence;
+import kestrel.consensus.KeyLog;
+import kestrel.consensus.Order;
+import kestrel.consensus.PeerId;
+import kestrel.consensus.Signatures;
+import kestrel.consensus.Start;
+import kestrel.consensus.net.Check;
+import kestrel.consensus.net.NetworkSettings;
+import kestrel.signer.Signer;
+import kestrel.signer.SignerException;
+import org.jspecify.annotations.Nullable;
+
+/** One life of a node: the real engine and signer, and the carrying out of their effects. */
+final class NodeProcess {
+  private static final long MAX_CLOCK_ERROR_MILLIS = 500;
+
+  final Machine machine;
+  final Engine engine;
+  final Executor executor;
+  private final World world;
+  private final Signer signer;
+  private final @Nullable Traitor traitor;
+  private final long clockErrorMillis;
+  private final SequencedMap<PeerId, Wires.End> ends = new LinkedHashMap<>();
+  private final Queue<Runnable> overslept = new ArrayDeque<>();
+  private long tickMillis = Long.MAX_VALUE;
+  private boolean isPaused;
+  private boolean hasBadDisk;
+  private boolean hasDiverged;
+
+  /** Is asked before each effect, and once it says yes the process dies there. */
+  private Predicate<Effect> diesAt = _ -> false;
+
+  private Runnable death = () -> {};
+
+  private NodeProcess(World world, Machine machine) throws SignerException {
+    this.world = world;
+    this.machine = machine;
+    this.clockErrorMillis =
+        world.scenario.faults().contains(Faults.Kind.CLOCK_SKEW)
+            ? MAX_CLOCK_ERROR_MILLIS * world.dice.between(-2, 2) / 2
+            : 0;
+    this.signer =
+        Signer.open(
+            world.genesis.hash(), machine.seeds, machine.log, machine.mirror, machine.autoResume);
+    boolean isTraitor = machine.role == Scenario.Role.TRAITOR;
+    List<KeyLog> logs = isTraitor ? List.of() : signer.logs();
+    ChainDisk chain = machine.chain;
+    Start start = new Start(world.genesis, chain.checkpoint(), chain.rounds(), logs, clock());
+    this.engine = new Engine(start, settings(), new SplittableRandom(world.dice.hash().w0()));
+    chain.unfinalized().forEach(block -> engine.restore(block.header(), block.body() != null));
+    this.executor = new Executor(world, this);
+    this.traitor = isTraitor ? new Traitor(world, this) : null;
+    world.promises.started(machine, logs);
+  }
+
+  static void start(World world, Machine machine) {
+    try {
+      NodeProcess process = new NodeProcess(world, machine);
+      machine.process = process;
+      world.note(machine, "starts");
+      process.handle(new Event.Tick());
+    } catch (SignerException e) {
+      throw new Violation("a node starts after any crash", machine + ": " + e.getMessage());
+    }
+  }
+
+  boolean isRunning() {
+    return this.equals(machine.process);
+  }
+
+  boolean needsRestart() {
+    return hasBadDisk;
+  }
+
+  long clock() {
+    return world.agenda.now() + clockErrorMillis;
+  }
+
+  List<PeerId> peers() {
+    return List.copyOf(ends.keySet());
+  }
+
+  // What faults do to it.
+
+  void kill() {
+    ends.values().forEach(world.wires::close);
+    machine.log.close();
+    machine.log.failAfter(Long.MAX_VALUE);
+    machine.mirror.failAfter(Long.MAX_VALUE);
+    machine.process = null;
+    world.note(machine, "kills");
+  }
+
+  void cutPower() {
+    machine.chain.cutPower();
+    machine.log.cutPower(world.dice.below(200));
+    machine.mirror.cutPower(world.dice.below(100));
+    machine.process = null;
+    world.note(machine, "power cuts");
+  }
+
+  void doom(Predicate<Effect> when, Runnable how) {
+    diesAt = when;
+    death = how;
+  }
+
+  /** One of the signer's next few writes fails, and then this happens. */
+  void breakDisk(Runnable then) {
+    (world.dice.percent(50) ? machine.log : machine.mirror).failAfter(world.dice.below(4));
+    hasBadDisk = true;
+    death = then;
+  }
+
+  void pause() {
+    isPaused = true;
+  }
+
+  void resume() {
+    isPaused = false;
+    while (!isPaused && !overslept.isEmpty()) {
+      whenAwake(overslept.remove());
+    }
+  }
+
+  void reset(PeerId peer) {
+    world.wires.close(requireNonNull(ends.get(peer)));
+    whenAwake(() -> lose(peer));
+  }
+
+  // Events.
+
+  void after(long millis, Event event) {
+    after(millis, () -> handle(event));
+  }
+
+  void after(long millis, Runnable action) {
+    world.agenda.after(millis, () -> whenAwake(action));
+  }
+
+  void whenAwake(Runnable action) {
+    if (isRunning() && isPaused) {
+      overslept.add(action);
+    } else if (isRunning()) {
+      action.run();
+    }
+  }
+
+  void open(Wires.End end, @Nullable Address dialled) {
+    ends.put(end.id, end);
+    world.trace(machine, "meets", end.remote());
+    handle(new Event.Connected(end.id, end.remote().identity, dialled, machine.address));
+  }
+
+  void lose(PeerId peer) {
+    if (ends.remove(peer) != null) {
+      handle(new Event.Disconnected(peer, "it closed the connection"));
+    }
+  }
+
+  void receive(Event.Received received) {
+    if (ends.containsKey(received.peer())) {
+      if (traitor != null) {
+        traitor.overhear(received);
+      }
+      handle(received);
+    }
+  }
+
+  void handle(Event event) {
+    world.trace(machine, "<-", event);
+    for (Effect effect : engine.handle(event, clock())) {
+      if (!world.isHealed && diesAt.test(effect)) {
+        world.note(machine, "deaths between effects");
+        death.run();
+        return;
+      }
+      world.trace(machine, "->", effect);
+      world.digest =
+          31 * world.digest + world.agenda.now() + effect.getClass().getName().hashCode();
+      carryOut(effect);
+    }
+    world.promises.stands(machine, engine.consensus());
+    scheduleTick();
+  }
+
+  private void scheduleTick() {
+    long dueMillis = Math.max(engine.wakeMillis(), clock());
+    if (dueMillis < tickMillis) {
+      tickMillis = dueMillis;
+      after(
+          dueMillis - clock(),
+          () -> {
+            if (tickMillis == dueMillis) {
+              tickMillis = Long.MAX_VALUE;
+              handle(new Event.Tick());
+            }
+          });
+    }
+  }
+
+  // Effects.
+
+  void send(PeerId peer, Message message) {
+    Wires.End end = ends.get(peer);
+    if (end != null) {
+      world.wires.send(end, message);
+    }
+  }
+
+  private void carryOut(Effect effect) {
+    if (hasDiverged) {
+      world.promises.afterDiverging(machine, effect);
+    }
+    switch (effect) {
+      case Effect.Send(PeerId peer, Message message) -> say(peer, message);
+      case Effect.Dial(Address address) -> world.wires.dial(this, address);
+      case Effect.Disconnect disconnect -> disconnect(disconnect);
+      case Effect.Verify(Check check) -> after(world.workMillis(), () -> handle(check.run()));
+      case Effect.Serve serve -> after(world.workMillis(), () -> serve(serve));
+      case Effect.Store(Block block) -> machine.chain.store(block);
+      case Effect.Execute(Header header) -> executor.execute(header);
+      case Effect.Build build -> executor.build(build);
+      case Effect.Admit(List<Transaction> transactions) -> executor.admit(transactions, false);
+      case Effect.Persist persist ->
+          write(() -> machine.chain.persist(persist), new Event.Persisted());
+      case Effect.Finalize finalize -> write(() -> finalizeBy(finalize), new Event.Finalized());
+      case Effect.Sign(List<Order> orders) -> after(world.workMillis(), () -> sign(orders));
+      case Effect.Diverged diverged -> {
+        hasDiverged = true;
+        world.count("divergences");
+        world.promises.diverged(machine, diverged);
+      }
+      case Effect.Alarm _ -> world.count("alarms");
+      case Effect.Equivocated(Evidence evidence) -> {
+        world.count("equivocations seen");
+        world.promises.accused(evidence);
+      }
+    }
+  }
+
+  private void say(PeerId peer, Message message) {
+    if (message instanceof Status status) {
+      world.promises.told(machine, status.finalized());
+    }
+    Message said = traitor == null ? message : traitor.twist(message);
+    if (said != null) {
+      send(peer, said);
+    }
+  }
+
+  private void serve(Effect.Serve serve) {
+    say(serve.peer(), serve.query().answerFrom(machine.chain));
+    handle(new Event.Served(serve.peer()));
+  }
+
+  private void disconnect(Effect.Disconnect disconnect) {
+    Wires.End end = ends.remove(disconnect.peer());
+    if (end != null) {
+      if (disconnect.misbehaved()) {
+        world.count("punishments");
+        world.promises.punished(machine, end.remote(), disconnect.reason());
+      }
+      world.wires.close(end);
+    }
+  }
+
+  /** The process can die before the write lands, or after that but before it hears so. */
+  private void write(Runnable landing, Event done) {
+    after(
+        world.workMillis(),
+        () -> {
+          landing.run();
+          after(world.workMillis(), done);
+        });
+  }
+
+  private void finalizeBy(Effect.Finalize finalize) {
+    world.promises.finalized(machine, finalize);
+    machine.chain.finalizeBy(finalize);
+    executor.finalized();
+  }
+
+  private void sign(List<Order> orders) {
+    try {
+      Signatures signatures = signer.carryOut(orders);
+      world.promises.signed(machine, signatures);
+      after(world.workMillis(), new Event.Signed(signatures));
+    } catch (SignerException e) {
+      if (!hasBadDisk) {
+        throw new Violation("the signer refuses nothing", machine + ": " + e.getMessage());
+      }
+      world.note(machine, "failed writes");
+      death.run();
+      after(0, new Event.SigningFailed());
+    }
+  }
+
+  private NetworkSettings settings() throws SignerException {
+    Scenario scenario = world.scenario;
+    return new NetworkSettings(
+        machine.identity,
+        "kestrel",
+        null,
+        signer.peerProofs(machine.identity),
+        world.bootNodes,
+        scenario.maxPeers(),
+        scenario.validatorPeers(),
+        scenario.discovery(),
+        machine.index % 2 == 0);
+  }
+}

@@ -1,0 +1,200 @@
+package lab.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import kestrel.codec.Ballot;
+import kestrel.codec.BlockId;
+import kestrel.codec.Header;
+import kestrel.codec.Justification;
+import kestrel.codec.Position;
+import kestrel.codec.ValidatorSet;
+import kestrel.codec.Vote;
+import kestrel.codec.VoteKind;
+import kestrel.consensus.Checkpoint;
+import kestrel.consensus.Consensus;
+import kestrel.consensus.Effect;
+import kestrel.consensus.Evidence;
+import kestrel.consensus.KeyLog;
+import kestrel.consensus.SavedRounds;
+import kestrel.consensus.Signatures;
+import kestrel.crypto.Key;
+import kestrel.signer.Signer;
+
+/** Watches all that happens, and throws a {@link Violation} when a promise is broken. */
+final class Promises {
+  private record Turn(Key key, Position position, VoteKind kind) {}
+
+  private record Slot(Key key, long slot) {}
+
+  /** What a machine has let out, which its disks must remember. */
+  private static final class Record {
+    final List<Ballot> ballots = new ArrayList<>();
+    long lastSlot;
+    long told;
+    long answered;
+  }
+
+  private final List<Header> chain = new ArrayList<>();
+  private final Map<Long, ValidatorSet> sets = new HashMap<>();
+  private final Map<Turn, BlockId> votes = new HashMap<>();
+  private final Map<Slot, Header> seals = new HashMap<>();
+  private final Map<Machine, Record> records = new HashMap<>();
+  private final Set<Key> excused = new HashSet<>();
+
+  Promises(Header genesis) {
+    Checkpoint first = Checkpoint.genesis(genesis);
+    chain.add(genesis);
+    sets.put(first.setId(), first.set());
+  }
+
+  /** The longest chain that anyone has finalized. */
+  List<Header> chain() {
+    return chain;
+  }
+
+  /** The spec promises nothing of this machine's key. */
+  void excuse(Machine machine) {
+    machine.seeds.forEach(seed -> excused.add(Signer.keyOf(seed)));
+  }
+
+  void started(Machine machine, List<KeyLog> logs) {
+    Record record = recordOf(machine);
+    if (machine.hasLostChain) {
+      record.told = 0;
+    }
+    if (machine.hasLostLog) {
+      record.ballots.clear();
+      record.lastSlot = 0;
+    }
+    machine.hasLostChain = false;
+    machine.hasLostLog = false;
+    long number = machine.chain.checkpoint().header().number();
+    require(number >= record.told, "finalized height never falls", machine, "restarted lower");
+    for (KeyLog log : logs) {
+      require(log.lastSlot() >= record.lastSlot, "durable before sent", machine, "forgot a seal");
+      for (Ballot ballot : record.ballots) {
+        boolean isBarred = !log.maySign(ballot.position(), ballot.kind());
+        require(isBarred, "durable before sent", machine, ballot);
+      }
+    }
+  }
+
+  void signed(Machine machine, Signatures signatures) {
+    Record record = recordOf(machine);
+    for (Vote vote : signatures.cast()) {
+      Ballot ballot = vote.ballot();
+      SavedRounds saved = machine.chain.rounds();
+      boolean isSaved = saved != null && !ballot.position().isAfter(saved.position());
+      require(
+          isSaved && machine.chain.isDurable(ballot.target()),
+          "durable before sent",
+          machine,
+          ballot);
+      record.ballots.add(ballot);
+      BlockId earlier =
+          votes.put(new Turn(vote.voter(), ballot.position(), ballot.kind()), ballot.target());
+      boolean isOnly = earlier == null || earlier.equals(ballot.target());
+      require(isOnly || excused.contains(vote.voter()), "no double vote", machine, ballot);
+    }
+    for (Header header : signatures.sealed()) {
+      Key author = Signer.keyOf(machine.seeds.getFirst());
+      record.lastSlot = header.slot();
+      Header earlier = seals.put(new Slot(author, header.slot()), header);
+      boolean isOnly = earlier == null || earlier.equals(header);
+      require(isOnly || excused.contains(author), "no double block", machine, header);
+    }
+  }
+
+  void finalized(Machine machine, Effect.Finalize finalize) {
+    for (Header header : finalize.chain()) {
+      if (header.number() == chain.size()) {
+        require(header.parentHash().equals(chain.getLast().hash()), "one chain", machine, header);
+        chain.add(header);
+      }
+      require(header.equals(chain.get((int) header.number())), "one chain", machine, header);
+      require(
+          !(machine.hasBug && Rules.isContested(header)),
+          "divergence stops the node",
+          machine,
+          header);
+    }
+    List<Header> passed = finalize.chain().subList(0, finalize.chain().size() - 1);
+    boolean isJustified =
+        finalize.justification().target().equals(finalize.checkpoint().header().id())
+            && passed.stream().allMatch(header -> header.announcement() == null)
+            && hasQuorum(finalize.justification(), finalize.signedBySetId());
+    require(isJustified, "real finality", machine, finalize.checkpoint().header());
+    sets.put(finalize.checkpoint().setId(), finalize.checkpoint().set());
+  }
+
+  /** F11: a Status tells of finality. */
+  void told(Machine machine, BlockId finalized) {
+    Record record = recordOf(machine);
+    record.told = Math.max(record.told, finalized.number());
+    long durable = machine.chain.checkpoint().header().number();
+    require(finalized.number() <= durable, "finalized height never falls", machine, "told early");
+  }
+
+  /** S9: once it answers clients, its finalized height is at least any that it ever gave them. */
+  void stands(Machine machine, Consensus consensus) {
+    if (consensus.isCaughtUp()) {
+      Record record = recordOf(machine);
+      long number = consensus.checkpoint().header().number();
+      require(number >= record.answered, "finalized height never falls", machine, "answered lower");
+      record.answered = number;
+    }
+  }
+
+  void diverged(Machine machine, Effect.Diverged diverged) {
+    boolean hasCause =
+        machine.hasBug
+            && Rules.isContested(diverged.rejected())
+            && hasQuorum(diverged.justification(), diverged.signedBySetId());
+    require(hasCause, "no false halt", machine, diverged.rejected());
+  }
+
+  void afterDiverging(Machine machine, Effect effect) {
+    boolean goesOn =
+        effect instanceof Effect.Sign
+            || effect instanceof Effect.Finalize
+            || effect instanceof Effect.Execute;
+    require(!goesOn, "divergence stops the node", machine, effect);
+  }
+
+  void accused(Evidence evidence) {
+    require(excused.contains(evidence.offender()), "no double vote", "evidence", evidence);
+  }
+
+  void punished(Machine by, Machine peer, String reason) {
+    require(peer.role == Scenario.Role.TRAITOR, "honest peers are not punished", by, reason);
+  }
+
+  /** Counted here too, so that a wrong threshold cannot vouch for itself. */
+  private boolean hasQuorum(Justification justification, long setId) {
+    ValidatorSet set = requireNonNull(sets.get(setId));
+    Position position = new Position(setId, justification.round());
+    long signers =
+        justification.precommits().stream()
+            .filter(each -> set.contains(each.voter()) && each.toVote(position).isValidlySigned())
+            .map(Justification.Precommit::voter)
+            .distinct()
+            .count();
+    return 3 * signers > 2L * set.size();
+  }
+
+  private Record recordOf(Machine machine) {
+    return records.computeIfAbsent(machine, _ -> new Record());
+  }
+
+  private static void require(boolean kept, String promise, Object who, Object what) {
+    if (!kept) {
+      throw new Violation(promise, who + ": " + Brief.of(what));
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package lab.sim;
+
+import java.util.List;
+import kestrel.codec.Body;
+import kestrel.codec.Header;
+import kestrel.codec.UnsealedHeader;
+import kestrel.codec.ValidatorSet;
+import kestrel.codec.Writer;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import lab.scripts.Dice;
+
+/** Stands in for execution: a state root is a hash, and the next set is drawn from it. */
+final class Rules {
+  private final Scenario scenario;
+  private final List<Key> keys;
+
+  Rules(Scenario scenario, List<Key> keys) {
+    this.scenario = scenario;
+    this.keys = keys;
+  }
+
+  Header genesis(Hash stateRoot) {
+    return Header.genesis(scenario.params(), draw(stateRoot), stateRoot);
+  }
+
+  UnsealedHeader build(Header parent, long slot, int rank, Body body) {
+    long number = parent.number() + 1;
+    Hash bodyRoot = body.root();
+    Hash root = Hash.of(new Writer().hash(parent.stateRoot()).hash(bodyRoot).u64(slot).toBytes());
+    boolean changes = scenario.changeEvery() > 0 && number % scenario.changeEvery() == 0;
+    return new UnsealedHeader(
+        parent.hash(), number, root, bodyRoot, slot, rank, changes ? draw(root) : null);
+  }
+
+  boolean isValid(Header parent, Header header, Body body) {
+    return header.unsealed().equals(build(parent, header.slot(), header.rank(), body));
+  }
+
+  /** The valid blocks that a dissenter's bug makes it reject. */
+  static boolean isContested(Header header) {
+    return (header.stateRoot().w0() & 7) == 0;
+  }
+
+  private ValidatorSet draw(Hash root) {
+    Dice dice = new Dice(root.w0(), 0);
+    int size = (int) dice.between(scenario.smallestSet(), keys.size());
+    return new ValidatorSet(dice.shuffled(keys).subList(0, size));
+  }
+}

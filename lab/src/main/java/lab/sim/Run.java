@@ -1,0 +1,172 @@
+package lab.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import kestrel.codec.Transaction;
+import kestrel.consensus.Consensus;
+import kestrel.consensus.ConsensusStatus;
+import kestrel.consensus.net.PeerSummary;
+import kestrel.crypto.Key;
+import kestrel.signer.Signer;
+import kestrel.signer.SignerException;
+import kestrel.signer.SigningLogs;
+import lab.scripts.Dice;
+import org.jspecify.annotations.Nullable;
+
+/** One run: faults, healing, and then the demand for progress. */
+final class Run {
+  /** For connections to time out and be made again, which does not shrink with the slot. */
+  private static final long DEADLINE_MILLIS = 20_000;
+
+  private static final int DEADLINE_SLOTS = 30;
+
+  private final World world;
+  private final long number;
+  private long recoveryMillis = -1;
+
+  Run(long seed, long number, @Nullable Consumer<String> trace) {
+    Dice dice = new Dice(seed, number);
+    this.world = new World(dice, Scenario.draw(dice), trace);
+    this.number = number;
+  }
+
+  Outcome play() {
+    try {
+      world.trace("all", "***", world.scenario);
+      Faults faults = new Faults(world);
+      boot();
+      faults.begin();
+      world.agenda.runUntil(
+          world.params.slotStartMillis(world.scenario.faultySlots()) + world.dice.below(6000));
+      faults.heal();
+      demandProgress();
+      return outcome(null, "");
+    } catch (Violation violation) {
+      return outcome(violation.promise, requireNonNull(violation.getMessage()));
+    } catch (RuntimeException e) {
+      StringWriter stack = new StringWriter();
+      e.printStackTrace(new PrintWriter(stack));
+      return outcome(
+          "no exception", stack.toString().lines().limit(8).collect(Collectors.joining("\n")));
+    }
+  }
+
+  private void boot() {
+    for (Machine machine : world.machines) {
+      generateKeys(machine);
+      if (machine.role == Scenario.Role.TWIN || machine.role == Scenario.Role.TRAITOR) {
+        world.promises.excuse(machine);
+      }
+      world.agenda.after(world.dice.below(1000), () -> world.start(machine));
+    }
+    submitTransactions();
+  }
+
+  /** S1: generating a key creates a trusted log. */
+  private void generateKeys(Machine machine) {
+    List<Key> keys = machine.seeds.stream().map(Signer::keyOf).toList();
+    try (SigningLogs logs =
+        SigningLogs.open(world.genesis.hash(), keys, machine.log, machine.mirror, true)) {
+      logs.trust(keys);
+    } catch (SignerException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private void submitTransactions() {
+    submitTo(world.dice.oneOf(world.machines));
+    world.agenda.after(world.dice.between(1, world.slots(3)), this::submitTransactions);
+  }
+
+  private Transaction submitTo(Machine machine) {
+    Transaction transaction = Transaction.ofContent(world.dice.hash().toBytes());
+    if (machine.process != null) {
+      machine.process.executor.admit(List.of(transaction), true);
+    }
+    return transaction;
+  }
+
+  private void demandProgress() {
+    long healedMillis = world.agenda.now();
+    long healedSlot = world.params.slotAt(healedMillis);
+    List<Machine> sound =
+        world.machines.stream().filter(machine -> machine.role.mustProgress()).toList();
+    Transaction transaction = submitTo(world.dice.oneOf(sound));
+    Predicate<Machine> hasMovedOn =
+        machine -> machine.chain.checkpoint().header().slot() > healedSlot;
+    await("finality resumes", sound, hasMovedOn);
+    recoveryMillis = world.agenda.now() - healedMillis;
+    await("a transaction is finalized", sound, machine -> machine.chain.hasFinalized(transaction));
+    await("keys vote again", sound, Run::isBackAtWork);
+    List<Machine> dissenters =
+        world.machines.stream().filter(m -> m.role == Scenario.Role.DISSENTER).toList();
+    await(
+        "a dissenter halts or follows",
+        dissenters,
+        machine -> hasMovedOn.test(machine) || consensusOf(machine).isDiverged());
+  }
+
+  private static boolean isBackAtWork(Machine machine) {
+    ConsensusStatus status = consensusOf(machine).status();
+    return status.caughtUp()
+        && status.keys().stream().allMatch(key -> key.voting() || !key.member());
+  }
+
+  private void await(String promise, List<Machine> machines, Predicate<Machine> isKept) {
+    long deadlineMillis = world.agenda.now() + DEADLINE_MILLIS + world.slots(DEADLINE_SLOTS);
+    while (!machines.stream().allMatch(isKept)) {
+      if (world.agenda.now() > deadlineMillis) {
+        List<Machine> late = machines.stream().filter(isKept.negate()).toList();
+        throw new Violation(
+            promise,
+            "not on "
+                + late
+                + world.machines.stream().map(Run::describe).collect(Collectors.joining()));
+      }
+      world.agenda.runUntil(world.agenda.now() + world.params.gossipMillis());
+    }
+  }
+
+  private static String describe(Machine machine) {
+    if (machine.process == null) {
+      return "\n  %s %s is down".formatted(machine, machine.role);
+    }
+    ConsensusStatus status = consensusOf(machine).status();
+    return "\n  %s %s: %s, finalized %s, head %s, keys %s, peers %s"
+        .formatted(
+            machine,
+            machine.role,
+            status.position(),
+            status.finalized().header(),
+            status.head(),
+            status.keys().stream()
+                .map(key ->
+                    (key.member() ? "member " : "")
+                        + (key.voting() ? "voting" : key.trusted() ? "silent" : "untrusted"))
+                .toList(),
+            machine.process.engine.peers().stream().map(PeerSummary::address).toList());
+  }
+
+  private static Consensus consensusOf(Machine machine) {
+    return requireNonNull(machine.process).engine.consensus();
+  }
+
+  private Outcome outcome(@Nullable String broken, String detail) {
+    world.counts.put("finalized blocks", world.promises.chain().size() - 1L);
+    world.counts.put("simulated seconds", world.agenda.now() / 1000);
+    return new Outcome(
+        number,
+        broken,
+        detail,
+        world.digest,
+        world.params.slotMillis(),
+        recoveryMillis,
+        world.counts);
+  }
+}

@@ -1,0 +1,124 @@
+package lab.sim;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import lab.conform.Json;
+import me.tongfei.progressbar.ProgressBar;
+import me.tongfei.progressbar.ProgressBarBuilder;
+import me.tongfei.progressbar.ProgressBarStyle;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code bin/lab sim}. */
+@Command(
+    name = "sim",
+    description = "Simulates Kestrel networks under faults, and checks the promises.",
+    showDefaultValues = true)
+public final class SimCommand implements Callable<Integer> {
+  private static final int FAILURES_SHOWN = 5;
+
+  @Option(names = "--seed", description = "Any integer.")
+  private BigInteger seed = BigInteger.ONE;
+
+  @Option(names = "--runs", description = "How many networks to simulate.")
+  private int runs = 1000;
+
+  @Option(names = "--replay", paramLabel = "RUN", description = "Play one run, with a trace.")
+  private @Nullable Long replay;
+
+  @Option(names = "--threads", description = "How many runs are played at once.")
+  private int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--max-violations", description = "Start no more runs after this many.")
+  private int maxViolations = 100;
+
+  @Option(names = "--real-signatures", description = "Use Ed25519, which gives other, slower runs.")
+  private boolean realSignatures;
+
+  @Option(names = "--report", paramLabel = "FILE", description = "Write the result as JSON.")
+  private @Nullable Path reportFile;
+
+  @Override
+  public Integer call() throws IOException {
+    if (runs < 1 || threads < 1 || maxViolations < 1) {
+      System.err.println("lab sim: --runs, --threads and --max-violations must be 1 or more.");
+      return 2;
+    }
+    Summary summary = new Summary();
+    if (replay != null) {
+      summary.add(simulator(System.out::println).apply(replay));
+    } else {
+      playAll(summary);
+    }
+    Summary.Report report = summary.report();
+    if (reportFile != null) {
+      Json.write(reportFile, report);
+    }
+    print(report);
+    return report.violations() == 0 ? 0 : 1;
+  }
+
+  private LongFunction<Outcome> simulator(@Nullable Consumer<String> trace) {
+    return realSignatures
+        ? new Simulator(seed.longValue(), trace)
+        : CheapSignatures.simulator(seed.longValue(), trace);
+  }
+
+  private void playAll(Summary summary) {
+    LongFunction<Outcome> simulator = simulator(null);
+    AtomicLong next = new AtomicLong();
+    List<Future<?>> players = new ArrayList<>();
+    try (ProgressBar bar =
+            new ProgressBarBuilder()
+                .setTaskName("runs")
+                .setInitialMax(runs)
+                .setStyle(ProgressBarStyle.ASCII)
+                .build();
+        ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+      Runnable player =
+          () -> {
+            for (long run = next.getAndIncrement();
+                run < runs && summary.violations() < maxViolations;
+                run = next.getAndIncrement()) {
+              summary.add(simulator.apply(run));
+              bar.step();
+            }
+          };
+      for (int i = 0; i < threads; i++) {
+        players.add(pool.submit(player));
+      }
+    }
+    for (Future<?> player : players) {
+      if (player.state() == Future.State.FAILED) {
+        throw new IllegalStateException("a run could not be played", player.exceptionNow());
+      }
+    }
+  }
+
+  private void print(Summary.Report report) {
+    report.counts().forEach((name, count) -> System.out.printf("%,14d %s%n", count, name));
+    System.out.println("Slots from healing to finality everywhere: " + report.recoverySlots());
+    for (Outcome failure : report.failures().stream().limit(FAILURES_SHOWN).toList()) {
+      System.out.printf(
+          "Run %d broke \"%s\": %s%n", failure.run(), failure.broken(), failure.detail());
+      System.out.printf(
+          "  bin/lab sim --seed %d --replay %d%s%n",
+          seed, failure.run(), realSignatures ? " --real-signatures" : "");
+    }
+    report
+        .broken()
+        .forEach((promise, count) -> System.out.printf("%,d broke \"%s\"%n", count, promise));
+    System.out.printf("%,d runs, %,d violations%n", report.runs(), report.violations());
+  }
+}

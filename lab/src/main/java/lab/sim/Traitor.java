@@ -1,0 +1,184 @@
+package lab.sim;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import kestrel.codec.Ballot;
+import kestrel.codec.Block;
+import kestrel.codec.BlockId;
+import kestrel.codec.Body;
+import kestrel.codec.Header;
+import kestrel.codec.Heartbeat;
+import kestrel.codec.Justification;
+import kestrel.codec.Position;
+import kestrel.codec.Schedule;
+import kestrel.codec.Transaction;
+import kestrel.codec.UnsealedHeader;
+import kestrel.codec.ValidatorSet;
+import kestrel.codec.VoteKind;
+import kestrel.codec.wire.Announce;
+import kestrel.codec.wire.Heartbeats;
+import kestrel.codec.wire.Hello;
+import kestrel.codec.wire.Justifications;
+import kestrel.codec.wire.Message;
+import kestrel.codec.wire.Status;
+import kestrel.codec.wire.Votes;
+import kestrel.consensus.Checkpoint;
+import kestrel.consensus.Consensus;
+import kestrel.consensus.Event;
+import kestrel.consensus.PeerId;
+import kestrel.crypto.Signature;
+import kestrel.crypto.SigningKey;
+import lab.scripts.Dice;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member that signs anything. A keyless engine keeps it abreast of the chain. Healing does not
+ * cure it: it falls silent, which is worst if its votes were needed, or it carries on.
+ */
+final class Traitor {
+  private final World world;
+  private final Dice dice;
+  private final NodeProcess process;
+  private final SigningKey secret;
+  private final List<Header> seen = new ArrayList<>();
+  private final Set<List<Object>> echoed = new HashSet<>();
+  private final int echoPercent;
+  private final int withholdPercent;
+  private final int liePercent;
+  private final boolean outlastsHealing;
+
+  Traitor(World world, NodeProcess process) {
+    this.world = world;
+    this.dice = world.dice;
+    this.process = process;
+    this.secret = SigningKey.fromSeed(process.machine.seeds.getFirst());
+    this.echoPercent = dice.oneOf(30, 70, 100);
+    this.withholdPercent = dice.oneOf(0, 30, 100);
+    this.liePercent = dice.oneOf(0, 0, 10);
+    this.outlastsHealing = dice.percent(30);
+    seen.add(process.machine.chain.checkpoint().header());
+    process.after(1, this::scheme);
+  }
+
+  /** Agrees with each peer's vote, to that peer alone: the quickest way to two quorums. */
+  void overhear(Event.Received received) {
+    if (received.message() instanceof Announce announce) {
+      seen.add(announce.header());
+    } else if (received.message() instanceof Votes votes
+        && isActive()
+        && echoed.add(List.of(received.peer(), votes.ballot()))
+        && dice.percent(echoPercent)) {
+      vote(votes.ballot(), List.of(received.peer()));
+    }
+  }
+
+  /** What is sent in place of what its engine wanted to, if anything. */
+  @Nullable Message twist(Message message) {
+    boolean lies = isActive() && dice.percent(liePercent);
+    return switch (message) {
+      case Hello hello -> hello;
+      case Status status when lies ->
+          new Status(
+              nonsense(), dice.percent(50) ? nonsense() : status.finalized(), status.position());
+      case Status status -> status;
+      case Justifications answer when lies -> new Justifications(answer.id(), List.of(forgery()));
+      default -> !isActive() || dice.percent(withholdPercent) ? null : message;
+    };
+  }
+
+  private boolean isActive() {
+    return !world.isHealed || outlastsHealing;
+  }
+
+  private void scheme() {
+    if (!isActive()) {
+      return;
+    }
+    Position now = process.engine.consensus().position();
+    Position near = new Position(now.setId(), Math.max(1, now.round() + dice.between(-1, 2)));
+    long slot = world.params.slotAt(process.clock()) + dice.oneOf(0, 0, 0, 1);
+    if (slot > 0) {
+      author(slot);
+    }
+    if (dice.percent(20)) {
+      BlockId target = dice.percent(80) ? dice.recent(seen, 6).id() : nonsense();
+      vote(new Ballot(near, dice.oneOf(List.of(VoteKind.values())), target), somePeers());
+    }
+    if (slot >= 0 && dice.percent(10)) {
+      Signature signature = secret.sign(Heartbeat.message(world.genesis.hash(), near, slot));
+      Heartbeats beat = new Heartbeats(List.of(new Heartbeat(near, slot, secret.key(), signature)));
+      somePeers().forEach(peer -> process.send(peer, beat));
+    }
+    process.after(dice.between(1, world.slots(1) / 2), this::scheme);
+  }
+
+  private void vote(Ballot ballot, List<PeerId> peers) {
+    Checkpoint checkpoint = process.engine.consensus().checkpoint();
+    int index = checkpoint.set().indexOf(secret.key());
+    if (index >= 0 && ballot.position().setId() == checkpoint.setId()) {
+      BitSet self = new BitSet();
+      self.set(index);
+      byte[] signed = dice.percent(liePercent / 10) ? new byte[0] : ballot.encode();
+      Votes votes =
+          Votes.of(ballot, checkpoint.set().size(), self, self, List.of(secret.sign(signed)));
+      peers.forEach(peer -> process.send(peer, votes));
+    }
+  }
+
+  /** Any number of blocks in its slot, on any parent: some invalid, some with no body to be had. */
+  private void author(long slot) {
+    Consensus consensus = process.engine.consensus();
+    Header parent = dice.percent(60) ? consensus.head() : dice.recent(seen, 4);
+    ValidatorSet authors = consensus.authorsAfter(parent.hash());
+    int rank =
+        authors == null ? -1 : Schedule.authors(world.genesis, authors, slot).indexOf(secret.key());
+    for (int i = rank < 0 ? 0 : dice.oneOf(0, 1, 1, 2, 6); i > 0; i--) {
+      Transaction salt = Transaction.ofContent(dice.hash().toBytes());
+      Body body = new Body(List.of(salt));
+      UnsealedHeader fields = world.rules.build(parent, slot, rank, body);
+      if (dice.percent(20)) {
+        fields =
+            new UnsealedHeader(
+                parent.hash(), fields.number(), dice.hash(), body.root(), slot, rank, null);
+      }
+      Header header = fields.seal(secret.sign(fields.sealMessage()));
+      boolean withholds = dice.percent(25);
+      if (!withholds) {
+        process.machine.chain.store(new Block(header, body));
+      }
+      Announce.Entry entry =
+          withholds ? new Announce.ShortId(salt.shortId()) : new Announce.Whole(salt);
+      somePeers().forEach(peer -> process.send(peer, new Announce(header, List.of(entry))));
+      seen.add(header);
+      world.count(withholds ? "withheld bodies" : "traitors' blocks");
+    }
+  }
+
+  /** A justification with one good signature, and the rest its own under others' names. */
+  private Justifications.Item forgery() {
+    Consensus consensus = process.engine.consensus();
+    Header target = dice.recent(seen, 3);
+    Ballot ballot = new Ballot(consensus.position(), VoteKind.PRECOMMIT, target.id());
+    Signature signature = secret.sign(ballot.encode());
+    List<Justification.Precommit> precommits =
+        consensus.checkpoint().set().members().stream()
+            .map(member -> new Justification.Precommit(target.id(), signature, member))
+            .toList();
+    world.count("forged justifications");
+    return new Justifications.Item(
+        target, new Justification(ballot.position().round(), target.id(), precommits, List.of()));
+  }
+
+  private BlockId nonsense() {
+    Header near = dice.recent(seen, 3);
+    return new BlockId(
+        dice.percent(50) ? near.hash() : dice.hash(), near.number() + dice.oneOf(1, 2, 100));
+  }
+
+  private List<PeerId> somePeers() {
+    return process.peers().stream().filter(_ -> dice.percent(50)).toList();
+  }
+}

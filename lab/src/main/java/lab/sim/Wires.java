@@ -1,0 +1,150 @@
+package lab.sim;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import kestrel.codec.wire.Address;
+import kestrel.codec.wire.Lane;
+import kestrel.codec.wire.Message;
+import kestrel.consensus.Event;
+import kestrel.consensus.PeerId;
+
+/**
+ * TCP between machines. Within a lane nothing is lost or reordered, so packet loss shows as delay,
+ * and a cut wire holds what was sent until it is mended or an end gives up.
+ */
+final class Wires {
+  private static final long DIAL_TIMEOUT_MILLIS = 4000;
+
+  /** One process's end of a connection. */
+  static final class End {
+    final NodeProcess process;
+    final PeerId id;
+    private final long[] lastArrivalMillis = new long[Lane.values().length];
+    private final List<Runnable> held = new ArrayList<>();
+    private End other = this;
+
+    private End(NodeProcess process, PeerId id) {
+      this.process = process;
+      this.id = id;
+    }
+
+    Machine remote() {
+      return other.process.machine;
+    }
+  }
+
+  private final World world;
+  private final boolean[][] isCut;
+  private final SequencedSet<End> holding = new LinkedHashSet<>();
+  private long endsMade;
+  private int lossPercent;
+  private long jitterMillis;
+
+  Wires(World world) {
+    this.world = world;
+    this.isCut = new boolean[world.machines.size()][world.machines.size()];
+  }
+
+  void setWeather(int lossPercent, long jitterMillis) {
+    this.lossPercent = lossPercent;
+    this.jitterMillis = jitterMillis;
+  }
+
+  void cut(Machine from, Machine to) {
+    isCut[from.index][to.index] = true;
+  }
+
+  void mend() {
+    Arrays.stream(isCut).forEach(row -> Arrays.fill(row, false));
+    for (End from : holding) {
+      from.held.forEach(Runnable::run);
+      from.held.clear();
+    }
+    holding.clear();
+  }
+
+  void dial(NodeProcess dialler, Address address) {
+    Machine near = dialler.machine;
+    Machine far =
+        world.machines.stream()
+            .filter(each -> each.address.equals(address))
+            .findAny()
+            .orElseThrow();
+    if (isCut[near.index][far.index] || isCut[far.index][near.index]) {
+      dialler.after(DIAL_TIMEOUT_MILLIS, new Event.DialFailed(address, "timed out"));
+      return;
+    }
+    dialler.after(
+        latencyMillis() + latencyMillis(),
+        () -> {
+          if (far.process == null) {
+            dialler.handle(new Event.DialFailed(address, "refused"));
+          } else {
+            connect(dialler, far.process, address);
+          }
+        });
+  }
+
+  void send(End from, Message message) {
+    Event.Received received = asReceived(from.other.id, message);
+    carry(from, message.lane(), () -> arrive(from.other, received));
+  }
+
+  /** The other end hears of it after all that was sent in the urgent lane. */
+  void close(End from) {
+    End to = from.other;
+    carry(from, Lane.URGENT, () -> to.process.after(0, () -> to.process.lose(to.id)));
+  }
+
+  private void connect(NodeProcess dialler, NodeProcess listener, Address address) {
+    End near = new End(dialler, new PeerId(++endsMade));
+    End far = new End(listener, new PeerId(++endsMade));
+    near.other = far;
+    far.other = near;
+    listener.after(0, () -> listener.open(far, null));
+    dialler.open(near, address);
+  }
+
+  private Event.Received asReceived(PeerId sender, Message message) {
+    if (!world.scenario.encodes()) {
+      return new Event.Received(sender, message, 0);
+    }
+    byte[] bytes = message.encode();
+    if (bytes.length > message.lane().maxMessageBytes()) {
+      throw new Violation("honest peers are not punished", message.tag() + " is too large");
+    }
+    return new Event.Received(sender, Message.decode(bytes), bytes.length);
+  }
+
+  private void carry(End from, Lane lane, Runnable arrival) {
+    if (isCut[from.process.machine.index][from.remote().index]) {
+      holding.add(from);
+      from.held.add(() -> carry(from, lane, arrival));
+      return;
+    }
+    long[] last = from.lastArrivalMillis;
+    long earliest = Math.max(last[Lane.URGENT.ordinal()], last[lane.ordinal()]);
+    last[lane.ordinal()] = Math.max(earliest, world.agenda.now() + latencyMillis());
+    world.agenda.at(last[lane.ordinal()], arrival);
+  }
+
+  /** After a power cut nobody is told, until the machine is back and refuses a packet. */
+  private void arrive(End to, Event.Received received) {
+    if (to.process.isRunning()) {
+      to.process.whenAwake(() -> to.process.receive(received));
+    } else if (to.process.machine.process != null) {
+      close(to);
+    }
+  }
+
+  private long latencyMillis() {
+    long millis = world.dice.between(1, world.params.gossipMillis() / 10 + jitterMillis);
+    while (lossPercent > 0 && world.dice.percent(lossPercent)) {
+      millis = 2 * millis + 200;
+    }
+    return millis;
+  }
+}

@@ -1,0 +1,100 @@
+package lab.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import kestrel.codec.Header;
+import kestrel.codec.Params;
+import kestrel.codec.wire.Address;
+import kestrel.crypto.Key;
+import kestrel.signer.Signer;
+import lab.scripts.Dice;
+import org.jspecify.annotations.Nullable;
+
+/** Everything in one run. */
+final class World {
+  final Dice dice;
+  final Scenario scenario;
+  final Params params;
+  final Rules rules;
+  final Header genesis;
+  final Agenda agenda = new Agenda();
+  final Wires wires;
+  final Promises promises;
+  final List<Machine> machines = new ArrayList<>();
+  final List<Address> bootNodes;
+  final Map<String, Long> counts = new TreeMap<>();
+
+  /** From then on no fault strikes, and wires and disks are as quick as the spec assumes. */
+  boolean isHealed;
+
+  long digest;
+  private final @Nullable Consumer<String> trace;
+
+  World(Dice dice, Scenario scenario, @Nullable Consumer<String> trace) {
+    this.dice = dice;
+    this.scenario = scenario;
+    this.params = scenario.params();
+    this.trace = trace;
+    List<byte[]> seeds =
+        Stream.generate(() -> dice.hash().toBytes()).limit(scenario.validators()).toList();
+    this.rules = new Rules(scenario, seeds.stream().map(Signer::keyOf).toList());
+    this.genesis = rules.genesis(dice.hash());
+    for (int i = 0; i < scenario.roles().size(); i++) {
+      Scenario.Role role = scenario.roles().get(i);
+      List<byte[]> own = i < seeds.size() ? List.of(seeds.get(i)) : List.of();
+      for (int copies = role == Scenario.Role.TWIN ? 2 : 1; copies > 0; copies--) {
+        machines.add(new Machine(machines.size(), role, own, newIdentity(), genesis));
+      }
+    }
+    this.bootNodes =
+        machines.stream()
+            .filter(machine -> machine.role == Scenario.Role.SOUND || !scenario.discovery())
+            .limit(scenario.discovery() ? 2 : machines.size())
+            .map(machine -> machine.address)
+            .toList();
+    this.wires = new Wires(this);
+    this.promises = new Promises(genesis);
+  }
+
+  Key newIdentity() {
+    return Key.fromBytes(dice.hash().toBytes());
+  }
+
+  long slots(long count) {
+    return count * params.slotMillis();
+  }
+
+  /** How long a piece of work takes: mostly little, but before healing sometimes a slot or more. */
+  long workMillis() {
+    if (!isHealed && dice.percent(2)) {
+      return dice.between(0, slots(2));
+    }
+    return dice.between(0, params.gossipMillis() / 16);
+  }
+
+  void count(String what) {
+    counts.merge(what, 1L, Long::sum);
+  }
+
+  /** Counts a fault, and shows it in the trace. */
+  void note(Object subject, String what) {
+    count(what);
+    trace(subject, "***", what);
+  }
+
+  void trace(Object subject, String arrow, Object what) {
+    if (trace != null) {
+      trace.accept("%7d %s %s %s".formatted(agenda.now(), subject, arrow, Brief.of(what)));
+    }
+  }
+
+  void start(Machine machine) {
+    if (machine.process == null && !machine.isRetired) {
+      NodeProcess.start(this, machine);
+    }
+  }
+}
