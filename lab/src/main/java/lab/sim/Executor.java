@@ -19,12 +19,12 @@ import kestrel.crypto.Hash;
 /** A process's stand-in for executing and building blocks, and for the pool. */
 final class Executor {
   private final World world;
-  private final NodeProcess process;
+  private final SimulatedNode process;
   private final ChainDisk chain;
   private final SequencedSet<Transaction> pool = new LinkedHashSet<>();
   private final Set<Hash> executed = new HashSet<>();
 
-  Executor(World world, NodeProcess process) {
+  Executor(World world, SimulatedNode process) {
     this.world = world;
     this.process = process;
     this.chain = process.machine.chain;

@@ -68,7 +68,7 @@ final class Faults {
   }
 
   private void strike(Kind kind) {
-    NodeProcess victim = dice.oneOf(world.machines).process;
+    SimulatedNode victim = dice.oneOf(world.machines).process;
     switch (kind) {
       case PARTITION -> partition(true);
       case ONE_WAY_PARTITION -> partition(false);
@@ -87,7 +87,7 @@ final class Faults {
     }
   }
 
-  private void strike(Kind kind, NodeProcess victim) {
+  private void strike(Kind kind, SimulatedNode victim) {
     Runnable crash = () -> crash(victim.machine);
     switch (kind) {
       case RESET -> {

@@ -28,7 +28,7 @@ final class Machine {
 
   boolean hasLostLog;
   @Nullable Backup backup;
-  @Nullable NodeProcess process;
+  @Nullable SimulatedNode process;
 
   Machine(int index, Scenario.Role role, List<byte[]> seeds, Key identity, Header genesis) {
     this.index = index;

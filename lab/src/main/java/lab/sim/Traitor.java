@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 final class Traitor {
   private final World world;
   private final Dice dice;
-  private final NodeProcess process;
+  private final SimulatedNode process;
   private final SigningKey secret;
   private final List<Header> seen = new ArrayList<>();
   private final Set<List<Object>> echoed = new HashSet<>();
@@ -50,7 +50,7 @@ final class Traitor {
   private final int liePercent;
   private final boolean outlastsHealing;
 
-  Traitor(World world, NodeProcess process) {
+  Traitor(World world, SimulatedNode process) {
     this.world = world;
     this.dice = world.dice;
     this.process = process;

@@ -20,13 +20,13 @@ final class Wires {
 
   /** One process's end of a connection. */
   static final class End {
-    final NodeProcess process;
+    final SimulatedNode process;
     final PeerId id;
     private final long[] lastArrivalMillis = new long[Lane.values().length];
     private final List<Runnable> held = new ArrayList<>();
     private End other = this;
 
-    private End(NodeProcess process, PeerId id) {
+    private End(SimulatedNode process, PeerId id) {
       this.process = process;
       this.id = id;
     }
@@ -66,7 +66,7 @@ final class Wires {
     holding.clear();
   }
 
-  void dial(NodeProcess dialler, Address address) {
+  void dial(SimulatedNode dialler, Address address) {
     Machine near = dialler.machine;
     Machine far =
         world.machines.stream()
@@ -99,7 +99,7 @@ final class Wires {
     carry(from, Lane.URGENT, () -> to.process.after(0, () -> to.process.lose(to.id)));
   }
 
-  private void connect(NodeProcess dialler, NodeProcess listener, Address address) {
+  private void connect(SimulatedNode dialler, SimulatedNode listener, Address address) {
     End near = new End(dialler, new PeerId(++endsMade));
     End far = new End(listener, new PeerId(++endsMade));
     near.other = far;

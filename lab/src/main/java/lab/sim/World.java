@@ -94,7 +94,7 @@ final class World {
 
   void start(Machine machine) {
     if (machine.process == null && !machine.isRetired) {
-      NodeProcess.start(this, machine);
+      SimulatedNode.start(this, machine);
     }
   }
 }

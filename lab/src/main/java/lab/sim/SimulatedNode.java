@@ -31,7 +31,7 @@ import kestrel.signer.SignerException;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a node: the real engine and signer, and the carrying out of their effects. */
-final class NodeProcess {
+final class SimulatedNode {
   private static final long MAX_CLOCK_ERROR_MILLIS = 500;
 
   final Machine machine;
@@ -53,7 +53,7 @@ final class NodeProcess {
 
   private Runnable death = () -> {};
 
-  private NodeProcess(World world, Machine machine) throws SignerException {
+  private SimulatedNode(World world, Machine machine) throws SignerException {
     this.world = world;
     this.machine = machine;
     this.clockErrorMillis =
@@ -76,7 +76,7 @@ final class NodeProcess {
 
   static void start(World world, Machine machine) {
     try {
-      NodeProcess process = new NodeProcess(world, machine);
+      SimulatedNode process = new SimulatedNode(world, machine);
       machine.process = process;
       world.note(machine, "starts");
       process.handle(new Event.Tick());
