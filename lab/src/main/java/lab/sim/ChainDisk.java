@@ -26,20 +26,20 @@ import kestrel.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
 /** A chain database that makes durable only what an effect says it must. */
-final class ChainDisk implements StoredChain {
+public final class ChainDisk implements StoredChain {
   record Stored(Header header, @Nullable Body body) {}
 
   private final Map<Hash, Stored> finalBlocks = new HashMap<>();
   private final List<Header> chain = new ArrayList<>();
   private final Map<Hash, Justification> justifications = new HashMap<>();
   private final Map<Long, Header> setEnds = new HashMap<>();
-  private final Set<Transaction> included = new HashSet<>();
+  
   private final SequencedMap<Hash, Stored> written = new LinkedHashMap<>();
   private final SequencedMap<Hash, Stored> synced = new LinkedHashMap<>();
   private Checkpoint checkpoint;
   private @Nullable SavedRounds rounds;
 
-  ChainDisk(Header genesis) {
+  public ChainDisk(Header genesis) {
     checkpoint = Checkpoint.genesis(genesis);
     chain.add(genesis);
     finalBlocks.put(genesis.hash(), new Stored(genesis, Body.EMPTY));
@@ -51,7 +51,7 @@ final class ChainDisk implements StoredChain {
     copy.chain.addAll(chain.subList(1, chain.size()));
     copy.justifications.putAll(justifications);
     copy.setEnds.putAll(setEnds);
-    copy.included.addAll(included);
+    
     copy.written.putAll(written);
     copy.synced.putAll(written);
     copy.checkpoint = checkpoint;
@@ -73,9 +73,7 @@ final class ChainDisk implements StoredChain {
         .toList();
   }
 
-  boolean hasFinalized(Transaction transaction) {
-    return included.contains(transaction);
-  }
+  
 
   /** Whether the block's header and body would outlast a power cut. */
   boolean isDurable(BlockId block) {
@@ -83,7 +81,7 @@ final class ChainDisk implements StoredChain {
     return block.number() < chain.size() || (stored != null && stored.body != null);
   }
 
-  void store(Block block) {
+  public void store(Block block) {
     written.put(block.hash(), new Stored(block.header(), block.body()));
   }
 
@@ -95,7 +93,7 @@ final class ChainDisk implements StoredChain {
     }
   }
 
-  void finalizeBy(Effect.Finalize effect) {
+  public void finalizeBy(Effect.Finalize effect) {
     if (checkpoint.header().announcement() == null) {
       justifications.remove(checkpoint.header().hash());
     }
@@ -103,7 +101,7 @@ final class ChainDisk implements StoredChain {
       Body body = requireNonNull(body(header.hash()), "a finalized block was never stored");
       chain.add(header);
       finalBlocks.put(header.hash(), new Stored(header, body));
-      included.addAll(body.transactions());
+      
     }
     checkpoint = effect.checkpoint();
     Header last = checkpoint.header();

@@ -30,16 +30,16 @@ public final class CheapSignatures extends ClassLoader {
     super(CheapSignatures.class.getClassLoader());
   }
 
-  @SuppressWarnings("unchecked") // It is a Simulator, though not the one that this class sees.
-  static LongFunction<Outcome> simulator(long seed, @Nullable Consumer<String> trace) {
+  /**
+   * Makes an instance of this loader's copy of a class, by its one public constructor. Only the
+   * JDK's types and {@link Outcome} may cross between the copies.
+   */
+  @SuppressWarnings("unchecked") // The copy implements the same interface of the JDK.
+  public static <T> T create(Class<? extends T> type, @Nullable Object... arguments) {
     try {
-      return (LongFunction<Outcome>)
-          new CheapSignatures()
-              .loadClass(Simulator.class.getName())
-              .getConstructor(long.class, Consumer.class)
-              .newInstance(seed, trace);
+      return (T) new CheapSignatures().loadClass(type.getName()).getConstructors()[0].newInstance(arguments);
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("the simulator cannot be loaded", e);
+      throw new LinkageError("cannot load " + type, e);
     }
   }
 

@@ -23,6 +23,8 @@ final class Executor {
   private final ChainDisk chain;
   private final SequencedSet<Transaction> pool = new LinkedHashSet<>();
   private final Set<Hash> executed = new HashSet<>();
+private final Set<Transaction> included = new HashSet<>();
+private long includedUpTo;
 
   Executor(World world, SimulatedNode process) {
     this.world = world;
@@ -68,7 +70,7 @@ final class Executor {
         () -> {
           List<Transaction> added = new ArrayList<>();
           for (Transaction transaction : transactions) {
-            if (!chain.hasFinalized(transaction) && pool.add(transaction)) {
+            if (!hasFinalized(transaction) && pool.add(transaction)) {
               added.add(transaction);
             }
           }
@@ -77,10 +79,18 @@ final class Executor {
   }
 
   void finalized() {
-    List<Transaction> gone = pool.stream().filter(chain::hasFinalized).toList();
+    List<Transaction> gone = pool.stream().filter(this::hasFinalized).toList();
     if (!gone.isEmpty()) {
       gone.forEach(pool::remove);
       process.after(0, new Event.Unpooled(gone));
     }
+  }
+
+boolean hasFinalized(Transaction transaction) {
+    while (includedUpTo < chain.checkpoint().header().number()) {
+      Hash block = requireNonNull(chain.finalizedAt(++includedUpTo)).hash();
+      included.addAll(requireNonNull(chain.body(block)).transactions());
+    }
+    return included.contains(transaction);
   }
 }

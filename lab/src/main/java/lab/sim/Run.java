@@ -102,7 +102,7 @@ final class Run {
         machine -> machine.chain.checkpoint().header().slot() > healedSlot;
     await("finality resumes", sound, hasMovedOn);
     recoveryMillis = world.agenda.now() - healedMillis;
-    await("a transaction is finalized", sound, machine -> machine.chain.hasFinalized(transaction));
+    await("a transaction is finalized", sound, machine -> requireNonNull(machine.process).executor.hasFinalized(transaction));
     await("keys vote again", sound, Run::isBackAtWork);
     List<Machine> dissenters =
         world.machines.stream().filter(m -> m.role == Scenario.Role.DISSENTER).toList();
@@ -119,7 +119,7 @@ final class Run {
   }
 
   private void await(String promise, List<Machine> machines, Predicate<Machine> isKept) {
-    long deadlineMillis = world.agenda.now() + DEADLINE_MILLIS + world.slots(DEADLINE_SLOTS);
+    long deadlineMillis = world.agenda.now() + DEADLINE_MILLIS + world.slots(DEADLINE_SLOTS + changesPiledUp());
     while (!machines.stream().allMatch(isKept)) {
       if (world.agenda.now() > deadlineMillis) {
         List<Machine> late = machines.stream().filter(isKept.negate()).toList();
@@ -131,6 +131,12 @@ final class Run {
       }
       world.agenda.runUntil(world.agenda.now() + world.params.gossipMillis());
     }
+  }
+
+  /** Each set must finalize its own change block, in a round that may take most of a slot. */
+  private long changesPiledUp() {
+    long slots = world.params.slotAt(world.agenda.now()) - world.promises.chain().getLast().slot();
+    return world.scenario.changeEvery() == 0 ? 0 : slots / world.scenario.changeEvery();
   }
 
   private static String describe(Machine machine) {

@@ -1,5 +1,7 @@
 package lab.sim;
 
+import lab.sim.scale.ScaleCommand;
+
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -24,7 +26,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "sim",
     description = "Simulates Kestrel networks under faults, and checks the promises.",
-    showDefaultValues = true)
+    showDefaultValues = true, subcommands = ScaleCommand.class)
 public final class SimCommand implements Callable<Integer> {
   private static final int FAILURES_SHOWN = 5;
 
@@ -72,7 +74,7 @@ public final class SimCommand implements Callable<Integer> {
   private LongFunction<Outcome> simulator(@Nullable Consumer<String> trace) {
     return realSignatures
         ? new Simulator(seed.longValue(), trace)
-        : CheapSignatures.simulator(seed.longValue(), trace);
+        : CheapSignatures.<LongFunction<Outcome>>create(Simulator.class, seed.longValue(), trace);
   }
 
   private void playAll(Summary summary) {

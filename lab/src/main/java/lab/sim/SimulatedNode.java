@@ -1,5 +1,7 @@
 package lab.sim;
 
+import kestrel.crypto.Key;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -35,7 +37,8 @@ final class SimulatedNode {
   private static final long MAX_CLOCK_ERROR_MILLIS = 500;
 
   final Machine machine;
-  final Engine engine;
+  final Key identity;
+final Engine engine;
   final Executor executor;
   private final World world;
   private final Signer signer;
@@ -56,6 +59,7 @@ final class SimulatedNode {
   private SimulatedNode(World world, Machine machine) throws SignerException {
     this.world = world;
     this.machine = machine;
+this.identity = machine.identity;
     this.clockErrorMillis =
         world.scenario.faults().contains(Faults.Kind.CLOCK_SKEW)
             ? MAX_CLOCK_ERROR_MILLIS * world.dice.between(-2, 2) / 2
@@ -169,7 +173,7 @@ final class SimulatedNode {
   void open(Wires.End end, @Nullable Address dialled) {
     ends.put(end.id, end);
     world.trace(machine, "meets", end.remote());
-    handle(new Event.Connected(end.id, end.remote().identity, dialled, machine.address));
+    handle(new Event.Connected(end.id, end.remoteIdentity(), dialled, machine.address));
   }
 
   void lose(PeerId peer) {

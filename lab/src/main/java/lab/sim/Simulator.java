@@ -9,7 +9,7 @@ public final class Simulator implements LongFunction<Outcome> {
   private final long seed;
   private final @Nullable Consumer<String> trace;
 
-  /** With real signatures. {@link CheapSignatures#simulator} gives a much faster one. */
+  /** With real signatures. {@link CheapSignatures} gives a much faster one. */
   public Simulator(long seed, @Nullable Consumer<String> trace) {
     this.seed = seed;
     this.trace = trace;

@@ -1,5 +1,7 @@
 package lab.sim;
 
+import kestrel.crypto.Key;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -31,7 +33,9 @@ final class Wires {
       this.id = id;
     }
 
-    Machine remote() {
+    Key remoteIdentity() { return other.process.identity; }
+
+Machine remote() {
       return other.process.machine;
     }
   }

@@ -1,6 +1,7 @@
 package kestrel.consensus.net;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import kestrel.codec.Block;
 import kestrel.codec.Body;
@@ -21,10 +22,13 @@ final class BlockRelay {
   /** More than this would hold up the votes that share the lane. */
   private static final int MAX_WHOLE_BYTES = 64 << 10;
 
-  private static final int SHORT_ENTRY_BYTES = 1 + Long.BYTES;
+  private static final long SHORT_ENTRY_BYTES = 1 + Long.BYTES;
 
   /** What checking a new header's seal costs its sender. */
   private static final int HEADER_TOKENS = 20;
+
+  /** The two ways to send a transaction; {@code whole} is null if every peer probably has it. */
+  private record Choice(Announce.ShortId brief, Announce.@Nullable Whole whole, BitSet holders) {}
 
   private final Context context;
   private final Requests requests;
@@ -53,15 +57,12 @@ final class BlockRelay {
     if (context.isOld(header)) {
       return;
     }
-    List<RecentTransactions.@Nullable Entry> pooled = new ArrayList<>();
-    if (body != null) {
-      body.transactions().forEach(each -> pooled.add(recent.find(each.shortId())));
-    }
+    List<Choice> choices =
+        body == null ? null : body.transactions().stream().map(this::choiceFor).toList();
     for (Peer peer : context.peers()) {
       if (!peer.knownBlocks.contains(header.hash())) {
         context.send(
-            peer,
-            new Announce(header, body == null ? null : entriesFor(peer, header, body, pooled)));
+            peer, new Announce(header, choices == null ? null : entriesFor(peer, header, choices)));
       }
     }
   }
@@ -89,33 +90,35 @@ final class BlockRelay {
     }
   }
 
-  private @Nullable List<Announce.Entry> entriesFor(
-      Peer peer, Header header, Body body, List<RecentTransactions.@Nullable Entry> pooled) {
-    long spare =
-        Lane.URGENT.maxMessageBytes()
-            - header.encode().length
-            - 8L
-            - body.size() * (long) SHORT_ENTRY_BYTES;
+  private Choice choiceFor(Transaction transaction) {
+    RecentTransactions.Entry known = recent.find(transaction.shortId());
+    boolean hasSpread = known != null && context.now() - known.sinceMillis >= SPREAD_MILLIS;
+    return new Choice(
+        new Announce.ShortId(transaction.shortId()),
+        hasSpread ? null : new Announce.Whole(transaction),
+        known == null ? new BitSet(0) : known.holders);
+  }
+
+  private static @Nullable List<Announce.Entry> entriesFor(
+      Peer peer, Header header, List<Choice> choices) {
+    long shortBytes = header.encode().length + 8 + choices.size() * SHORT_ENTRY_BYTES;
+    long spare = Math.min(MAX_WHOLE_BYTES, Lane.URGENT.maxMessageBytes() - shortBytes);
     if (spare < 0) {
       return null;
     }
-    spare = Math.min(spare, MAX_WHOLE_BYTES);
-    List<Announce.Entry> entries = new ArrayList<>(body.size());
-    for (int i = 0; i < body.size(); i++) {
-      Transaction transaction = body.transactions().get(i);
-      if (probablyLacks(peer, pooled.get(i)) && transaction.encodedLength() <= spare) {
-        spare -= transaction.encodedLength();
-        entries.add(new Announce.Whole(transaction));
+    List<Announce.Entry> entries = new ArrayList<>(choices.size());
+    for (Choice choice : choices) {
+      Announce.Whole whole = choice.whole;
+      if (whole != null
+          && !choice.holders.get(peer.seat)
+          && whole.transaction().encodedLength() <= spare) {
+        spare -= whole.transaction().encodedLength();
+        entries.add(whole);
       } else {
-        entries.add(new Announce.ShortId(transaction.shortId()));
+        entries.add(choice.brief);
       }
     }
     return entries;
-  }
-
-  private boolean probablyLacks(Peer peer, RecentTransactions.@Nullable Entry entry) {
-    return entry == null
-        || (!entry.holders.get(peer.seat) && context.now() - entry.sinceMillis < SPREAD_MILLIS);
   }
 
   private void rebuild(Peer peer, Header header, List<Announce.Entry> entries, Search search) {

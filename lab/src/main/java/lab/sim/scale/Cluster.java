@@ -1,0 +1,129 @@
+package lab.sim.scale;
+
+import kestrel.codec.wire.Address;
+import java.util.ArrayList;
+import lab.scripts.Dice;
+import kestrel.consensus.Event;
+import kestrel.crypto.Hash;
+import kestrel.codec.Header;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import kestrel.codec.Params;
+import kestrel.signer.Signer;
+import kestrel.signer.SignerException;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import kestrel.codec.Transaction;
+import kestrel.codec.ValidatorSet;
+
+import java.nio.ByteBuffer;
+/** A network that starts from three boot nodes, warms up for a slot, and is then measured. */
+public final class Cluster implements Supplier<Map<String, Object>> {
+  static final List<Address> BOOT_NODES = List.of(addressOf(0), addressOf(1), addressOf(2));
+
+  private static final long GENESIS_MILLIS = 24_000;
+  private static final int START_MICROS = 10_000_000;
+  private static final int FIRST_MEASURED_SLOT = 2;
+
+  final Params params = Params.preset(GENESIS_MILLIS, 6000);
+  final Header genesis;
+  final long megabits;
+  private final Dice dice;
+  private final int validators;
+  private final int offline;
+  private final int rate;
+  private final int slots;
+  private final List<Host> hosts = new ArrayList<>();
+  private long nowMicros;
+
+  /** The last {@code offline} validators lose power as the first slot starts. */
+  public Cluster(long seed, int validators, int fullNodes, int offline, int rate, int slots, long megabits)
+      throws SignerException {
+    this.dice = new Dice(seed, 0);
+    this.validators = validators;
+    this.offline = offline;
+    this.rate = rate;
+    this.slots = slots;
+    this.megabits = megabits;
+    List<byte[]> seeds = Stream.generate(() -> dice.hash().toBytes()).limit(validators).toList();
+    this.genesis = Header.genesis(params, new ValidatorSet(seeds.stream().map(Signer::keyOf).toList()), Hash.ZERO);
+    for (int i = 0; i < validators + fullNodes; i++) {
+      hosts.add(new Host(this, i, i < validators ? List.of(seeds.get(i)) : List.of(), dice));
+    }
+  }
+
+  static Address addressOf(int index) {
+    return new Address("node", index + 1);
+  }
+
+  static int serialOf(Transaction transaction) {
+    return ByteBuffer.wrap(transaction.encode()).getInt(transaction.encodedLength() - Integer.BYTES);
+  }
+
+  Host hostAt(Address address) {
+    return hosts.get(address.port() - 1);
+  }
+
+  boolean isMeasured(long slot) {
+    return slot >= FIRST_MEASURED_SLOT && slot < FIRST_MEASURED_SLOT + slots;
+  }
+
+  @Override
+  public Map<String, Object> get() {
+    for (Host host : hosts) {
+      long micros = host.index < BOOT_NODES.size() ? 0 : dice.below(START_MICROS);
+      host.timeline.at(micros, () -> host.handle(new Event.Tick()));
+    }
+    runUntilSlot(0);
+    hosts.subList(validators - offline, validators).forEach(Host::goOffline);
+    scheduleLoad();
+    runUntilSlot(FIRST_MEASURED_SLOT);
+    hosts.forEach(host -> host.meter.isOn = true);
+    runUntilSlot(FIRST_MEASURED_SLOT + slots);
+    hosts.forEach(host -> host.meter.isOn = false);
+    return report();
+  }
+
+  /** What is measured was submitted in whole slots that leave two more for it to be finalized. */
+  private void scheduleLoad() {
+    List<Host> online = hosts.stream().filter(host -> !host.isOffline()).toList();
+    long count = rate * params.slotMillis() / 1000 * (FIRST_MEASURED_SLOT + slots);
+    for (int serial = 0; serial < count; serial++) {
+      long micros = GENESIS_MILLIS * 1000 + serial * 1_000_000L / rate;
+      ByteBuffer content = ByteBuffer.allocate(Costs.TRANSACTION_BYTES);
+      Transaction transaction = Transaction.ofContent(content.putInt(content.limit() - Integer.BYTES, serial).array());
+      long slot = params.slotAt(micros / 1000);
+      Host host = dice.oneOf(online);
+      host.timeline.at(micros, () -> host.submit(transaction, isMeasured(slot + 1) && isMeasured(slot + 2)));
+    }
+  }
+
+  private void runUntilSlot(long slot) {
+    while (nowMicros < params.slotStartMillis(slot) * 1000) {
+      long endMicros = nowMicros + Costs.NEAREST;
+      hosts.parallelStream().forEach(host -> host.timeline.runBefore(endMicros));
+      nowMicros = endMicros;
+      if (endMicros % (params.slotMillis() * 1000) == 0) {
+        System.err.printf("%d s simulated%n", endMicros / 1_000_000);
+      }
+    }
+  }
+
+  private Map<String, Object> report() {
+    Map<String, Object> report = new LinkedHashMap<>();
+    report.put("validators", summary(hosts.subList(0, validators - offline)));
+    report.put("full nodes", summary(hosts.subList(validators, hosts.size())));
+    report.put("transactions not finalized", hosts.stream().mapToInt(Host::unfinalizedSubmissions).sum());
+    return report;
+  }
+
+  private Map<String, Object> summary(List<Host> group) {
+    Meter all = new Meter();
+    for (Host host : group) {
+      all.addAll(host.meter);
+      all.sample("peers", host.peerCount());
+    }
+    return all.summary((long) group.size() * slots);
+  }
+}

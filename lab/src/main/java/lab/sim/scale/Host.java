@@ -1,0 +1,256 @@
+package lab.sim.scale;
+
+import kestrel.codec.wire.Address;
+import kestrel.codec.wire.Announce;
+import java.util.Arrays;
+import java.util.BitSet;
+import kestrel.codec.Block;
+import kestrel.codec.wire.Blocks;
+import kestrel.codec.Body;
+import lab.sim.ChainDisk;
+import kestrel.consensus.net.Check;
+import lab.scripts.Dice;
+import kestrel.consensus.Effect;
+import kestrel.consensus.Engine;
+import kestrel.consensus.Event;
+import kestrel.crypto.Hash;
+import java.util.HashMap;
+import java.util.HashSet;
+import kestrel.codec.Header;
+import kestrel.crypto.Key;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import kestrel.signer.MemoryDisk;
+import kestrel.codec.wire.Message;
+import kestrel.codec.wire.Missing;
+import kestrel.consensus.net.NetworkSettings;
+import kestrel.consensus.Order;
+import kestrel.consensus.PeerId;
+import java.util.SequencedSet;
+import java.util.Set;
+import kestrel.signer.Signer;
+import kestrel.signer.SignerException;
+import java.util.SplittableRandom;
+import kestrel.consensus.Start;
+import kestrel.codec.Transaction;
+import kestrel.codec.UnsealedHeader;
+import kestrel.codec.wire.Votes;
+import static java.util.Objects.requireNonNull;
+
+/** One node: the real engine and signer, with each effect taking the time that it would. */
+final class Host {
+  final int index;
+  final Address address;
+  final Key identity;
+  final Timeline timeline;
+  final Uplink uplink;
+  final Meter meter = new Meter();
+  private final Cluster cluster;
+  private final Signer signer;
+  private final Engine engine;
+  private final ChainDisk chain;
+  private final long[] workerFreeMicros = new long[Costs.WORKERS];
+  private final SequencedSet<Transaction> pool = new LinkedHashSet<>();
+  private final BitSet included = new BitSet();
+  private final Map<Transaction, Long> submittedMicros = new HashMap<>();
+  private final Map<Hash, Integer> hops = new HashMap<>();
+  private final Set<Hash> built = new HashSet<>();
+  private long tickMillis = Long.MAX_VALUE;
+  private boolean isOffline;
+
+  Host(Cluster cluster, int index, List<byte[]> seeds, Dice dice) throws SignerException {
+    this.cluster = cluster;
+    this.index = index;
+    this.address = Cluster.addressOf(index);
+    this.identity = Key.fromBytes(dice.hash().toBytes());
+    this.timeline = new Timeline(index);
+    this.uplink = new Uplink(this, timeline, cluster.megabits);
+    this.chain = new ChainDisk(cluster.genesis);
+    this.signer = Signer.open(cluster.genesis.hash(), seeds, new MemoryDisk(), new MemoryDisk(), true);
+    NetworkSettings settings =
+        new NetworkSettings(identity, "kestrel", null, signer.peerProofs(identity), Cluster.BOOT_NODES, 25, 10, true, false);
+    this.engine =
+        new Engine(Start.atGenesis(cluster.genesis, signer.logs(), 0), settings, new SplittableRandom(dice.hash().w0()));
+  }
+
+  int peerCount() {
+    return engine.peers().size();
+  }
+
+  int hopsOf(Header block) {
+    return hops.getOrDefault(block.hash(), 0);
+  }
+
+  /** Like a power cut: its peers are not told. */
+  void goOffline() {
+    isOffline = true;
+  }
+
+  boolean isOffline() {
+    return isOffline;
+  }
+
+  void submit(Transaction transaction, boolean isMeasured) {
+    if (isMeasured) {
+      submittedMicros.put(transaction, timeline.now());
+    }
+    admit(List.of(transaction), true);
+  }
+
+  int unfinalizedSubmissions() {
+    return submittedMicros.size();
+  }
+
+  void receive(Event.Received received, int itsHops) {
+    Message message = received.message();
+    meter.count("messages in", 1);
+    meter.count("bytes in", received.bytes());
+    meter.count("bytes in: " + message.tag(), received.bytes());
+    switch (message) {
+      case Announce announce -> hops.putIfAbsent(announce.header().hash(), itsHops);
+      case Votes votes -> meter.count("vote signatures in", votes.signatures().size());
+      case Missing _ -> meter.count("blocks with gaps", 1);
+      case Blocks blocks ->
+          meter.count("bodies fetched", blocks.items().stream().filter(item -> item.body() != null).count());
+      default -> {}
+    }
+    timeline.spend(Costs.MESSAGE + received.bytes() * Costs.PER_KIB / 1024);
+    handle(received);
+  }
+
+  void handle(Event event) {
+    if (isOffline) {
+      return;
+    }
+    engine.handle(event, timeline.now() / 1000).forEach(this::carryOut);
+    long dueMillis = Math.max(engine.wakeMillis(), timeline.now() / 1000);
+    if (dueMillis < tickMillis) {
+      tickMillis = dueMillis;
+      timeline.at(dueMillis * 1000, () -> tick(dueMillis));
+    }
+  }
+
+  private void tick(long dueMillis) {
+    if (tickMillis == dueMillis) {
+      tickMillis = Long.MAX_VALUE;
+      handle(new Event.Tick());
+    }
+  }
+
+  private void carryOut(Effect effect) {
+    switch (effect) {
+      case Effect.Send(PeerId peer, Message message) -> uplink.send(peer, message);
+      case Effect.Dial(Address to) -> uplink.dial(cluster.hostAt(to));
+      case Effect.Disconnect(PeerId peer, String reason, boolean misbehaved) -> {
+        meter.count(misbehaved ? "punished: " + reason : "disconnected", 1);
+        uplink.close(peer);
+      }
+      case Effect.Verify(Check check) -> verify(check);
+      case Effect.Serve serve -> work(Costs.MESSAGE, () -> serve(serve));
+      case Effect.Admit(List<Transaction> transactions) -> admit(transactions, false);
+      case Effect.Store(Block block) -> store(block);
+      case Effect.Execute(Header header) -> execute(header);
+      case Effect.Build build -> build(build);
+      case Effect.Persist _ -> after(Costs.SYNC, () -> handle(new Event.Persisted()));
+      case Effect.Sign(List<Order> orders) -> after(2 * Costs.SYNC, () -> sign(orders));
+      case Effect.Finalize finalize -> after(Costs.FINALIZE, () -> finalizeBy(finalize));
+      case Effect.Diverged _, Effect.Alarm _, Effect.Equivocated _ ->
+          throw new IllegalStateException("among honest nodes: " + effect);
+    }
+  }
+
+  private void verify(Check check) {
+    Event.Checked result = check.run();
+    meter.count("signature checks", result.good());
+    work(result.good() * Costs.SIGNATURE, () -> handle(result));
+  }
+
+  private void serve(Effect.Serve serve) {
+    uplink.send(serve.peer(), serve.query().answerFrom(chain));
+    handle(new Event.Served(serve.peer()));
+  }
+
+  private void admit(List<Transaction> transactions, boolean local) {
+    work(
+        transactions.size() * Costs.VALIDATE_TRANSACTION,
+        () -> {
+          List<Transaction> fresh = transactions.stream().filter(each -> !included.get(Cluster.serialOf(each))).toList();
+          pool.addAll(fresh);
+          handle(new Event.Pooled(fresh, local));
+        });
+  }
+
+  private void store(Block block) {
+    chain.store(block);
+    sampleSinceSlot("ms to hold a block", block.header());
+    if (cluster.isMeasured(block.header().slot())) {
+      meter.sample("hops of a block", hopsOf(block.header()));
+    }
+  }
+
+  private void build(Effect.Build build) {
+    Body body = new Body(pool.stream().limit(cluster.params.maxTransactions()).toList());
+    Header parent = build.parent();
+    UnsealedHeader header =
+        new UnsealedHeader(parent.hash(), parent.number() + 1, Hash.ZERO, body.root(), build.slot(), build.rank(), null);
+    built.add(header.bodyRoot());
+    after(Costs.EXECUTE_BLOCK + body.size() * Costs.BUILD_TRANSACTION, () -> handle(new Event.Built(header, body)));
+  }
+
+  private void execute(Header header) {
+    List<Transaction> transactions = transactionsOf(header);
+    long micros = Costs.EXECUTE_BLOCK + transactions.size() * Costs.EXECUTE_TRANSACTION;
+    after(
+        built.remove(header.bodyRoot()) ? 0 : micros,
+        () -> {
+          handle(new Event.Executed(header.hash(), true));
+          transactions.forEach(each -> included.set(Cluster.serialOf(each)));
+          transactions.forEach(pool::remove);
+          handle(new Event.Unpooled(transactions));
+        });
+  }
+
+  private void sign(List<Order> orders) {
+    try {
+      handle(new Event.Signed(signer.carryOut(orders)));
+    } catch (SignerException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private void finalizeBy(Effect.Finalize finalize) {
+    chain.finalizeBy(finalize);
+    for (Header header : finalize.chain()) {
+      sampleSinceSlot("ms to finality", header);
+      for (Transaction transaction : transactionsOf(header)) {
+        Long micros = submittedMicros.remove(transaction);
+        if (micros != null) {
+          meter.sample("ms from submit to finality", (timeline.now() - micros) / 1000);
+        }
+      }
+    }
+    handle(new Event.Finalized());
+  }
+
+  private List<Transaction> transactionsOf(Header header) {
+    return requireNonNull(chain.body(header.hash())).transactions();
+  }
+
+  private void sampleSinceSlot(String what, Header header) {
+    if (cluster.isMeasured(header.slot())) {
+      meter.sample(what, timeline.now() / 1000 - cluster.params.slotStartMillis(header.slot()));
+    }
+  }
+
+  private void after(long micros, Runnable action) {
+    timeline.at(timeline.now() + micros, action);
+  }
+
+  /** Queues for the worker that is free first. */
+  private void work(long micros, Runnable done) {
+    Arrays.sort(workerFreeMicros);
+    workerFreeMicros[0] = Math.max(workerFreeMicros[0], timeline.now()) + micros;
+    timeline.at(workerFreeMicros[0], done);
+  }
+}

@@ -1,0 +1,98 @@
+package lab.sim.scale;
+
+import kestrel.codec.wire.Address;
+import kestrel.codec.wire.Announce;
+import kestrel.consensus.Event;
+import java.util.HashMap;
+import kestrel.codec.wire.Lane;
+import java.util.Map;
+import kestrel.codec.wire.Message;
+import org.jspecify.annotations.Nullable;
+import kestrel.consensus.PeerId;
+
+/** One node's connections, and the one wire that all that it sends must share. */
+final class Uplink {
+  private static final class Link {
+    final Host remote;
+    long lastArrivalMicros;
+
+    Link(Host remote) {
+      this.remote = remote;
+    }
+  }
+
+  private final Host host;
+  private final Timeline timeline;
+  private final long megabits;
+
+  /** Both ends call a connection by the same id, which its dialler chose. */
+  private final Map<PeerId, Link> links = new HashMap<>();
+
+  private long dials;
+  private long urgentFreeMicros;
+  private long bulkFreeMicros;
+
+  Uplink(Host host, Timeline timeline, long megabits) {
+    this.host = host;
+    this.timeline = timeline;
+    this.megabits = megabits;
+  }
+
+  /** TCP and TLS take two round trips, and the listener knows of the dialler half a trip later. */
+  void dial(Host remote) {
+    PeerId id = new PeerId((long) host.index << 32 | ++dials);
+    long oneWay = Costs.oneWay(host.index, remote.index);
+    timeline.at(
+        timeline.now() + 4 * oneWay,
+        () -> {
+          Link link = new Link(remote);
+          carry(link, timeline.now(), () -> remote.uplink.open(id, new Link(host), null));
+          open(id, link, remote.address);
+        });
+  }
+
+  void send(PeerId id, Message message) {
+    Link link = links.get(id);
+    if (link == null) {
+      return;
+    }
+    int bytes = message.encode().length + Costs.MESSAGE_OVERHEAD_BYTES;
+    long micros = bytes * 8L / megabits;
+    long now = timeline.now();
+    bulkFreeMicros = Math.max(bulkFreeMicros, now) + micros;
+    int hops = message instanceof Announce announce ? host.hopsOf(announce.header()) + 1 : 0;
+    Runnable arrival = () -> link.remote.receive(new Event.Received(id, message, bytes), hops);
+    if (message.lane() == Lane.URGENT) {
+      urgentFreeMicros = Math.max(urgentFreeMicros, now) + micros;
+      carry(link, urgentFreeMicros, arrival);
+    } else {
+      long arrivalMicros = bulkFreeMicros + Costs.oneWay(host.index, link.remote.index);
+      timeline.post(link.remote.timeline, Math.max(arrivalMicros, link.lastArrivalMicros), arrival);
+    }
+    timeline.spend(Costs.MESSAGE + bytes * Costs.PER_KIB / 1024);
+  }
+
+  void close(PeerId id) {
+    Link link = links.remove(id);
+    if (link != null) {
+      carry(link, timeline.now(), () -> link.remote.uplink.closed(id));
+    }
+  }
+
+  private void open(PeerId id, Link link, @Nullable Address dialled) {
+    links.put(id, link);
+    host.handle(new Event.Connected(id, link.remote.identity, dialled, host.address));
+  }
+
+  private void closed(PeerId id) {
+    if (links.remove(id) != null) {
+      host.handle(new Event.Disconnected(id, "it closed the connection"));
+    }
+  }
+
+  private void carry(Link link, long leavesMicros, Runnable arrival) {
+    long micros = leavesMicros + Costs.oneWay(host.index, link.remote.index);
+    link.lastArrivalMicros = Math.max(link.lastArrivalMicros, micros);
+    timeline.post(link.remote.timeline, link.lastArrivalMicros, arrival);
+  }
+}

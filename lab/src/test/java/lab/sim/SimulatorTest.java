@@ -1,0 +1,62 @@
+package lab.sim;
+
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.util.Objects.requireNonNull;
+
+import lab.sim.scale.Cluster;
+class SimulatorTest {
+  @Test
+  void everyPromiseHoldsUnderEveryKindOfFault() {
+    LongFunction<Outcome> simulator = CheapSignatures.create(Simulator.class, 1L, null);
+    Summary summary = new Summary();
+    LongStream.range(0, 300).parallel().mapToObj(simulator).forEach(summary::add);
+
+    assertThat(summary.report().failures()).isEmpty();
+    assertThat(summary.report().counts())
+        .containsKeys(
+            "partitions", "one-way partitions", "pauses", "power cuts", "crashes of all",
+            "deaths between effects", "failed writes", "old machines", "empty data folders",
+            "equivocations seen", "withheld bodies", "forged justifications", "divergences");
+  }
+
+  @Test
+  void aRunReplaysExactlyInAnotherCopyOfTheClasses() {
+    for (long run = 0; run < 3; run++) {
+      assertThat(traceOf(run)).hasSizeGreaterThan(100).isEqualTo(traceOf(run));
+    }
+  }
+
+  @Test
+  void thePromisesHoldWithRealSignaturesToo() {
+    Simulator simulator = new Simulator(1, null);
+
+    assertThat(LongStream.range(0, 5).mapToObj(simulator)).allMatch(run -> run.broken() == null);
+  }
+
+  @Test
+  void gossipChecksEachVoteOnceAndFetchesNoBodyWhole() {
+    Supplier<Map<String, Object>> cluster = CheapSignatures.create(Cluster.class, 1L, 40, 20, 0, 20, 3, 100L);
+    Map<String, Object> report = cluster.get();
+
+    Map<?, ?> validators = (Map<?, ?>) requireNonNull(report.get("validators"));
+    assertThat((Double) validators.get("signature checks")).isBetween(2 * 26.0, 2 * 39.0);
+    assertThat(validators.get("bodies fetched")).isNull();
+    assertThat(report).containsEntry("transactions not finalized", 0);
+  }
+
+  private static List<String> traceOf(long run) {
+    List<String> lines = new ArrayList<>();
+    Consumer<String> trace = lines::add;
+    LongFunction<Outcome> simulator = CheapSignatures.create(Simulator.class, 7L, trace);
+    lines.add(simulator.apply(run).toString());
+    return lines;
+  }
+}
