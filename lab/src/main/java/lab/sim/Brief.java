@@ -23,6 +23,7 @@ final class Brief {
       case Effect.Persist persist ->
           "Persist " + persist.rounds().position() + " " + persist.headers();
       case Effect.Finalize finalize -> "Finalize " + finalize.chain();
+      case Event.Checked(Check.OfJustification check, int good, _) -> "Checked " + check.justification().target() + ": " + good + " good";
       default -> what.toString().replaceAll("(0x\\p{XDigit}{8})\\p{XDigit}+", "$1");
     };
   }

@@ -5,18 +5,15 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 import kestrel.codec.Block;
 import kestrel.codec.BlockId;
 import kestrel.codec.Body;
 import kestrel.codec.Header;
 import kestrel.codec.Justification;
-import kestrel.codec.Transaction;
 import kestrel.codec.Witness;
 import kestrel.consensus.Checkpoint;
 import kestrel.consensus.Effect;
@@ -33,7 +30,7 @@ public final class ChainDisk implements StoredChain {
   private final List<Header> chain = new ArrayList<>();
   private final Map<Hash, Justification> justifications = new HashMap<>();
   private final Map<Long, Header> setEnds = new HashMap<>();
-  
+
   private final SequencedMap<Hash, Stored> written = new LinkedHashMap<>();
   private final SequencedMap<Hash, Stored> synced = new LinkedHashMap<>();
   private Checkpoint checkpoint;
@@ -51,7 +48,7 @@ public final class ChainDisk implements StoredChain {
     copy.chain.addAll(chain.subList(1, chain.size()));
     copy.justifications.putAll(justifications);
     copy.setEnds.putAll(setEnds);
-    
+
     copy.written.putAll(written);
     copy.synced.putAll(written);
     copy.checkpoint = checkpoint;
@@ -72,8 +69,6 @@ public final class ChainDisk implements StoredChain {
         .sorted(Comparator.comparingLong(stored -> stored.header.number()))
         .toList();
   }
-
-  
 
   /** Whether the block's header and body would outlast a power cut. */
   boolean isDurable(BlockId block) {
@@ -101,7 +96,6 @@ public final class ChainDisk implements StoredChain {
       Body body = requireNonNull(body(header.hash()), "a finalized block was never stored");
       chain.add(header);
       finalBlocks.put(header.hash(), new Stored(header, body));
-      
     }
     checkpoint = effect.checkpoint();
     Header last = checkpoint.header();

@@ -10,8 +10,6 @@ import java.lang.constant.ClassDesc;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import kestrel.crypto.Key;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +35,11 @@ public final class CheapSignatures extends ClassLoader {
   @SuppressWarnings("unchecked") // The copy implements the same interface of the JDK.
   public static <T> T create(Class<? extends T> type, @Nullable Object... arguments) {
     try {
-      return (T) new CheapSignatures().loadClass(type.getName()).getConstructors()[0].newInstance(arguments);
+      return (T)
+          new CheapSignatures()
+              .loadClass(type.getName())
+              .getConstructors()[0]
+              .newInstance(arguments);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot load " + type, e);
     }

@@ -23,8 +23,8 @@ final class Executor {
   private final ChainDisk chain;
   private final SequencedSet<Transaction> pool = new LinkedHashSet<>();
   private final Set<Hash> executed = new HashSet<>();
-private final Set<Transaction> included = new HashSet<>();
-private long includedUpTo;
+  private final Set<Transaction> included = new HashSet<>();
+  private long includedUpTo;
 
   Executor(World world, SimulatedNode process) {
     this.world = world;
@@ -86,7 +86,7 @@ private long includedUpTo;
     }
   }
 
-boolean hasFinalized(Transaction transaction) {
+  boolean hasFinalized(Transaction transaction) {
     while (includedUpTo < chain.checkpoint().header().number()) {
       Hash block = requireNonNull(chain.finalizedAt(++includedUpTo)).hash();
       included.addAll(requireNonNull(chain.body(block)).transactions());

@@ -102,7 +102,10 @@ final class Run {
         machine -> machine.chain.checkpoint().header().slot() > healedSlot;
     await("finality resumes", sound, hasMovedOn);
     recoveryMillis = world.agenda.now() - healedMillis;
-    await("a transaction is finalized", sound, machine -> requireNonNull(machine.process).executor.hasFinalized(transaction));
+    await(
+        "a transaction is finalized",
+        sound,
+        machine -> requireNonNull(machine.process).executor.hasFinalized(transaction));
     await("keys vote again", sound, Run::isBackAtWork);
     List<Machine> dissenters =
         world.machines.stream().filter(m -> m.role == Scenario.Role.DISSENTER).toList();
@@ -119,7 +122,8 @@ final class Run {
   }
 
   private void await(String promise, List<Machine> machines, Predicate<Machine> isKept) {
-    long deadlineMillis = world.agenda.now() + DEADLINE_MILLIS + world.slots(DEADLINE_SLOTS + changesPiledUp());
+    long deadlineMillis =
+        world.agenda.now() + DEADLINE_MILLIS + world.slots(DEADLINE_SLOTS + changesPiledUp());
     while (!machines.stream().allMatch(isKept)) {
       if (world.agenda.now() > deadlineMillis) {
         List<Machine> late = machines.stream().filter(isKept.negate()).toList();

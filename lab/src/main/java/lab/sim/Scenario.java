@@ -51,7 +51,7 @@ record Scenario(
     int validators = smallestSet + (changeEvery == 0 ? 0 : dice.below(3));
     long slotMillis = dice.oneOf(600, 1200, 3000, 6000);
     // Machines start within a second of time 0. If slot 0 is not fresh, all keys start silent (S2).
-long genesisMillis = dice.percent(70) ? 4000 : 0;
+    long genesisMillis = dice.percent(70) ? 4000 : 0;
     Params preset = Params.preset(genesisMillis, slotMillis);
     boolean isCramped = dice.percent(25);
     return new Scenario(

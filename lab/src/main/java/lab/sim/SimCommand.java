@@ -1,7 +1,5 @@
 package lab.sim;
 
-import lab.sim.scale.ScaleCommand;
-
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -15,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import lab.conform.Json;
+import lab.sim.scale.ScaleCommand;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
 import me.tongfei.progressbar.ProgressBarStyle;
@@ -26,7 +25,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "sim",
     description = "Simulates Kestrel networks under faults, and checks the promises.",
-    showDefaultValues = true, subcommands = ScaleCommand.class)
+    showDefaultValues = true,
+    subcommands = ScaleCommand.class)
 public final class SimCommand implements Callable<Integer> {
   private static final int FAILURES_SHOWN = 5;
 

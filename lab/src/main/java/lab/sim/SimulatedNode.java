@@ -1,7 +1,5 @@
 package lab.sim;
 
-import kestrel.crypto.Key;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -28,6 +26,7 @@ import kestrel.consensus.Signatures;
 import kestrel.consensus.Start;
 import kestrel.consensus.net.Check;
 import kestrel.consensus.net.NetworkSettings;
+import kestrel.crypto.Key;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +37,7 @@ final class SimulatedNode {
 
   final Machine machine;
   final Key identity;
-final Engine engine;
+  final Engine engine;
   final Executor executor;
   private final World world;
   private final Signer signer;
@@ -59,7 +58,7 @@ final Engine engine;
   private SimulatedNode(World world, Machine machine) throws SignerException {
     this.world = world;
     this.machine = machine;
-this.identity = machine.identity;
+    this.identity = machine.identity;
     this.clockErrorMillis =
         world.scenario.faults().contains(Faults.Kind.CLOCK_SKEW)
             ? MAX_CLOCK_ERROR_MILLIS * world.dice.between(-2, 2) / 2

@@ -1,7 +1,5 @@
 package lab.sim;
 
-import kestrel.crypto.Key;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -12,6 +10,7 @@ import kestrel.codec.wire.Lane;
 import kestrel.codec.wire.Message;
 import kestrel.consensus.Event;
 import kestrel.consensus.PeerId;
+import kestrel.crypto.Key;
 
 /**
  * TCP between machines. Within a lane nothing is lost or reordered, so packet loss shows as delay,
@@ -33,9 +32,11 @@ final class Wires {
       this.id = id;
     }
 
-    Key remoteIdentity() { return other.process.identity; }
+    Key remoteIdentity() {
+      return other.process.identity;
+    }
 
-Machine remote() {
+    Machine remote() {
       return other.process.machine;
     }
   }

@@ -1,17 +1,18 @@
 package lab.sim;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.util.List;
-import java.util.function.LongFunction;
-import java.util.stream.LongStream;
-import java.util.Map;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import lab.sim.scale.Cluster;
+import org.junit.jupiter.api.Test;
+
 class SimulatorTest {
   @Test
   void everyPromiseHoldsUnderEveryKindOfFault() {
@@ -22,9 +23,19 @@ class SimulatorTest {
     assertThat(summary.report().failures()).isEmpty();
     assertThat(summary.report().counts())
         .containsKeys(
-            "partitions", "one-way partitions", "pauses", "power cuts", "crashes of all",
-            "deaths between effects", "failed writes", "old machines", "empty data folders",
-            "equivocations seen", "withheld bodies", "forged justifications", "divergences");
+            "partitions",
+            "one-way partitions",
+            "pauses",
+            "power cuts",
+            "crashes of all",
+            "deaths between effects",
+            "failed writes",
+            "old machines",
+            "empty data folders",
+            "equivocations seen",
+            "withheld bodies",
+            "forged justifications",
+            "divergences");
   }
 
   @Test
@@ -43,7 +54,8 @@ class SimulatorTest {
 
   @Test
   void gossipChecksEachVoteOnceAndFetchesNoBodyWhole() {
-    Supplier<Map<String, Object>> cluster = CheapSignatures.create(Cluster.class, 1L, 40, 20, 0, 20, 3, 100L);
+    Supplier<Map<String, Object>> cluster =
+        CheapSignatures.create(Cluster.class, 1L, 40, 20, 0, 20, 3, 100L);
     Map<String, Object> report = cluster.get();
 
     Map<?, ?> validators = (Map<?, ?>) requireNonNull(report.get("validators"));

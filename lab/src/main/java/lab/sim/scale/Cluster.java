@@ -1,23 +1,23 @@
 package lab.sim.scale;
 
-import kestrel.codec.wire.Address;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import lab.scripts.Dice;
-import kestrel.consensus.Event;
-import kestrel.crypto.Hash;
-import kestrel.codec.Header;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import kestrel.codec.Params;
-import kestrel.signer.Signer;
-import kestrel.signer.SignerException;
-import java.util.stream.Stream;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import kestrel.codec.Header;
+import kestrel.codec.Params;
 import kestrel.codec.Transaction;
 import kestrel.codec.ValidatorSet;
+import kestrel.codec.wire.Address;
+import kestrel.consensus.Event;
+import kestrel.crypto.Hash;
+import kestrel.signer.Signer;
+import kestrel.signer.SignerException;
+import lab.scripts.Dice;
 
-import java.nio.ByteBuffer;
 /** A network that starts from three boot nodes, warms up for a slot, and is then measured. */
 public final class Cluster implements Supplier<Map<String, Object>> {
   static final List<Address> BOOT_NODES = List.of(addressOf(0), addressOf(1), addressOf(2));
@@ -38,7 +38,8 @@ public final class Cluster implements Supplier<Map<String, Object>> {
   private long nowMicros;
 
   /** The last {@code offline} validators lose power as the first slot starts. */
-  public Cluster(long seed, int validators, int fullNodes, int offline, int rate, int slots, long megabits)
+  public Cluster(
+      long seed, int validators, int fullNodes, int offline, int rate, int slots, long megabits)
       throws SignerException {
     this.dice = new Dice(seed, 0);
     this.validators = validators;
@@ -47,7 +48,9 @@ public final class Cluster implements Supplier<Map<String, Object>> {
     this.slots = slots;
     this.megabits = megabits;
     List<byte[]> seeds = Stream.generate(() -> dice.hash().toBytes()).limit(validators).toList();
-    this.genesis = Header.genesis(params, new ValidatorSet(seeds.stream().map(Signer::keyOf).toList()), Hash.ZERO);
+    this.genesis =
+        Header.genesis(
+            params, new ValidatorSet(seeds.stream().map(Signer::keyOf).toList()), Hash.ZERO);
     for (int i = 0; i < validators + fullNodes; i++) {
       hosts.add(new Host(this, i, i < validators ? List.of(seeds.get(i)) : List.of(), dice));
     }
@@ -58,7 +61,8 @@ public final class Cluster implements Supplier<Map<String, Object>> {
   }
 
   static int serialOf(Transaction transaction) {
-    return ByteBuffer.wrap(transaction.encode()).getInt(transaction.encodedLength() - Integer.BYTES);
+    return ByteBuffer.wrap(transaction.encode())
+        .getInt(transaction.encodedLength() - Integer.BYTES);
   }
 
   Host hostAt(Address address) {
@@ -92,10 +96,12 @@ public final class Cluster implements Supplier<Map<String, Object>> {
     for (int serial = 0; serial < count; serial++) {
       long micros = GENESIS_MILLIS * 1000 + serial * 1_000_000L / rate;
       ByteBuffer content = ByteBuffer.allocate(Costs.TRANSACTION_BYTES);
-      Transaction transaction = Transaction.ofContent(content.putInt(content.limit() - Integer.BYTES, serial).array());
+      Transaction transaction =
+          Transaction.ofContent(content.putInt(content.limit() - Integer.BYTES, serial).array());
       long slot = params.slotAt(micros / 1000);
       Host host = dice.oneOf(online);
-      host.timeline.at(micros, () -> host.submit(transaction, isMeasured(slot + 1) && isMeasured(slot + 2)));
+      host.timeline.at(
+          micros, () -> host.submit(transaction, isMeasured(slot + 1) && isMeasured(slot + 2)));
     }
   }
 
@@ -114,7 +120,8 @@ public final class Cluster implements Supplier<Map<String, Object>> {
     Map<String, Object> report = new LinkedHashMap<>();
     report.put("validators", summary(hosts.subList(0, validators - offline)));
     report.put("full nodes", summary(hosts.subList(validators, hosts.size())));
-    report.put("transactions not finalized", hosts.stream().mapToInt(Host::unfinalizedSubmissions).sum());
+    report.put(
+        "transactions not finalized", hosts.stream().mapToInt(Host::unfinalizedSubmissions).sum());
     return report;
   }
 

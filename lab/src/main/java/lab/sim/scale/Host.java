@@ -1,42 +1,43 @@
 package lab.sim.scale;
 
-import kestrel.codec.wire.Address;
-import kestrel.codec.wire.Announce;
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.BitSet;
-import kestrel.codec.Block;
-import kestrel.codec.wire.Blocks;
-import kestrel.codec.Body;
-import lab.sim.ChainDisk;
-import kestrel.consensus.net.Check;
-import lab.scripts.Dice;
-import kestrel.consensus.Effect;
-import kestrel.consensus.Engine;
-import kestrel.consensus.Event;
-import kestrel.crypto.Hash;
 import java.util.HashMap;
 import java.util.HashSet;
-import kestrel.codec.Header;
-import kestrel.crypto.Key;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import kestrel.signer.MemoryDisk;
-import kestrel.codec.wire.Message;
-import kestrel.codec.wire.Missing;
-import kestrel.consensus.net.NetworkSettings;
-import kestrel.consensus.Order;
-import kestrel.consensus.PeerId;
 import java.util.SequencedSet;
 import java.util.Set;
-import kestrel.signer.Signer;
-import kestrel.signer.SignerException;
 import java.util.SplittableRandom;
-import kestrel.consensus.Start;
+import kestrel.codec.Block;
+import kestrel.codec.Body;
+import kestrel.codec.Header;
 import kestrel.codec.Transaction;
 import kestrel.codec.UnsealedHeader;
+import kestrel.codec.wire.Address;
+import kestrel.codec.wire.Announce;
+import kestrel.codec.wire.Blocks;
+import kestrel.codec.wire.Message;
+import kestrel.codec.wire.Missing;
 import kestrel.codec.wire.Votes;
-import static java.util.Objects.requireNonNull;
+import kestrel.consensus.Effect;
+import kestrel.consensus.Engine;
+import kestrel.consensus.Event;
+import kestrel.consensus.Order;
+import kestrel.consensus.PeerId;
+import kestrel.consensus.Start;
+import kestrel.consensus.net.Check;
+import kestrel.consensus.net.NetworkSettings;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.signer.MemoryDisk;
+import kestrel.signer.Signer;
+import kestrel.signer.SignerException;
+import lab.scripts.Dice;
+import lab.sim.ChainDisk;
 
 /** One node: the real engine and signer, with each effect taking the time that it would. */
 final class Host {
@@ -67,11 +68,24 @@ final class Host {
     this.timeline = new Timeline(index);
     this.uplink = new Uplink(this, timeline, cluster.megabits);
     this.chain = new ChainDisk(cluster.genesis);
-    this.signer = Signer.open(cluster.genesis.hash(), seeds, new MemoryDisk(), new MemoryDisk(), true);
+    this.signer =
+        Signer.open(cluster.genesis.hash(), seeds, new MemoryDisk(), new MemoryDisk(), true);
     NetworkSettings settings =
-        new NetworkSettings(identity, "kestrel", null, signer.peerProofs(identity), Cluster.BOOT_NODES, 25, 10, true, false);
+        new NetworkSettings(
+            identity,
+            "kestrel",
+            null,
+            signer.peerProofs(identity),
+            Cluster.BOOT_NODES,
+            25,
+            10,
+            true,
+            false);
     this.engine =
-        new Engine(Start.atGenesis(cluster.genesis, signer.logs(), 0), settings, new SplittableRandom(dice.hash().w0()));
+        new Engine(
+            Start.atGenesis(cluster.genesis, signer.logs(), 0),
+            settings,
+            new SplittableRandom(dice.hash().w0()));
   }
 
   int peerCount() {
@@ -112,7 +126,9 @@ final class Host {
       case Votes votes -> meter.count("vote signatures in", votes.signatures().size());
       case Missing _ -> meter.count("blocks with gaps", 1);
       case Blocks blocks ->
-          meter.count("bodies fetched", blocks.items().stream().filter(item -> item.body() != null).count());
+          meter.count(
+              "bodies fetched",
+              blocks.items().stream().filter(item -> item.body() != null).count());
       default -> {}
     }
     timeline.spend(Costs.MESSAGE + received.bytes() * Costs.PER_KIB / 1024);
@@ -175,7 +191,8 @@ final class Host {
     work(
         transactions.size() * Costs.VALIDATE_TRANSACTION,
         () -> {
-          List<Transaction> fresh = transactions.stream().filter(each -> !included.get(Cluster.serialOf(each))).toList();
+          List<Transaction> fresh =
+              transactions.stream().filter(each -> !included.get(Cluster.serialOf(each))).toList();
           pool.addAll(fresh);
           handle(new Event.Pooled(fresh, local));
         });
@@ -193,9 +210,18 @@ final class Host {
     Body body = new Body(pool.stream().limit(cluster.params.maxTransactions()).toList());
     Header parent = build.parent();
     UnsealedHeader header =
-        new UnsealedHeader(parent.hash(), parent.number() + 1, Hash.ZERO, body.root(), build.slot(), build.rank(), null);
+        new UnsealedHeader(
+            parent.hash(),
+            parent.number() + 1,
+            Hash.ZERO,
+            body.root(),
+            build.slot(),
+            build.rank(),
+            null);
     built.add(header.bodyRoot());
-    after(Costs.EXECUTE_BLOCK + body.size() * Costs.BUILD_TRANSACTION, () -> handle(new Event.Built(header, body)));
+    after(
+        Costs.EXECUTE_BLOCK + body.size() * Costs.BUILD_TRANSACTION,
+        () -> handle(new Event.Built(header, body)));
   }
 
   private void execute(Header header) {

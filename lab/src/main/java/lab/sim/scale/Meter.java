@@ -31,16 +31,16 @@ final class Meter {
   /** Totals become means for one node and slot, and samples become percentiles. */
   Map<String, Object> summary(long nodeSlots) {
     Map<String, Object> summary = new LinkedHashMap<>();
-    samples.forEach(
-        (what, values) -> {
-          Collections.sort(values);
-          Map<String, Long> spread = new LinkedHashMap<>();
-          spread.put("p50", values.get(values.size() / 2));
-          spread.put("p99", values.get((int) (values.size() * 99L / 100)));
-          spread.put("max", values.getLast());
-          summary.put(what, spread);
-        });
-    totals.forEach((what, total) -> summary.put(what, Math.round(100.0 * total / nodeSlots) / 100.0));
+    samples.forEach((what, values) -> {
+      Collections.sort(values);
+      Map<String, Long> spread = new LinkedHashMap<>();
+      spread.put("p50", values.get(values.size() / 2));
+      spread.put("p99", values.get((int) (values.size() * 99L / 100)));
+      spread.put("max", values.getLast());
+      summary.put(what, spread);
+    });
+    totals.forEach(
+        (what, total) -> summary.put(what, Math.round(100.0 * total / nodeSlots) / 100.0));
     return summary;
   }
 }

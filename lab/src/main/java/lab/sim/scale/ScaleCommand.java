@@ -1,18 +1,18 @@
 package lab.sim.scale;
 
-import java.util.concurrent.Callable;
-import lab.sim.CheapSignatures;
-import picocli.CommandLine.Command;
 import java.io.IOException;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
+import java.math.BigInteger;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import kestrel.codec.ValidatorSet;
-
-import java.math.BigInteger;
 import lab.conform.Json;
+import lab.sim.CheapSignatures;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
 /** {@code bin/lab sim scale}. */
 @Command(
     name = "scale",
@@ -48,13 +48,18 @@ public final class ScaleCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (validators < 3 || validators > ValidatorSet.MAX_MEMBERS || offline >= validators
-        || Math.min(fullNodes, Math.min(offline, rate)) < 0 || slots < 1 || megabits < 1) {
+    if (validators < 3
+        || validators > ValidatorSet.MAX_MEMBERS
+        || offline >= validators
+        || Math.min(fullNodes, Math.min(offline, rate)) < 0
+        || slots < 1
+        || megabits < 1) {
       System.err.println("lab sim scale: a number is out of range. See --help.");
       return 2;
     }
     Supplier<Map<String, Object>> cluster =
-        CheapSignatures.create(Cluster.class, seed.longValue(), validators, fullNodes, offline, rate, slots, megabits);
+        CheapSignatures.create(
+            Cluster.class, seed.longValue(), validators, fullNodes, offline, rate, slots, megabits);
     Map<String, Object> report = cluster.get();
     if (reportFile != null) {
       Json.write(reportFile, report);

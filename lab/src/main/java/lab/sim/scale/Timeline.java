@@ -1,17 +1,22 @@
 package lab.sim.scale;
 
-import org.jspecify.annotations.Nullable;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
-/** One node's future. Other nodes add to it from their own threads, never within the current step. */
+/**
+ * One node's future. Other nodes add to it from their own threads, never within the current step.
+ */
 final class Timeline {
-  private record Item(long micros, int author, long order, Runnable action) implements Comparable<Item> {
+  private record Item(long micros, int author, long order, Runnable action)
+      implements Comparable<Item> {
     @Override
     public int compareTo(Item other) {
       if (micros != other.micros) {
         return Long.compare(micros, other.micros);
       }
-      return author != other.author ? Integer.compare(author, other.author) : Long.compare(order, other.order);
+      return author != other.author
+          ? Integer.compare(author, other.author)
+          : Long.compare(order, other.order);
     }
   }
 

@@ -1,14 +1,14 @@
 package lab.sim.scale;
 
+import java.util.HashMap;
+import java.util.Map;
 import kestrel.codec.wire.Address;
 import kestrel.codec.wire.Announce;
-import kestrel.consensus.Event;
-import java.util.HashMap;
 import kestrel.codec.wire.Lane;
-import java.util.Map;
 import kestrel.codec.wire.Message;
-import org.jspecify.annotations.Nullable;
+import kestrel.consensus.Event;
 import kestrel.consensus.PeerId;
+import org.jspecify.annotations.Nullable;
 
 /** One node's connections, and the one wire that all that it sends must share. */
 final class Uplink {
