@@ -5,6 +5,7 @@ import kestrel.codec.wire.Blocks;
 import kestrel.codec.wire.Votes;
 import kestrel.consensus.Effect;
 import kestrel.consensus.Event;
+import kestrel.consensus.net.Check;
 
 /** Events and effects in a line of the trace. */
 final class Brief {
@@ -23,7 +24,8 @@ final class Brief {
       case Effect.Persist persist ->
           "Persist " + persist.rounds().position() + " " + persist.headers();
       case Effect.Finalize finalize -> "Finalize " + finalize.chain();
-      case Event.Checked(Check.OfJustification check, int good, _) -> "Checked " + check.justification().target() + ": " + good + " good";
+      case Event.Checked(Check.OfJustification check, int good, _) ->
+          "Checked " + check.justification().target() + ": " + good + " good";
       default -> what.toString().replaceAll("(0x\\p{XDigit}{8})\\p{XDigit}+", "$1");
     };
   }
