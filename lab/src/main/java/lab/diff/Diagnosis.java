@@ -3,13 +3,16 @@ package lab.diff;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import kestrel.codec.Block;
 import kestrel.codec.Transaction;
 import kestrel.codec.ValidatorSet;
+import java.util.stream.IntStream;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
 import lab.conform.Json;
 import lab.conform.Target;
 import lab.diff.Answers.Difference;
@@ -23,13 +26,15 @@ final class Diagnosis {
   private static final Pattern IN_TRACE = Pattern.compile("^(/calls/\\d+)?(/host/(\\d+))?");
 
   private final Targets targets;
-  private final List<String> findings = new ArrayList<>();
+  private final Consumer<String> findings;
   private JsonNode request;
 
-  Diagnosis(Targets targets, Mismatch mismatch) {
+  /** Tells each finding as it is made, since shrinking can take a while. */
+  Diagnosis(Targets targets, Mismatch mismatch, Consumer<String> findings) {
     this.targets = targets;
+    this.findings = findings;
     this.request = mismatch.request;
-    findings.add(mismatch.getMessage());
+    findings.accept(mismatch.getMessage());
     describe(mismatch.first, mismatch.second);
     switch (mismatch.subject) {
       case Subject.Whole _ -> {}
@@ -41,9 +46,7 @@ final class Diagnosis {
     }
   }
 
-  List<String> findings() {
-    return findings;
-  }
+  
 
   /** In C7's form. It expects the first target's answer, and notes the other's for the reader. */
   ObjectNode vector(String name) {
@@ -55,14 +58,14 @@ final class Diagnosis {
   private <T> void shrink(Subject.Parts<T> subject) {
     List<T> kept =
         Shrinker.shrink(subject.parts(), parts -> targets.differ(subject.request().apply(parts)));
-    findings.add("Shrunk from %d parts to %d.".formatted(subject.parts().size(), kept.size()));
+    findings.accept("Shrunk from %d parts to %d.".formatted(subject.parts().size(), kept.size()));
     request = subject.request().apply(kept);
   }
 
   /** A forged block has a new hash and no builder's choices, so each trial is executed afresh. */
   private void examine(
       Turn turn, List<Transaction> transactions, @Nullable ValidatorSet announcement) {
-    findings.add(
+    findings.accept(
         "In block %d, on parent %s.".formatted(turn.parent().number() + 1, turn.parent().hash()));
     Function<List<Transaction>, Block> forging = body -> turn.forge(body, Hash.ZERO, announcement);
     Function<List<Transaction>, JsonNode> importing =
@@ -70,22 +73,23 @@ final class Diagnosis {
     List<Transaction> suspects =
         targets.differ(importing.apply(transactions))
             ? transactions
-            : throughFirstDisputed(turn, transactions);
+            : mostIncluded(turn, transactions);
     if (!targets.differ(importing.apply(suspects))) {
-      findings.add(
+      findings.accept(
           "They agree when they import these transactions afresh, so suspect a builder, a header check or a cache.");
       return;
     }
     locate(importing.apply(suspects), suspects);
     List<Transaction> kept =
         Shrinker.shrink(suspects, body -> targets.differ(importing.apply(body)));
-    findings.add("Shrunk from %d transactions to %d.".formatted(transactions.size(), kept.size()));
+    findings.accept("Shrunk from %d transactions to those at %s.".formatted(suspects.size(), kept.stream().map(suspects::indexOf).toList()));
+    compareWrites(turn, forging.apply(kept));
     request = importing.apply(kept);
     detach(forging.apply(kept));
   }
 
   /** What the more lenient builder includes: the other then rejects the first that it left out. */
-  private List<Transaction> throughFirstDisputed(Turn turn, List<Transaction> candidates) {
+  private List<Transaction> mostIncluded(Turn turn, List<Transaction> candidates) {
     List<Transaction> longest = List.of();
     for (Target target : targets.both()) {
       JsonNode built = target.ask(turn.build(candidates)).path("block");
@@ -102,7 +106,7 @@ final class Diagnosis {
     Optional<Difference> difference = Answers.firstDifference(first.answer(), second.answer());
     String call = difference.map(found -> inTrace(found).group(1)).orElse(null);
     if (call == null) {
-      findings.add("Every host call is the same, so suspect the trie or the undoing of writes.");
+      findings.accept("Every host call is the same.");
     } else {
       JsonNode made =
           first.answer().at(call).isObject() ? first.answer().at(call) : second.answer().at(call);
@@ -112,10 +116,48 @@ final class Diagnosis {
               ? " of transaction %d, %s"
                   .formatted(index.asInt(), transactions.get(index.asInt()).hash())
               : "";
-      findings.add(
+      findings.accept(
           "The first differing call is %s%s.".formatted(made.path("entry").asString(""), of));
     }
     describe(first, second);
+  }
+
+  /** Each accepts the block with its own root, and is then asked for every key written. */
+  private void compareWrites(Turn turn, Block block) {
+    List<JsonNode> results = askBoth(Requests.importing(block.encode()).put("trace", true));
+    if (!results.stream().allMatch(result -> result.has("root"))) {
+      return;
+    }
+    List<byte[]> keys = writtenKeys(results.getFirst());
+    List<JsonNode> values = new ArrayList<>();
+    for (Target target : targets.both()) {
+      Hash root = Hash.fromHex(results.get(values.size()).path("root").asString());
+      Block own = turn.forge(block.body().transactions(), root, block.header().announcement());
+      target.ask(Requests.importing(own.encode()));
+      values.add(target.ask(Requests.read(own.header(), keys)).path("values"));
+    }
+    IntStream.range(0, keys.size())
+        .filter(i -> !values.getFirst().path(i).equals(values.getLast().path(i)))
+        .findFirst()
+        .ifPresentOrElse(
+            i -> findings.accept("The first key left with different values is " + Hex.encode(keys.get(i))),
+            () -> findings.accept("All %d keys written are left with the same values, so suspect the trie.".formatted(keys.size())));
+  }
+
+  private static List<byte[]> writtenKeys(JsonNode traced) {
+    return traced
+        .path("calls")
+        .valueStream()
+        .flatMap(call -> call.path("host").valueStream())
+        .filter(host -> host.path("name").asString().matches("ext_storage_(set|clear)_.*"))
+        .map(host -> host.path("args").path(0))
+        .distinct()
+        .map(Json::bytes)
+        .toList();
+  }
+
+  private List<JsonNode> askBoth(JsonNode question) {
+    return targets.both().stream().map(target -> target.ask(question)).toList();
   }
 
   /** Replaces the request by a witness, which needs no chain, if the mismatch survives that. */
@@ -130,7 +172,7 @@ final class Diagnosis {
         }
       }
     }
-    findings.add(
+    findings.accept(
         "They agree on its witness, so the case needs the chain's history: suspect a cache or the database.");
   }
 
@@ -139,11 +181,11 @@ final class Diagnosis {
     if (difference == null) {
       return;
     }
-    findings.add("At %s:".formatted(difference.pointer()));
-    findings.add("  %s has %s".formatted(first.source(), Answers.brief(difference.first())));
-    findings.add("  %s has %s".formatted(second.source(), Answers.brief(difference.second())));
+    findings.accept("At %s:".formatted(difference.pointer()));
+    findings.accept("  %s has %s".formatted(first.source(), Answers.brief(difference.first())));
+    findings.accept("  %s has %s".formatted(second.source(), Answers.brief(difference.second())));
     if (difference.pointer().startsWith("/values/")) {
-      findings.add(
+      findings.accept(
           "  for key " + request.at(difference.pointer().replace("values", "keys")).asString(""));
     }
     Matcher place = inTrace(difference);
@@ -161,7 +203,7 @@ final class Diagnosis {
       String name = call.path("name").asString("nothing");
       String key =
           name.startsWith("ext_storage") ? " on key " + call.path("args").path(0).asString("") : "";
-      findings.add("  host call %d of %s is %s%s".formatted(i, claim.source(), name, key));
+      findings.accept("  host call %d of %s is %s%s".formatted(i, claim.source(), name, key));
     }
   }
 

@@ -7,7 +7,9 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.function.Consumer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -107,7 +109,7 @@ public final class DiffCommand implements Callable<Integer> {
     int status;
     try (Targets targets = new Targets(start(first, "first"), start(second, "second"))) {
       status = compare(targets, folder);
-    } catch (Target.Failure | IOException failure) {
+    } catch (IOException failure) {
       command.commandLine().getErr().println("lab diff: " + failure.getMessage());
       status = 2;
     }
@@ -121,6 +123,7 @@ public final class DiffCommand implements Callable<Integer> {
     say(
         "Seed %d: %s against %s, over %,d accounts.",
         seed, targets.first().name(), targets.second().name(), accounts);
+    say("If this is interrupted, the same command with --dir %s resumes it.", folder);
     Run run = null;
     try {
       run =
@@ -132,6 +135,8 @@ public final class DiffCommand implements Callable<Integer> {
     } catch (Mismatch mismatch) {
       explain(targets, mismatch, run, folder.resolve("mismatch.jsonl"));
       return 1;
+    } catch (Target.Failure failure) {
+      throw new IOException(failure.getMessage() + ", " + whereIn(run), failure);
     }
     run.coverage().counts().forEach((name, count) -> say("%,14d  %s", count, name));
     say(
@@ -156,19 +161,17 @@ public final class DiffCommand implements Callable<Integer> {
 
   private void explain(Targets targets, Mismatch mismatch, @Nullable Run run, Path file)
       throws IOException {
-    String when =
-        run == null
-            ? "at the start"
-            : "in episode %d (%s), after %s".formatted(run.episodes(), run.next(), progress(run));
-    say("MISMATCH with seed %d, %s.", seed, when);
-    Diagnosis diagnosis = new Diagnosis(targets, mismatch);
-    diagnosis.findings().forEach(finding -> say("%s", finding));
-    ObjectNode vector = diagnosis.vector("lab diff, seed " + seed);
-    Files.writeString(file, new String(Json.toBytes(vector), UTF_8) + "\n");
-    say(
-        "The case is in %s. Check its \"expect\" against the spec before making it a vector.",
-        file);
-    writeReport(run, diagnosis.findings());
+    say("MISMATCH with seed %d, %s.", seed, whereIn(run));
+    List<String> findings = new ArrayList<>();
+    Consumer<String> tell = finding -> say("%s", finding);
+    try {
+      ObjectNode vector = new Diagnosis(targets, mismatch, tell.andThen(findings::add)).vector("lab diff, seed " + seed);
+      Files.writeString(file, new String(Json.toBytes(vector), UTF_8) + "\n");
+      say("The case is in %s. Check its \"expect\" against the spec before making it a vector.", file);
+    } catch (Target.Failure failure) {
+      say("The diagnosis stops here: %s.", failure.getMessage());
+    }
+    writeReport(run, findings);
   }
 
   private void writeReport(@Nullable Run run, List<String> findings) {
@@ -189,6 +192,10 @@ public final class DiffCommand implements Callable<Integer> {
           .put("root", run.head().stateRoot().toString());
     }
     Json.write(report, fields.putPOJO("findings", findings).putPOJO("coverage", coverage.counts()));
+  }
+
+  private static String whereIn(@Nullable Run run) {
+    return run == null ? "at the start" : "in episode %d (%s), after %s".formatted(run.episodes(), run.next(), progress(run));
   }
 
   private static String progress(Run run) {
