@@ -7,10 +7,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import kestrel.codec.Block;
 import kestrel.codec.Transaction;
 import kestrel.codec.ValidatorSet;
-import java.util.stream.IntStream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import lab.conform.Json;
@@ -46,8 +46,6 @@ final class Diagnosis {
     }
   }
 
-  
-
   /** In C7's form. It expects the first target's answer, and notes the other's for the reader. */
   ObjectNode vector(String name) {
     ObjectNode vector = Json.object().put("name", name).set("request", request);
@@ -82,7 +80,9 @@ final class Diagnosis {
     locate(importing.apply(suspects), suspects);
     List<Transaction> kept =
         Shrinker.shrink(suspects, body -> targets.differ(importing.apply(body)));
-    findings.accept("Shrunk from %d transactions to those at %s.".formatted(suspects.size(), kept.stream().map(suspects::indexOf).toList()));
+    findings.accept(
+        "Shrunk from %d transactions to those at %s."
+            .formatted(suspects.size(), kept.stream().map(suspects::indexOf).toList()));
     compareWrites(turn, forging.apply(kept));
     request = importing.apply(kept);
     detach(forging.apply(kept));
@@ -140,8 +140,13 @@ final class Diagnosis {
         .filter(i -> !values.getFirst().path(i).equals(values.getLast().path(i)))
         .findFirst()
         .ifPresentOrElse(
-            i -> findings.accept("The first key left with different values is " + Hex.encode(keys.get(i))),
-            () -> findings.accept("All %d keys written are left with the same values, so suspect the trie.".formatted(keys.size())));
+            i ->
+                findings.accept(
+                    "The first key left with different values is " + Hex.encode(keys.get(i))),
+            () ->
+                findings.accept(
+                    "All %d keys written are left with the same values, so suspect the trie."
+                        .formatted(keys.size())));
   }
 
   private static List<byte[]> writtenKeys(JsonNode traced) {

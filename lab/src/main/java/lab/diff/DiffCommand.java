@@ -9,10 +9,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.function.Consumer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import lab.conform.Json;
 import lab.conform.Target;
@@ -113,7 +113,7 @@ public final class DiffCommand implements Callable<Integer> {
       command.commandLine().getErr().println("lab diff: " + failure.getMessage());
       status = 2;
     }
-    if (dir == null && status != 1) {
+    if (dir == null && status == 0) {
       delete(folder);
     }
     return status;
@@ -165,9 +165,13 @@ public final class DiffCommand implements Callable<Integer> {
     List<String> findings = new ArrayList<>();
     Consumer<String> tell = finding -> say("%s", finding);
     try {
-      ObjectNode vector = new Diagnosis(targets, mismatch, tell.andThen(findings::add)).vector("lab diff, seed " + seed);
+      ObjectNode vector =
+          new Diagnosis(targets, mismatch, tell.andThen(findings::add))
+              .vector("lab diff, seed " + seed);
       Files.writeString(file, new String(Json.toBytes(vector), UTF_8) + "\n");
-      say("The case is in %s. Check its \"expect\" against the spec before making it a vector.", file);
+      say(
+          "The case is in %s. Check its \"expect\" against the spec before making it a vector.",
+          file);
     } catch (Target.Failure failure) {
       say("The diagnosis stops here: %s.", failure.getMessage());
     }
@@ -195,7 +199,9 @@ public final class DiffCommand implements Callable<Integer> {
   }
 
   private static String whereIn(@Nullable Run run) {
-    return run == null ? "at the start" : "in episode %d (%s), after %s".formatted(run.episodes(), run.next(), progress(run));
+    return run == null
+        ? "at the start"
+        : "in episode %d (%s), after %s".formatted(run.episodes(), run.next(), progress(run));
   }
 
   private static String progress(Run run) {

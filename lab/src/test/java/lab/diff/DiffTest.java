@@ -1,0 +1,156 @@
+package lab.diff;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import lab.conform.Json;
+import lab.conform.Target;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+
+/** Short runs of the real command against the real nodes. */
+class DiffTest {
+  private static final String KESTREL = Target.commandOf("kestrel");
+  private static final String ORDO = Target.commandOf("ordo");
+
+  private record Outcome(int status, String output, Path folder) {
+    JsonNode report() {
+      return Json.read(folder.resolve("report.json"), JsonNode.class);
+    }
+
+    JsonNode vector() {
+      return Json.read(folder.resolve("mismatch.jsonl"), JsonNode.class);
+    }
+  }
+
+  @TempDir private static Path scratch;
+
+  @SuppressWarnings("NullAway.Init")
+  private static Outcome plain;
+
+  @BeforeAll
+  static void runKestrelAgainstOrdo() {
+    plain = diff("plain");
+  }
+
+  @Test
+  void kestrelAndOrdoAgree() {
+    assertThat(plain.status()).as(plain.output()).isZero();
+    assertThat(plain.report().path("mismatches").asInt()).isZero();
+    assertThat(plain.report().path("transactions").asInt()).isGreaterThan(2000);
+    assertThat(plain.report().path("blocks").asInt()).isGreaterThan(400);
+  }
+
+  @Test
+  void theRunReachesTheEdgesThatItAimsAt() {
+    assertThat(plain.report().path("coverage").propertyNames())
+        .contains(
+            "candidate: fuel exactly the need, succeeded",
+            "candidate: fuel one below the need, aborted",
+            "candidate: stack exactly full, succeeded",
+            "candidate: stack one over, aborted",
+            "candidate: memory exactly full, succeeded",
+            "candidate: memory one over, aborted",
+            "candidate: signature valid only by ZIP-215, succeeded",
+            "candidate: unreduced signature, left out",
+            "candidate: upgrade to invalid code, aborted",
+            "event: KILLED_ACCOUNT",
+            "executed: built by kestrel, imported by ordo",
+            "executed: built by ordo, imported by kestrel",
+            "executed: set changes",
+            "forged: block fuel one over, block_fuel",
+            "forks: reorgs 50 deep or more",
+            "database: reopened",
+            "programs: call with exactly the need, returned",
+            "programs: call with one below the need, aborted",
+            "programs: damaged, invalid",
+            "upgrades: enacted beside a rival",
+            "upgrades: enacted, then reorged away")
+        .doesNotContain(
+            "candidate: everyday, left out",
+            "candidate: everyday, failed",
+            "candidate: everyday, aborted",
+            "programs: random, invalid");
+  }
+
+  @Test
+  void threadsAndCachesDoNotChangeTheChain() {
+    Outcome varied =
+        diff(
+            "varied",
+            "--first",
+            KESTREL + " --threads 1 --no-caches",
+            "--second",
+            KESTREL + " --threads 32");
+    assertThat(varied.status()).as(varied.output()).isZero();
+    assertThat(varied.report().path("head")).isEqualTo(plain.report().path("head"));
+  }
+
+  @Test
+  void aRunWhoseTargetIsKilledResumesToTheSameChain() {
+    // The answers pass through a loop that kills the target after so many, in the second round.
+    String mortal =
+        "{ echo $BASHPID; exec %s; } | { read -r pid; for ((n = 0; n < %d; n++)); do read -r line && echo \"$line\"; done; kill -9 $pid; }";
+    Outcome killed = diff("resumed", "--first", mortal.formatted(KESTREL, 1500));
+    assertThat(killed.status()).as(killed.output()).isEqualTo(2);
+
+    Outcome resumed = diff("resumed");
+    assertThat(resumed.status()).as(resumed.output()).isZero();
+    assertThat(resumed.report().path("coverage").has("database: resumed")).isTrue();
+    assertThat(resumed.report().path("head")).isEqualTo(plain.report().path("head"));
+  }
+
+  @Test
+  void aPlantedBugComesBackAsAVectorThatNeedsNoChain() throws IOException {
+    String planted = ORDO + " --plant failed-writes-kept";
+    Outcome caught = diff("planted", "--second", planted);
+    assertThat(caught.status()).as(caught.output()).isEqualTo(1);
+    assertThat(caught.report().path("mismatches").asInt()).isOne();
+    assertThat(caught.output())
+        .contains("MISMATCH with seed 1", "The first key left with different values is 0x");
+    assertThat(Files.readAllLines(caught.folder().resolve("mismatch.jsonl"))).hasSize(1);
+
+    JsonNode request = caught.vector().path("request");
+    JsonNode expected = caught.vector().path("expect");
+    try (Target sound = Target.start("sound", ORDO);
+        Target buggy = Target.start("buggy", planted)) {
+      assertThat(Answers.firstDifference(expected, sound.ask(request))).isEmpty();
+      assertThat(Answers.firstDifference(expected, buggy.ask(request))).isPresent();
+    }
+  }
+
+  @Test
+  void shrinkingKeepsOnlyWhatTheFailureNeeds() {
+    List<Integer> parts = IntStream.range(0, 2000).boxed().toList();
+    assertThat(Shrinker.shrink(parts, kept -> kept.containsAll(List.of(7, 1200))))
+        .containsExactly(7, 1200);
+  }
+
+  private static Outcome diff(String name, String... more) {
+    Path folder = scratch.resolve(name);
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "--seed=1 --rounds=2 --accounts=300 --block-size=100 --steady-blocks=8 --programs=30"
+                    .split(" ")));
+    arguments.addAll(List.of("--dir=" + folder, "--report=" + folder.resolve("report.json")));
+    arguments.addAll(List.of(more));
+    StringWriter output = new StringWriter();
+    int status =
+        new CommandLine(new DiffCommand())
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(output))
+            .execute(arguments.toArray(String[]::new));
+    return new Outcome(status, output.toString(), folder);
+  }
+}

@@ -1,0 +1,62 @@
+package lab.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import kestrel.codec.Block;
+import kestrel.codec.Header;
+import kestrel.codec.Params;
+import kestrel.codec.Transaction;
+import lab.conform.Json;
+import lab.conform.Target;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The ledger's genesis, traffic and decoders, against the real program on the other client. */
+class FullBlockTest {
+  private static final int TRANSACTIONS = 2000;
+
+  @TempDir private Path folder;
+
+  @Test
+  void aFullBlockOfTrafficFitsAndSucceeds() {
+    Genesis genesis =
+        new Genesis(5, Params.preset(0, 6000), 4, 1000).fillers(3000).userStorage(1500, 3, 40);
+    Header first = genesis.write(folder.resolve("genesis"));
+    TrafficMix mix =
+        new TrafficMix(genesis.users(), 5, first.hash(), TrafficMix.Shape.of(1000, 3000), 6);
+    List<byte[]> transactions = mix.take(TRANSACTIONS).stream().map(Transaction::encode).toList();
+    List<byte[]> seeds = IntStream.range(0, 4).mapToObj(genesis.validators()::secret).toList();
+
+    try (Target ordo = Target.start("ordo", Target.commandOf("ordo"))) {
+      ordo.ask(
+          Json.request("init")
+              .put("genesis_file", folder.resolve("genesis").toString())
+              .set("seeds", Json.hexArray(seeds)));
+      JsonNode built =
+          ordo.ask(
+              Json.request("build")
+                  .put("parent", first.hash().toString())
+                  .put("slot", 9)
+                  .put("rank", 0)
+                  .set("transactions", Json.hexArray(transactions)));
+      assertThat(Block.decode(Json.bytes(built.path("block"))).body().size())
+          .isEqualTo(TRANSACTIONS);
+
+      List<byte[]> keys = List.of(Storage.EVENTS.key(), Storage.LAST_BLOCK.key());
+      JsonNode values =
+          ordo.ask(
+                  Json.request("read")
+                      .put("at", built.path("hash").asString())
+                      .set("keys", Json.hexArray(keys)))
+              .path("values");
+      assertThat(Event.decodeAll(Json.bytes(values.get(0))))
+          .filteredOn(event -> event.kind() == Event.Kind.EXTRINSIC_SUCCESS)
+          .hasSize(TRANSACTIONS);
+      assertThat(LastBlock.decode(Json.bytes(values.get(1))).slot()).isEqualTo(9);
+    }
+  }
+}
