@@ -173,7 +173,7 @@ public final class DiffCommand implements Callable<Integer> {
           "The case is in %s. Check its \"expect\" against the spec before making it a vector.",
           file);
     } catch (Target.Failure failure) {
-      say("The diagnosis stops here: %s.", failure.getMessage());
+      say("The diagnosis stops here: %s.", String.valueOf(failure.getMessage()));
     }
     writeReport(run, findings);
   }

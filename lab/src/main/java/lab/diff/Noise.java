@@ -46,7 +46,7 @@ final class Noise {
       }
       default -> {
         Transaction junk = Transaction.ofContent(dice.bytes(dice.oneOf(0, 1, 63, 64, 200)));
-        offer.addDoomed("junk", sender, call, draft -> junk);
+        offer.addDoomed("junk", sender, call, _ -> junk);
       }
     }
   }

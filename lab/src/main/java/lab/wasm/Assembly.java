@@ -88,7 +88,7 @@ public final class Assembly {
   }
 
   List<byte[]> entries(Section section) {
-    return sections.computeIfAbsent(section, unused -> new ArrayList<>());
+    return sections.computeIfAbsent(section, _ -> new ArrayList<>());
   }
 
   List<Body> bodies() {

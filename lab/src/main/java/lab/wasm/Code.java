@@ -34,13 +34,13 @@ final class Code {
 
   /** Unsigned LEB128, in its shortest form. */
   Code number(long value) {
-    return value < 0x80 ? op((int) value) : op((int) value & 0x7f | 0x80).number(value >>> 7);
+    return value < 0x80 ? op((int) value) : op(((int) value & 0x7f) | 0x80).number(value >>> 7);
   }
 
   /** Unsigned LEB128, padded to the five bytes that P1 allows. */
   Code padded(long value) {
     for (int shift = 0; shift < 28; shift += 7) {
-      op((int) (value >>> shift) & 0x7f | 0x80);
+      op(((int) (value >>> shift) & 0x7f) | 0x80);
     }
     return op((int) (value >>> 28));
   }
@@ -101,6 +101,6 @@ final class Code {
 
   private Code signed(long value) {
     boolean last = value >= -64 && value < 64;
-    return last ? op((int) value & 0x7f) : op((int) value & 0x7f | 0x80).signed(value >> 7);
+    return last ? op((int) value & 0x7f) : op(((int) value & 0x7f) | 0x80).signed(value >> 7);
   }
 }
