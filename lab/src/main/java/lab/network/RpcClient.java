@@ -165,7 +165,7 @@ public final class RpcClient implements AutoCloseable {
       opened.thenAccept(WebSocket::abort);
       RpcFailure failure = new RpcFailure(RpcFailure.NO_ANSWER, reason);
       requests.values().forEach(request -> request.answer().completeExceptionally(failure));
-      for (String id : listeners.keySet()) {
+      for (String id : List.copyOf(listeners.keySet())) {
         Listener listener = listeners.remove(id);
         if (listener != null) {
           listener.lost(failure);
