@@ -8,12 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import lab.Folders;
 import lab.conform.Json;
 import lab.conform.Target;
 import org.jspecify.annotations.Nullable;
@@ -114,7 +113,7 @@ public final class DiffCommand implements Callable<Integer> {
       status = 2;
     }
     if (dir == null && status == 0) {
-      delete(folder);
+      Folders.delete(folder);
     }
     return status;
   }
@@ -223,13 +222,5 @@ public final class DiffCommand implements Callable<Integer> {
     PrintWriter out = command.commandLine().getOut();
     out.println(format.formatted(arguments));
     out.flush();
-  }
-
-  private static void delete(Path folder) throws IOException {
-    try (Stream<Path> paths = Files.walk(folder)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
-    }
   }
 }

@@ -1,6 +1,5 @@
 package lab.up;
 
-import java.io.Console;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +9,7 @@ import tools.jackson.databind.JsonNode;
 final class LiveTable {
   private static final String ROW = "%-11s %-8s %8s %10s  %-12s %5s  %s";
 
-  private final boolean terminal =
-      System.console() instanceof Console console && console.isTerminal();
+  private final boolean terminal = System.console() != null && System.console().isTerminal();
   private int linesShown;
 
   boolean isTerminal() {

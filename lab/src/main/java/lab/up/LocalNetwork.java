@@ -4,11 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import kestrel.node.OperatorError;
+import lab.Folders;
 import lab.load.Endpoint;
 import lab.network.NodePlan;
 import lab.network.NodeProcess;
@@ -73,11 +72,7 @@ final class LocalNetwork implements AutoCloseable {
 
   private static void deleteEarlierNode(Path home) throws IOException {
     if (Files.exists(home.resolve("node.toml"))) {
-      try (Stream<Path> tree = Files.walk(home)) {
-        for (Path path : tree.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
+      Folders.delete(home);
     }
   }
 }
