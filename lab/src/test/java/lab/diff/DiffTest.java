@@ -98,10 +98,16 @@ class DiffTest {
 
   @Test
   void aRunWhoseTargetIsKilledResumesToTheSameChain() {
-    // The answers pass through a loop that kills the target after so many, in the second round.
-    String mortal =
-        "{ echo $BASHPID; exec %s; } | { read -r pid; for ((n = 0; n < %d; n++)); do read -r line && echo \"$line\"; done; kill -9 $pid; }";
-    Outcome killed = diff("resumed", "--first", mortal.formatted(KESTREL, 1500));
+    String killedAfterSomeAnswers =
+        """
+        { echo $BASHPID; exec %s; } | {
+          read -r pid
+          for ((n = 0; n < 1500; n++)); do read -r answer && echo "$answer"; done
+          kill -9 "$pid"
+        }
+        """
+            .formatted(KESTREL);
+    Outcome killed = diff("resumed", "--first", killedAfterSomeAnswers);
     assertThat(killed.status()).as(killed.output()).isEqualTo(2);
 
     Outcome resumed = diff("resumed");
