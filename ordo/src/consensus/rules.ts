@@ -162,7 +162,7 @@ function mayAuthor({ tree, slots, now }: Consensus, { signer, slot, rank }: Duty
     slots.isFresh(slot, signer.since) &&
     slot > signer.log.lastSlot &&
     head.slot < slot &&
-    ![...tree.live.values()].some(isRival)
+    ![...tree.unexecuted].some(isRival)
   );
 }
 

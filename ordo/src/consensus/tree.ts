@@ -53,6 +53,8 @@ export class BlockTree {
   head: TreeBlock;
   /** Parents come before their children. */
   readonly live = new Map<Hash, TreeBlock>();
+  /** The live blocks with no verdict, in the same order. They stay few through a long stall. */
+  readonly unexecuted = new Set<TreeBlock>();
   readonly waiting = new Map<Hash, TreeBlock>();
   readonly dead = new Map<Hash, Header>();
   readonly marks = new Map<TreeBlock, Justification>();
@@ -149,6 +151,7 @@ export class BlockTree {
     block.cap = this.capOf(block);
     parent.children.push(block);
     this.live.set(header.hash, block);
+    this.unexecuted.add(block);
     this.version++;
     this.applyVerdicts(block);
     return true;
@@ -165,6 +168,7 @@ export class BlockTree {
     for (const block of pending) {
       if (block.status !== "whole" || !block.verdict || block.parent?.status !== "valid") continue;
       block.status = block.verdict;
+      this.unexecuted.delete(block);
       if (block.status === "valid" && this.isBetter(block.header, this.head.header)) {
         this.head = block;
       }
@@ -221,6 +225,7 @@ export class BlockTree {
       } else {
         dead.push(block.header);
         this.marks.delete(block);
+        this.unexecuted.delete(block);
       }
     }
     for (const header of dead.sort((a, b) => a.number - b.number)) this.discardOrBury(header);

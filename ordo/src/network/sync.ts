@@ -40,7 +40,7 @@ export class Sync {
   private attempts = new Map<string, Attempt>();
   /** Until when each body is expected from a request already made. */
   private readonly expected = new Map<Hash, number>();
-  /** The live block with the highest number, or F. */
+  /** The best of the head and the blocks that are not yet executed. */
   private tip: TreeBlock;
 
   constructor(
@@ -79,7 +79,7 @@ export class Sync {
   pass(): void {
     const { tree, consensus } = this.node;
     if (consensus.diverged) return;
-    this.tip = tree.best(tree.live.values(), () => true) ?? tree.finalized;
+    this.tip = tree.best([tree.head, ...tree.unexecuted], () => true)!;
     for (const peer of this.peers) this.applyJustifications(peer);
 
     const now = performance.now();
@@ -159,7 +159,7 @@ export class Sync {
   private *bodyNeeds(): Generator<Need> {
     const { tree } = this.node;
     const runs = new Map<TreeBlock | undefined, Hash[]>();
-    for (const block of tree.live.values()) {
+    for (const block of tree.unexecuted) {
       const { hash, number } = block.header;
       if (block.status !== "header" || number > tree.head.header.number + BODIES_AHEAD) continue;
       const below = runs.get(block.parent);

@@ -28,7 +28,7 @@ export class Executor {
   startNext(): void {
     const { tree, consensus } = this.node;
     if (this.job || consensus.diverged) return;
-    const next = tree.best(tree.live.values(), ({ status, parent }) => {
+    const next = tree.best(tree.unexecuted, ({ status, parent }) => {
       return status === "whole" && parent!.status === "valid";
     });
     const duty = consensus.duty?.built === undefined ? consensus.duty : undefined;
