@@ -39,3 +39,7 @@ and Ordo asked twice.
 
 The tests first took free ports from the system, and one run lost a port to an outgoing connection
 before its node had started. Each test network now has a loopback address of its own.
+
+One test waited to see a returning node with 30 blocks not final. On a busy machine finality came back
+between two polls, and the test failed with the network healthy. It now waits until that node has
+finalized as far as the stall had reached, which stays true once it is.

@@ -101,7 +101,8 @@ describe("a network of four", { concurrency }, () => {
     await first.reaches("it is stalled", isStalled(5));
     const stalled = await last.start().reaches("the stall is long", isStalled(30));
     assert.deepEqual([stalled.keys[0].trusted, stalled.keys[0].voting], [false, false]);
-    await third.start().reaches("it has the chain", isStalled(30));
+    const hasFinalizedIt = ({ finalized }: Json) => finalized.number >= stalled.head.number;
+    await third.start().reaches("it has finalized the whole stall", hasFinalizedIt);
     await last.votes();
     await assertAgreement(net.nodes);
   });
