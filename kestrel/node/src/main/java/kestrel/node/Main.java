@@ -1,6 +1,7 @@
 package kestrel.node;
 
 import kestrel.node.conform.ConformCommand;
+import kestrel.node.join.JoinCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -17,6 +18,7 @@ import picocli.CommandLine.ScopeType;
       ConformCommand.class,
       RunCommand.class,
       InitCommand.class,
+      JoinCommand.class,
       HistoryCommand.class,
       HelpCommand.class,
     })

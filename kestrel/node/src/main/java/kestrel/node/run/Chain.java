@@ -1,5 +1,7 @@
 package kestrel.node.run;
 
+import kestrel.codec.Header;
+import kestrel.consensus.Checkpoint;
 import kestrel.execution.Importer;
 import kestrel.node.config.Config;
 import kestrel.store.Store;
@@ -14,6 +16,12 @@ public record Chain(Store store, Importer importer, Shelf shelf, BlockTimes time
     Store store = Store.open(config.chainFolder(), config.genesis(), options(config));
     Importer importer = new Importer(store, new Importer.Options(config.threads(), true));
     return new Chain(store, importer, new Shelf(store, importer), new BlockTimes());
+  }
+
+  /** F, with the set that is current there. */
+  public Checkpoint checkpoint() {
+    Header finalized = store.finalized();
+    return new Checkpoint(finalized, store.blocks().setId(), store.authorsAfter(finalized.hash()));
   }
 
   private static StoreOptions options(Config config) {

@@ -8,7 +8,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import kestrel.codec.Header;
-import kestrel.consensus.Checkpoint;
 import kestrel.consensus.Engine;
 import kestrel.consensus.SavedRounds;
 import kestrel.consensus.Start;
@@ -82,7 +81,7 @@ public final class Node {
     boolean diverged = disagreements.stillDiverged();
 
     Identity identity = Identity.loadOrCreate(config.data().resolve("identity"));
-    Engine engine = restoreEngine(chain.store(), signer, identity, startedMillis);
+    Engine engine = restoreEngine(chain, signer, identity, startedMillis);
     Loop loop = new Loop(engine, clock);
     listeners.push(loop::stop);
 
@@ -135,17 +134,15 @@ public final class Node {
         config.http());
   }
 
-  private Engine restoreEngine(Store store, Signer signer, Identity identity, long startedMillis)
+  private Engine restoreEngine(Chain chain, Signer signer, Identity identity, long startedMillis)
       throws SignerException {
-    Header finalized = store.finalized();
-    Checkpoint checkpoint =
-        new Checkpoint(finalized, store.blocks().setId(), store.authorsAfter(finalized.hash()));
+    Store store = chain.store();
     byte[] saved = store.consensus();
     SavedRounds rounds = saved == null ? null : SavedRounds.decode(saved);
     Config.Network network = config.network();
     Engine engine =
         new Engine(
-            new Start(store.genesis(), checkpoint, rounds, signer.logs(), startedMillis),
+            new Start(store.genesis(), chain.checkpoint(), rounds, signer.logs(), startedMillis),
             new NetworkSettings(
                 identity.key(),
                 "kestrel/" + Main.VERSION,

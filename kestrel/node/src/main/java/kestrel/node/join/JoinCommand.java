@@ -1,0 +1,61 @@
+package kestrel.node.join;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import kestrel.crypto.Hash;
+import kestrel.node.ConfigOptions;
+import kestrel.node.OperatorError;
+import kestrel.node.config.Config;
+import kestrel.node.run.Chain;
+import kestrel.store.Store;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "join",
+    description = {
+      "Fetches a recent finalized state from peers, instead of executing every block, and exits.",
+      "If it is interrupted, run it again and it carries on."
+    })
+public final class JoinCommand implements Callable<Integer> {
+  @Mixin private ConfigOptions options;
+
+  @Option(
+      names = "--checkpoint",
+      paramLabel = "SET:HASH",
+      description = "Trust this set id and the block that announced it, instead of genesis.")
+  private @Nullable String checkpoint;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Config config = options.read();
+    if (config.network().bootNodes().isEmpty()) {
+      throw new OperatorError("joining needs network.boot_nodes");
+    }
+    try (Chain chain = Chain.open(config);
+        PeerSource peers = new PeerSource(chain.store().genesis(), config.network())) {
+      Store store = chain.store();
+      if (store.divergence() != null) {
+        throw new OperatorError(
+            "this node has diverged, and joining would hide that. See docs/operating.md.");
+      }
+      SetTrail trail = new SetTrail(peers, chain.checkpoint());
+      if (checkpoint != null) {
+        trust(trail, checkpoint);
+      }
+      new Join(store, peers, trail).run();
+      System.out.println("Ready to run from " + store.finalized());
+    }
+    return 0;
+  }
+
+  private static void trust(SetTrail trail, String checkpoint) throws InterruptedException {
+    if (!checkpoint.matches("\\d{1,15}:0x\\p{XDigit}{64}")) {
+      throw new OperatorError("--checkpoint must be a set id, a colon and a block's hash");
+    }
+    String[] parts = checkpoint.split(":");
+    trail.trust(Long.parseLong(parts[0]), Hash.fromHex(parts[1]));
+  }
+}

@@ -1,0 +1,210 @@
+package kestrel.node.join;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongFunction;
+import kestrel.codec.Header;
+import kestrel.codec.Position;
+import kestrel.codec.wire.Address;
+import kestrel.codec.wire.Answer;
+import kestrel.codec.wire.GetPeers;
+import kestrel.codec.wire.Hello;
+import kestrel.codec.wire.Message;
+import kestrel.codec.wire.Peers;
+import kestrel.codec.wire.Request;
+import kestrel.codec.wire.Status;
+import kestrel.consensus.Event;
+import kestrel.consensus.PeerId;
+import kestrel.network.Identity;
+import kestrel.network.Transport;
+import kestrel.node.Main;
+import kestrel.node.config.Config;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a few peers connected, only to ask them things. It relays nothing and serves nothing. */
+final class PeerSource implements Source, AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(PeerSource.class);
+  private static final int MAX_PEERS = 8;
+  private static final int MAX_ADDRESSES = 1_024;
+  private static final int REQUESTS_PER_PEER = 4;
+  private static final int ANSWER_SECONDS = 20;
+  private static final int QUIET_ROUNDS_BEFORE_WARNING = 10;
+
+  private static final class Link {
+    final PeerId id;
+    final Address address;
+    final Map<Long, Asked> asked = new HashMap<>();
+    boolean ready;
+    long lastRequestId;
+
+    Link(PeerId id, Address address) {
+      this.id = id;
+      this.address = address;
+    }
+  }
+
+  private record Asked(Request request, CompletableFuture<Answer> answer) {}
+
+  private final Header genesis;
+  private final boolean discovery;
+  private final Transport transport;
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+  private final Map<PeerId, Link> links = new HashMap<>();
+  private final Set<Address> addresses;
+  private final Set<Address> inUse = new HashSet<>();
+  private final Set<Address> blamed = new HashSet<>();
+  private long requestId;
+  private int quietRounds;
+
+  PeerSource(Header genesis, Config.Network network) throws IOException {
+    this.genesis = genesis;
+    this.discovery = network.discovery();
+    this.addresses = new HashSet<>(network.bootNodes());
+    Address anyPort = new Address(network.listen().host(), 0);
+    this.transport = new Transport(Identity.random(), anyPort, this::handle);
+    timer.scheduleWithFixedDelay(this::keepConnected, 0, 1, SECONDS);
+  }
+
+  @Override
+  public Reply ask(LongFunction<Request> withId) throws InterruptedException {
+    Link link;
+    Asked asked;
+    synchronized (this) {
+      while ((link = leastBusy()) == null) {
+        wait();
+      }
+      link.lastRequestId = ++requestId;
+      asked = new Asked(withId.apply(requestId), new CompletableFuture<>());
+      link.asked.put(requestId, asked);
+      transport.send(link.id, asked.request());
+    }
+    Link chosen = link;
+    Answer answer =
+        asked.answer().orTimeout(ANSWER_SECONDS, SECONDS).exceptionally(_ -> null).join();
+    if (answer == null) {
+      transport.disconnect(link.id, "it did not answer");
+    }
+    return new Reply(
+        answer != null ? answer : asked.request().emptyAnswer(), why -> blame(chosen, why));
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+    transport.close();
+  }
+
+  /** Among equals, the one asked longest ago, so that a retry goes to somebody else. */
+  private @Nullable Link leastBusy() {
+    return links.values().stream()
+        .filter(link -> link.ready && link.asked.size() < REQUESTS_PER_PEER)
+        .min(
+            Comparator.<Link>comparingInt(link -> link.asked.size())
+                .thenComparingLong(link -> link.lastRequestId))
+        .orElse(null);
+  }
+
+  private synchronized void blame(Link link, String why) {
+    link.ready = false;
+    if (blamed.add(link.address)) {
+      log.warn("Dropping {}: {}", link.address, why);
+    }
+    transport.disconnect(link.id, why);
+  }
+
+  private synchronized void keepConnected() {
+    links.keySet().forEach(peer -> transport.send(peer, status()));
+    List<Address> choices = new ArrayList<>(addresses);
+    choices.removeIf(address -> inUse.contains(address) || blamed.contains(address));
+    Collections.shuffle(choices);
+    for (Address address : choices.subList(0, Math.min(choices.size(), MAX_PEERS - inUse.size()))) {
+      inUse.add(address);
+      transport.dial(address);
+    }
+    quietRounds = links.isEmpty() ? quietRounds + 1 : 0;
+    if (quietRounds % QUIET_ROUNDS_BEFORE_WARNING == QUIET_ROUNDS_BEFORE_WARNING - 1) {
+      log.warn("No peer is connected. Check network.boot_nodes.");
+    }
+  }
+
+  private synchronized void handle(Event event) {
+    switch (event) {
+      case Event.Connected(PeerId peer, _, Address dialled, _) -> greet(peer, dialled);
+      case Event.DialFailed(Address address, _) -> inUse.remove(address);
+      case Event.Disconnected(PeerId peer, _) -> forget(peer);
+      case Event.Received received -> {
+        Link link = links.get(received.peer());
+        if (link != null) {
+          receive(link, received.message());
+        }
+        transport.handled(received);
+      }
+      default -> {}
+    }
+    notifyAll();
+  }
+
+  private void greet(PeerId peer, @Nullable Address dialled) {
+    if (dialled == null) {
+      transport.disconnect(peer, "this node is still joining");
+      return;
+    }
+    links.put(peer, new Link(peer, dialled));
+    transport.send(
+        peer, new Hello(Hello.VERSION, genesis.hash(), "kestrel/" + Main.VERSION, "", List.of()));
+    transport.send(peer, status());
+    transport.send(peer, new GetPeers());
+  }
+
+  private void forget(PeerId peer) {
+    Link link = links.remove(peer);
+    if (link != null) {
+      inUse.remove(link.address);
+      link.asked.values().forEach(asked -> asked.answer().complete(asked.request().emptyAnswer()));
+    }
+  }
+
+  private void receive(Link link, Message message) {
+    switch (message) {
+      case Hello hello when !hello.genesisHash().equals(genesis.hash()) ->
+          blame(link, "it is on another chain");
+      case Status _ -> link.ready = !blamed.contains(link.address);
+      case Peers(List<Peers.Entry> entries) when discovery -> entries.forEach(this::learn);
+      case Request request -> transport.send(link.id, request.emptyAnswer());
+      case Answer answer -> {
+        Asked asked = link.asked.get(answer.id());
+        if (asked != null && answer.tag() == asked.request().emptyAnswer().tag()) {
+          link.asked.remove(answer.id());
+          asked.answer().complete(answer);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private void learn(Peers.Entry entry) {
+    Address address = Address.parse(entry.address());
+    if (address != null && address.isDiallable() && addresses.size() < MAX_ADDRESSES) {
+      addresses.add(address);
+    }
+  }
+
+  private Status status() {
+    return new Status(
+        genesis.id(), genesis.id(), new Position(Position.first(genesis.hash()).setId(), 0));
+  }
+}

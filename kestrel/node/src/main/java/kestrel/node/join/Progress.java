@@ -1,0 +1,88 @@
+package kestrel.node.join;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import kestrel.crypto.Hash;
+import kestrel.trie.Pair;
+
+/**
+ * Guesses how much is left, for the operator only. No header says how large a state is, but
+ * programs keep a map under a 32-byte prefix, with keys spread evenly after it, so a part tells of
+ * the whole.
+ */
+final class Progress {
+  private static final int PREFIX_BYTES = Hash.BYTES;
+  private static final int POSITION_BYTES = 6;
+  private static final int MAX_MAPS = 256;
+
+  private static final class Seen {
+    double bytes;
+    double share;
+  }
+
+  private final Map<Hash, Seen> maps = new HashMap<>();
+  private final long startedNanos = System.nanoTime();
+  private long pairs;
+  private long bytes;
+  private long wireBytes;
+
+  void add(List<Pair> part, long proofBytes) {
+    long partBytes =
+        part.stream().mapToLong(pair -> (long) pair.key().length + pair.value().length).sum();
+    pairs += part.size();
+    bytes += partBytes;
+    wireBytes += proofBytes;
+    if (part.size() > 1
+        && maps.size() < MAX_MAPS
+        && mapOf(part.getFirst()).equals(mapOf(part.getLast()))) {
+      Seen seen = maps.computeIfAbsent(mapOf(part.getFirst()), _ -> new Seen());
+      seen.bytes += (double) partBytes;
+      seen.share += position(part.getLast().key()) - position(part.getFirst().key());
+    }
+  }
+
+  /**
+   * @param pending the ranges not yet fetched
+   */
+  String describe(List<Range> pending) {
+    double seconds = (System.nanoTime() - startedNanos) / 1e9;
+    String done =
+        "%,d pairs, %,.0f MB (%,.0f MB with proofs) in %.0f s, %.0f MB/s"
+            .formatted(pairs, bytes / 1e6, wireBytes / 1e6, seconds, wireBytes / 1e6 / seconds);
+    double leftBytes = pending.stream().mapToDouble(this::bytesIn).sum();
+    return leftBytes < 1
+        ? done
+        : done + "; at least %.0f s left".formatted(seconds * leftBytes / bytes);
+  }
+
+  /** Maps that have not been reached yet count for nothing. */
+  private double bytesIn(Range range) {
+    Hash map = prefix(range.from());
+    Seen seen = maps.get(map);
+    if (seen == null || seen.share <= 0) {
+      return 0;
+    }
+    double end =
+        range.until() != null && prefix(range.until()).equals(map) ? position(range.until()) : 1;
+    return (end - position(range.from())) * seen.bytes / seen.share;
+  }
+
+  private static Hash mapOf(Pair pair) {
+    return prefix(pair.key());
+  }
+
+  private static Hash prefix(byte[] key) {
+    return Hash.fromBytes(Arrays.copyOf(key, PREFIX_BYTES));
+  }
+
+  /** From 0 to 1, within the key's map. */
+  private static double position(byte[] key) {
+    double position = 0;
+    for (int i = Math.min(key.length, PREFIX_BYTES + POSITION_BYTES) - 1; i >= PREFIX_BYTES; i--) {
+      position = (position + (key[i] & 0xff)) / 256;
+    }
+    return position;
+  }
+}

@@ -1,0 +1,187 @@
+package kestrel.node.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
+import kestrel.codec.Ballot;
+import kestrel.codec.Header;
+import kestrel.codec.Justification;
+import kestrel.codec.Params;
+import kestrel.codec.Position;
+import kestrel.codec.UnsealedHeader;
+import kestrel.codec.ValidatorSet;
+import kestrel.codec.VoteKind;
+import kestrel.codec.wire.Answer;
+import kestrel.codec.wire.GetJustifications;
+import kestrel.codec.wire.GetState;
+import kestrel.codec.wire.Justifications;
+import kestrel.codec.wire.Request;
+import kestrel.codec.wire.StateNodes;
+import kestrel.consensus.Checkpoint;
+import kestrel.crypto.Hash;
+import kestrel.crypto.SigningKey;
+import kestrel.store.Store;
+import kestrel.store.StoreOptions;
+import kestrel.trie.Pair;
+import kestrel.trie.State;
+import kestrel.trie.StateRange;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JoinTest {
+  private static final SigningKey FIRST = SigningKey.fromSeed(Hash.of(new byte[1]).toBytes());
+  private static final SigningKey SECOND = SigningKey.fromSeed(Hash.of(new byte[2]).toBytes());
+  private static final Header GENESIS =
+      Header.genesis(Params.preset(0, 6000), setOf(FIRST), State.EMPTY_ROOT);
+  private static final long FIRST_SET = Position.first(GENESIS.hash()).setId();
+
+  private final List<Pair> pairs = somePairs();
+  private final State state = State.of(pairs);
+  private final Header change = header(10, setOf(SECOND));
+  private final Header pivot = header(20, null);
+  private final List<String> blames = new CopyOnWriteArrayList<>();
+  private final AtomicInteger rangesServed = new AtomicInteger();
+
+  @TempDir Path folder;
+
+  @Test
+  void followsASetChangeAndFetchesEveryPair() throws InterruptedException {
+    join(this::honest);
+    assertJoined();
+    assertThat(blames).isEmpty();
+  }
+
+  @Test
+  void aLiarIsBlamedAndChangesNothing() throws InterruptedException {
+    AtomicInteger turn = new AtomicInteger();
+    join(withId -> turn.getAndIncrement() % 3 == 0 ? lying(withId) : honest(withId));
+    assertJoined();
+    assertThat(blames)
+        .contains("its justification is not valid", "its proof does not match the state root");
+  }
+
+  @Test
+  void aCheckpointStandsInForTheSetsBeforeIt() throws InterruptedException {
+    try (Store store = open()) {
+      SetTrail trail = new SetTrail(this::honest, Checkpoint.genesis(GENESIS));
+      trail.trust(FIRST_SET + 1, change.hash());
+      new Join(store, this::honest, trail).run();
+      assertThat(store.blocks().justification(change.hash())).isNull();
+    }
+    assertJoined();
+  }
+
+  @Test
+  void anInterruptedJoinDoesNotStartOver() throws InterruptedException {
+    assertThatThrownBy(() -> join(this::slowThenBroken)).hasRootCauseMessage("broken");
+    List<byte[]> starts = new CopyOnWriteArrayList<>();
+    join(withId -> {
+      if (withId.apply(0) instanceof GetState get) {
+        starts.add(get.from());
+      }
+      return honest(withId);
+    });
+    assertJoined();
+    assertThat(starts).noneMatch(start -> start.length == 0);
+  }
+
+  /** The first answer takes long enough for a checkpoint to follow it. */
+  private Source.Reply slowThenBroken(LongFunction<Request> withId) throws InterruptedException {
+    if (withId.apply(0) instanceof GetState) {
+      if (rangesServed.get() > 0) {
+        throw new IllegalStateException("broken");
+      }
+      Thread.sleep(2_100);
+    }
+    return honest(withId);
+  }
+
+  private void join(Source source) throws InterruptedException {
+    try (Store store = open()) {
+      new Join(store, source, new SetTrail(source, Checkpoint.genesis(GENESIS))).run();
+    }
+  }
+
+  private void assertJoined() {
+    try (Store store = open()) {
+      assertThat(store.finalized()).isEqualTo(pivot);
+      assertThat(store.blocks().setId()).isEqualTo(FIRST_SET + 1);
+      assertThat(store.authorsAfter(pivot.hash())).isEqualTo(setOf(SECOND));
+      State joined = store.state(pivot.hash());
+      pairs.forEach(pair -> assertThat(joined.get(pair.key())).isEqualTo(pair.value()));
+    }
+  }
+
+  private Store open() {
+    return Store.open(folder, StoreOptions.defaults(), _ -> GENESIS);
+  }
+
+  private Source.Reply honest(LongFunction<Request> withId) {
+    Answer answer =
+        switch (withId.apply(1)) {
+          case GetJustifications(long id, long setId) -> {
+            var all =
+                List.of(
+                    justified(change, FIRST, FIRST_SET), justified(pivot, SECOND, FIRST_SET + 1));
+            yield new Justifications(id, all.subList((int) (setId - FIRST_SET), 2));
+          }
+          case GetState get -> {
+            rangesServed.incrementAndGet();
+            yield new StateNodes(
+                get.id(), StateRange.prove(state, get.from(), get.until(), 20_000));
+          }
+          case Request other -> other.emptyAnswer();
+        };
+    return new Source.Reply(answer, blames::add);
+  }
+
+  private Source.Reply lying(LongFunction<Request> withId) {
+    SigningKey stranger = SigningKey.fromSeed(new byte[32]);
+    Answer answer =
+        withId.apply(1) instanceof GetState get
+            ? new StateNodes(
+                1,
+                StateRange.prove(State.of(pairs.subList(0, 99)), get.from(), get.until(), 20_000))
+            : new Justifications(1, List.of(justified(header(99, null), stranger, FIRST_SET)));
+    return new Source.Reply(answer, blames::add);
+  }
+
+  private static Justifications.Item justified(Header header, SigningKey voter, long setId) {
+    byte[] ballot = new Ballot(new Position(setId, 1), VoteKind.PRECOMMIT, header.id()).encode();
+    var precommit = new Justification.Precommit(header.id(), voter.sign(ballot), voter.key());
+    return new Justifications.Item(
+        header, new Justification(1, header.id(), List.of(precommit), List.of()));
+  }
+
+  private Header header(long number, @Nullable ValidatorSet announcement) {
+    return new UnsealedHeader(Hash.ZERO, number, state.root(), Hash.ZERO, number, 0, announcement)
+        .seal(FIRST.sign(new byte[0]));
+  }
+
+  private static ValidatorSet setOf(SigningKey member) {
+    return new ValidatorSet(List.of(member.key()));
+  }
+
+  /** Three maps, far apart, as a program would keep them. */
+  private static List<Pair> somePairs() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<Pair> pairs = new ArrayList<>();
+    for (int i = 0; i < 9_000; i++) {
+      byte[] key = new byte[40];
+      byte[] value = new byte[random.nextInt(80)];
+      random.nextBytes(key);
+      random.nextBytes(value);
+      Hash.of(new byte[i % 3]).write(key, 0);
+      pairs.add(new Pair(key, value));
+    }
+    return pairs;
+  }
+}
