@@ -48,3 +48,11 @@ can go from version 1 to 2 and back as often as they like.
 - polkadot.js takes the event type from `EventRecord`'s type parameters, not its fields, and fails
   with "cannot read properties of undefined" without them. The program's tests now do all their
   encoding through the metadata, so a wrong description fails a test.
+
+## Do the outside checks bite?
+
+The smoldot and limit tests in `checks/clients` passed on both nodes at their first run, which proves
+little. So they were run once against each of 14 bugs planted in Ordo, and caught 10: all four in the
+trie's shape, the three limits off by one, key order, a kept allocator and kept writes of a failed call.
+They miss two stale caches after a reorg, strict signatures and unpriced skips, none of which they
+exercise; the vectors and differential runs are for those.
