@@ -51,7 +51,7 @@ can go from version 1 to 2 and back as often as they like.
 
 ## Do the outside checks bite?
 
-The smoldot and limit tests in `checks/clients` passed on both nodes at their first run, which proves
+The smoldot and limit tests in `checks/clients` found no bug in either node, which proves
 little. So they were run once against each of 14 bugs planted in Ordo, and caught 10: all four in the
 trie's shape, the three limits off by one, key order, a kept allocator and kept writes of a failed call.
 They miss two stale caches after a reorg, strict signatures and unpriced skips, none of which they
