@@ -2,7 +2,9 @@
 
 import { once } from "node:events";
 import { join } from "node:path";
+import { GenesisFile } from "../chain/genesis.js";
 import { ChainStore } from "../chain/store.js";
+import type { Header } from "../codec/block.js";
 import { loadIdentity } from "../network/identity.js";
 import { Network } from "../network/network.js";
 import { RpcServer } from "../rpc/server.js";
@@ -15,10 +17,10 @@ function openStore(config: Config): Promise<ChainStore> {
   return ChainStore.open(join(config.data, "chain"), config.genesis);
 }
 
-function openSigning({ data, mirror, pairs, autoResume }: Config, store: ChainStore) {
+function openSigning({ data, mirror, pairs, autoResume }: Config, genesis: Header) {
   const keys = pairs.map(({ key }) => key);
   const folder = join(data, "signing");
-  return SigningFolder.open({ folder, mirror, genesis: store.genesis.hash, keys, autoResume });
+  return SigningFolder.open({ folder, mirror, genesis: genesis.hash, keys, autoResume });
 }
 
 export async function init(config: Config): Promise<void> {
@@ -31,7 +33,7 @@ export async function run(config: Config): Promise<void> {
   const startMillis = Math.ceil(performance.timeOrigin) + config.clockOffsetMillis;
   const stopSignal = Promise.race([once(process, "SIGTERM"), once(process, "SIGINT")]);
   const store = await openStore(config);
-  const signing = config.pairs.length > 0 ? await openSigning(config, store) : undefined;
+  const signing = config.pairs.length > 0 ? await openSigning(config, store.genesis) : undefined;
   const node = new Node(config, store, signing, startMillis);
   const network = new Network(node, await loadIdentity(config.data));
   const rpc = new RpcServer(node);
@@ -51,9 +53,8 @@ export async function run(config: Config): Promise<void> {
 
 export async function withLogs(config: Config, action: (logs: SigningFolder) => Promise<void>) {
   if (config.pairs.length === 0) throw new Error("the configuration has no validator keys");
-  const store = await openStore(config);
-  await store.close();
-  const signing = await openSigning(config, store);
+  const genesis = new GenesisFile(config.genesis);
+  const signing = await openSigning(config, genesis.readHeader()).finally(() => genesis.close());
   await action(signing);
   for (const { key, trusted, retired } of signing.own) {
     report(`${key}: ${trusted ? "trusted" : "untrusted"}${retired ? ", retired" : ""}`);
