@@ -8,8 +8,9 @@ import java.util.Queue;
 import kestrel.codec.Block;
 import kestrel.codec.Header;
 import kestrel.crypto.Hex;
-import lab.conform.Json;
-import lab.conform.Target;
+import kestrel.node.compare.Json;
+import kestrel.node.compare.Target;
+import lab.network.Client;
 import me.tongfei.progressbar.ProgressBar;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -27,12 +28,13 @@ final class MeasuredOrdo {
     ObjectNode init = Json.request("init").put("genesis_file", genesis.toString());
     init.put("dir", workspace.node().toString()).putArray("seeds");
     System.err.println("Ordo is loading the state...");
-    try (Target loader = Target.start("ordo", Target.commandOf("ordo"))) {
+    try (Target loader = Target.start("ordo", Client.ORDO.conformCommand())) {
       succeed(loader.ask(init));
     }
     Path pidFile = workspace.path().resolve("ordo.pid");
     String command =
-        "echo $$ >'%s'; exec taskset -c %s %s".formatted(pidFile, cores, Target.commandOf("ordo"));
+        "echo $$ >'%s'; exec taskset -c %s %s"
+            .formatted(pidFile, cores, Client.ORDO.conformCommand());
     try (Target ordo = Target.start("ordo", command)) {
       succeed(ordo.ask(init));
       ObjectNode report = importAll(ordo, workspace, blockCount);

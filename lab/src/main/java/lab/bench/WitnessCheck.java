@@ -7,8 +7,9 @@ import java.util.stream.IntStream;
 import kestrel.codec.Header;
 import kestrel.codec.Witness;
 import kestrel.crypto.Hex;
-import lab.conform.Json;
-import lab.conform.Target;
+import kestrel.node.compare.Json;
+import kestrel.node.compare.Target;
+import lab.network.Client;
 import tools.jackson.databind.JsonNode;
 
 /** Has several Ordo processes execute blocks from their witnesses, and counts disagreements. */
@@ -23,7 +24,7 @@ final class WitnessCheck implements AutoCloseable {
   WitnessCheck(int processes) {
     ordos =
         IntStream.range(0, processes)
-            .mapToObj(i -> Target.start("ordo-" + i, Target.commandOf("ordo")))
+            .mapToObj(i -> Target.start("ordo-" + i, Client.ORDO.conformCommand()))
             .toList();
   }
 

@@ -9,11 +9,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.codec.Writer;
+import kestrel.node.compare.Json;
 import kestrel.store.GenesisFile;
 import kestrel.store.Store;
 import kestrel.store.StoreOptions;
 import kestrel.trie.Cursor;
-import lab.conform.Json;
 
 /**
  * A benchmark's folder. The state and the blocks in it serve again for a run that wants the same.

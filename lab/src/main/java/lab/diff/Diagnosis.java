@@ -1,5 +1,6 @@
 package lab.diff;
 
+import kestrel.node.compare.Answers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -13,18 +14,16 @@ import kestrel.codec.Transaction;
 import kestrel.codec.ValidatorSet;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
-import lab.conform.Json;
-import lab.conform.Target;
-import lab.diff.Answers.Difference;
-import lab.diff.Mismatch.Claim;
+import kestrel.node.compare.Json;
+import kestrel.node.compare.Target;
+import kestrel.node.compare.Parting;
+import kestrel.node.compare.Claim;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Turns a mismatch into something to act on: where it starts, and a small case that shows it. */
 final class Diagnosis {
-  private static final Pattern IN_TRACE = Pattern.compile("^(/calls/\\d+)?(/host/(\\d+))?");
-
   private final Targets targets;
   private final Consumer<String> findings;
   private JsonNode request;
@@ -103,22 +102,7 @@ final class Diagnosis {
   private void locate(JsonNode traced, List<Transaction> transactions) {
     Claim first = new Claim(targets.first().name(), targets.first().ask(traced));
     Claim second = new Claim(targets.second().name(), targets.second().ask(traced));
-    Optional<Difference> difference = Answers.firstDifference(first.answer(), second.answer());
-    String call = difference.map(found -> inTrace(found).group(1)).orElse(null);
-    if (call == null) {
-      findings.accept("Every host call is the same.");
-    } else {
-      JsonNode made =
-          first.answer().at(call).isObject() ? first.answer().at(call) : second.answer().at(call);
-      JsonNode index = made.path("transaction");
-      String of =
-          index.isNumber()
-              ? " of transaction %d, %s"
-                  .formatted(index.asInt(), transactions.get(index.asInt()).hash())
-              : "";
-      findings.accept(
-          "The first differing call is %s%s.".formatted(made.path("entry").asString(""), of));
-    }
+    Parting.of(first, second).ifPresent(parting -> findings.accept(parting.place(transactions)));
     describe(first, second);
   }
 
@@ -182,41 +166,6 @@ final class Diagnosis {
   }
 
   private void describe(Claim first, Claim second) {
-    Difference difference = Answers.firstDifference(first.answer(), second.answer()).orElse(null);
-    if (difference == null) {
-      return;
-    }
-    findings.accept("At %s:".formatted(difference.pointer()));
-    findings.accept("  %s has %s".formatted(first.source(), Answers.brief(difference.first())));
-    findings.accept("  %s has %s".formatted(second.source(), Answers.brief(difference.second())));
-    if (difference.pointer().startsWith("/values/")) {
-      findings.accept(
-          "  for key " + request.at(difference.pointer().replace("values", "keys")).asString(""));
-    }
-    Matcher place = inTrace(difference);
-    if (place.group(2) != null) {
-      String calls = place.group().substring(0, place.group().lastIndexOf('/'));
-      describeHostCall(first, calls, Integer.parseInt(place.group(3)));
-      describeHostCall(second, calls, Integer.parseInt(place.group(3)));
-    }
-  }
-
-  /** The call before is shown too: a wrong value read shows only in what is done with it. */
-  private void describeHostCall(Claim claim, String calls, int index) {
-    for (int i = Math.max(0, index - 1); i <= index; i++) {
-      JsonNode call = claim.answer().at(calls).path(i);
-      String name = call.path("name").asString("nothing");
-      String key =
-          name.startsWith("ext_storage") ? " on key " + call.path("args").path(0).asString("") : "";
-      findings.accept("  host call %d of %s is %s%s".formatted(i, claim.source(), name, key));
-    }
-  }
-
-  private static Matcher inTrace(Difference difference) {
-    Matcher matcher = IN_TRACE.matcher(difference.pointer());
-    if (!matcher.find()) {
-      throw new IllegalStateException("every part of the pattern is optional");
-    }
-    return matcher;
+    Parting.of(first, second).ifPresent(parting -> parting.details(request).forEach(findings));
   }
 }

@@ -2,6 +2,8 @@ package lab.diff;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Locale;
+import lab.network.Client;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -13,8 +15,8 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import lab.Folders;
-import lab.conform.Json;
-import lab.conform.Target;
+import kestrel.node.compare.Json;
+import kestrel.node.compare.Target;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -214,7 +216,7 @@ public final class DiffCommand implements Callable<Integer> {
   private Target start(String target, String role) {
     boolean ours = target.equals("kestrel") || target.equals("ordo");
     String name = ours && !first.equals(second) ? target : role;
-    return Target.start(name, ours ? Target.commandOf(target) : target);
+    return Target.start(name, ours ? Client.valueOf(target.toUpperCase(Locale.ROOT)).conformCommand() : target);
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.

@@ -13,6 +13,7 @@ import kestrel.codec.UnsealedHeader;
 import kestrel.codec.ValidatorSet;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Signature;
+import kestrel.node.compare.Answers;
 import lab.wasm.Mutations;
 import tools.jackson.databind.JsonNode;
 

@@ -2,7 +2,7 @@ package lab.diff;
 
 import java.util.ArrayList;
 import java.util.List;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 
 /** Episodes in which branches compete. They spend the same nonces on different transactions. */
 record Forks(Stage stage) {

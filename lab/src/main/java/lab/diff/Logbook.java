@@ -16,7 +16,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import kestrel.codec.Block;
 import kestrel.codec.Reader;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 
 /**
  * What lets a run resume after its processes were stopped or killed.

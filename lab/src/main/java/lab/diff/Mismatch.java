@@ -1,12 +1,11 @@
 package lab.diff;
 
+import kestrel.node.compare.Answers;
+import kestrel.node.compare.Claim;
 import tools.jackson.databind.JsonNode;
 
 /** Ends a run: two answers that should be alike are not. */
 final class Mismatch extends RuntimeException {
-  /** An answer, and who gave it or what demands it. */
-  record Claim(String source, JsonNode answer) {}
-
   final JsonNode request;
   final Subject subject;
   final Claim first;

@@ -3,8 +3,8 @@ package lab.diff;
 import java.util.List;
 import kestrel.codec.Header;
 import kestrel.crypto.Hex;
+import kestrel.node.compare.Json;
 import kestrel.trie.Pair;
-import lab.conform.Json;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 

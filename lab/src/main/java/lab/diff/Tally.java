@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import kestrel.codec.Transaction;
 import kestrel.crypto.Key;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 import lab.ledger.Event;
 import tools.jackson.databind.JsonNode;
 

@@ -3,9 +3,10 @@ package lab.diff;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import lab.conform.Json;
-import lab.conform.Target;
-import lab.diff.Mismatch.Claim;
+import kestrel.node.compare.Answers;
+import kestrel.node.compare.Claim;
+import kestrel.node.compare.Json;
+import kestrel.node.compare.Target;
 import tools.jackson.databind.JsonNode;
 
 /**

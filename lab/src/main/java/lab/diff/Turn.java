@@ -9,7 +9,7 @@ import kestrel.codec.UnsealedHeader;
 import kestrel.codec.ValidatorSet;
 import kestrel.crypto.Hash;
 import kestrel.crypto.SigningKey;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 

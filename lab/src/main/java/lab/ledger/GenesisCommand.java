@@ -7,7 +7,7 @@ import java.util.concurrent.Callable;
 import kestrel.codec.Header;
 import kestrel.codec.Params;
 import kestrel.crypto.Hex;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -12,6 +12,11 @@ public enum Client {
     return Path.of(System.getProperty("repository.root"), "bin", toString());
   }
 
+  /** A shell command that starts its conformance target. */
+  public String conformCommand() {
+    return "'" + command().toString().replace("'", "'\\''") + "' conform";
+  }
+
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT);

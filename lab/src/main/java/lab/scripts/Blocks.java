@@ -10,7 +10,7 @@ import kestrel.codec.UnsealedHeader;
 import kestrel.codec.ValidatorSet;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 import lab.scripts.Chain.Link;
 import tools.jackson.databind.node.ObjectNode;
 

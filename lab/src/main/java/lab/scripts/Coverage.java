@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import kestrel.codec.Vote;
 import kestrel.codec.VoteKind;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 import tools.jackson.databind.JsonNode;
 
 /** How often scripts made a node do each thing, as far as its answers show (C6). */

@@ -11,9 +11,9 @@ import kestrel.codec.ValidatorSet;
 import kestrel.consensus.KeyLog;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
+import kestrel.node.compare.Json;
 import kestrel.signer.History;
 import kestrel.signer.SignerException;
-import lab.conform.Json;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 

@@ -10,8 +10,8 @@ import kestrel.consensus.KeyLog;
 import kestrel.consensus.Order;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.node.compare.Json;
 import kestrel.signer.History;
-import lab.conform.Json;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 

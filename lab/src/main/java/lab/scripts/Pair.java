@@ -2,8 +2,8 @@ package lab.scripts;
 
 import java.util.List;
 import java.util.function.Supplier;
-import lab.conform.Json;
-import lab.conform.Target;
+import kestrel.node.compare.Json;
+import kestrel.node.compare.Target;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;

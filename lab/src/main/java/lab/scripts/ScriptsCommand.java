@@ -5,8 +5,8 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import lab.conform.Json;
-import lab.conform.Target;
+import kestrel.node.compare.Json;
+import lab.network.Client;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
 import me.tongfei.progressbar.ProgressBarStyle;
@@ -27,10 +27,10 @@ public final class ScriptsCommand implements Callable<Integer> {
   private long scripts = 1000;
 
   @Option(names = "--first", paramLabel = "COMMAND", description = "Starts one target.")
-  private String first = Target.commandOf("kestrel");
+  private String first = Client.KESTREL.conformCommand();
 
   @Option(names = "--second", paramLabel = "COMMAND", description = "Starts the other.")
-  private String second = Target.commandOf("ordo");
+  private String second = Client.ORDO.conformCommand();
 
   @Option(names = "--pairs", description = "How many pairs of targets run at once.")
   private int pairs = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 8);

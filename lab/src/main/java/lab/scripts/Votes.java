@@ -16,7 +16,7 @@ import kestrel.codec.Vote;
 import kestrel.codec.VoteKind;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 import lab.scripts.Chain.Link;
 
 /** The moves that make votes and justifications. */

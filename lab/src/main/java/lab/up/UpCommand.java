@@ -15,7 +15,7 @@ import kestrel.codec.Params;
 import kestrel.codec.wire.Address;
 import kestrel.crypto.Hex;
 import kestrel.node.OperatorError;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 import lab.ledger.Accounts;
 import lab.ledger.Genesis;
 import lab.ledger.TrafficMix;

@@ -2,6 +2,9 @@ package lab.diff;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Locale;
+import lab.network.Client;
+import kestrel.node.compare.Answers;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -10,8 +13,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import lab.conform.Json;
-import lab.conform.Target;
+import kestrel.node.compare.Json;
+import kestrel.node.compare.Target;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,8 +23,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Short runs of the real command against the real nodes. */
 class DiffTest {
-  private static final String KESTREL = Target.commandOf("kestrel");
-  private static final String ORDO = Target.commandOf("ordo");
+  private static final String KESTREL = Client.KESTREL.conformCommand();
+  private static final String ORDO = Client.ORDO.conformCommand();
 
   private record Outcome(int status, String output, Path folder) {
     JsonNode report() {

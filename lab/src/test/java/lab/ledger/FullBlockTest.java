@@ -2,6 +2,8 @@ package lab.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Locale;
+import lab.network.Client;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -9,8 +11,8 @@ import kestrel.codec.Block;
 import kestrel.codec.Header;
 import kestrel.codec.Params;
 import kestrel.codec.Transaction;
-import lab.conform.Json;
-import lab.conform.Target;
+import kestrel.node.compare.Json;
+import kestrel.node.compare.Target;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -31,7 +33,7 @@ class FullBlockTest {
     List<byte[]> transactions = mix.take(TRANSACTIONS).stream().map(Transaction::encode).toList();
     List<byte[]> seeds = IntStream.range(0, 4).mapToObj(genesis.validators()::secret).toList();
 
-    try (Target ordo = Target.start("ordo", Target.commandOf("ordo"))) {
+    try (Target ordo = Target.start("ordo", Client.ORDO.conformCommand())) {
       ordo.ask(
           Json.request("init")
               .put("genesis_file", folder.resolve("genesis").toString())

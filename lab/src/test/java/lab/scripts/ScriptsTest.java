@@ -3,14 +3,14 @@ package lab.scripts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.Supplier;
-import lab.conform.Target;
+import lab.network.Client;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ScriptsTest {
-  private static final String KESTREL = Target.commandOf("kestrel");
-  private static final String ORDO = Target.commandOf("ordo");
+  private static final String KESTREL = Client.KESTREL.conformCommand();
+  private static final String ORDO = Client.ORDO.conformCommand();
 
   @Test
   void bothNodesAgreeOnScriptsThatReachEveryRule() throws InterruptedException {

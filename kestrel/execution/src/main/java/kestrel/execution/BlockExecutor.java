@@ -1,5 +1,6 @@
 package kestrel.execution;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Iterator;
@@ -81,6 +82,11 @@ public final class BlockExecutor {
     });
   }
 
+  /** The program that executes a witness's block. */
+  public static byte[] codeOf(Witness witness) {
+    return requireNonNull(stateOf(witness).get(Programs.CODE));
+  }
+
   /** X8. */
   public Report execute(Witness witness, Detail detail) {
     Header parent = witness.parent();
@@ -94,7 +100,7 @@ public final class BlockExecutor {
     if (!witness.block().bodyMatches()) {
       throw new LocalFault("the witness's body is not that of " + header);
     }
-    State state = State.ofProof(parent.stateRoot(), witness.nodes());
+    State state = stateOf(witness);
     // A witness that lacks the code must fail even if the program is in the cache.
     state.get(Programs.CODE);
     Context context = new Context(witness.genesis(), parent, state);
@@ -179,6 +185,10 @@ public final class BlockExecutor {
     } catch (VirtualMachineError | LinkageError e) {
       throw new LocalFault("the JVM failed while executing: " + e, e);
     }
+  }
+
+  private static State stateOf(Witness witness) {
+    return State.ofProof(witness.parent().stateRoot(), witness.nodes());
   }
 
   /** X3. */

@@ -12,13 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param transaction its index; null for begin and end
  * @param writes the last write to each key, even if a failed dispatch then lost it; none after an
  *     abort
+ * @param host null unless host calls were recorded
  */
 public record CallTrace(
     String entry,
     @Nullable Integer transaction,
+    byte[] input,
+    long fuelLimit,
     CallResult result,
     Changes writes,
-    List<HostCall> host) {
+    @Nullable List<HostCall> host) {
 
   /** How much to record. */
   public enum Detail {
@@ -28,6 +31,11 @@ public record CallTrace(
     HOST_CALLS
   }
 
-  /** A host function that completed, with the call's fuel so far (C2). */
-  public record HostCall(HostFunction function, long fuel, List<byte[]> arguments) {}
+  /**
+   * A host function that completed, with the call's fuel so far (C2).
+   *
+   * @param found the value that {@code get} gave, or the key that {@code next_key} did
+   */
+  public record HostCall(
+      HostFunction function, long fuel, List<byte[]> arguments, byte @Nullable [] found) {}
 }

@@ -30,8 +30,8 @@ final class HostFunctions implements Host {
     this.trace = traced ? new ArrayList<>() : null;
   }
 
-  List<HostCall> trace() {
-    return trace == null ? List.of() : trace;
+  @Nullable List<HostCall> trace() {
+    return trace;
   }
 
   @Override
@@ -70,7 +70,7 @@ final class HostFunctions implements Host {
     byte[] value = storage.get(key);
     caller.charge(value == null ? 0 : 10L * value.length);
     long result = placeOption(value, caller);
-    completed(HostFunction.GET, caller, key);
+    found(value, HostFunction.GET, caller, key);
     return result;
   }
 
@@ -101,8 +101,9 @@ final class HostFunctions implements Host {
   public long nextKey(long keySpan, Instance caller) {
     byte[] key = readKey(keySpan, caller);
     caller.charge(50_000 + 10L * key.length);
-    long result = placeOption(storage.nextKey(key, () -> caller.charge(50_000)), caller);
-    completed(HostFunction.NEXT_KEY, caller, key);
+    byte[] next = storage.nextKey(key, () -> caller.charge(50_000));
+    long result = placeOption(next, caller);
+    found(next, HostFunction.NEXT_KEY, caller, key);
     return result;
   }
 
@@ -115,8 +116,13 @@ final class HostFunctions implements Host {
   }
 
   private void completed(HostFunction function, Instance caller, byte[]... arguments) {
+    found(null, function, caller, arguments);
+  }
+
+  private void found(
+      byte @Nullable [] found, HostFunction function, Instance caller, byte[]... arguments) {
     if (trace != null) {
-      trace.add(new HostCall(function, caller.fuelUsed(), List.of(arguments)));
+      trace.add(new HostCall(function, caller.fuelUsed(), List.of(arguments), found));
     }
   }
 

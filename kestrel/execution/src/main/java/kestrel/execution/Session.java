@@ -47,7 +47,8 @@ final class Session {
     }
     if (detail != Detail.NOTHING) {
       calls.add(
-          new CallTrace(entry, transaction, result, storage.changesSince(mark), host.trace()));
+          new CallTrace(
+              entry, transaction, input, fuel, result, storage.changesSince(mark), host.trace()));
     }
     return result;
   }

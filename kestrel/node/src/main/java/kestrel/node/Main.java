@@ -2,6 +2,7 @@ package kestrel.node;
 
 import kestrel.node.conform.ConformCommand;
 import kestrel.node.join.JoinCommand;
+import kestrel.node.explain.ExplainCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -20,6 +21,7 @@ import picocli.CommandLine.ScopeType;
       InitCommand.class,
       JoinCommand.class,
       HistoryCommand.class,
+      ExplainCommand.class,
       HelpCommand.class,
     })
 public final class Main {

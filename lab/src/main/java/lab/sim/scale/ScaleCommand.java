@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import kestrel.codec.ValidatorSet;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 import lab.sim.CheapSignatures;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -14,6 +14,7 @@ import kestrel.crypto.SigningKey;
 import kestrel.execution.Build;
 import kestrel.execution.CallTrace.Detail;
 import kestrel.execution.Verdict;
+import kestrel.node.compare.Json;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The ops of C4 that execute a block. */
@@ -36,7 +37,7 @@ record BlockOps(Chain chain, Request request) {
     return switch (chain.importer().build(parent, slot, (int) rank, author.key(), candidates)) {
       case Build.Draft draft -> {
         Block block = chain.importer().adopt(draft, seal(draft.header(), author));
-        ObjectNode answer = Answers.result(block.hash(), draft.verdict());
+        ObjectNode answer = Results.result(block.hash(), draft.verdict());
         yield traced(answer.put("block", Hex.encode(block.encode())), block, author.key());
       }
       case Build.NoBlock none -> {
@@ -45,7 +46,7 @@ record BlockOps(Chain chain, Request request) {
             new UnsealedHeader(
                 parent.hash(), parent.number() + 1, Hash.ZERO, Hash.ZERO, slot, (int) rank, null);
         Block attempt = new Block(seal(empty, author), Body.EMPTY);
-        yield traced(Answers.rejected(none.cause()), attempt, author.key());
+        yield traced(Results.rejected(none.cause()), attempt, author.key());
       }
     };
   }
@@ -70,7 +71,7 @@ record BlockOps(Chain chain, Request request) {
     }
     Key author = chain.author(parent, header.slot(), header.rank());
     Verdict verdict = chain.importer().importBlock(block, author);
-    return traced(Answers.result(block.hash(), verdict), block, author);
+    return traced(Results.result(block.hash(), verdict), block, author);
   }
 
   ObjectNode witness() {
@@ -81,19 +82,19 @@ record BlockOps(Chain chain, Request request) {
     }
     Key author = chain.author(parent, block.header().slot(), block.header().rank());
     byte[] witness = chain.importer().witness(block, author).encode();
-    return Answers.object().put("witness", Hex.encode(witness));
+    return Json.object().put("witness", Hex.encode(witness));
   }
 
   private ObjectNode unexecuted(String rule, String reason) {
-    ObjectNode answer = Answers.rejected(rule, reason);
-    return request.flag("trace") ? answer.set("calls", Answers.calls(List.of())) : answer;
+    ObjectNode answer = Results.rejected(rule, reason);
+    return request.flag("trace") ? answer.set("calls", Results.calls(List.of())) : answer;
   }
 
   /** A trace comes from a second run, so that asking for one changes nothing in the first. */
   private ObjectNode traced(ObjectNode answer, Block block, Key author) {
     if (request.flag("trace")) {
       var report = chain.importer().trace(block, author, Detail.HOST_CALLS);
-      answer.set("calls", Answers.calls(report.calls()));
+      answer.set("calls", Results.calls(report.calls()));
     }
     return answer;
   }

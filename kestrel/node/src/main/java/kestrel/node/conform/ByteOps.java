@@ -1,6 +1,6 @@
 package kestrel.node.conform;
 
-import static kestrel.node.conform.Answers.object;
+import static kestrel.node.compare.Json.object;
 
 import java.util.function.Function;
 import kestrel.codec.Block;
@@ -41,7 +41,7 @@ final class ByteOps {
 
   static ObjectNode readProof(Request request) {
     State state = State.ofProof(request.get("root").hash(), request.get("proof").byteStrings());
-    return object().put("value", Answers.hex(state.get(request.get("key").bytes())));
+    return object().put("value", Results.hex(state.get(request.get("key").bytes())));
   }
 
   private static Function<Reader, ?> decoder(String type) {

@@ -1,6 +1,6 @@
 package kestrel.node.conform;
 
-import static kestrel.node.conform.Answers.object;
+import static kestrel.node.compare.Json.object;
 
 import java.util.List;
 import kestrel.crypto.Hash;
@@ -62,18 +62,18 @@ final class ChainOps implements AutoCloseable {
   ObjectNode read(Request request) {
     State state = stateAt(request);
     List<byte[]> values = request.get("keys").byteStrings().stream().map(state::get).toList();
-    return object().set("values", Answers.hexes(values));
+    return object().set("values", Results.hexes(values));
   }
 
   ObjectNode keys(Request request) {
     byte[] after = request.has("after") ? request.get("after").bytes() : null;
     int count = Math.clamp(request.get("count").number(), 0, Integer.MAX_VALUE);
-    return object().set("keys", Answers.hexes(stateAt(request).keys(new byte[0], after, count)));
+    return object().set("keys", Results.hexes(stateAt(request).keys(new byte[0], after, count)));
   }
 
   ObjectNode prove(Request request) {
     List<byte[]> proof = stateAt(request).prove(request.get("keys").byteStrings());
-    return object().set("proof", Answers.hexes(proof));
+    return object().set("proof", Results.hexes(proof));
   }
 
   @Override

@@ -16,7 +16,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
-/** Serves a {@link Target} on standard input and output. */
+/** Serves a {@link Responder} on standard input and output. */
 @Command(
     name = "conform",
     description = "Answers the requests of spec/conformance.md, one line of JSON each.")
@@ -48,7 +48,7 @@ public final class ConformCommand implements Callable<Integer> {
   private int serve() {
     BufferedReader in = new BufferedReader(new InputStreamReader(System.in, UTF_8), BUFFER_CHARS);
     OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out));
-    try (Target target = new Target(new Importer.Options(threads, !noCaches))) {
+    try (Responder target = new Responder(new Importer.Options(threads, !noCaches))) {
       for (String line = in.readLine(); line != null; line = in.readLine()) {
         out.write(target.answer(line));
         out.write('\n');

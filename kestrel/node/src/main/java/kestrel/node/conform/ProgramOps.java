@@ -1,9 +1,10 @@
 package kestrel.node.conform;
 
-import static kestrel.node.conform.Answers.object;
+import static kestrel.node.compare.Json.object;
 
 import java.util.List;
 import kestrel.codec.Witness;
+import kestrel.crypto.Hash;
 import kestrel.execution.BlockExecutor;
 import kestrel.execution.CallTrace;
 import kestrel.execution.CallTrace.Detail;
@@ -39,14 +40,14 @@ record ProgramOps(BlockExecutor executor) {
             request.get("fuel").number(),
             State.of(pairs),
             traced);
-    return traced ? Answers.call(call).set("host", Answers.host(call)) : Answers.call(call);
+    return Results.call(call);
   }
 
   ObjectNode executeWitness(Request request) {
     Witness witness = Witness.decode(request.get("witness").bytes());
     boolean traced = request.flag("trace");
     Report report = executor.execute(witness, traced ? Detail.HOST_CALLS : Detail.NOTHING);
-    ObjectNode answer = Answers.result(witness.block().hash(), report.verdict());
-    return traced ? answer.set("calls", Answers.calls(report.calls())) : answer;
+    Hash hash = witness.block().hash();
+    return traced ? Results.traced(hash, report) : Results.result(hash, report.verdict());
   }
 }

@@ -14,7 +14,9 @@ import kestrel.consensus.Effect;
 import kestrel.consensus.Evidence;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
 import kestrel.execution.Verdict;
+import kestrel.node.explain.DivergenceReport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +28,7 @@ final class Disagreements {
   private final Chain chain;
   private final Path evidenceFolder;
   private volatile @Nullable Header suspected;
-  private volatile @Nullable Divergence divergence;
+  private volatile Divergence.@Nullable Summary summary;
 
   Disagreements(Chain chain, Path data) {
     this.chain = chain;
@@ -40,8 +42,7 @@ final class Disagreements {
   }
 
   Divergence.@Nullable Summary summary() {
-    Divergence found = divergence;
-    return found == null ? null : found.summary();
+    return summary;
   }
 
   void raise(Effect.Alarm alarm) {
@@ -128,7 +129,8 @@ final class Disagreements {
   }
 
   private void report(Divergence found) {
-    divergence = found;
+    Path file = writeReport(found);
+    summary = found.summary(file);
     log.error(
         "DIVERGED: a quorum finalized {} with root {}, but this node rejects it by rule {} and"
             + " computed {}. It imports and signs nothing more, and answers for its finalized chain.",
@@ -136,5 +138,31 @@ final class Disagreements {
         found.rejected().stateRoot(),
         found.rule(),
         found.computedRoot() == null ? "no root" : found.computedRoot());
+    if (file != null) {
+      log.error(
+          "To find the cause, run: kestrel explain {} --against 'OTHER-CLIENT conform'", file);
+    }
+  }
+
+  /** The node has stopped whether or not this succeeds, and the next start tries it again. */
+  private @Nullable Path writeReport(Divergence found) {
+    Header header = found.rejected();
+    Path file = evidenceFolder.resolve("divergence-" + header.hash().brief() + ".json");
+    try {
+      if (!Files.exists(file)) {
+        Block block = requireNonNull(chain.shelf().block(header.hash()));
+        Key author = chain.shelf().authorOf(header);
+        new DivergenceReport(
+                chain.importer().witness(block, author),
+                chain.importer().trace(block, author),
+                found.justification(),
+                found.setId())
+            .write(file);
+      }
+      return file.toAbsolutePath();
+    } catch (IOException | RuntimeException e) {
+      log.error("Could not write the divergence report to {}", file, e);
+      return null;
+    }
   }
 }

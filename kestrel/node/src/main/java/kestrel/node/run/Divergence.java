@@ -2,6 +2,7 @@ package kestrel.node.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.file.Path;
 import kestrel.codec.Encodable;
 import kestrel.codec.Header;
 import kestrel.codec.Justification;
@@ -19,17 +20,23 @@ record Divergence(
     long setId)
     implements Encodable {
 
-  /** R1's form. */
+  /** R1's form, and the report's path if it could be written. */
   record Summary(
-      String hash, long number, String rule, String headerRoot, @Nullable String computedRoot) {}
+      String hash,
+      long number,
+      String rule,
+      String headerRoot,
+      @Nullable String computedRoot,
+      @Nullable String report) {}
 
-  Summary summary() {
+  Summary summary(@Nullable Path report) {
     return new Summary(
         rejected.hash().toString(),
         rejected.number(),
         rule,
         rejected.stateRoot().toString(),
-        computedRoot == null ? null : computedRoot.toString());
+        computedRoot == null ? null : computedRoot.toString(),
+        report == null ? null : report.toString());
   }
 
   static Divergence decode(byte[] bytes) {

@@ -39,7 +39,7 @@ class VectorsTest {
     List<String> lines = Files.readAllLines(file);
     assertThat(lines).isNotEmpty();
     List<String> failures = new ArrayList<>();
-    try (Target target = new Target(options)) {
+    try (Responder target = new Responder(options)) {
       for (String line : lines) {
         JsonNode vector = JsonMapper.shared().readTree(line);
         JsonNode expected = vector.get("expect");

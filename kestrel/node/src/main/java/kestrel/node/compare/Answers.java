@@ -1,16 +1,15 @@
-package lab.diff;
+package kestrel.node.compare;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import lab.conform.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Compares answers by the fields that the spec defines. A target may add any others (C1). */
-final class Answers {
+public final class Answers {
   /** Causes come before their effects, so that the first difference is the most telling. */
   private static final List<String> FIELDS =
       List.of(
@@ -28,7 +27,7 @@ final class Answers {
   private static final int SHOWN_CHARS = 140;
 
   /** Where two answers first differ, as a JSON pointer, and what each has there. */
-  record Difference(String pointer, JsonNode first, JsonNode second) {
+  public record Difference(String pointer, JsonNode first, JsonNode second) {
     Difference under(Object step) {
       return new Difference("/" + step + pointer, first, second);
     }
@@ -36,16 +35,16 @@ final class Answers {
 
   private Answers() {}
 
-  static boolean isValid(JsonNode result) {
+  public static boolean isValid(JsonNode result) {
     return result.path("verdict").asString("").equals("valid");
   }
 
   /** The answer as a vector would expect it (C7): spec fields only, and any error alike. */
-  static JsonNode essence(JsonNode answer) {
+  public static JsonNode essence(JsonNode answer) {
     return answer.has("error") ? Json.object().put("error", true) : essence(answer, FIELDS);
   }
 
-  static Optional<Difference> firstDifference(JsonNode first, JsonNode second) {
+  public static Optional<Difference> firstDifference(JsonNode first, JsonNode second) {
     return first.has("error") && second.has("error")
         ? Optional.empty()
         : compare(first, second, FIELDS);

@@ -1,4 +1,4 @@
-package lab.conform;
+package kestrel.node.compare;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -69,12 +68,6 @@ public final class Target implements AutoCloseable {
     this.name = name;
     this.process = process;
     Thread.ofPlatform().daemon().name(name).start(this::readAnswers);
-  }
-
-  /** The command that starts one of this repository's clients: "kestrel" or "ordo". */
-  public static String commandOf(String client) {
-    Path script = Path.of(System.getProperty("repository.root", "."), "bin", client);
-    return "'" + script.toString().replace("'", "'\\''") + "' conform";
   }
 
   /** Runs a shell command, whose standard error stays ours. */

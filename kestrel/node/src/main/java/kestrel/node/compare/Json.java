@@ -1,4 +1,4 @@
-package lab.conform;
+package kestrel.node.compare;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;

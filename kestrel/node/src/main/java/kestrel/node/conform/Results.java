@@ -1,24 +1,23 @@
 package kestrel.node.conform;
 
+import static kestrel.node.compare.Json.array;
+import static kestrel.node.compare.Json.object;
+
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.execution.CallTrace;
 import kestrel.execution.Receipt;
+import kestrel.execution.Report;
 import kestrel.execution.Verdict;
 import kestrel.trie.Changes;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The shapes of C2 and C3. */
-final class Answers {
-  private Answers() {}
-
-  static ObjectNode object() {
-    return JsonNodeFactory.instance.objectNode();
-  }
+public final class Results {
+  private Results() {}
 
   static @Nullable String hex(byte @Nullable [] bytes) {
     return bytes == null ? null : Hex.encode(bytes);
@@ -41,6 +40,10 @@ final class Answers {
     };
   }
 
+  public static ObjectNode traced(Hash block, Report report) {
+    return result(block, report.verdict()).set("calls", calls(report.calls()));
+  }
+
   static ObjectNode rejected(Verdict.Rejected rejected) {
     ObjectNode answer = rejected(rejected.rule().toString(), rejected.detail());
     Hash root = rejected.root();
@@ -50,25 +53,26 @@ final class Answers {
   static ArrayNode calls(List<CallTrace> calls) {
     ArrayNode array = array();
     for (CallTrace call : calls) {
-      ObjectNode entry = object().put("entry", call.entry()).put("transaction", call.transaction());
-      array.add(entry.setAll(call(call)).set("host", host(call)));
+      array.add(call(call));
     }
     return array;
   }
 
-  static ObjectNode call(CallTrace call) {
-    ObjectNode answer = object().put("aborted", call.result().aborted());
+  /** One shape serves C2 and C3, since an answer may have more fields than they ask for. */
+  public static ObjectNode call(CallTrace call) {
+    ObjectNode answer = object().put("entry", call.entry()).put("transaction", call.transaction());
+    answer.put("aborted", call.result().aborted());
     answer.put("fuel", call.result().fuelUsed()).put("output", hex(call.result().output()));
     ArrayNode writes = answer.putArray("writes");
     for (Changes.Change write : call.writes().list()) {
       writes.addArray().add(hex(write.key())).add(hex(write.value()));
     }
-    return answer;
+    return call.host() == null ? answer : answer.set("host", host(call.host()));
   }
 
-  static ArrayNode host(CallTrace call) {
+  private static ArrayNode host(List<CallTrace.HostCall> calls) {
     ArrayNode array = array();
-    for (CallTrace.HostCall made : call.host()) {
+    for (CallTrace.HostCall made : calls) {
       ObjectNode entry = array.addObject().put("name", made.function().importName());
       entry.put("fuel", made.fuel()).set("args", hexes(made.arguments()));
     }
@@ -86,9 +90,5 @@ final class Answers {
       entry.put("output", hex(receipt.output()));
     }
     return answer;
-  }
-
-  private static ArrayNode array() {
-    return JsonNodeFactory.instance.arrayNode();
   }
 }

@@ -2,29 +2,19 @@ package kestrel.node.conform;
 
 import kestrel.execution.BlockExecutor;
 import kestrel.execution.Importer;
+import kestrel.node.compare.Json;
 import kestrel.store.StoreOptions;
-import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Answers requests, one at a time (C1). */
-final class Target implements AutoCloseable {
-  /** A genesis file may come as one string, far longer than Jackson expects. */
-  private static final JsonMapper JSON =
-      new JsonMapper(
-          JsonFactory.builder()
-              .streamReadConstraints(
-                  StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
-              .build());
-
+public final class Responder implements AutoCloseable {
   /** Several targets share a machine, and a small cache gets its eviction tested too. */
   private static final long CACHE_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 4, 256 << 20);
 
   private final ProgramOps programs;
   private final ChainOps chains;
 
-  Target(Importer.Options options) {
+  public Responder(Importer.Options options) {
     BlockExecutor executor = new BlockExecutor(options);
     programs = new ProgramOps(executor);
     StoreOptions store = StoreOptions.defaults().unsynced().withThreads(options.threads());
@@ -32,14 +22,14 @@ final class Target implements AutoCloseable {
   }
 
   /** The answer's line, without its end. Whatever goes wrong is an answer too. */
-  byte[] answer(String line) {
+  public byte[] answer(String line) {
     ObjectNode answer;
     try {
-      answer = perform(new Request("the request", JSON.readTree(line)));
+      answer = perform(new Request("the request", Json.parse(line)));
     } catch (RuntimeException | VirtualMachineError e) {
-      answer = Answers.object().put("error", e.toString());
+      answer = Json.object().put("error", e.toString());
     }
-    return JSON.writeValueAsBytes(answer);
+    return Json.toBytes(answer);
   }
 
   @Override
