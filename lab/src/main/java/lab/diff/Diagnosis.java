@@ -1,23 +1,20 @@
 package lab.diff;
 
-import kestrel.node.compare.Answers;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import kestrel.codec.Block;
 import kestrel.codec.Transaction;
 import kestrel.codec.ValidatorSet;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
-import kestrel.node.compare.Json;
-import kestrel.node.compare.Target;
-import kestrel.node.compare.Parting;
+import kestrel.node.compare.Answers;
 import kestrel.node.compare.Claim;
+import kestrel.node.compare.Json;
+import kestrel.node.compare.Parting;
+import kestrel.node.compare.Target;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;

@@ -2,8 +2,6 @@ package lab.diff;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Locale;
-import lab.network.Client;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -11,12 +9,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
-import lab.Folders;
 import kestrel.node.compare.Json;
 import kestrel.node.compare.Target;
+import lab.Folders;
+import lab.network.Client;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -216,7 +216,8 @@ public final class DiffCommand implements Callable<Integer> {
   private Target start(String target, String role) {
     boolean ours = target.equals("kestrel") || target.equals("ordo");
     String name = ours && !first.equals(second) ? target : role;
-    return Target.start(name, ours ? Client.valueOf(target.toUpperCase(Locale.ROOT)).conformCommand() : target);
+    return Target.start(
+        name, ours ? Client.valueOf(target.toUpperCase(Locale.ROOT)).conformCommand() : target);
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.

@@ -2,9 +2,6 @@ package lab.diff;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Locale;
-import lab.network.Client;
-import kestrel.node.compare.Answers;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -13,8 +10,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import kestrel.node.compare.Answers;
 import kestrel.node.compare.Json;
 import kestrel.node.compare.Target;
+import lab.network.Client;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -2,8 +2,6 @@ package lab.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Locale;
-import lab.network.Client;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,6 +11,7 @@ import kestrel.codec.Params;
 import kestrel.codec.Transaction;
 import kestrel.node.compare.Json;
 import kestrel.node.compare.Target;
+import lab.network.Client;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;

@@ -1,8 +1,8 @@
 package kestrel.node;
 
 import kestrel.node.conform.ConformCommand;
-import kestrel.node.join.JoinCommand;
 import kestrel.node.explain.ExplainCommand;
+import kestrel.node.join.JoinCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
