@@ -36,8 +36,9 @@ public record Hello(
   }
 
   static Hello read(Reader in) {
+    in.expect(new byte[] {VERSION}, "version " + VERSION + " of the protocol");
     return new Hello(
-        in.u8(),
+        VERSION,
         in.hash(),
         new String(in.bytes(MAX_CLIENT_BYTES), UTF_8),
         readAddress(in),

@@ -67,9 +67,7 @@ final class Roster {
 
   void receive(Peer peer, Hello hello) {
     Hash genesisHash = context.consensus.genesis().hash();
-    if (hello.version() != Hello.VERSION) {
-      throw new Misbehaviour("it speaks version " + hello.version());
-    }
+
     if (!hello.genesisHash().equals(genesisHash)) {
       throw new Misbehaviour("its genesis is " + hello.genesisHash());
     }
