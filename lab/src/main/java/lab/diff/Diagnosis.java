@@ -115,7 +115,13 @@ final class Diagnosis {
       Hash root = Hash.fromHex(results.get(values.size()).path("root").asString());
       Block own = turn.forge(block.body().transactions(), root, block.header().announcement());
       target.ask(Requests.importing(own.encode()));
-      values.add(target.ask(Requests.read(own.header(), keys)).path("values"));
+      JsonNode answer = target.ask(Requests.read(own.header(), keys));
+      if (answer.has("error")) {
+        findings.accept(
+            "%s cannot read back what it wrote: %s".formatted(target.name(), answer.get("error")));
+        return;
+      }
+      values.add(answer.path("values"));
     }
     IntStream.range(0, keys.size())
         .filter(i -> !values.getFirst().path(i).equals(values.getLast().path(i)))

@@ -20,6 +20,9 @@ final class OddPairs {
 
   /** From so small a family that keys repeat and prefix each other. A few have a long middle. */
   byte[] key() {
+    if (dice.oneIn(12)) {
+      return rung();
+    }
     int head = dice.nextInt(4);
     int stem = dice.oneIn(4) ? stemLength() : 0;
     int tail = stem == 0 ? 0 : dice.nextInt(2);
@@ -50,6 +53,13 @@ final class OddPairs {
           case 3 -> dice.nextInt(12, 24);
           default -> dice.nextInt(24, 35);
         });
+  }
+
+  /** Each of these is a prefix of all longer ones, so together they make the deepest of tries. */
+  private byte[] rung() {
+    byte[] key = new byte[dice.nextInt(maxKeyBytes + 1)];
+    Arrays.fill(key, (byte) 0x77);
+    return key;
   }
 
   private int stemLength() {

@@ -19,7 +19,10 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The episode that tests the sandboxes alone, through {@code check_code} and {@code call}. */
 record ProgramChecks(Stage stage) {
+  /** Some random programs never end, and this bounds their traces. */
   private static final long AMPLE_FUEL = 10_000_000;
+
+  private static final long BOUNDARY_FUEL = 1_000_000_000;
   private static final int DAMAGED_PER_PROGRAM = 3;
 
   void play() {
@@ -49,7 +52,7 @@ record ProgramChecks(Stage stage) {
     ObjectNode request = checking(program.code());
     Boundaries.Fate fate = Boundaries.Fate.INVALID;
     if (stage.targets.agree(request).path("valid").asBoolean()) {
-      request = calling(program.code(), new byte[0], List.of(), AMPLE_FUEL);
+      request = calling(program.code(), new byte[0], List.of(), BOUNDARY_FUEL);
       boolean aborted = stage.targets.agree(request).path("aborted").asBoolean();
       fate = aborted ? Boundaries.Fate.ABORTS : Boundaries.Fate.RETURNS;
     }

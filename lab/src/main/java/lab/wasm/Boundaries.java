@@ -36,6 +36,7 @@ public final class Boundaries {
     boundaries.addCounts();
     boundaries.addSizes();
     boundaries.addRunningLimits();
+    boundaries.addDenseBodies();
     boundaries.addLaterFeatures();
     boundaries.addWrongInterfaces();
     boundaries.addBadEncodings();
@@ -129,9 +130,33 @@ public final class Boundaries {
         512,
         Fate.ABORTS,
         n -> running(List.of(Host.CLEAR), 0, Code.of().span(0, n).op(Op.CALL, 0)));
+    pair("value bytes", 4 << 20, Fate.ABORTS, Boundaries::storing);
     for (int padding : List.of(0, 7, 8, 300)) {
       pair("stack, padded by " + padding, MAX_STACK, Fate.ABORTS, n -> recursion(n, padding));
     }
+  }
+
+  private static Assembly storing(int bytes) {
+    Code grow = Code.of().i32(bytes / Assembly.PAGE_BYTES).op(Op.MEMORY_GROW, 0, Op.DROP);
+    return running(List.of(Host.SET), 0, grow.span(0, 1).span(0, bytes).op(Op.CALL, 0));
+  }
+
+  /** Bodies near the greatest size, made of what a compiler expands most. All are valid. */
+  private void addDenseBodies() {
+    returns(
+        "deep operand stack",
+        Code.of().repeat(1360, Op.I64_CONST, 1).repeat(1359, Op.I64_ADD).op(Op.DROP));
+    returns("chained loads", Code.of().i32(0).repeat(1360, Op.I32_LOAD, 0, 0).op(Op.DROP));
+    returns(
+        "chained divisions",
+        Code.of().i32(1).repeat(1360, Op.I32_CONST, 1, Op.I32_REM_U).op(Op.DROP));
+    returns(
+        "wide br_table",
+        Code.of(Op.BLOCK, Op.VOID).i32(3999).with(Op.BR_TABLE, 4000).repeat(4001, 0).op(Op.END));
+    Code operands = Code.of(Op.BLOCK, Op.VOID).repeat(500, Op.I64_CONST, 1);
+    returns(
+        "branches over many operands",
+        operands.repeat(750, Op.LOCAL_GET, 1, Op.BR_IF, 0).op(Op.BR, 0, Op.END));
   }
 
   /** Recurses until the frames (P10) sum to exactly this, the entry's locals making up the rest. */
@@ -260,6 +285,10 @@ public final class Boundaries {
   private void pair(String name, int most, Fate beyond, IntFunction<Assembly> make) {
     cases.add(new Case(name + " at the limit", make.apply(most).encode(), Fate.RETURNS));
     cases.add(new Case(name + " over the limit", make.apply(most + 1).encode(), beyond));
+  }
+
+  private void returns(String name, Code code) {
+    cases.add(new Case(name, running(0, code).encode(), Fate.RETURNS));
   }
 
   private void invalidCode(String name, Code code) {
