@@ -54,6 +54,7 @@ final class SimulatedNode {
   private Predicate<Effect> diesAt = _ -> false;
 
   private Runnable death = () -> {};
+private Runnable afterFailedWrite = () -> {};
 
   private SimulatedNode(World world, Machine machine) throws SignerException {
     this.world = world;
@@ -132,7 +133,7 @@ final class SimulatedNode {
   void breakDisk(Runnable then) {
     (world.dice.percent(50) ? machine.log : machine.mirror).failAfter(world.dice.below(4));
     hasBadDisk = true;
-    death = then;
+    afterFailedWrite = then;
   }
 
   void pause() {
@@ -313,8 +314,7 @@ final class SimulatedNode {
       if (!hasBadDisk) {
         throw new Violation("the signer refuses nothing", machine + ": " + e.getMessage());
       }
-      world.note(machine, "failed writes");
-      death.run();
+      world.note(machine, "failed writes"); afterFailedWrite.run();
       after(0, new Event.SigningFailed());
     }
   }
