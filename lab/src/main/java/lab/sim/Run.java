@@ -30,9 +30,7 @@ final class Run {
   private final long number;
   private long recoveryMillis = -1;
 
-  Run(long seed, long number, @Nullable Consumer<String> trace) {
-    Dice dice = new Dice(seed, number);
-    this.world = new World(dice, Scenario.draw(dice), trace);
+  Run(World world, long number) { this.world = world;
     this.number = number;
   }
 
@@ -57,7 +55,7 @@ final class Run {
     }
   }
 
-  private void boot() {
+  void boot() {
     for (Machine machine : world.machines) {
       generateKeys(machine);
       if (machine.role == Scenario.Role.TWIN || machine.role == Scenario.Role.TRAITOR) {
@@ -92,7 +90,7 @@ final class Run {
     return transaction;
   }
 
-  private void demandProgress() {
+  void demandProgress() {
     long healedMillis = world.agenda.now();
     long healedSlot = world.params.slotAt(healedMillis);
     List<Machine> sound =

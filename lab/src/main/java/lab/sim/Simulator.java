@@ -17,6 +17,7 @@ public final class Simulator implements LongFunction<Outcome> {
 
   @Override
   public Outcome apply(long run) {
-    return new Run(seed, run, trace).play();
+    Dice dice = new Dice(seed, run);
+return new Run(new World(dice, Scenario.draw(dice), trace), run).play();
   }
 }

@@ -25,6 +25,9 @@ final class AddressBook {
 
     @Nullable Key identity;
     @Nullable Key validator;
+    /** A boot node that was a peer, and has not been reached since. */
+    boolean isMissed;
+
     int failures;
     long nextDialMillis = Long.MIN_VALUE;
 
@@ -64,8 +67,17 @@ final class AddressBook {
   Entry reached(Address address, Key identity) {
     Entry entry = entryOf(address);
     entry.isProved = true;
+entry.isMissed = false;
     entry.identity = identity;
     return entry;
+  }
+
+  /** A boot node that restarts may know nobody, so those who knew it must come and find it. */
+  void miss(Key identity) {
+    for (Address address : context.settings.bootNodes()) {
+      Entry entry = entryOf(address);
+      entry.isMissed |= identity.equals(entry.identity);
+    }
   }
 
   /** A dial has failed, or its connection has ended. */

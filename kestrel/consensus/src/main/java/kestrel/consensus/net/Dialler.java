@@ -17,7 +17,11 @@ import kestrel.crypto.Key;
 final class Dialler {
   private static final long FIRST_ASK_MILLIS = 250;
   private static final long MAX_ASK_MILLIS = 5000;
-  private static final long LASTING_MILLIS = 10_000;
+  
+/** Longer than a node with no room keeps a connection open. */
+private static final long LASTING_MILLIS = 4000;
+
+
   private static final long PACE_MILLIS = 20;
 
   private final Context context;
@@ -60,9 +64,13 @@ final class Dialler {
   }
 
   void left(Peer peer) {
+    boolean hadLasted = context.now() - peer.connectedMillis >= LASTING_MILLIS;
     if (peer.dialled != null) {
       dialling.remove(peer.dialled);
-      book.backOff(peer.dialled, context.now() - peer.connectedMillis >= LASTING_MILLIS);
+      book.backOff(peer.dialled, hadLasted);
+    }
+    if (hadLasted && peer.isAdmitted()) {
+      book.miss(peer.identity);
     }
     reconsider();
   }
@@ -74,7 +82,8 @@ final class Dialler {
     long slot = context.params.slotAt(context.now());
     timer.at(Math.min(context.params.slotStartMillis(slot + 1), context.now() + MAX_ASK_MILLIS));
     boolean isShort = dialUpTo(outboundShortfall(), _ -> true);
-    for (ValidatorSet set : room.ownSets()) {
+    dialUpTo(context.settings.bootNodes().size(), entry -> entry.isMissed);
+for (ValidatorSet set : room.ownSets()) {
       isShort |= dialMembersOf(set);
     }
     if (isShort && context.settings.discovery()) {

@@ -1,0 +1,148 @@
+package kestrel.consensus.net;
+
+import kestrel.codec.wire.Address;
+import java.util.ArrayList;
+import java.util.Arrays;
+import kestrel.codec.Ballot;
+import java.util.BitSet;
+import kestrel.codec.Block;
+import kestrel.codec.Body;
+import kestrel.consensus.Effect;
+import kestrel.consensus.Engine;
+import kestrel.consensus.Event;
+import kestrel.crypto.Hash;
+import kestrel.codec.Header;
+import kestrel.codec.wire.Hello;
+import java.util.stream.IntStream;
+import kestrel.crypto.Key;
+import java.util.List;
+import kestrel.codec.wire.Message;
+import kestrel.codec.Params;
+import kestrel.consensus.PeerId;
+import kestrel.codec.Position;
+import kestrel.codec.Schedule;
+import kestrel.crypto.Signature;
+import kestrel.crypto.SigningKey;
+import java.util.SplittableRandom;
+import kestrel.consensus.Start;
+import kestrel.codec.wire.Status;
+import java.util.stream.Stream;
+import kestrel.codec.Transaction;
+import kestrel.codec.UnsealedHeader;
+import kestrel.codec.ValidatorSet;
+import kestrel.codec.VoteKind;
+import kestrel.codec.wire.Votes;
+
+/** One keyless engine that follows votes, whose peers are played by the test. */
+final class Bench {
+  static final long SLOT_MILLIS = 6000;
+
+  final List<SigningKey> members =
+      IntStream.range(0, 4).mapToObj(i -> SigningKey.fromSeed(bytes(i))).toList();
+  final ValidatorSet set = new ValidatorSet(members.stream().map(SigningKey::key).toList());
+  final Header genesis = Header.genesis(Params.preset(0, SLOT_MILLIS), set, Hash.ZERO);
+  final Position firstRound = Position.first(genesis.hash());
+  final Status atGenesis = new Status(genesis.id(), genesis.id(), firstRound);
+  final Engine engine;
+
+  private final List<Effect> effects = new ArrayList<>();
+  private long nowMillis = SLOT_MILLIS;
+  private long connections;
+
+  /** Its identity is {@code identity(100)}, and it has room for four peers that dial it. */
+  Bench() {
+    NetworkSettings settings =
+        new NetworkSettings(identity(100), "test", null, List.of(), List.of(), 8, 2, true, true);
+    engine = new Engine(Start.atGenesis(genesis, List.of(), 0), settings, new SplittableRandom(1));
+  }
+
+  static Key identity(int number) {
+    return Key.fromBytes(bytes(number));
+  }
+
+  void handle(Event event) {
+    effects.addAll(engine.handle(event, nowMillis));
+  }
+
+  void pass(long millis) {
+    long endMillis = nowMillis + millis;
+    while (engine.wakeMillis() <= endMillis) {
+      nowMillis = Math.max(nowMillis, engine.wakeMillis());
+      handle(new Event.Tick());
+    }
+    nowMillis = endMillis;
+  }
+
+  PeerId connect(Key identity, boolean dialled) {
+    PeerId peer = new PeerId(++connections);
+    Address address = new Address("peer", 1);
+    handle(new Event.Connected(peer, identity, dialled ? address : null, new Address("self", 1)));
+    return peer;
+  }
+
+  PeerId greetedPeer() {
+    PeerId peer = connect(identity((int) connections), false);
+    hear(peer, new Hello(Hello.VERSION, genesis.hash(), "test", "", List.of()));
+    hear(peer, atGenesis);
+    return peer;
+  }
+
+  void hear(PeerId peer, Message message) {
+    byte[] bytes = message.encode();
+    handle(new Event.Received(peer, Message.decode(bytes), bytes.length));
+  }
+
+  /** Removes and returns the effects of this type. */
+  <E extends Effect> List<E> take(Class<E> type) {
+    List<E> taken = effects.stream().filter(type::isInstance).map(type::cast).toList();
+    effects.removeIf(type::isInstance);
+    return taken;
+  }
+
+  <M extends Message> List<M> sentTo(PeerId peer, Class<M> type) {
+    return effects.stream()
+        .flatMap(effect -> effect instanceof Effect.Send(PeerId to, Message message) && to.equals(peer) && type.isInstance(message) ? Stream.of(type.cast(message)) : Stream.empty())
+        .toList();
+  }
+
+  List<PeerId> punished() {
+    return take(Effect.Disconnect.class).stream().filter(Effect.Disconnect::misbehaved).map(Effect.Disconnect::peer).toList();
+  }
+
+  List<PeerId> dropped() {
+    return take(Effect.Disconnect.class).stream().map(Effect.Disconnect::peer).toList();
+  }
+
+  /** Runs all checks, and returns how many signatures were good. */
+  int verify() {
+    int good = 0;
+    for (List<Effect.Verify> due = take(Effect.Verify.class); !due.isEmpty(); due = take(Effect.Verify.class)) {
+      for (Effect.Verify verify : due) {
+        Event.Checked result = verify.check().run();
+        good += result.good();
+        handle(result);
+      }
+    }
+    return good;
+  }
+
+  Block blockOfSlotOne(Transaction... transactions) {
+    Body body = new Body(List.of(transactions));
+    UnsealedHeader fields = new UnsealedHeader(genesis.hash(), 1, Hash.ZERO, body.root(), 1, 0, null);
+    SigningKey author = members.get(set.indexOf(Schedule.authors(genesis, set, 1).getFirst()));
+    return new Block(fields.seal(author.sign(fields.sealMessage())), body);
+  }
+
+  /** Prevotes for genesis by these members. */
+  Votes prevotes(int... voters) {
+    Ballot ballot = new Ballot(firstRound, VoteKind.PREVOTE, genesis.id());
+    BitSet included = new BitSet();
+    Arrays.stream(voters).forEach(included::set);
+    List<Signature> signatures = included.stream().mapToObj(i -> members.get(i).sign(ballot.encode())).toList();
+    return Votes.of(ballot, set.size(), included, included, signatures);
+  }
+
+  private static byte[] bytes(int first) {
+    return Arrays.copyOf(new byte[] {(byte) first}, 32);
+  }
+}
