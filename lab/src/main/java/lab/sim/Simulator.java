@@ -1,5 +1,7 @@
 package lab.sim;
 
+import lab.scripts.Dice;
+
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;

@@ -25,6 +25,7 @@ final class AddressBook {
 
     @Nullable Key identity;
     @Nullable Key validator;
+
     /** A boot node that was a peer, and has not been reached since. */
     boolean isMissed;
 
@@ -67,7 +68,7 @@ final class AddressBook {
   Entry reached(Address address, Key identity) {
     Entry entry = entryOf(address);
     entry.isProved = true;
-entry.isMissed = false;
+    entry.isMissed = false;
     entry.identity = identity;
     return entry;
   }

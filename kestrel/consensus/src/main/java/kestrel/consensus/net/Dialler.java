@@ -17,10 +17,9 @@ import kestrel.crypto.Key;
 final class Dialler {
   private static final long FIRST_ASK_MILLIS = 250;
   private static final long MAX_ASK_MILLIS = 5000;
-  
-/** Longer than a node with no room keeps a connection open. */
-private static final long LASTING_MILLIS = 4000;
 
+  /** Longer than a node with no room keeps a connection open. */
+  private static final long LASTING_MILLIS = 4000;
 
   private static final long PACE_MILLIS = 20;
 
@@ -83,7 +82,7 @@ private static final long LASTING_MILLIS = 4000;
     timer.at(Math.min(context.params.slotStartMillis(slot + 1), context.now() + MAX_ASK_MILLIS));
     boolean isShort = dialUpTo(outboundShortfall(), _ -> true);
     dialUpTo(context.settings.bootNodes().size(), entry -> entry.isMissed);
-for (ValidatorSet set : room.ownSets()) {
+    for (ValidatorSet set : room.ownSets()) {
       isShort |= dialMembersOf(set);
     }
     if (isShort && context.settings.discovery()) {

@@ -1,37 +1,37 @@
 package kestrel.consensus.net;
 
-import kestrel.codec.wire.Address;
 import java.util.ArrayList;
 import java.util.Arrays;
-import kestrel.codec.Ballot;
 import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import kestrel.codec.Ballot;
 import kestrel.codec.Block;
 import kestrel.codec.Body;
-import kestrel.consensus.Effect;
-import kestrel.consensus.Engine;
-import kestrel.consensus.Event;
-import kestrel.crypto.Hash;
 import kestrel.codec.Header;
-import kestrel.codec.wire.Hello;
-import java.util.stream.IntStream;
-import kestrel.crypto.Key;
-import java.util.List;
-import kestrel.codec.wire.Message;
 import kestrel.codec.Params;
-import kestrel.consensus.PeerId;
 import kestrel.codec.Position;
 import kestrel.codec.Schedule;
-import kestrel.crypto.Signature;
-import kestrel.crypto.SigningKey;
-import java.util.SplittableRandom;
-import kestrel.consensus.Start;
-import kestrel.codec.wire.Status;
-import java.util.stream.Stream;
 import kestrel.codec.Transaction;
 import kestrel.codec.UnsealedHeader;
 import kestrel.codec.ValidatorSet;
 import kestrel.codec.VoteKind;
+import kestrel.codec.wire.Address;
+import kestrel.codec.wire.Hello;
+import kestrel.codec.wire.Message;
+import kestrel.codec.wire.Status;
 import kestrel.codec.wire.Votes;
+import kestrel.consensus.Effect;
+import kestrel.consensus.Engine;
+import kestrel.consensus.Event;
+import kestrel.consensus.PeerId;
+import kestrel.consensus.Start;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
+import kestrel.crypto.SigningKey;
 
 /** One keyless engine that follows votes, whose peers are played by the test. */
 final class Bench {
@@ -101,12 +101,20 @@ final class Bench {
 
   <M extends Message> List<M> sentTo(PeerId peer, Class<M> type) {
     return effects.stream()
-        .flatMap(effect -> effect instanceof Effect.Send(PeerId to, Message message) && to.equals(peer) && type.isInstance(message) ? Stream.of(type.cast(message)) : Stream.empty())
+        .flatMap(effect ->
+            effect instanceof Effect.Send(PeerId to, Message message)
+                    && to.equals(peer)
+                    && type.isInstance(message)
+                ? Stream.of(type.cast(message))
+                : Stream.empty())
         .toList();
   }
 
   List<PeerId> punished() {
-    return take(Effect.Disconnect.class).stream().filter(Effect.Disconnect::misbehaved).map(Effect.Disconnect::peer).toList();
+    return take(Effect.Disconnect.class).stream()
+        .filter(Effect.Disconnect::misbehaved)
+        .map(Effect.Disconnect::peer)
+        .toList();
   }
 
   List<PeerId> dropped() {
@@ -116,7 +124,9 @@ final class Bench {
   /** Runs all checks, and returns how many signatures were good. */
   int verify() {
     int good = 0;
-    for (List<Effect.Verify> due = take(Effect.Verify.class); !due.isEmpty(); due = take(Effect.Verify.class)) {
+    for (List<Effect.Verify> due = take(Effect.Verify.class);
+        !due.isEmpty();
+        due = take(Effect.Verify.class)) {
       for (Effect.Verify verify : due) {
         Event.Checked result = verify.check().run();
         good += result.good();
@@ -128,7 +138,8 @@ final class Bench {
 
   Block blockOfSlotOne(Transaction... transactions) {
     Body body = new Body(List.of(transactions));
-    UnsealedHeader fields = new UnsealedHeader(genesis.hash(), 1, Hash.ZERO, body.root(), 1, 0, null);
+    UnsealedHeader fields =
+        new UnsealedHeader(genesis.hash(), 1, Hash.ZERO, body.root(), 1, 0, null);
     SigningKey author = members.get(set.indexOf(Schedule.authors(genesis, set, 1).getFirst()));
     return new Block(fields.seal(author.sign(fields.sealMessage())), body);
   }
@@ -138,7 +149,8 @@ final class Bench {
     Ballot ballot = new Ballot(firstRound, VoteKind.PREVOTE, genesis.id());
     BitSet included = new BitSet();
     Arrays.stream(voters).forEach(included::set);
-    List<Signature> signatures = included.stream().mapToObj(i -> members.get(i).sign(ballot.encode())).toList();
+    List<Signature> signatures =
+        included.stream().mapToObj(i -> members.get(i).sign(ballot.encode())).toList();
     return Votes.of(ballot, set.size(), included, included, signatures);
   }
 

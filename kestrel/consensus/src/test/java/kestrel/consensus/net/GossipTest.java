@@ -1,26 +1,27 @@
 package kestrel.consensus.net;
 
-import kestrel.codec.wire.Announce;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
 import kestrel.codec.Block;
+import kestrel.codec.Transaction;
+import kestrel.codec.Writer;
+import kestrel.codec.wire.Announce;
 import kestrel.codec.wire.Blocks;
-import kestrel.consensus.Effect;
-import kestrel.consensus.Event;
 import kestrel.codec.wire.GetBlocks;
 import kestrel.codec.wire.GetMissing;
 import kestrel.codec.wire.HaveTransactions;
-import java.util.stream.IntStream;
-import java.util.List;
 import kestrel.codec.wire.Missing;
-import kestrel.consensus.PeerId;
 import kestrel.codec.wire.Request;
-import kestrel.crypto.Signature;
-import org.junit.jupiter.api.Test;
-import kestrel.codec.Transaction;
 import kestrel.codec.wire.Transactions;
 import kestrel.codec.wire.Votes;
 import kestrel.codec.wire.WantTransactions;
-import kestrel.codec.Writer;
-import static org.assertj.core.api.Assertions.assertThat;
+import kestrel.consensus.Effect;
+import kestrel.consensus.Event;
+import kestrel.consensus.PeerId;
+import kestrel.crypto.Signature;
+import org.junit.jupiter.api.Test;
 
 class GossipTest {
   private static final Transaction FIRST = Transaction.ofContent(new byte[] {1});
@@ -31,7 +32,9 @@ class GossipTest {
   private final PeerId bob = bench.greetedPeer();
   private final Block block = bench.blockOfSlotOne(FIRST, SECOND);
   private final Announce inShort =
-      new Announce(block.header(), List.of(new Announce.ShortId(FIRST.shortId()), new Announce.ShortId(SECOND.shortId())));
+      new Announce(
+          block.header(),
+          List.of(new Announce.ShortId(FIRST.shortId()), new Announce.ShortId(SECOND.shortId())));
 
   @Test
   void aVoteIsCheckedOnceAndSentOnlyToThoseWhoLackIt() {
@@ -41,7 +44,9 @@ class GossipTest {
     assertThat(bench.verify()).isEqualTo(2);
     bench.pass(50);
     assertThat(bench.sentTo(alice, Votes.class)).isEmpty();
-    assertThat(bench.sentTo(bob, Votes.class)).flatExtracting(votes -> votes.votes(bench.set)).isEqualTo(bench.prevotes(0).votes(bench.set));
+    assertThat(bench.sentTo(bob, Votes.class))
+        .flatExtracting(votes -> votes.votes(bench.set))
+        .isEqualTo(bench.prevotes(0).votes(bench.set));
   }
 
   @Test
@@ -53,13 +58,16 @@ class GossipTest {
     bench.verify();
 
     assertThat(bench.punished()).containsExactly(alice);
-    assertThat(bench.engine.consensus().heldVotes(1)).extracting(held -> held.members().toString()).containsExactly("{1}");
+    assertThat(bench.engine.consensus().heldVotes(1))
+        .extracting(held -> held.members().toString())
+        .containsExactly("{1}");
   }
 
   @Test
   void aBitmapWithASpareBitSetDoesNotDecode() {
     Votes votes = bench.prevotes(0);
-    bench.hear(alice, new Votes(votes.ballot(), new byte[] {0x11}, votes.included(), votes.signatures()));
+    bench.hear(
+        alice, new Votes(votes.ballot(), new byte[] {0x11}, votes.included(), votes.signatures()));
 
     assertThat(bench.punished()).containsExactly(alice);
   }
@@ -75,7 +83,8 @@ class GossipTest {
     assertThat(request.indices()).containsExactly(1);
     assertThat(bench.take(Effect.Store.class)).containsExactly(new Effect.Store(block));
     assertThat(bench.sentTo(alice, Announce.class)).isEmpty();
-    assertThat(bench.sentTo(bob, Announce.class).getFirst().entries()).containsExactly(new Announce.ShortId(FIRST.shortId()), new Announce.Whole(SECOND));
+    assertThat(bench.sentTo(bob, Announce.class).getFirst().entries())
+        .containsExactly(new Announce.ShortId(FIRST.shortId()), new Announce.Whole(SECOND));
   }
 
   @Test
@@ -119,9 +128,16 @@ class GossipTest {
   void aPeerWhoseTransactionsAreAllRefusedStopsReachingThePool() {
     for (int batch = 0; batch < 10; batch++) {
       int first = batch * 4000;
-      bench.hear(alice, new Transactions(IntStream.range(first, first + 4000).mapToObj(i -> Transaction.ofContent(new Writer().u32(i).toBytes())).toList()));
+      bench.hear(
+          alice,
+          new Transactions(
+              IntStream.range(first, first + 4000)
+                  .mapToObj(i -> Transaction.ofContent(new Writer().u32(i).toBytes()))
+                  .toList()));
     }
 
-    assertThat(bench.take(Effect.Admit.class)).flatExtracting(Effect.Admit::transactions).hasSize(16_384);
+    assertThat(bench.take(Effect.Admit.class))
+        .flatExtracting(Effect.Admit::transactions)
+        .hasSize(16_384);
   }
 }

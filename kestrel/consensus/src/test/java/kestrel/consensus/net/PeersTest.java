@@ -1,22 +1,23 @@
 package kestrel.consensus.net;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
 import kestrel.codec.wire.Answer;
-import kestrel.consensus.Effect;
-import kestrel.consensus.Event;
 import kestrel.codec.wire.GetJustifications;
 import kestrel.codec.wire.GetPeers;
-import kestrel.crypto.Hash;
 import kestrel.codec.wire.Hello;
 import kestrel.codec.wire.Justifications;
-import java.util.List;
 import kestrel.codec.wire.Message;
+import kestrel.codec.wire.Tag;
+import kestrel.consensus.Effect;
+import kestrel.consensus.Event;
 import kestrel.consensus.PeerId;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
-import java.util.stream.Stream;
-import kestrel.codec.wire.Tag;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class PeersTest {
   private final Bench bench = new Bench();
@@ -35,7 +36,13 @@ class PeersTest {
   void aProofForAnotherIdentityIsAForgery() {
     SigningKey member = bench.members.getFirst();
     Signature proof = member.sign(Hello.Proof.message(bench.genesis.hash(), Bench.identity(1)));
-    Hello hello = new Hello(Hello.VERSION, bench.genesis.hash(), "", "", List.of(new Hello.Proof(member.key(), proof)));
+    Hello hello =
+        new Hello(
+            Hello.VERSION,
+            bench.genesis.hash(),
+            "",
+            "",
+            List.of(new Hello.Proof(member.key(), proof)));
     PeerId owner = bench.connect(Bench.identity(1), false);
     PeerId thief = bench.connect(Bench.identity(2), false);
     bench.hear(owner, hello);
@@ -71,7 +78,10 @@ class PeersTest {
     Stream.generate(bench::greetedPeer).limit(4).forEach(_ -> {});
     PeerId newcomer = bench.greetedPeer();
 
-    assertThat(bench.sentTo(newcomer, Message.class)).extracting(Message::tag).startsWith(Tag.HELLO, Tag.STATUS).contains(Tag.PEERS);
+    assertThat(bench.sentTo(newcomer, Message.class))
+        .extracting(Message::tag)
+        .startsWith(Tag.HELLO, Tag.STATUS)
+        .contains(Tag.PEERS);
     bench.pass(2000);
     assertThat(bench.dropped()).containsExactly(newcomer);
   }
@@ -108,6 +118,8 @@ class PeersTest {
     assertThat(bench.sentTo(peer, Answer.class)).containsExactly(new Justifications(17, List.of()));
     assertThat(bench.take(Effect.Serve.class)).hasSize(2);
     bench.handle(new Event.Served(peer));
-    assertThat(bench.take(Effect.Serve.class)).extracting(serve -> serve.query().request().id()).containsExactly(3L);
+    assertThat(bench.take(Effect.Serve.class))
+        .extracting(serve -> serve.query().request().id())
+        .containsExactly(3L);
   }
 }
