@@ -77,7 +77,7 @@ final class AddressBook {
   void miss(Key identity) {
     for (Address address : context.settings.bootNodes()) {
       Entry entry = entryOf(address);
-      entry.isMissed |= identity.equals(entry.identity);
+      entry.isMissed |= Objects.equals(identity, entry.identity);
     }
   }
 
