@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import kestrel.codec.Transaction;
@@ -16,7 +15,6 @@ import kestrel.crypto.Key;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.signer.SigningLogs;
-import lab.scripts.Dice;
 import org.jspecify.annotations.Nullable;
 
 /** One run: faults, healing, and then the demand for progress. */
@@ -30,7 +28,8 @@ final class Run {
   private final long number;
   private long recoveryMillis = -1;
 
-  Run(World world, long number) { this.world = world;
+  Run(World world, long number) {
+    this.world = world;
     this.number = number;
   }
 

@@ -54,7 +54,7 @@ final class SimulatedNode {
   private Predicate<Effect> diesAt = _ -> false;
 
   private Runnable death = () -> {};
-private Runnable afterFailedWrite = () -> {};
+  private Runnable afterFailedWrite = () -> {};
 
   private SimulatedNode(World world, Machine machine) throws SignerException {
     this.world = world;
@@ -314,7 +314,8 @@ private Runnable afterFailedWrite = () -> {};
       if (!hasBadDisk) {
         throw new Violation("the signer refuses nothing", machine + ": " + e.getMessage());
       }
-      world.note(machine, "failed writes"); afterFailedWrite.run();
+      world.note(machine, "failed writes");
+      afterFailedWrite.run();
       after(0, new Event.SigningFailed());
     }
   }

@@ -1,9 +1,8 @@
 package lab.sim;
 
-import lab.scripts.Dice;
-
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import lab.scripts.Dice;
 import org.jspecify.annotations.Nullable;
 
 /** Plays the runs of one seed, each by its number. */
@@ -20,6 +19,6 @@ public final class Simulator implements LongFunction<Outcome> {
   @Override
   public Outcome apply(long run) {
     Dice dice = new Dice(seed, run);
-return new Run(new World(dice, Scenario.draw(dice), trace), run).play();
+    return new Run(new World(dice, Scenario.draw(dice), trace), run).play();
   }
 }

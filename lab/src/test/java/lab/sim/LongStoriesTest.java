@@ -1,13 +1,14 @@
 package lab.sim;
 
-import java.util.Collections;
-import lab.scripts.Dice;
-import java.util.List;
-import kestrel.codec.Params;
-import org.junit.jupiter.api.Test;
-import java.util.function.ToLongFunction;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import kestrel.codec.Params;
+import lab.scripts.Dice;
+import org.junit.jupiter.api.Test;
 
 /** What random runs are too short or too small to meet, told on the same simulator. */
 class LongStoriesTest {
@@ -60,7 +61,18 @@ class LongStoriesTest {
     private static World booted(int validators, int fullNodes, int changeEvery, int maxPeers) {
       List<Scenario.Role> roles = Collections.nCopies(validators + fullNodes, Scenario.Role.SOUND);
       Scenario scenario =
-          new Scenario(Params.preset(4000, 1200), roles, validators, validators, changeEvery, 0, List.of(), maxPeers, 3, true, false);
+          new Scenario(
+              Params.preset(4000, 1200),
+              roles,
+              validators,
+              validators,
+              changeEvery,
+              0,
+              List.of(),
+              maxPeers,
+              3,
+              true,
+              false);
       World world = new World(new Dice(1, 0), scenario, null);
       world.isHealed = true;
       new Run(world, 0).boot();

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import kestrel.codec.wire.Address;
 import kestrel.codec.wire.Peers;
 import kestrel.crypto.Key;
