@@ -134,8 +134,7 @@ exec_java() {
   [[ -r $builds/current ]] || fail "$1 has not been built. Run again without TESSERA_NO_BUILD."
   shift
   find_jdk
-  exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED -XX:-DontCompileHugeMethods \
-    -XX:+UseCompactObjectHeaders -cp "$builds/$(<"$builds/current")/*" "$@"
+  exec "$JAVA_HOME/bin/java" "@$ROOT/kestrel/jvm.options" -cp "$builds/$(<"$builds/current")/*" "$@"
 }
 
 # The stamp lives among the outputs, so that deleting them brings a rebuild.

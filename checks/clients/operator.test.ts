@@ -154,6 +154,46 @@ describe("a network from bin/lab up", () => {
     },
   );
 
+  test("the archive, unpacked elsewhere, joins from a peer of each client and follows", async (t) => {
+    const archive = execFileSync(`${ROOT}bin/package`, { encoding: "utf8" }).trim();
+    execFileSync("tar", [
+      "-xzf",
+      archive,
+      "-C",
+      folder,
+      "--one-top-level=unpacked",
+      "--strip-components=1",
+    ]);
+    const kestrel = `${folder}/unpacked/bin/kestrel`;
+    for (const [place, client] of ["kestrel", "ordo"].entries()) {
+      const peer = PORT + 20 + nodes.findIndex((node) => node.client === client);
+      const own = PORT + 32 + 3 * place;
+      const config = `${folder}/from-${client}.toml`;
+      const lines = [
+        `genesis = "genesis.bin"`,
+        `data = "from-${client}"`,
+        `network.boot_nodes = ["127.0.0.1:${peer}"]`,
+        `network.discovery = false`,
+        `network.listen = "127.0.0.1:${own}"`,
+        `rpc.listen = "127.0.0.1:${own + 1}"`,
+        `http.listen = "127.0.0.1:${own + 2}"`,
+      ];
+      writeFileSync(config, lines.join("\n"));
+      const said = execFileSync(kestrel, ["join", "--config", config], {
+        encoding: "utf8",
+        stdio: "pipe",
+        timeout: DEADLINE_MILLIS,
+      });
+      assert.match(said, /Ready to run from #[1-9]/);
+      const node = spawn(kestrel, ["run", "--config", config], { stdio: "ignore" });
+      t.after(() => node.kill("SIGKILL"));
+      await eventually(
+        `it caught up from ${client}`,
+        async () => (await fetch(`http://127.0.0.1:${own + 2}/health`)).ok,
+      );
+    }
+  });
+
   test("no node outlives it", async () => {
     assert.ok(nodes.every((node) => isAlive(node.pid)));
     lab.kill("SIGTERM");

@@ -3,6 +3,7 @@ package kestrel.node;
 import kestrel.node.conform.ConformCommand;
 import kestrel.node.explain.ExplainCommand;
 import kestrel.node.join.JoinCommand;
+import picocli.AutoComplete.GenerateCompletion;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -22,6 +23,7 @@ import picocli.CommandLine.ScopeType;
       JoinCommand.class,
       HistoryCommand.class,
       ExplainCommand.class,
+      GenerateCompletion.class,
       HelpCommand.class,
     })
 public final class Main {
