@@ -37,6 +37,9 @@ public final class Protocol {
   /** Listing or taking in addresses costs about as much as this many small messages. */
   private static final int ADDRESS_TOKENS = 50;
 
+  /** By going back and forth between sets, a peer could have all votes sent again and again. */
+  private static final int GOING_BACK_TOKENS = 2000;
+
   private final Context context;
   private final Consensus consensus;
   private final RecentTransactions recent = new RecentTransactions();
@@ -207,9 +210,13 @@ public final class Protocol {
     boolean isFirst = !peer.hasStatus();
     Position before = peer.status().position();
     peer.setStatus(status);
+    if (before.isAfter(status.position())) {
+      peer.spend(GOING_BACK_TOKENS, context.now());
+    }
     if (isFirst) {
       roster.heardFirstStatus(peer);
-    } else if (before.setId() != status.position().setId() || before.round() == 0) {
+    } else if (status.followsVotes()
+        && (before.setId() != status.position().setId() || before.round() == 0)) {
       votes.forget(peer);
       heartbeats.forget(peer);
       heartbeats.sendSoon();

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import kestrel.codec.wire.Address;
 import kestrel.codec.wire.Hello;
 import kestrel.codec.wire.Peers;
@@ -22,6 +23,7 @@ final class Roster {
   private static final long FAREWELL_MILLIS = 1000;
   private static final long OLDER_CONNECTION_MILLIS = 5000;
   private static final long BAN_MILLIS = 60_000;
+  private static final int MAX_PROOFS_OF_NON_MEMBERS = 32;
 
   private final Context context;
   private final AddressBook book;
@@ -72,12 +74,12 @@ final class Roster {
       throw new Misbehaviour("its genesis is " + hello.genesisHash());
     }
     peer.hello = hello;
-    if (hello.proofs().isEmpty()) {
+    List<Hello.Proof> proofs = worthChecking(hello.proofs());
+    if (proofs.isEmpty()) {
       greeted(peer, List.of());
     } else {
       context.emit(
-          new Effect.Verify(
-              new Check.OfProofs(peer.id, hello.proofs(), genesisHash, peer.identity)));
+          new Effect.Verify(new Check.OfProofs(peer.id, proofs, genesisHash, peer.identity)));
     }
   }
 
@@ -141,6 +143,16 @@ final class Roster {
       List.copyOf(context.connections.values()).forEach(this::closeIfDue);
     }
     dialler.advance();
+  }
+
+  /** Anyone can make a thousand keys, and checking them would hold up the checking of votes. */
+  private List<Hello.Proof> worthChecking(List<Hello.Proof> proofs) {
+    return Stream.concat(
+            proofs.stream().filter(proof -> context.currentSet().contains(proof.key())).distinct(),
+            proofs.stream()
+                .filter(proof -> !context.currentSet().contains(proof.key()))
+                .limit(MAX_PROOFS_OF_NON_MEMBERS))
+        .toList();
   }
 
   private Hello hello(Address local) {

@@ -17,6 +17,9 @@ final class TransactionFetch {
   private static final int MAX_WANTED_PER_PEER = 16_384;
   private static final int MAX_WANTED = 4 * MAX_WANTED_PER_PEER;
 
+  /** What each peer can still offer when others have filled the table with made-up ids. */
+  private static final int LEAST_WANTED_PER_PEER = 1024;
+
   /** What a peer may send that does not enter the pool, in transactions and KiB. */
   private static final int REFUSALS_PER_SECOND = 500;
 
@@ -59,7 +62,7 @@ final class TransactionFetch {
         entry.holders.set(peer.seat);
       } else if (earlier != null) {
         earlier.others.set(peer.seat);
-      } else if (source.wanted < MAX_WANTED_PER_PEER && wanted.size() < MAX_WANTED) {
+      } else if (mayAsk(source)) {
         want(shortId, source, new BitSet());
         asking.add(shortId);
       }
@@ -68,6 +71,10 @@ final class TransactionFetch {
   }
 
   void receive(Peer peer, Transactions message) {
+    // Each new connection has a full allowance, so one that is being turned away gets none.
+    if (peer.standing == Peer.Standing.LEAVING) {
+      return;
+    }
     recent.forgetUnpooledBefore(context.now() - context.slots(2));
     Source source = sourceOf(peer);
     List<Transaction> admitting = new ArrayList<>();
@@ -123,6 +130,11 @@ final class TransactionFetch {
     if (!wanted.isEmpty()) {
       timer.at(wanted.firstEntry().getValue().dueMillis);
     }
+  }
+
+  private boolean mayAsk(Source source) {
+    return source.wanted
+        < (wanted.size() < MAX_WANTED ? MAX_WANTED_PER_PEER : LEAST_WANTED_PER_PEER);
   }
 
   private void want(long shortId, Source source, BitSet others) {

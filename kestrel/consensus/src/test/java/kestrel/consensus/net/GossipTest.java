@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import kestrel.codec.Block;
+import kestrel.codec.Position;
 import kestrel.codec.Transaction;
 import kestrel.codec.Writer;
 import kestrel.codec.wire.Announce;
@@ -14,6 +15,7 @@ import kestrel.codec.wire.GetMissing;
 import kestrel.codec.wire.HaveTransactions;
 import kestrel.codec.wire.Missing;
 import kestrel.codec.wire.Request;
+import kestrel.codec.wire.Status;
 import kestrel.codec.wire.Transactions;
 import kestrel.codec.wire.Votes;
 import kestrel.codec.wire.WantTransactions;
@@ -139,5 +141,28 @@ class GossipTest {
     assertThat(bench.take(Effect.Admit.class))
         .flatExtracting(Effect.Admit::transactions)
         .hasSize(16_384);
+  }
+
+  @Test
+  void aBodyThatNobodyHadIsAskedForAgainInTheNextSlot() {
+    bench.hear(alice, new Announce(block.header(), null));
+    for (PeerId peer : List.of(alice, bob)) {
+      bench.hear(peer, bench.sentTo(peer, GetBlocks.class).getFirst().emptyAnswer());
+    }
+    assertThat(bench.sentTo(alice, GetBlocks.class)).hasSize(1);
+
+    bench.pass(Bench.SLOT_MILLIS);
+    assertThat(bench.sentTo(alice, GetBlocks.class)).hasSize(2);
+  }
+
+  @Test
+  void aPeerCannotHaveVotesSentOverAndOverByChangingSet() {
+    Status elsewhere = new Status(bench.genesis.id(), bench.genesis.id(), Position.ZERO);
+    for (int i = 0; i < 100; i++) {
+      bench.hear(alice, elsewhere);
+      bench.hear(alice, bench.atGenesis);
+    }
+
+    assertThat(bench.punished()).containsExactly(alice);
   }
 }
