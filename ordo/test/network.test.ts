@@ -2,11 +2,14 @@
 
 import assert from "node:assert/strict";
 import { cpSync, readFileSync, rmSync } from "node:fs";
+import { createServer } from "node:net";
 import { availableParallelism } from "node:os";
 import { join } from "node:path";
 import { describe, it, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fromHex } from "../src/codec/scale.js";
 import { hashOf } from "../src/crypto.js";
+import { parseAddress } from "../src/network/addresses.js";
 import type { Json } from "./process.js";
 import { Testnet, until, type TestNode } from "./testnet.js";
 
@@ -119,6 +122,25 @@ describe("a network of four", { concurrency }, () => {
     await assertAgreement([...heirs, joiner]);
     const firstSetId = fromHex(net.genesis.hash).readUIntLE(0, 6);
     assert.equal((await joiner.call("tessera_status")).set, firstSetId + 1);
+  });
+
+  it("redials a boot node that comes back, though it has no room", async (context) => {
+    const net = new Testnet(1, { slotMillis: 60_000 });
+    context.after(() => net.close());
+    const [boot, full] = [net.add([]), net.add([], { max_peers: 1 })];
+    const caller = net.add([], { boot_nodes: [full.address], discovery: false });
+    boot.start();
+    await full.start().reaches("it has the boot node", ({ peers }) => peers === 1);
+    await sleep(3500); // Longer than a refusal lasts.
+    await boot.stop();
+    caller.start();
+    await caller.reaches("it has taken the place", ({ peers }) => peers === 1);
+    await full.reaches("it is full again", ({ peers }) => peers === 1);
+    const listener = createServer().listen(parseAddress(boot.address));
+    context.after(() => listener.close());
+    let wasDialled = false;
+    listener.on("connection", (socket) => (wasDialled = socket.destroy().destroyed));
+    await until("the boot node's address is dialled", () => wasDialled);
   });
 
   it("moves a key to another node by its history", async (context) => {

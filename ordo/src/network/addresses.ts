@@ -33,6 +33,8 @@ export class Contact {
   /** From a Hello, this node's or another's; a boot node's name may mean nothing elsewhere. */
   isShared = false;
   isBoot = false;
+  /** A boot node that was a peer, and has not been reached since. It may know nobody now. */
+  isLost = false;
   isDialling = false;
   notBeforeMillis = 0;
   backOffMillis = FIRST_BACK_OFF_MILLIS;

@@ -16,6 +16,8 @@ import { Peer } from "./peer.js";
 const HANDSHAKE_MILLIS = 5000;
 const SPARE_CONNECTIONS = 256;
 const REFUSAL_MILLIS = 1000;
+/** N5 lets a node with no room keep a newcomer for 2 s. */
+const LONGEST_REFUSAL_MILLIS = 3000;
 const DUPLICATE_MILLIS = 5000;
 
 export interface PeerListener {
@@ -96,6 +98,7 @@ export class Peers {
     const due = this.unconnected().filter((contact) => contact.notBeforeMillis <= now);
     if (!config.discovery) return due.forEach((contact) => this.dial(contact));
 
+    for (const contact of due) if (contact.isLost) this.dial(contact);
     const dialling = [...this.book.contacts.values()].filter((contact) => contact.isDialling);
     const peers = [...this.connected];
     const outgoing = peers.filter((peer) => peer.dialled).length;
@@ -162,7 +165,8 @@ export class Peers {
     this.all.add(peer);
     socket.on("close", () => {
       this.all.delete(peer);
-      this.connected.delete(peer);
+      const wasPeer = performance.now() - peer.openedMillis > LONGEST_REFUSAL_MILLIS;
+      if (this.connected.delete(peer) && wasPeer) this.noteBootNode(identity, true);
       this.node.peerCount = this.connected.size;
       if (peer.closedBy?.startsWith("it ")) report(`dropped ${peer.name}: ${peer.closedBy}`);
     });
@@ -176,6 +180,13 @@ export class Peers {
       proofs: this.proofs,
     });
     peer.send(this.listener.status());
+  }
+
+  private noteBootNode(identity: Key, isLost: boolean): void {
+    for (const address of this.node.config.bootNodes) {
+      const contact = this.book.contacts.get(address)!;
+      if (contact.identity === identity) contact.isLost = isLost;
+    }
   }
 
   private take(peer: Peer, message: Message): void {
@@ -213,6 +224,7 @@ export class Peers {
   private admit(peer: Peer): void {
     const dialled = this.book.contacts.get(peer.dialled ?? "");
     if (dialled) dialled.isDialling = false;
+    this.noteBootNode(peer.identity, false);
     const twin = [...this.connected].findLast(({ identity }) => identity === peer.identity);
     if (twin && !this.replaces(peer, twin)) return peer.close("duplicate");
     if (!twin && !this.findRoom(peer)) {

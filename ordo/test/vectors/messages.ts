@@ -100,6 +100,7 @@ const TYPICAL: Record<string, Buffer> = {
 
 /** The last that decodes, and the first that does not. */
 const LIMITS: Record<string, [Buffer, Buffer]> = {
+  "Hello's version": [hello(0, 0), join(0, 2, hello(0, 0).subarray(2))],
   "Hello's client": [hello(64, 0, 0), hello(65, 0, 0)],
   "Hello's address": [hello(0, 128), hello(0, 129)],
   "Status's set id": [status(2 ** 49 - 1, 0), status(2 ** 49, 0)],
