@@ -33,7 +33,10 @@ public final class Ed25519 {
   private static boolean loadNative() {
     System.setProperty("com.amazon.corretto.crypto.provider.registerEdKeyFactory", "true");
     try {
-      return AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError() == null;
+      // The property comes too late if TLS has loaded the provider first, which jvm.options
+      // prevents.
+      return AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError() == null
+          && AmazonCorrettoCryptoProvider.INSTANCE.getService("KeyFactory", "Ed25519") != null;
     } catch (LinkageError unsupported) {
       return false;
     }
