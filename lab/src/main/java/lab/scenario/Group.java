@@ -1,0 +1,54 @@
+package lab.scenario;
+
+/**
+ * Like nodes, named {@code NAME-0} and up. The first {@code kestrels} of them run Kestrel.
+ *
+ * @param twinOf a group whose keys these nodes also hold, or empty
+ * @param starts whether they start with the run, rather than in a step
+ */
+public record Group(
+    String name,
+    int count,
+    int kestrels,
+    Role role,
+    int keys,
+    String twinOf,
+    List<Integer> hosts,
+    String region,
+    boolean starts,
+    boolean byzantine,
+    Map<String, Object> settings,
+    Map<String, Object> environment) {
+
+  /** A candidate has funded keys that are not in the first set. */
+  public enum Role {
+    VALIDATOR,
+    CANDIDATE,
+    FULL
+  }
+
+  static Group read(String name, Section in) {
+    int count = in.count("count", 1);
+    double mixedShare = in.number("kestrel_share", 0.35);
+    int kestrels =
+        switch (in.choice("client", "mixed", "kestrel", "ordo")) {
+          case "kestrel" -> count;
+          case "ordo" -> 0;
+          default -> (int) Math.round(count * mixedShare);
+        };
+    Role role = Role.valueOf(in.choice("role", "validator", "candidate", "full").toUpperCase(Locale.ROOT));
+    return new Group(
+        name,
+        count,
+        kestrels,
+        role,
+        role == Role.FULL ? 0 : in.count("keys", 1),
+        in.text("twin_of", ""),
+        in.hosts("hosts"),
+        in.text("region", ""),
+        in.flag("starts", true),
+        in.flag("byzantine", false),
+        in.passedOn("settings"),
+        in.passedOn("environment"));
+  }
+}

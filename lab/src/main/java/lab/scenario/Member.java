@@ -1,0 +1,21 @@
+package lab.scenario;
+
+/**
+ * One node of a plan.
+ *
+ * @param index its place among all nodes
+ * @param place the host number that the scenario gave it; with fewer hosts than that, {@code host}
+ *     is the remainder
+ * @param secrets the seeds of its validator keys
+ */
+public record Member(
+    int index, String name, Group group, Client client, int place, int host, String region, List<byte[]> secrets) {
+
+  public List<SigningKey> signers() {
+    return secrets.stream().map(SigningKey::fromSeed).toList();
+  }
+
+  public List<Key> keys() {
+    return signers().stream().map(SigningKey::key).toList();
+  }
+}

@@ -1,0 +1,157 @@
+package lab.scenario;
+
+/** Every node of a scenario, where it runs, and which of them each target means. */
+public final class Plan {
+  private static final int BOOT_NODES = 4;
+
+  private final Scenario scenario;
+  private final long seed;
+  private final int hosts;
+  private final List<Member> members = new ArrayList<>();
+  private final Map<Group.Role, Integer> keysDealt = new EnumMap<>(Group.Role.class);
+
+  public Plan(Scenario scenario, long seed, int hosts) {
+    this.scenario = scenario;
+    this.seed = seed;
+    this.hosts = hosts;
+    scenario.groups().forEach(this::place);
+    if (seats() < 1 || seats() > ValidatorSet.MAX_MEMBERS) {
+      throw new OperatorError("the scenario's groups must hold from 1 to 1,000 validator keys");
+    }
+    Set<String> earlier = new HashSet<>();
+    for (Step step : scenario.steps()) {
+      if (!earlier.containsAll(step.after())) {
+        throw step.options().wrong("after", "must name steps that come earlier in the file");
+      }
+      if (!step.target().step().isEmpty() && !earlier.contains(step.target().step())) {
+        throw step.options().wrong("target.step", "must name a step that comes earlier in the file");
+      }
+      targetOf(step, 0);
+      earlier.add(step.name());
+    }
+  }
+
+  public Scenario scenario() {
+    return scenario;
+  }
+
+  public long seed() {
+    return seed;
+  }
+
+  public int hosts() {
+    return hosts;
+  }
+
+  public List<Member> members() {
+    return members;
+  }
+
+  public int seats() {
+    return keysDealt.getOrDefault(Group.Role.VALIDATOR, 0);
+  }
+
+  /** Each purpose has its own draws, so that changing one part of a scenario leaves the others. */
+  public Random random(String purpose) {
+    return new Random(Hash.of(new Writer().u64(seed).raw(purpose.getBytes(UTF_8)).toBytes()).firstU64());
+  }
+
+  public List<Member> targetOf(Step step, int turn) {
+    return pick(step.target(), members, "steps." + step.name() + " turn " + turn);
+  }
+
+  public List<Member> pick(Target target, List<Member> among, String purpose) {
+    List<Member> admitted = new ArrayList<>(among.stream().filter(target::admits).toList());
+    if (!target.step().isEmpty()) {
+      admitted.retainAll(
+          scenario.steps().stream()
+              .filter(step -> step.name().equals(target.step()))
+              .flatMap(step -> targetOf(step, 0).stream())
+              .toList());
+    }
+    int count = target.howManyOf(admitted.size());
+    if (count < 1 || count > admitted.size()) {
+      throw new OperatorError("in the scenario, %s asks for %d nodes, and %d match".formatted(purpose, count, admitted.size()));
+    }
+    Collections.shuffle(admitted, random(purpose));
+    return admitted.stream().limit(count).sorted(comparingInt(Member::index)).toList();
+  }
+
+  public List<Member> endpointsOf(Traffic stream) {
+    if (stream.endpoints() != null) {
+      return pick(stream.endpoints(), members, "streams." + stream.name());
+    }
+    List<Member> kestrels = members.stream().filter(node -> node.client() == Client.KESTREL).toList();
+    return kestrels.isEmpty() ? members : kestrels;
+  }
+
+  /** The next node, which keeps the whole connected, and a few at random. */
+  public List<Member> bootNodesOf(Member node) {
+    List<Member> others = new ArrayList<>(members.stream().filter(other -> other.index() != node.index() && other.group().starts()).toList());
+    Stream<Member> next = others.stream().filter(other -> other.index() > node.index()).findFirst().stream();
+    Collections.shuffle(others, random("boot nodes of " + node.name()));
+    return Stream.concat(next, others.stream()).distinct().limit(BOOT_NODES).toList();
+  }
+
+  /** By default, the hosts of the first node and of the last. */
+  public List<Integer> bodyHosts() {
+    return hostsOr(scenario.recording().bodies(), List.of(members.getFirst().host(), members.getLast().host()));
+  }
+
+  /** By default, the middle host. */
+  public List<Integer> voteHosts() {
+    return hostsOr(scenario.recording().votes(), List.of(hosts / 2));
+  }
+
+  public Genesis genesis(long genesisMillis) {
+    Scenario.State state = scenario.state();
+    Genesis genesis =
+        new Genesis(seed, scenario.chain().startingAt(genesisMillis), seats(), state.users())
+            .fillers(state.fillers())
+            .userStorage(state.owners(), state.items(), state.itemBytes())
+            .elections(scenario.chain().epochBlocks(), seats());
+    members.stream()
+        .filter(node -> node.group().role() == Group.Role.CANDIDATE && node.group().twinOf().isEmpty())
+        .flatMap(node -> node.keys().stream())
+        .forEach(key -> genesis.account(key, Genesis.FUNDS, 0));
+    return genesis;
+  }
+
+  private List<Integer> hostsOr(List<Integer> named, List<Integer> fallback) {
+    return (named.isEmpty() ? fallback : named).stream().map(host -> host % hosts).distinct().toList();
+  }
+
+  /** Deals the nodes round the group's hosts, so that each host gets its share of each client. */
+  private void place(Group group) {
+    List<Integer> places = group.hosts().isEmpty() ? scenario.regions().get(group.region()) : group.hosts();
+    for (int i = 0; i < group.count(); i++) {
+      int index = members.size();
+      int place = places == null || places.isEmpty() ? index % hosts : places.get(index % places.size());
+      Client client = i < group.kestrels() ? Client.KESTREL : Client.ORDO;
+      String region = group.region().isEmpty() ? regionOf(place) : group.region();
+      members.add(new Member(index, group.name() + "-" + i, group, client, place, place % hosts, region, secrets(group, i)));
+    }
+  }
+
+  private String regionOf(int place) {
+    return scenario.regions().entrySet().stream()
+        .filter(region -> region.getValue().contains(place))
+        .map(Map.Entry::getKey)
+        .min(Comparator.naturalOrder())
+        .orElse("");
+  }
+
+  private List<byte[]> secrets(Group group, int number) {
+    if (!group.twinOf().isEmpty()) {
+      String twin = group.twinOf() + "-" + number;
+      return members.stream()
+          .filter(node -> node.name().equals(twin))
+          .findFirst()
+          .orElseThrow(() -> new OperatorError("no earlier group has a " + twin + " to be a twin of"))
+          .secrets();
+    }
+    int end = keysDealt.merge(group.role(), group.keys(), Integer::sum);
+    Accounts family = group.role() == Group.Role.VALIDATOR ? Accounts.validators(seed, end) : new Accounts("candidate", seed, end);
+    return IntStream.range(end - group.keys(), end).mapToObj(family::secret).toList();
+  }
+}

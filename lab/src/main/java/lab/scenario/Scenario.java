@@ -1,0 +1,140 @@
+package lab.scenario;
+
+/**
+ * A scenario file, read. The keys of each step's action are read by that action, after which {@code
+ * root} can refuse whatever nobody asked for.
+ */
+public record Scenario(
+    String name,
+    Periods periods,
+    Chain chain,
+    State state,
+    Map<String, List<Integer>> regions,
+    List<Group> groups,
+    List<Link> links,
+    List<Traffic> streams,
+    List<Reads> reads,
+    List<Step> steps,
+    Recording recording,
+    List<Window> windows,
+    Pass pass,
+    Section root) {
+
+  /**
+   * Times since slot 0. On one machine, load goes on past {@code duration} until {@code settle}
+   * after the last step, but not past {@code limit}.
+   *
+   * @param resumes how often a host can lose power and still have unused senders
+   */
+  public record Periods(long warmup, long duration, long settle, long limit, long drain, int resumes) {
+    static Periods read(Section in) {
+      long duration = in.millis("duration", "60 slots");
+      return new Periods(
+          in.millis("warmup", "5 slots"),
+          duration,
+          in.millis("settle", "10 slots"),
+          in.millis("limit", 3 * duration + " ms"),
+          in.millis("drain", "20 slots + 20 s"),
+          in.count("resumes", 0));
+    }
+  }
+
+  public record Chain(Params params, int epochBlocks) {
+    static Chain read(Section in) {
+      Params preset = Params.preset(0, in.count("slot_millis", DEFAULT_SLOT_MILLIS));
+      int ranks = in.count("ranks", preset.ranks());
+      if (preset.slotMillis() < 60 || ranks < 1 || ranks > 3) {
+        throw in.wrong("slot_millis", "must be at least 60, and ranks from 1 to 3");
+      }
+      Params params =
+          new Params(
+              0,
+              preset.slotMillis(),
+              ranks,
+              in.count("max_transactions", preset.maxTransactions()),
+              in.count("max_body_bytes", preset.maxBodyBytes()),
+              preset.beginFuel(),
+              preset.admitFuel(),
+              (long) in.number("end_fuel", (double) preset.endFuel()),
+              (long) in.number("block_fuel", (double) preset.blockFuel()));
+      return new Chain(params, in.count("epoch_blocks", 0));
+    }
+
+    Params startingAt(long genesisMillis) {
+      return new Params(genesisMillis, params.slotMillis(), params.ranks(), params.maxTransactions(),
+          params.maxBodyBytes(), params.beginFuel(), params.admitFuel(), params.endFuel(), params.blockFuel());
+    }
+  }
+
+  public record State(int users, int fillers, int owners, int items, int itemBytes) {
+    static State read(Section in) {
+      return new State(in.count("users", 2_000), in.count("fillers", 0), in.count("owners", 0),
+          in.count("items", 4), in.count("item_bytes", 128));
+    }
+
+    public long accounts() {
+      return (long) users + fillers;
+    }
+  }
+
+  /** A delay between the nodes of one target and those of another. */
+  public record Link(Target one, Target other, long roundTripMillis, long jitterMillis) {
+    static Link read(String name, Section in) {
+      List<Target> ends = in.sections("between").stream().map(Target::read).toList();
+      if (ends.size() != 2) {
+        throw in.wrong("between", "must list the two targets that " + name + " links");
+      }
+      return new Link(ends.getFirst(), ends.getLast(), in.millis("round_trip", "0 s"), in.millis("jitter", "0 s"));
+    }
+  }
+
+  /**
+   * Which hosts record the bulky things; none named means the plan's default.
+   *
+   * @param shards the nth host of {@code bodies} keeps blocks whose number is n modulo this
+   * @param peers how many nodes each listening peer connects to
+   */
+  public record Recording(List<Integer> bodies, int shards, List<Integer> votes, int peers) {
+    static Recording read(Section in) {
+      return new Recording(in.hosts("bodies"), Math.max(1, in.count("shards", 1)), in.hosts("votes"), in.count("peers", 24));
+    }
+  }
+
+  /** A part of the run that is measured apart. */
+  public record Window(String name, long fromMillis, long untilMillis) {
+    static Window read(String name, Section in) {
+      return new Window(name, in.millis("from", "0 s"), in.millis("until", FOREVER));
+    }
+  }
+
+  static final String FOREVER = "10000000 min";
+  private static final int DEFAULT_SLOT_MILLIS = 6_000;
+
+  public static Scenario of(JsonNode tree) {
+    Section in = new Section("", tree, tree.at("/chain/slot_millis").asLong(DEFAULT_SLOT_MILLIS));
+    Section regions = in.section("regions");
+    return new Scenario(
+        in.text("name", "scenario"),
+        Periods.read(in.section("run")),
+        Chain.read(in.section("chain")),
+        State.read(in.section("state")),
+        regions.names().stream().collect(toMap(name -> name, regions::hosts)),
+        in.each("groups", Group::read),
+        in.each("links", Link::read),
+        in.each("streams", Traffic::read),
+        in.each("reads", Reads::read),
+        in.each("steps", Step::read),
+        Recording.read(in.section("record")),
+        in.each("windows", Window::read),
+        Pass.read(in),
+        in);
+  }
+
+  public long slotMillis() {
+    return chain.params().slotMillis();
+  }
+
+  public Stream<Step> steps(String action) {
+    return steps.stream().filter(step -> step.action().equals(action));
+  }
+}

@@ -1,0 +1,74 @@
+package lab.scenario;
+
+/**
+ * A stream of transactions. Rates are for the whole network, in transactions a second.
+ *
+ * @param endpoints where they are submitted; by default, to the Kestrel nodes if there are any
+ * @param scored whether their wait counts toward latency
+ * @param mustFinalize whether one that is never finalized breaks a promise
+ */
+public record Traffic(
+    String name,
+    double rate,
+    long fromMillis,
+    long untilMillis,
+    Burst burst,
+    @Nullable Target endpoints,
+    boolean scored,
+    boolean mustFinalize,
+    double skew,
+    Map<Op, Integer> ops,
+    int valueBytes,
+    int loops,
+    Noise noise) {
+
+  /** {@code MIX} is the lab's everyday mix, a quarter of which is not transfers. */
+  public enum Op {
+    MIX,
+    PUT,
+    COMPUTE,
+    FAILING
+  }
+
+  /** The last {@code lengthMillis} of every {@code everyMillis} have another rate. */
+  public record Burst(long everyMillis, long lengthMillis, double rate) {}
+
+  /** The share of transactions that come with each kind of trouble. */
+  public record Noise(double invalid, double duplicate, double replayed, double reordered) {}
+
+  static Traffic read(String name, Section in) {
+    Section burst = in.section("burst");
+    Section noise = in.section("noise");
+    Section weights = in.section("ops");
+    Map<Op, Integer> ops = new EnumMap<>(Op.class);
+    for (Op op : Op.values()) {
+      ops.put(op, weights.count(op.name().toLowerCase(Locale.ROOT), op == Op.MIX && !in.has("ops") ? 1 : 0));
+    }
+    if (ops.values().stream().allMatch(weight -> weight == 0)) {
+      throw in.wrong("ops", "must give some weight to mix, put, compute or failing");
+    }
+    return new Traffic(
+        name,
+        in.number("rate", 10),
+        in.millis("from", "0 s"),
+        in.millis("until", Scenario.FOREVER),
+        new Burst(Math.max(1, burst.millis("every", Scenario.FOREVER)), burst.millis("for", "0 s"), burst.number("rate", 0)),
+        in.has("endpoints") ? Target.read(in.section("endpoints")) : null,
+        in.flag("scored", true),
+        in.flag("must_finalize", true),
+        in.number("skew", 0.9),
+        ops,
+        in.count("value_bytes", 1_024),
+        in.count("loops", 10_000),
+        new Noise(noise.number("invalid", 0), noise.number("duplicate", 0), noise.number("replayed", 0), noise.number("reordered", 0)));
+  }
+
+  public double rateAt(long sinceGenesisMillis) {
+    long left = burst.everyMillis() - sinceGenesisMillis % burst.everyMillis();
+    return left <= burst.lengthMillis() ? burst.rate() : rate;
+  }
+
+  public double peakRate() {
+    return Math.max(rate, burst.rate());
+  }
+}
