@@ -3,6 +3,7 @@ package lab;
 import kestrel.node.PlainErrors;
 import lab.bench.BenchCommand;
 import lab.diff.DiffCommand;
+import lab.judge.JudgeCommand;
 import lab.ledger.GenesisCommand;
 import lab.scripts.ScriptsCommand;
 import lab.sim.SimCommand;
@@ -24,6 +25,8 @@ import picocli.CommandLine.ScopeType;
       DiffCommand.class,
       GenesisCommand.class,
       HelpCommand.class,
+      JudgeCommand.class,
+      RunCommand.class,
       UpCommand.class,
       ScriptsCommand.class,
       SimCommand.class,

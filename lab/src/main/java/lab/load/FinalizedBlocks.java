@@ -32,8 +32,9 @@ public final class FinalizedBlocks {
         found.add(fetch(node, next));
       }
     } catch (CompletionException downOrCatchingUp) {
-      turn++;
+      // The next node is asked, as it is when this one has nothing new: it may be cut off.
     }
+    turn += found.isEmpty() ? 1 : 0;
     return found;
   }
 

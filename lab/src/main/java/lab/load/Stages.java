@@ -39,16 +39,20 @@ public final class Stages {
 
   /** Covers the tickets whose block both its author and the notifying node have reported on. */
   public Map<String, Spread> split(Collection<Ticket> tickets) {
+    return splitWaits(tickets.stream().map(Ticket::waited).toList());
+  }
+
+  public Map<String, Spread> splitWaits(Collection<Wait> waits) {
     List<long[]> timelines = new ArrayList<>();
-    for (Ticket ticket : tickets) {
-      Ticket.Notice notice = ticket.notice();
+    for (Wait wait : waits) {
+      Ticket.Notice notice = wait.notice();
       JsonNode author = notice == null ? null : atAuthor.get(notice.block());
       JsonNode node =
           notice == null ? null : atNode.get(new Sighting(notice.block(), notice.node()));
       if (notice != null && author != null && node != null) {
         timelines.add(
             new long[] {
-              ticket.intendedMillis(),
+              wait.intendedMillis(),
               author.get("buildStarted").asLong(),
               author.get("built").asLong(),
               node.get("received").asLong(),

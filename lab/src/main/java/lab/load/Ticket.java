@@ -12,6 +12,7 @@ public final class Ticket {
   private final Transaction transaction;
   private final long intendedMillis;
   private volatile @Nullable Notice notice;
+  private volatile @Nullable Notice found;
 
   Ticket(Transaction transaction, long intendedMillis) {
     this.transaction = transaction;
@@ -31,8 +32,20 @@ public final class Ticket {
   }
 
   public double waitSeconds() {
-    Notice heard = notice;
-    return heard == null ? Double.POSITIVE_INFINITY : (heard.atMillis() - intendedMillis) / 1e3;
+    return waited().seconds();
+  }
+
+  /** Where it was seen in the finalized chain, whatever its watch has said. */
+  @Nullable Notice found() {
+    return found;
+  }
+
+  void foundIn(Notice block) {
+    found = block;
+  }
+
+  public Wait waited() {
+    return new Wait(intendedMillis, notice);
   }
 
   synchronized void settle(Notice heard) {

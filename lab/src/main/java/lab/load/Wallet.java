@@ -57,13 +57,16 @@ public final class Wallet implements AutoCloseable {
   }
 
   /**
-   * For a transaction found in a finalized block. This settles it only if its watch was lost, since
-   * a node refuses to watch again what it finalized long ago.
+   * For a transaction found in a finalized block. This settles it only once its watch is lost,
+   * since a node refuses to watch again what it finalized long ago.
    */
   public void found(Hash transaction, Ticket.Notice notice) {
-    Ticket ticket = unwatched.get(transaction);
+    Ticket ticket = open.get(transaction);
     if (ticket != null) {
-      settle(ticket, notice);
+      ticket.foundIn(notice);
+      if (unwatched.containsKey(transaction)) {
+        settle(ticket, notice);
+      }
     }
   }
 
@@ -126,6 +129,9 @@ public final class Wallet implements AutoCloseable {
 
     private void retry() {
       unwatched.put(ticket.transaction().hash(), ticket);
+      if (ticket.found() instanceof Ticket.Notice found) {
+        settle(ticket, new Ticket.Notice(found.node(), found.block(), System.currentTimeMillis()));
+      }
       Attempt next = new Attempt(ticket, route + 1, Math.min(2 * retryMillis, LAST_RETRY_MILLIS));
       CompletableFuture.delayedExecutor(retryMillis, MILLISECONDS).execute(next::start);
     }

@@ -18,6 +18,12 @@ import java.util.concurrent.Executors;
 
 /** One run of a node's program. None outlives the lab, however the lab ends. */
 public final class NodeProcess {
+  /** The environment of nodes that share a machine, so that none sizes itself to all of it. */
+  public static final Map<String, String> SHARING =
+      Map.of(
+          "KESTREL_OPTS",
+          System.getenv().getOrDefault("KESTREL_OPTS", "-Xmx1g -XX:ActiveProcessorCount=4"));
+
   private static final int STOP_SECONDS = 10;
   private static final Path SETPRIV = Path.of("/usr/bin/setpriv");
   private static final Set<NodeProcess> RUNNING = ConcurrentHashMap.newKeySet();
@@ -88,6 +94,12 @@ public final class NodeProcess {
   /** Completes with the exit code. */
   public CompletableFuture<Integer> exit() {
     return process.onExit().thenApply(Process::exitValue);
+  }
+
+  /** Sends a signal such as {@code STOP}, and says whether the process was there to take it. */
+  public boolean signal(String name) {
+    Process sender = launch(new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid()));
+    return sender.onExit().join().exitValue() == 0;
   }
 
   /** SIGKILL, and waits until the process is gone. */

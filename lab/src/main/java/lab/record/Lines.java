@@ -1,5 +1,22 @@
 package lab.record;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import kestrel.codec.Header;
+import kestrel.codec.Reader;
+import lab.conform.Json;
+import tools.jackson.databind.JsonNode;
+
 /** Reads records back. */
 public final class Lines {
   public static final String SUFFIX = ".jsonl.gz";

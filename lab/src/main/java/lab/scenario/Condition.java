@@ -1,5 +1,7 @@
 package lab.scenario;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A state of the chain, as a host's own nodes report it. Every part must hold.
  *
@@ -15,6 +17,7 @@ public record Condition(int head, int finalized, int lag, int advanced) {
       return null;
     }
     Section in = step.section(name);
-    return new Condition(in.count("head", 0), in.count("finalized", 0), in.count("lag", 0), in.count("advanced", 0));
+    return new Condition(
+        in.count("head", 0), in.count("finalized", 0), in.count("lag", 0), in.count("advanced", 0));
   }
 }

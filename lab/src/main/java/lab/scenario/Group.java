@@ -1,5 +1,9 @@
 package lab.scenario;
 
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
 /**
  * Like nodes, named {@code NAME-0} and up. The first {@code kestrels} of them run Kestrel.
  *
@@ -36,7 +40,8 @@ public record Group(
           case "ordo" -> 0;
           default -> (int) Math.round(count * mixedShare);
         };
-    Role role = Role.valueOf(in.choice("role", "validator", "candidate", "full").toUpperCase(Locale.ROOT));
+    Role role =
+        Role.valueOf(in.choice("role", "validator", "candidate", "full").toUpperCase(Locale.ROOT));
     return new Group(
         name,
         count,

@@ -1,5 +1,10 @@
 package lab.scenario;
 
+import java.util.List;
+import kestrel.crypto.Key;
+import kestrel.crypto.SigningKey;
+import lab.network.Client;
+
 /**
  * One node of a plan.
  *
@@ -9,7 +14,14 @@ package lab.scenario;
  * @param secrets the seeds of its validator keys
  */
 public record Member(
-    int index, String name, Group group, Client client, int place, int host, String region, List<byte[]> secrets) {
+    int index,
+    String name,
+    Group group,
+    Client client,
+    int place,
+    int host,
+    String region,
+    List<byte[]> secrets) {
 
   public List<SigningKey> signers() {
     return secrets.stream().map(SigningKey::fromSeed).toList();

@@ -1,5 +1,9 @@
 package lab.scenario;
 
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
 /**
  * What a run must show. The deadlines and the least evidence are for the history checker, and are
  * named as its manifest names them.

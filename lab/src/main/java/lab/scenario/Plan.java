@@ -1,5 +1,27 @@
 package lab.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparingInt;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import kestrel.codec.ValidatorSet;
+import kestrel.codec.Writer;
+import kestrel.crypto.Hash;
+import kestrel.node.OperatorError;
+import lab.ledger.Accounts;
+import lab.ledger.Genesis;
+import lab.network.Client;
+
 /** Every node of a scenario, where it runs, and which of them each target means. */
 public final class Plan {
   private static final int BOOT_NODES = 4;
@@ -24,7 +46,8 @@ public final class Plan {
         throw step.options().wrong("after", "must name steps that come earlier in the file");
       }
       if (!step.target().step().isEmpty() && !earlier.contains(step.target().step())) {
-        throw step.options().wrong("target.step", "must name a step that comes earlier in the file");
+        throw step.options()
+            .wrong("target.step", "must name a step that comes earlier in the file");
       }
       targetOf(step, 0);
       earlier.add(step.name());
@@ -53,7 +76,8 @@ public final class Plan {
 
   /** Each purpose has its own draws, so that changing one part of a scenario leaves the others. */
   public Random random(String purpose) {
-    return new Random(Hash.of(new Writer().u64(seed).raw(purpose.getBytes(UTF_8)).toBytes()).firstU64());
+    return new Random(
+        Hash.of(new Writer().u64(seed).raw(purpose.getBytes(UTF_8)).toBytes()).firstU64());
   }
 
   public List<Member> targetOf(Step step, int turn) {
@@ -71,7 +95,9 @@ public final class Plan {
     }
     int count = target.howManyOf(admitted.size());
     if (count < 1 || count > admitted.size()) {
-      throw new OperatorError("in the scenario, %s asks for %d nodes, and %d match".formatted(purpose, count, admitted.size()));
+      throw new OperatorError(
+          "in the scenario, %s asks for %d nodes, and %d match"
+              .formatted(purpose, count, admitted.size()));
     }
     Collections.shuffle(admitted, random(purpose));
     return admitted.stream().limit(count).sorted(comparingInt(Member::index)).toList();
@@ -81,21 +107,29 @@ public final class Plan {
     if (stream.endpoints() != null) {
       return pick(stream.endpoints(), members, "streams." + stream.name());
     }
-    List<Member> kestrels = members.stream().filter(node -> node.client() == Client.KESTREL).toList();
+    List<Member> kestrels =
+        members.stream().filter(node -> node.client() == Client.KESTREL).toList();
     return kestrels.isEmpty() ? members : kestrels;
   }
 
   /** The next node, which keeps the whole connected, and a few at random. */
   public List<Member> bootNodesOf(Member node) {
-    List<Member> others = new ArrayList<>(members.stream().filter(other -> other.index() != node.index() && other.group().starts()).toList());
-    Stream<Member> next = others.stream().filter(other -> other.index() > node.index()).findFirst().stream();
+    List<Member> others =
+        new ArrayList<>(
+            members.stream()
+                .filter(other -> other.index() != node.index() && other.group().starts())
+                .toList());
+    Stream<Member> next =
+        others.stream().filter(other -> other.index() > node.index()).findFirst().stream();
     Collections.shuffle(others, random("boot nodes of " + node.name()));
     return Stream.concat(next, others.stream()).distinct().limit(BOOT_NODES).toList();
   }
 
   /** By default, the hosts of the first node and of the last. */
   public List<Integer> bodyHosts() {
-    return hostsOr(scenario.recording().bodies(), List.of(members.getFirst().host(), members.getLast().host()));
+    return hostsOr(
+        scenario.recording().bodies(),
+        List.of(members.getFirst().host(), members.getLast().host()));
   }
 
   /** By default, the middle host. */
@@ -111,25 +145,38 @@ public final class Plan {
             .userStorage(state.owners(), state.items(), state.itemBytes())
             .elections(scenario.chain().epochBlocks(), seats());
     members.stream()
-        .filter(node -> node.group().role() == Group.Role.CANDIDATE && node.group().twinOf().isEmpty())
+        .filter(
+            node -> node.group().role() == Group.Role.CANDIDATE && node.group().twinOf().isEmpty())
         .flatMap(node -> node.keys().stream())
         .forEach(key -> genesis.account(key, Genesis.FUNDS, 0));
     return genesis;
   }
 
   private List<Integer> hostsOr(List<Integer> named, List<Integer> fallback) {
-    return (named.isEmpty() ? fallback : named).stream().map(host -> host % hosts).distinct().toList();
+    return (named.isEmpty() ? fallback : named)
+        .stream().map(host -> host % hosts).distinct().toList();
   }
 
   /** Deals the nodes round the group's hosts, so that each host gets its share of each client. */
   private void place(Group group) {
-    List<Integer> places = group.hosts().isEmpty() ? scenario.regions().get(group.region()) : group.hosts();
+    List<Integer> places =
+        group.hosts().isEmpty() ? scenario.regions().get(group.region()) : group.hosts();
     for (int i = 0; i < group.count(); i++) {
       int index = members.size();
-      int place = places == null || places.isEmpty() ? index % hosts : places.get(index % places.size());
+      int place =
+          places == null || places.isEmpty() ? index % hosts : places.get(index % places.size());
       Client client = i < group.kestrels() ? Client.KESTREL : Client.ORDO;
       String region = group.region().isEmpty() ? regionOf(place) : group.region();
-      members.add(new Member(index, group.name() + "-" + i, group, client, place, place % hosts, region, secrets(group, i)));
+      members.add(
+          new Member(
+              index,
+              group.name() + "-" + i,
+              group,
+              client,
+              place,
+              place % hosts,
+              region,
+              secrets(group, i)));
     }
   }
 
@@ -147,11 +194,15 @@ public final class Plan {
       return members.stream()
           .filter(node -> node.name().equals(twin))
           .findFirst()
-          .orElseThrow(() -> new OperatorError("no earlier group has a " + twin + " to be a twin of"))
+          .orElseThrow(
+              () -> new OperatorError("no earlier group has a " + twin + " to be a twin of"))
           .secrets();
     }
     int end = keysDealt.merge(group.role(), group.keys(), Integer::sum);
-    Accounts family = group.role() == Group.Role.VALIDATOR ? Accounts.validators(seed, end) : new Accounts("candidate", seed, end);
+    Accounts family =
+        group.role() == Group.Role.VALIDATOR
+            ? Accounts.validators(seed, end)
+            : new Accounts("candidate", seed, end);
     return IntStream.range(end - group.keys(), end).mapToObj(family::secret).toList();
   }
 }

@@ -8,6 +8,11 @@ package lab.scenario;
  */
 public record Reads(String name, double rate, Target endpoints, double best, double absent) {
   static Reads read(String name, Section in) {
-    return new Reads(name, in.number("rate", 10), Target.read(in.section("endpoints")), in.number("best", 0.4), in.number("absent", 0.1));
+    return new Reads(
+        name,
+        in.number("rate", 10),
+        Target.read(in.section("endpoints")),
+        in.number("best", 0.4),
+        in.number("absent", 0.1));
   }
 }

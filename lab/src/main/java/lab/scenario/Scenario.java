@@ -1,5 +1,13 @@
 package lab.scenario;
 
+import static java.util.stream.Collectors.toMap;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import kestrel.codec.Params;
+import tools.jackson.databind.JsonNode;
+
 /**
  * A scenario file, read. The keys of each step's action are read by that action, after which {@code
  * root} can refuse whatever nobody asked for.
@@ -26,7 +34,8 @@ public record Scenario(
    *
    * @param resumes how often a host can lose power and still have unused senders
    */
-  public record Periods(long warmup, long duration, long settle, long limit, long drain, int resumes) {
+  public record Periods(
+      long warmup, long duration, long settle, long limit, long drain, int resumes) {
     static Periods read(Section in) {
       long duration = in.millis("duration", "60 slots");
       return new Periods(
@@ -61,15 +70,27 @@ public record Scenario(
     }
 
     Params startingAt(long genesisMillis) {
-      return new Params(genesisMillis, params.slotMillis(), params.ranks(), params.maxTransactions(),
-          params.maxBodyBytes(), params.beginFuel(), params.admitFuel(), params.endFuel(), params.blockFuel());
+      return new Params(
+          genesisMillis,
+          params.slotMillis(),
+          params.ranks(),
+          params.maxTransactions(),
+          params.maxBodyBytes(),
+          params.beginFuel(),
+          params.admitFuel(),
+          params.endFuel(),
+          params.blockFuel());
     }
   }
 
   public record State(int users, int fillers, int owners, int items, int itemBytes) {
     static State read(Section in) {
-      return new State(in.count("users", 2_000), in.count("fillers", 0), in.count("owners", 0),
-          in.count("items", 4), in.count("item_bytes", 128));
+      return new State(
+          in.count("users", 2_000),
+          in.count("fillers", 0),
+          in.count("owners", 0),
+          in.count("items", 4),
+          in.count("item_bytes", 128));
     }
 
     public long accounts() {
@@ -84,7 +105,11 @@ public record Scenario(
       if (ends.size() != 2) {
         throw in.wrong("between", "must list the two targets that " + name + " links");
       }
-      return new Link(ends.getFirst(), ends.getLast(), in.millis("round_trip", "0 s"), in.millis("jitter", "0 s"));
+      return new Link(
+          ends.getFirst(),
+          ends.getLast(),
+          in.millis("round_trip", "0 s"),
+          in.millis("jitter", "0 s"));
     }
   }
 
@@ -96,7 +121,11 @@ public record Scenario(
    */
   public record Recording(List<Integer> bodies, int shards, List<Integer> votes, int peers) {
     static Recording read(Section in) {
-      return new Recording(in.hosts("bodies"), Math.max(1, in.count("shards", 1)), in.hosts("votes"), in.count("peers", 24));
+      return new Recording(
+          in.hosts("bodies"),
+          Math.max(1, in.count("shards", 1)),
+          in.hosts("votes"),
+          in.count("peers", 24));
     }
   }
 

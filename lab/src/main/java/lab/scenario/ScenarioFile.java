@@ -1,5 +1,16 @@
 package lab.scenario;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import kestrel.node.OperatorError;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BooleanNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.toml.TomlMapper;
+
 /** Reads a scenario's TOML, on top of the file that it names as its base, under any overrides. */
 public final class ScenarioFile {
   private static final int MAX_BASES = 8;

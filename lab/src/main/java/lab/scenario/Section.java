@@ -1,5 +1,21 @@
 package lab.scenario;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import kestrel.node.OperatorError;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
 /** One table of a scenario. It remembers what was asked for, so that it can refuse the rest. */
 public final class Section {
   private static final Pattern TERM = Pattern.compile("([0-9]+(?:\\.[0-9]+)?) *(ms|s|min|slots?)");
@@ -33,8 +49,12 @@ public final class Section {
   }
 
   public List<Section> sections(String name) {
-    Predicate<JsonNode> tables = list -> list.isArray() && list.valueStream().allMatch(JsonNode::isObject);
-    return get(name, tables, "a list of tables").valueStream().map(item -> child(name, item)).toList();
+    Predicate<JsonNode> tables =
+        list -> list.isArray() && list.valueStream().allMatch(JsonNode::isObject);
+    return get(name, tables, "a list of tables")
+        .valueStream()
+        .map(item -> child(name, item))
+        .toList();
   }
 
   public List<String> names() {
@@ -65,11 +85,13 @@ public final class Section {
   }
 
   public int count(String name, int fallback) {
-    return get(name, value -> value.isInt() && value.intValue() >= 0, "a whole number").intValue(fallback);
+    return get(name, value -> value.isInt() && value.intValue() >= 0, "a whole number")
+        .intValue(fallback);
   }
 
   public double number(String name, double fallback) {
-    return get(name, value -> value.isNumber() && value.asDouble() >= 0, "a number").asDouble(fallback);
+    return get(name, value -> value.isNumber() && value.asDouble() >= 0, "a number")
+        .asDouble(fallback);
   }
 
   /** A time such as {@code "8 slots + 5 s"}. */

@@ -1,5 +1,8 @@
 package lab.scenario;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Something done to some nodes, in one or more turns. The first turn comes {@code at} after the
  * steps in {@code after} have ended, or after slot 0; each waits for {@code when}. A turn that

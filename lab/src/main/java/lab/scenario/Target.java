@@ -1,5 +1,7 @@
 package lab.scenario;
 
+import java.util.List;
+
 /**
  * Some nodes: those that pass every filter given, or a random {@code count} or {@code share} of
  * them. An empty table is every node.

@@ -1,5 +1,10 @@
 package lab.scenario;
 
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A stream of transactions. Rates are for the whole network, in transactions a second.
  *
@@ -42,7 +47,10 @@ public record Traffic(
     Section weights = in.section("ops");
     Map<Op, Integer> ops = new EnumMap<>(Op.class);
     for (Op op : Op.values()) {
-      ops.put(op, weights.count(op.name().toLowerCase(Locale.ROOT), op == Op.MIX && !in.has("ops") ? 1 : 0));
+      ops.put(
+          op,
+          weights.count(
+              op.name().toLowerCase(Locale.ROOT), op == Op.MIX && !in.has("ops") ? 1 : 0));
     }
     if (ops.values().stream().allMatch(weight -> weight == 0)) {
       throw in.wrong("ops", "must give some weight to mix, put, compute or failing");
@@ -52,7 +60,10 @@ public record Traffic(
         in.number("rate", 10),
         in.millis("from", "0 s"),
         in.millis("until", Scenario.FOREVER),
-        new Burst(Math.max(1, burst.millis("every", Scenario.FOREVER)), burst.millis("for", "0 s"), burst.number("rate", 0)),
+        new Burst(
+            Math.max(1, burst.millis("every", Scenario.FOREVER)),
+            burst.millis("for", "0 s"),
+            burst.number("rate", 0)),
         in.has("endpoints") ? Target.read(in.section("endpoints")) : null,
         in.flag("scored", true),
         in.flag("must_finalize", true),
@@ -60,7 +71,11 @@ public record Traffic(
         ops,
         in.count("value_bytes", 1_024),
         in.count("loops", 10_000),
-        new Noise(noise.number("invalid", 0), noise.number("duplicate", 0), noise.number("replayed", 0), noise.number("reordered", 0)));
+        new Noise(
+            noise.number("invalid", 0),
+            noise.number("duplicate", 0),
+            noise.number("replayed", 0),
+            noise.number("reordered", 0)));
   }
 
   public double rateAt(long sinceGenesisMillis) {

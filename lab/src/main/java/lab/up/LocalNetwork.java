@@ -23,12 +23,6 @@ final class LocalNetwork implements AutoCloseable {
     }
   }
 
-  /** Several nodes share this machine, so none may size itself to all of it. */
-  private static final Map<String, String> ENVIRONMENT =
-      Map.of(
-          "KESTREL_OPTS",
-          System.getenv().getOrDefault("KESTREL_OPTS", "-Xmx1g -XX:ActiveProcessorCount=4"));
-
   private static final long POLL_MILLIS = 200;
 
   private final List<Member> members = new ArrayList<>();
@@ -38,7 +32,7 @@ final class LocalNetwork implements AutoCloseable {
       Path home = folder.resolve(plan.name());
       deleteEarlierNode(home);
       plan.writeTo(home, genesis);
-      NodeProcess process = NodeProcess.start(plan.client(), home, ENVIRONMENT, "run");
+      NodeProcess process = NodeProcess.start(plan.client(), home, NodeProcess.SHARING, "run");
       members.add(new Member(plan, process, Endpoint.of(plan)));
     }
   }

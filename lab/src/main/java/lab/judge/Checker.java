@@ -1,0 +1,56 @@
+package lab.judge;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import kestrel.crypto.Key;
+import lab.conform.Json;
+import lab.scenario.Member;
+import lab.scenario.Pass;
+import lab.scenario.Plan;
+import tools.jackson.databind.JsonNode;
+
+/** The history checker, which is a program of its own. */
+final class Checker {
+  /** What separate machines' clocks are assumed to keep to, as the spec assumes of nodes'. */
+  private static final int CLOCK_ERROR_MILLIS = 500;
+
+  private Checker() {}
+
+  /** Its report on a merged record, or a missing node if it made none. */
+  static JsonNode check(Plan plan, Path record) throws IOException, InterruptedException {
+    Json.write(record.resolve("manifest.json"), manifest(plan));
+    Path report = record.resolveSibling("checks.json");
+    Files.deleteIfExists(report);
+    Path program = Path.of(System.getProperty("repository.root"), "bin", "check-history");
+    if (Files.isExecutable(program)) {
+      new ProcessBuilder(program.toString(), record.toString(), "--report", report.toString())
+          .inheritIO()
+          .start()
+          .waitFor();
+    }
+    return Files.exists(report)
+        ? Json.parse(Files.readString(report))
+        : Json.object().path("missing");
+  }
+
+  private static Map<String, Object> manifest(Plan plan) {
+    Pass pass = plan.scenario().pass();
+    return Map.of(
+        "format", "tessera-record-1",
+        "nodes", plan.members().stream().map(Checker::describe).toList(),
+        "deadlines", pass.deadlines(),
+        "clock_error_millis", plan.hosts() > 1 ? CLOCK_ERROR_MILLIS : 0,
+        "require", pass.evidence());
+  }
+
+  private static Map<String, Object> describe(Member node) {
+    return Map.of(
+        "name", node.name(),
+        "client", node.client().toString(),
+        "keys", node.keys().stream().map(Key::toString).toList(),
+        "byzantine", node.group().byzantine(),
+        "auto_resume", node.group().settings().getOrDefault("validator.auto_resume", true));
+  }
+}

@@ -1,0 +1,145 @@
+package lab.judge;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import kestrel.codec.Header;
+import kestrel.codec.Params;
+import kestrel.codec.Position;
+import kestrel.codec.Schedule;
+import kestrel.codec.ValidatorSet;
+import kestrel.codec.VoteKind;
+import kestrel.crypto.Key;
+import lab.conform.Json;
+import lab.network.Client;
+import lab.scenario.Member;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * How often each client's settled validators did their duty on time. A slot's first author is on
+ * time if its block was seen before the second's window opened. A vote is on time if it was heard
+ * within 4T of its round's first prevote, which is when the others stop waiting for it (F9).
+ */
+final class Duties {
+  private record Turn(long slot, int rank) {}
+
+  private record Cast(Key voter, VoteKind kind) {}
+
+  private final History history;
+  private final Availability availability;
+  private final Period period;
+  private final Map<Client, ObjectNode> counts = new EnumMap<>(Client.class);
+
+  Duties(History history, Availability availability, Period period) {
+    this.history = history;
+    this.availability = availability;
+    this.period = period;
+    countBlocks();
+    countVotes();
+  }
+
+  ObjectNode of(Client client) {
+    ObjectNode json = countsOf(client);
+    for (String duty : List.of("blocks", "votes")) {
+      if (json.has(duty + "_due")) {
+        json.put(
+            duty + "_on_time",
+            1 - json.get(duty + "_late").asDouble() / json.get(duty + "_due").asDouble());
+      }
+    }
+    return json;
+  }
+
+  private void countBlocks() {
+    Params params = history.params();
+    Map<Turn, Long> seen = new HashMap<>();
+    history
+        .headers()
+        .forEach((hash, header) ->
+            seen.merge(new Turn(header.slot(), header.rank()), history.firstSeen(hash), Math::min));
+    ValidatorSet set = requireNonNull(history.genesis().announcement());
+    long slot = 1;
+    for (Header block : history.finalizedChain()) {
+      for (; slot <= block.slot(); slot++) {
+        List<Key> authors = Schedule.authors(history.genesis(), set, slot);
+        long deadline = params.windowMillis(slot, 1);
+        judge(
+            "blocks",
+            authors.getFirst(),
+            params.slotStartMillis(slot),
+            seen.getOrDefault(new Turn(slot, 0), Long.MAX_VALUE) < deadline);
+      }
+      if (block.rank() < set.size()
+          && availability.owner(
+                  Schedule.authors(history.genesis(), set, block.slot()).get(block.rank()))
+              instanceof Member author) {
+        add(author.client(), "blocks_finalized", 1);
+      }
+      set = block.announcement() instanceof ValidatorSet next ? next : set;
+    }
+  }
+
+  private void countVotes() {
+    List<ValidatorSet> sets =
+        Stream.concat(Stream.of(history.genesis()), history.finalizedChain().stream())
+            .map(Header::announcement)
+            .filter(Objects::nonNull)
+            .toList();
+    long firstSet = Position.first(history.genesis().hash()).setId();
+    Map<Position, List<History.Heard>> rounds =
+        history.votes().stream().collect(groupingBy(vote -> vote.ballot().position()));
+    rounds.forEach((position, votes) -> {
+      // A round that nobody left, such as the last of a set, asked for no more votes than it got.
+      if (rounds.containsKey(new Position(position.setId(), position.round() + 1))
+          && position.setId() - firstSet < sets.size()) {
+        countRound(sets.get((int) (position.setId() - firstSet)), votes);
+      }
+    });
+  }
+
+  private void countRound(ValidatorSet set, List<History.Heard> votes) {
+    Map<Cast, Long> heard = new HashMap<>();
+    votes.forEach(vote ->
+        heard.merge(new Cast(vote.voter(), vote.ballot().kind()), vote.atMillis(), Math::min));
+    long first =
+        votes.stream()
+            .filter(vote -> vote.ballot().kind() != VoteKind.PROPOSAL)
+            .mapToLong(History.Heard::atMillis)
+            .min()
+            .orElse(0);
+    long deadline = first + 4 * history.params().gossipMillis();
+    for (Key member : set.members()) {
+      for (VoteKind kind : List.of(VoteKind.PREVOTE, VoteKind.PRECOMMIT)) {
+        judge(
+            "votes",
+            member,
+            first,
+            heard.getOrDefault(new Cast(member, kind), Long.MAX_VALUE) <= deadline);
+      }
+    }
+  }
+
+  private void judge(String duty, Key key, long dueMillis, boolean onTime) {
+    if (period.holds(dueMillis)
+        && availability.owner(key) instanceof Member node
+        && !node.group().byzantine()
+        && availability.isSettled(node, dueMillis, dueMillis + history.params().slotMillis())) {
+      add(node.client(), duty + "_due", 1);
+      add(node.client(), duty + "_late", onTime ? 0 : 1);
+    }
+  }
+
+  private void add(Client client, String name, int more) {
+    countsOf(client).put(name, countsOf(client).path(name).asLong(0) + more);
+  }
+
+  private ObjectNode countsOf(Client client) {
+    return counts.computeIfAbsent(client, _ -> Json.object());
+  }
+}

@@ -1,0 +1,176 @@
+package lab.judge;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.toSet;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import kestrel.codec.Header;
+import kestrel.crypto.Hash;
+import lab.conform.Json;
+import lab.network.Client;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Counts of what happened, by which a scenario shows that it tested what it meant to. */
+final class Happenings {
+  private Happenings() {}
+
+  static ObjectNode chain(History history) {
+    List<Header> chain = history.finalizedChain();
+    Set<Hash> finalized = chain.stream().map(Header::hash).collect(toSet());
+    List<Header> upgrades = upgrades(history);
+    return Json.object()
+        .put("finalized_blocks", chain.size())
+        .put(
+            "orphaned_blocks",
+            history.headers().values().stream()
+                .filter(block -> isOrphan(block, chain, finalized))
+                .count())
+        .put("set_changes", chain.stream().filter(block -> block.announcement() != null).count())
+        .put(
+            "upgrades", upgrades.stream().filter(block -> finalized.contains(block.hash())).count())
+        .put(
+            "orphaned_upgrades",
+            upgrades.stream().filter(block -> isOrphan(block, chain, finalized)).count())
+        .put(
+            "least_down_at_upgrade",
+            upgrades.stream()
+                .filter(block -> finalized.contains(block.hash()))
+                .mapToLong(block -> notFollowing(history, history.firstSeen(block.hash())))
+                .min()
+                .orElse(0))
+        .put(
+            "longest_stall_blocks",
+            lag(history).values().stream().mapToLong(lag -> lag).max().orElse(0));
+  }
+
+  static ObjectNode transactions(History history) {
+    Map<String, Long> counts =
+        new TreeMap<>(
+            Map.of("finalized", 0L, "lost", 0L, "invalid_refused", 0L, "invalid_accepted", 0L));
+    for (JsonNode line : history.lines("transaction")) {
+      String kind = line.path("expect").asString("").equals("never") ? "invalid_" : "";
+      counts.merge(kind + line.get("outcome").asString(), 1L, Long::sum);
+    }
+    ObjectNode json = Json.object();
+    counts.forEach(json::put);
+    return json;
+  }
+
+  /** What the nodes of one client went through. */
+  static ObjectNode of(History history, Client client) {
+    ObjectNode json = Json.object().put("deepest_reorg_blocks", deepestReorg(history, client));
+    for (String cause : List.of("kill", "power", "expected")) {
+      json.put(
+          "exits_" + cause,
+          lines(history, "exit", client)
+              .filter(line -> line.get("cause").asString().equals(cause))
+              .count());
+    }
+    return json.put(
+            "alarmed",
+            nodesSaying(history, client, status -> status.path("alarm").asBoolean(false)))
+        .put("diverged", nodesSaying(history, client, status -> status.hasNonNull("divergence")));
+  }
+
+  /** The blocks whose state has another version of the program than their parent's. */
+  static List<Header> upgrades(History history) {
+    Map<Hash, Integer> versions = new HashMap<>();
+    history
+        .lines("version")
+        .forEach(line -> versions.put(History.hash(line, "at"), line.get("spec_version").asInt()));
+    return history.headers().values().stream()
+        .filter(block ->
+            versions.get(block.hash()) instanceof Integer own
+                && versions.get(block.parentHash()) instanceof Integer parents
+                && !own.equals(parents))
+        .toList();
+  }
+
+  /** The highest head less the highest finalized block, from each time on. */
+  static NavigableMap<Long, Long> lag(History history) {
+    NavigableMap<Long, Long> lag = new TreeMap<>();
+    Map<String, Long> highest = new HashMap<>(Map.of("head", 0L, "finalized", 0L));
+    Stream.concat(history.lines("head").stream(), history.lines("finalized").stream())
+        .sorted(comparingLong(History::time))
+        .forEach(line -> {
+          String type = line.get("type").asString();
+          if (line.get("number").asLong() > highest.getOrDefault(type, 0L)) {
+            highest.put(type, line.get("number").asLong());
+            lag.put(
+                History.time(line),
+                Math.max(
+                    0, highest.getOrDefault("head", 0L) - highest.getOrDefault("finalized", 0L)));
+          }
+        });
+    return lag;
+  }
+
+  private static boolean isOrphan(Header block, List<Header> chain, Set<Hash> finalized) {
+    return block.number() > 0
+        && block.number() <= chain.size()
+        && !finalized.contains(block.hash());
+  }
+
+  /** How many nodes had exited, and had not reported a head since. */
+  private static long notFollowing(History history, long millis) {
+    Set<String> away = new HashSet<>();
+    Stream.concat(history.lines("head").stream(), history.lines("exit").stream())
+        .filter(line -> History.time(line) < millis)
+        .sorted(comparingLong(History::time))
+        .forEach(line -> {
+          if (line.has("cause")) {
+            away.add(line.get("node").asString());
+          } else {
+            away.remove(line.get("node").asString());
+          }
+        });
+    return away.size();
+  }
+
+  private static long deepestReorg(History history, Client client) {
+    Map<String, Header> heads = new HashMap<>();
+    long deepest = 0;
+    for (JsonNode line : lines(history, "head", client).toList()) {
+      if (history.headers().get(History.hash(line, "hash")) instanceof Header head
+          && heads.put(line.get("node").asString(), head) instanceof Header before
+          && head.number() >= before.number()) {
+        deepest = Math.max(deepest, blocksUndone(history, before, head));
+      }
+    }
+    return deepest;
+  }
+
+  private static long blocksUndone(History history, Header from, Header to) {
+    Header old = from;
+    Header next = to;
+    while (old != null && next != null && !old.equals(next)) {
+      if (next.number() > old.number()) {
+        next = history.headers().get(next.parentHash());
+      } else {
+        old = history.headers().get(old.parentHash());
+      }
+    }
+    return old == null || next == null ? 0 : from.number() - old.number();
+  }
+
+  private static long nodesSaying(History history, Client client, Predicate<JsonNode> what) {
+    return lines(history, "status", client)
+        .filter(line -> what.test(line.get("status")))
+        .map(line -> line.get("node"))
+        .distinct()
+        .count();
+  }
+
+  private static Stream<JsonNode> lines(History history, String type, Client client) {
+    return history.lines(type).stream().filter(line -> history.node(line).client() == client);
+  }
+}

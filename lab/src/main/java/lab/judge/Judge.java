@@ -1,0 +1,220 @@
+package lab.judge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import kestrel.node.OperatorError;
+import lab.conform.Json;
+import lab.network.Client;
+import lab.Folders;
+import lab.record.Lines;
+import lab.record.RunInfo;
+import lab.run.Activities;
+import lab.scenario.Pass;
+import lab.scenario.Plan;
+import lab.scenario.Scenario;
+import lab.scenario.Step;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Merges records into a folder, and leaves the reports beside them. */
+public final class Judge {
+  private static final int MAX_DEPTH = 4;
+
+  private final List<Path> hostFolders = new ArrayList<>();
+  private final Path out;
+  private final RunInfo info;
+  private final Plan plan;
+
+  public Judge(List<Path> folders, Path out) throws IOException {
+    this.out = out;
+    for (Path folder : folders) {
+      try (Stream<Path> found =
+          Files.find(folder, MAX_DEPTH, (path, _) -> path.endsWith(RunInfo.FILE))) {
+        found.map(Path::getParent).forEach(hostFolders::add);
+      }
+    }
+    Set<RunInfo> runs =
+        hostFolders.stream()
+            .map(folder -> Json.read(folder.resolve(RunInfo.FILE), RunInfo.class))
+            .collect(toSet());
+    if (runs.size() != 1) {
+      throw new OperatorError(
+          "these folders hold the records of " + runs.size() + " runs, not of one");
+    }
+    this.info = runs.iterator().next();
+    this.plan = info.plan();
+  }
+
+  /** Returns whether the run passed. */
+  public boolean judge(@Nullable Path copy) throws IOException, InterruptedException {
+    Path record = out.resolve("record");
+    System.out.printf("Merging the records of %d hosts into %s%n", hostFolders.size(), record);
+    History history = merge(record);
+    Availability availability = new Availability(history);
+    Latency latency = new Latency(history, availability);
+    ObjectNode figures = measure(history, availability, latency);
+    ObjectNode report = verdict(history, figures, Checker.check(plan, record));
+    Path page = out.resolve("report.html");
+    Json.write(out.resolve("report.json"), report);
+    Files.writeString(page, new Page(history, latency, report).html());
+    if (copy != null) {
+      Json.write(copy, report);
+    }
+    summarize(report, page);
+    return report.get("passed").asBoolean();
+  }
+
+  private History merge(Path record) throws IOException, InterruptedException {
+    if (Files.exists(record.resolve("genesis.bin"))) {
+      Folders.delete(record);
+    }
+    Files.createDirectories(record);
+    History history =
+        new History(plan, plan.genesis(info.genesisMillis()).write(record.resolve("genesis.bin")));
+    // A host's folder may have been fetched twice; the longer copy of a file is the later.
+    Map<Path, Path> files = new HashMap<>();
+    for (Path folder : hostFolders) {
+      for (Path file : Lines.files(folder)) {
+        files.merge(
+            file.getFileName(),
+            file,
+            (one, other) -> one.toFile().length() >= other.toFile().length() ? one : other);
+      }
+    }
+    Activities.onAll(
+        files.values(), file -> copyWhole(file, record.resolve(file.getFileName()), history));
+    history.sort();
+    return history;
+  }
+
+  /** Leaves out the line, and mends the compression, that a power cut left unfinished. */
+  private static void copyWhole(Path file, Path copy, History history) throws IOException {
+    try (PrintStream whole =
+        new PrintStream(
+            new BufferedOutputStream(new GZIPOutputStream(Files.newOutputStream(copy), 1 << 16)),
+            false,
+            UTF_8)) {
+      Lines.read(
+          file,
+          line -> {
+            whole.println(line);
+            history.add(Json.parse(line));
+          });
+      if (whole.checkError()) {
+        throw new IOException("cannot write " + copy);
+      }
+    }
+  }
+
+  private ObjectNode measure(History history, Availability availability, Latency latency) {
+    long genesisMillis = info.genesisMillis();
+    long loadEnd =
+        history.lines("load_end").stream()
+            .mapToLong(History::time)
+            .min()
+            .orElse(history.endMillis());
+    Period measured =
+        new Period("run", genesisMillis + plan.scenario().periods().warmup(), loadEnd);
+    ObjectNode figures = latency.during(List.of(measured));
+    figures.set("resumption_s", Latency.json(latency.resumption()));
+    figures.set("transactions", Happenings.transactions(history));
+    figures.set("chain", Happenings.chain(history));
+
+    ObjectNode windows = figures.putObject("windows");
+    for (Scenario.Window window : plan.scenario().windows()) {
+      Period period =
+          new Period(
+              window.name(),
+              genesisMillis + window.fromMillis(),
+              Math.min(loadEnd, genesisMillis + window.untilMillis()));
+      windows.set(window.name(), latency.during(List.of(period)));
+    }
+    Map<String, List<Period>> turns =
+        Period.ofSteps(history).stream().collect(groupingBy(Period::name));
+    plan.scenario().steps().stream()
+        .filter(Step::lasts)
+        .forEach(step ->
+            windows.set(step.name(), latency.during(turns.getOrDefault(step.name(), List.of()))));
+
+    Duties duties = new Duties(history, availability, measured);
+    ObjectNode nodes = Resources.byNode(history, measured);
+    for (Client client : Client.values()) {
+      figures.set(
+          client.toString(),
+          Resources.ofClient(nodes, client)
+              .setAll(duties.of(client))
+              .setAll(Happenings.of(history, client)));
+    }
+    return figures.set("nodes", nodes);
+  }
+
+  private ObjectNode verdict(History history, ObjectNode figures, JsonNode checks) {
+    List<String> voiding = new ArrayList<>(Voiding.reasons(history));
+    if (checks.isMissingNode()) {
+      voiding.add("the history checker made no report");
+    }
+    List<String> missed =
+        plan.scenario().pass().bounds().stream()
+            .flatMap(bound -> miss(bound, figures).stream())
+            .toList();
+    ObjectNode report =
+        Json.object()
+            .put("scenario", plan.scenario().name())
+            .put("seed", info.seed())
+            .put(
+                "passed",
+                voiding.isEmpty() && missed.isEmpty() && checks.path("passed").asBoolean(false))
+            .put("violations", checks.path("violations").asInt(0))
+            .put("processes", plan.members().size())
+            .put("hosts", plan.hosts())
+            .set("finality_p99_s", figures.get("latency_s").get("p99"));
+    voiding.forEach(report.putArray("void")::add);
+    missed.forEach(report.putArray("missed")::add);
+    return report.setAll(figures).set("checks", checks.get("checks"));
+  }
+
+  private static Optional<String> miss(Pass.Bound bound, JsonNode figures) {
+    JsonNode figure = figures.at("/" + bound.figure().replace('.', '/'));
+    if (!figure.isNumber()) {
+      return Optional.of(bound.figure() + " was not measured");
+    }
+    double value = figure.doubleValue();
+    if (value >= bound.least() && value <= bound.most()) {
+      return Optional.empty();
+    }
+    String limit = value < bound.least() ? "below " + bound.least() : "above " + bound.most();
+    return Optional.of("%s is %s, which is %s".formatted(bound.figure(), value, limit));
+  }
+
+  private static void summarize(JsonNode report, Path page) {
+    for (String figure :
+        List.of("latency_s", "slot_to_finality_s", "resumption_s", "transactions", "chain")) {
+      System.out.printf("%-19s %s%n", figure, Page.plain(report.get(figure)));
+    }
+    report.get("void").forEach(reason -> System.out.println("Void: " + reason.asString()));
+    report.get("missed").forEach(bound -> System.out.println("Missed: " + bound.asString()));
+    System.out.printf(
+        "%s %s with seed %s: %s violations. See %s%n",
+        report.get("scenario").asString(),
+        report.get("passed").asBoolean() ? "passed" : "FAILED",
+        report.get("seed"),
+        report.get("violations"),
+        page);
+  }
+}

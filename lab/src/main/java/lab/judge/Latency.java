@@ -1,0 +1,114 @@
+package lab.judge;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.DoubleStream;
+import kestrel.codec.Header;
+import lab.conform.Json;
+import lab.load.Spread;
+import lab.load.Stages;
+import lab.load.Ticket;
+import lab.load.Wait;
+import lab.network.Client;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** How long clients waited. */
+final class Latency {
+  private final History history;
+  private final Availability availability;
+  private final List<Wait> waits = new ArrayList<>();
+  private final Stages stages = new Stages();
+
+  Latency(History history, Availability availability) {
+    this.history = history;
+    this.availability = availability;
+    for (JsonNode line : history.lines("transaction")) {
+      if (line.path("scored").asBoolean(false)) {
+        Ticket.Notice notice =
+            line.has("block")
+                ? new Ticket.Notice(
+                    line.get("node").asString(), History.hash(line, "block"), History.time(line))
+                : null;
+        waits.add(new Wait(line.get("sent").asLong(), notice));
+      }
+    }
+    for (JsonNode line : history.lines("times")) {
+      stages.add(History.hash(line, "hash"), line.get("node").asString(), line.get("times"));
+    }
+  }
+
+  static ObjectNode json(Spread spread) {
+    ObjectNode json = Json.object().put("count", spread.count());
+    return spread.count() == 0
+        ? json
+        : json.put("p50", spread.p50()).put("p99", spread.p99()).put("max", spread.max());
+  }
+
+  List<Wait> waits() {
+    return waits;
+  }
+
+  /** For the transactions meant to be sent, and the slots that started, in these periods. */
+  ObjectNode during(List<Period> periods) {
+    LongPredicate within = millis -> periods.stream().anyMatch(period -> period.holds(millis));
+    List<Wait> sent = waits.stream().filter(wait -> within.test(wait.intendedMillis())).toList();
+    long millis =
+        periods.stream().mapToLong(period -> period.untilMillis() - period.fromMillis()).sum();
+    ObjectNode json = Json.object().put("slots", millis / history.params().slotMillis());
+    json.put(
+        "finalized_per_s",
+        millis == 0
+            ? 0
+            : 1e3 * sent.stream().filter(wait -> wait.notice() != null).count() / millis);
+    json.set("latency_s", json(Spread.of(sent.stream().mapToDouble(Wait::seconds))));
+    ObjectNode split = json.putObject("stages_s");
+    stages.splitWaits(sent).forEach((stage, spread) -> split.set(stage, json(spread)));
+    return json.set("slot_to_finality_s", json(slotToFinality(within)));
+  }
+
+  /**
+   * From each return of a quorum until some node finalized a block of a slot that began after it.
+   * If the quorum was lost again first, the wait until then is all that is known.
+   */
+  Spread resumption() {
+    DoubleStream.Builder seconds = DoubleStream.builder();
+    List<Period> stalls = availability.stalls();
+    for (int i = 0; i < stalls.size() && stalls.get(i).untilMillis() != Long.MAX_VALUE; i++) {
+      long back = stalls.get(i).untilMillis();
+      double lostAgain =
+          i + 1 < stalls.size()
+              ? (double) stalls.get(i + 1).fromMillis()
+              : Double.POSITIVE_INFINITY;
+      double resumed =
+          history.lines("finalized").stream()
+              .filter(line -> History.time(line) >= back && slotStart(line) >= back)
+              .mapToDouble(History::time)
+              .findFirst()
+              .orElse(Double.POSITIVE_INFINITY);
+      seconds.add((Math.min(resumed, lostAgain) - back) / 1e3);
+    }
+    return Spread.of(seconds.build());
+  }
+
+  /** One sample for each block and Kestrel node (or each node, if none is) that was following. */
+  private Spread slotToFinality(LongPredicate within) {
+    boolean anyKestrel =
+        history.plan().members().stream().anyMatch(node -> node.client() == Client.KESTREL);
+    return Spread.of(
+        history.lines("finalized").stream()
+            .filter(line -> !anyKestrel || history.node(line).client() == Client.KESTREL)
+            .filter(line ->
+                line.get("number").asLong() > 0
+                    && line.get("sent").asLong() < slotStart(line)
+                    && within.test(slotStart(line)))
+            .mapToDouble(line -> (History.time(line) - slotStart(line)) / 1e3));
+  }
+
+  private long slotStart(JsonNode notice) {
+    return history.headers().get(History.hash(notice, "hash")) instanceof Header header
+        ? history.params().slotStartMillis(header.slot())
+        : 0;
+  }
+}

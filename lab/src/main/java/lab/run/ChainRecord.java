@@ -1,0 +1,216 @@
+package lab.run;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import kestrel.codec.Header;
+import kestrel.codec.Justification;
+import kestrel.codec.Writer;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import lab.conform.Json;
+import lab.ledger.Storage;
+import lab.network.RpcClient;
+import lab.network.RpcFailure;
+import lab.record.Recorder;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Records each block that this host's nodes name, and its ancestors: the header on every host, and
+ * the body on those that the plan picked.
+ */
+final class ChainRecord {
+  private static final int CONCURRENT_FETCHES = 8;
+  private static final int FETCH_ROUNDS = 60;
+  private static final long RETRY_MILLIS = 1_000;
+
+  private final Recorder record;
+  private final Activities activities;
+  private final int shards;
+
+  /** Which bodies this host keeps, or -1 for none. */
+  private final int shard;
+
+  private final Map<Hash, Header> headers = new ConcurrentHashMap<>();
+  private final Set<Hash> bodies = ConcurrentHashMap.newKeySet();
+  private final Set<Hash> justified = ConcurrentHashMap.newKeySet();
+  private final Set<String> fetching = ConcurrentHashMap.newKeySet();
+  private final Semaphore fetches = new Semaphore(CONCURRENT_FETCHES);
+  private final Supplier<List<RpcClient>> sources;
+
+  ChainRecord(
+      Site site,
+      Header genesis,
+      Recorder record,
+      Activities activities,
+      Supplier<List<RpcClient>> sources) {
+    this.record = record;
+    this.activities = activities;
+    this.sources = sources;
+    List<Integer> hosts = site.plan().bodyHosts();
+    this.shards = Math.min(site.scenario().recording().shards(), hosts.size());
+    this.shard = hosts.contains(site.host()) ? hosts.indexOf(site.host()) % shards : -1;
+    headers.put(genesis.hash(), genesis);
+    bodies.add(genesis.hash());
+    justified.add(genesis.hash());
+  }
+
+  /** A header in the form of R1. */
+  static Header header(JsonNode json) {
+    JsonNode logs = json.at("/digest/logs");
+    Writer out =
+        new Writer()
+            .raw(Json.bytes(json.get("parentHash")))
+            .compact(Long.decode(json.get("number").asString()))
+            .raw(Json.bytes(json.get("stateRoot")))
+            .raw(Json.bytes(json.get("extrinsicsRoot")))
+            .compact(logs.size());
+    logs.forEach(item -> out.raw(Json.bytes(item)));
+    return Header.decode(out.toBytes());
+  }
+
+  /** Carries on from what an earlier lab on this host had recorded. */
+  void recall(Earlier earlier) {
+    earlier.headers().forEach(header -> headers.put(header.hash(), header));
+    bodies.addAll(earlier.bodies());
+  }
+
+  void fillGaps() {
+    List.copyOf(headers.values()).forEach(header -> complete(header, null));
+  }
+
+  /** The node that named the block, if any did, is the first to be asked for what is missing. */
+  void saw(Header header, @Nullable RpcClient source) {
+    if (headers.putIfAbsent(header.hash(), header) == null) {
+      record.write(Recorder.line("header").put("header", Hex.encode(header.encode())));
+    }
+    complete(header, source);
+  }
+
+  void sawFinalized(Header header, RpcClient source) {
+    saw(header, source);
+    if (header.announcement() != null && shard >= 0 && !justified.contains(header.hash())) {
+      fetch("the justification of " + header.hash(), source, rpc -> justify(rpc, header.hash()));
+    }
+  }
+
+  /** The first justification of each block is enough. */
+  void justified(String node, JsonNode hex) {
+    if (justified.add(Justification.decode(Json.bytes(hex)).target().hash())) {
+      record.write(Recorder.line("justification").put("node", node).set("justification", hex));
+    }
+  }
+
+  /** Records this node's last finalized block with its justification. */
+  void closeWith(RpcClient source) {
+    fetch(
+        "the last justification",
+        source,
+        rpc -> {
+          JsonNode hash = rpc.call("chain_getFinalizedHead").join();
+          boolean found = justify(rpc, Hash.fromHex(hash.asString()));
+          saw(header(rpc.call("chain_getHeader", hash).join()), rpc);
+          return found;
+        });
+  }
+
+  boolean keepsBodies() {
+    return shard >= 0;
+  }
+
+  boolean isFetching() {
+    return !fetching.isEmpty();
+  }
+
+  private void complete(Header header, @Nullable RpcClient source) {
+    Hash parent = header.parentHash();
+    if (header.number() > 0 && !headers.containsKey(parent)) {
+      fetch("the header " + parent, source, rpc -> fetchHeader(rpc, parent));
+    }
+    if (header.number() % shards == shard && !bodies.contains(header.hash())) {
+      fetch("the body of " + header.hash(), source, rpc -> fetchBody(rpc, header));
+    }
+  }
+
+  private boolean fetchHeader(RpcClient rpc, Hash hash) {
+    JsonNode json = rpc.call("chain_getHeader", hash.toString()).join();
+    if (!json.isNull()) {
+      saw(header(json), rpc);
+    }
+    return !json.isNull();
+  }
+
+  private boolean fetchBody(RpcClient rpc, Header header) {
+    String at = header.hash().toString();
+    var events = rpc.call("state_getStorage", Hex.encode(Storage.EVENTS.key()), at);
+    var lastBlock = rpc.call("state_getStorage", Hex.encode(Storage.LAST_BLOCK.key()), at);
+    JsonNode transactions = rpc.call("chain_getBlock", at).join().at("/block/extrinsics");
+    if (!transactions.isArray()) {
+      return false;
+    }
+    Writer block = new Writer().put(header).compact(transactions.size());
+    transactions.forEach(each -> block.raw(Json.bytes(each)));
+    ObjectNode line = Recorder.line("block").put("block", Hex.encode(block.toBytes()));
+    try {
+      line.set("events", events.join()).set("last_block", lastBlock.join());
+    } catch (CompletionException e) {
+      // A node that no longer has the state still gives the body. One that has gone is no source.
+      if (RpcFailure.of(e).code() == RpcFailure.NO_ANSWER) {
+        return false;
+      }
+    }
+    bodies.add(header.hash());
+    record.write(line);
+    return true;
+  }
+
+  private boolean justify(RpcClient rpc, Hash block) {
+    JsonNode hex = rpc.call("tessera_justification", block.toString()).join();
+    if (hex.isString() && justified.add(block)) {
+      record.write(Recorder.line("justification").set("justification", hex));
+    }
+    return justified.contains(block);
+  }
+
+  /** What no node serves for a minute is left out, and the checker says whether it was needed. */
+  private void fetch(String what, @Nullable RpcClient first, Predicate<RpcClient> attempt) {
+    if (!fetching.add(what)) {
+      return;
+    }
+    activities
+        .start(
+            "fetching " + what,
+            () -> {
+              boolean found = first != null && tryOn(List.of(first), attempt);
+              for (int round = 0; !found && round < FETCH_ROUNDS; round++) {
+                Thread.sleep(round == 0 && first != null ? 0 : RETRY_MILLIS);
+                found = tryOn(sources.get(), attempt);
+              }
+            })
+        .thenRun(() -> fetching.remove(what));
+  }
+
+  private boolean tryOn(List<RpcClient> nodes, Predicate<RpcClient> attempt)
+      throws InterruptedException {
+    for (RpcClient rpc : nodes) {
+      fetches.acquire();
+      try {
+        if (attempt.test(rpc)) {
+          return true;
+        }
+      } catch (CompletionException downOrCatchingUp) {
+        // The next node may have it.
+      } finally {
+        fetches.release();
+      }
+    }
+    return false;
+  }
+}

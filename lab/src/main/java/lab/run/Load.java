@@ -1,0 +1,134 @@
+package lab.run;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.random.RandomGenerator;
+import kestrel.codec.Transaction;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import lab.load.Endpoint;
+import lab.load.FinalizedBlocks;
+import lab.load.Ticket;
+import lab.load.Wallet;
+import lab.record.Recorder;
+import lab.scenario.Traffic;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** This host's wallets. It follows each transaction to its end, and records that. */
+public final class Load implements AutoCloseable {
+  private static final int RECENT_SENDERS = 64;
+
+  private record Open(
+      Ticket ticket, String stream, String node, boolean scored, boolean mustFinalize) {}
+
+  private final Recorder record;
+  private final List<LiveNode> nodes;
+  private final Map<List<LiveNode>, Wallet> wallets = new ConcurrentHashMap<>();
+  private final Queue<Open> open = new ConcurrentLinkedQueue<>();
+  private final AtomicReferenceArray<Key> recentSenders =
+      new AtomicReferenceArray<>(RECENT_SENDERS);
+  private final FinalizedBlocks chain;
+
+  Load(Recorder record, List<LiveNode> nodes) {
+    this.record = record;
+    this.nodes = nodes;
+    this.chain = new FinalizedBlocks(endpoints(nodes));
+  }
+
+  /** Sends a transaction of a step, which must be finalized, and whose wait is not scored. */
+  public void send(Transaction transaction, String step, List<LiveNode> through) {
+    Ticket ticket = wallet(through).send(transaction, 0, System.currentTimeMillis());
+    open.add(new Open(ticket, step, through.getFirst().name(), false, true));
+  }
+
+  void send(
+      Transaction transaction, Key sender, Traffic stream, List<LiveNode> through, long dueMillis) {
+    int route = sender.hashCode() >>> 2;
+    Ticket ticket = wallet(through).send(transaction, route, dueMillis);
+    open.add(
+        new Open(
+            ticket,
+            stream.name(),
+            through.get(route % through.size()).name(),
+            stream.scored(),
+            stream.mustFinalize()));
+    recentSenders.set(ThreadLocalRandom.current().nextInt(RECENT_SENDERS), sender);
+  }
+
+  /** An account whose state has just changed, or is about to. */
+  @Nullable Key recentSender(RandomGenerator random) {
+    return recentSenders.get(random.nextInt(RECENT_SENDERS));
+  }
+
+  /** How many transactions that must be finalized are not yet. */
+  long waiting() {
+    return open.stream()
+        .filter(each -> each.mustFinalize() && each.ticket().notice() == null)
+        .count();
+  }
+
+  /** Looks for transactions whose watch was lost with its node, and records all that have ended. */
+  void follow() {
+    for (FinalizedBlocks.Found block :
+        nodes.isEmpty() ? List.<FinalizedBlocks.Found>of() : chain.poll()) {
+      Ticket.Notice notice =
+          new Ticket.Notice(block.node(), block.hash(), System.currentTimeMillis());
+      for (Wallet wallet : wallets.values()) {
+        block.transactions().forEach(transaction -> wallet.found(transaction.hash(), notice));
+      }
+    }
+    recordEnded(false);
+  }
+
+  @Override
+  public void close() {
+    wallets.values().forEach(Wallet::close);
+    recordEnded(true);
+  }
+
+  private synchronized void recordEnded(boolean all) {
+    for (Iterator<Open> each = open.iterator(); each.hasNext(); ) {
+      Open next = each.next();
+      if (all || next.ticket().notice() != null) {
+        each.remove();
+        record.write(describe(next));
+      }
+    }
+  }
+
+  private static ObjectNode describe(Open ended) {
+    Ticket ticket = ended.ticket();
+    ObjectNode line =
+        Recorder.answer("transaction", ended.node(), ticket.intendedMillis())
+            .put("hash", ticket.transaction().hash().toString())
+            .put("stream", ended.stream())
+            .put("scored", ended.scored())
+            .put("outcome", "lost");
+    if (ended.mustFinalize()) {
+      line.put("expect", "finalized");
+    }
+    if (ticket.notice() instanceof Ticket.Notice(String node, Hash block, long atMillis)) {
+      line.put("node", node)
+          .put("t", atMillis)
+          .put("outcome", "finalized")
+          .put("block", block.toString());
+    }
+    return line;
+  }
+
+  private Wallet wallet(List<LiveNode> through) {
+    return wallets.computeIfAbsent(
+        through, _ -> new Wallet(endpoints(through), new Wallet.Observer() {}));
+  }
+
+  private static List<Endpoint> endpoints(List<LiveNode> nodes) {
+    return nodes.stream().map(LiveNode::endpoint).toList();
+  }
+}

@@ -1,0 +1,64 @@
+package lab.run;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import kestrel.codec.Header;
+import lab.Folders;
+import lab.scenario.Member;
+import lab.scenario.Plan;
+
+/** Makes the genesis and the nodes' folders. */
+final class Preparation {
+  /** Below this, each node loads the genesis faster than one could for all. */
+  private static final int MANY_ACCOUNTS = 50_000;
+
+  private Preparation() {}
+
+  /** The header is written last, so it is there only if all the rest is, even after a power cut. */
+  static Header prepare(Site site) throws IOException, InterruptedException {
+    Path done = site.folder().resolve("prepared-for-" + site.genesisMillis());
+    if (Files.exists(done) && Files.size(done) > 0) {
+      return Header.decode(Files.readAllBytes(done));
+    }
+    Folders.delete(site.folder().resolve("nodes"));
+    Header genesis = site.plan().genesis(site.genesisMillis()).write(site.genesisFile());
+    if (site.scenario().state().accounts() >= MANY_ACCOUNTS) {
+      Activities.onAll(
+          site.members().stream().collect(groupingBy(Member::client)).values(),
+          like -> loadOnce(site, like));
+    }
+    if (site.isTimed()) {
+      // The start cannot be put off for a slow host. These keys are new, so they have signed
+      // nothing.
+      Activities.onAll(
+          site.members().stream().filter(node -> !node.secrets().isEmpty()).toList(),
+          node -> new Home(site, node).run("history", "trust"));
+      sync();
+      Files.write(done, genesis.encode());
+      sync();
+    }
+    return genesis;
+  }
+
+  /** A guess at how long it takes until every node answers. */
+  static long leadMillis(Plan plan) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    return 6_000 + 3_000L * plan.members().size() / cores + plan.scenario().state().accounts() / 20;
+  }
+
+  private static void loadOnce(Site site, List<Member> sameClient) throws IOException {
+    Home first = new Home(site, sameClient.getFirst());
+    first.run("init");
+    for (Member node : sameClient.subList(1, sameClient.size())) {
+      Folders.copy(first.part("chain"), new Home(site, node).part("chain"));
+    }
+  }
+
+  private static void sync() throws IOException, InterruptedException {
+    new ProcessBuilder("sync").start().waitFor();
+  }
+}

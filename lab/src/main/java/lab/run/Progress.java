@@ -1,0 +1,39 @@
+package lab.run;
+
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import kestrel.codec.BlockId;
+import lab.scenario.Condition;
+
+/** How far this host's running nodes have come. One that is still catching up counts as at 0. */
+public record Progress(int running, long head, long finalized, long leastFinalized, long leastLag) {
+  static Progress of(List<LiveNode> nodes) {
+    LongSummaryStatistics heads = new LongSummaryStatistics();
+    LongSummaryStatistics finals = new LongSummaryStatistics();
+    LongSummaryStatistics lags = new LongSummaryStatistics();
+    nodes.stream()
+        .filter(LiveNode::isRunning)
+        .forEach(node -> {
+          long head = node.watcher().head() instanceof BlockId block ? block.number() : 0;
+          long finalized = node.watcher().finalized() instanceof BlockId block ? block.number() : 0;
+          heads.accept(head);
+          finals.accept(finalized);
+          lags.accept(head - finalized);
+        });
+    return heads.getCount() == 0
+        ? new Progress(0, 0, 0, 0, 0)
+        : new Progress(
+            (int) heads.getCount(),
+            heads.getMax(),
+            finals.getMax(),
+            finals.getMin(),
+            Math.max(0, lags.getMin()));
+  }
+
+  boolean meets(Condition condition, long finalizedAtFirst) {
+    return head >= condition.head()
+        && finalized >= condition.finalized()
+        && leastLag >= condition.lag()
+        && (condition.advanced() == 0 || leastFinalized >= finalizedAtFirst + condition.advanced());
+  }
+}

@@ -1,0 +1,104 @@
+package lab.run;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import lab.network.RpcClient;
+import lab.network.RpcFailure;
+import lab.record.Recorder;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Asks one node and records its answers. Each future ends normally, answered or not. */
+public record Questions(String node, RpcClient rpc, Recorder record) {
+  private static final int KEYS_PER_PAGE = 8;
+
+  public CompletableFuture<?> read(Hash at, byte[] key) {
+    long sent = System.currentTimeMillis();
+    return rpc.call("state_getStorage", Hex.encode(key), at.toString())
+        .handle((value, thrown) -> {
+          ObjectNode line =
+              Recorder.answer("read", node, sent)
+                  .put("at", at.toString())
+                  .put("key", Hex.encode(key));
+          if (thrown == null) {
+            record.write(line.set("value", value));
+          } else if (RpcFailure.of(thrown).code() != RpcFailure.NO_ANSWER) {
+            record.write(line.put("error", RpcFailure.of(thrown).code()));
+          }
+          return line;
+        });
+  }
+
+  public CompletableFuture<?> readAtHead(byte[] key) {
+    return ask(
+        "read",
+        (line, answer) ->
+            line.put("key", Hex.encode(key))
+                .set("at", answer.at("/0/block"))
+                .set("value", answer.at("/0/changes/0/1")),
+        "state_queryStorageAt",
+        List.of(Hex.encode(key)));
+  }
+
+  public CompletableFuture<?> keys(Hash at, byte[] prefix) {
+    return ask(
+        "keys",
+        (line, keys) ->
+            line.put("at", at.toString())
+                .put("prefix", Hex.encode(prefix))
+                .put("count", KEYS_PER_PAGE)
+                .set("keys", keys),
+        "state_getKeysPaged",
+        Hex.encode(prefix),
+        KEYS_PER_PAGE,
+        null,
+        at.toString());
+  }
+
+  public CompletableFuture<?> blockHash(long number) {
+    return ask(
+        "block_hash",
+        (line, hash) -> line.put("number", number).set("hash", hash),
+        "chain_getBlockHash",
+        number);
+  }
+
+  public CompletableFuture<?> version(Hash at) {
+    return ask(
+        "version",
+        (line, version) ->
+            line.put("at", at.toString()).set("spec_version", version.get("specVersion")),
+        "state_getRuntimeVersion",
+        at.toString());
+  }
+
+  public CompletableFuture<?> signingHistory() {
+    return ask(
+        "signing_history",
+        (line, history) -> line.set("history", history),
+        "tessera_signingHistory");
+  }
+
+  CompletableFuture<?> blockTimes(Hash block) {
+    return ask(
+        "times",
+        (line, times) -> line.put("hash", block.toString()).set("times", times),
+        "tessera_blockTimes",
+        block.toString());
+  }
+
+  private CompletableFuture<?> ask(
+      String type,
+      BiFunction<ObjectNode, JsonNode, ObjectNode> fill,
+      String method,
+      @Nullable Object... params) {
+    long sent = System.currentTimeMillis();
+    return rpc.call(method, params)
+        .thenAccept(answer -> record.write(fill.apply(Recorder.answer(type, node, sent), answer)))
+        .exceptionally(_ -> null);
+  }
+}

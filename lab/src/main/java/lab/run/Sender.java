@@ -1,0 +1,173 @@
+package lab.run;
+
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import kestrel.codec.Transaction;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
+import kestrel.crypto.SigningKey;
+import kestrel.node.OperatorError;
+import lab.ledger.Accounts;
+import lab.ledger.Amounts;
+import lab.ledger.Call;
+import lab.ledger.Draft;
+import lab.ledger.Genesis;
+import lab.ledger.TrafficMix;
+import lab.ledger.Weighted;
+import lab.record.Recorder;
+import lab.scenario.Member;
+import lab.scenario.Scenario;
+import lab.scenario.Traffic;
+import tools.jackson.databind.JsonNode;
+
+/** This host's share of one stream of transactions, from users that nobody else sends for. */
+final class Sender {
+  private static final int PICKS_PER_DRIFT = 200;
+  private static final int REPLAY_SLOTS = 5;
+
+  private final Host host;
+  private final Traffic stream;
+  private final List<LiveNode> nodes;
+  private final int hosts;
+  private final Random random;
+  private final Accounts users;
+  private final TrafficMix mix;
+  private final Weighted<Traffic.Op> ops = new Weighted<>();
+
+  /** The users are split by stream, then by host, then by the lab's starts on that host. */
+  Sender(Host host, Accounts users, Traffic stream, int start) {
+    Site site = host.site();
+    Scenario scenario = site.scenario();
+    List<Member> endpoints = site.plan().endpointsOf(stream);
+    Site.Share share = site.shareOf(endpoints);
+    int starts = scenario.periods().resumes() + 1;
+    int ofStream = users.count() / scenario.streams().size();
+    int senders = ofStream / share.of() / starts;
+    if (senders < 1) {
+      throw new OperatorError(
+          "the scenario needs more state.users, so that each host and stream has its own");
+    }
+    int first =
+        scenario.streams().indexOf(stream) * ofStream + (share.place() * starts + start) * senders;
+    this.host = host;
+    this.stream = stream;
+    this.nodes = host.nodesAmong(endpoints);
+    this.hosts = share.of();
+    this.random = site.plan().random("senders from " + first);
+    this.users = users;
+    TrafficMix.Shape shape =
+        new TrafficMix.Shape(
+            first, senders, scenario.state().fillers(), stream.skew(), PICKS_PER_DRIFT);
+    this.mix =
+        new TrafficMix(users, site.plan().seed(), host.genesis().hash(), shape, random.nextLong());
+    stream.ops().forEach((op, weight) -> ops.or(weight, op));
+  }
+
+  /** Arrivals are Poisson at the peak rate, thinned to the rate of the moment. */
+  void run(long untilMillis) throws InterruptedException {
+    long genesisMillis = host.site().genesisMillis();
+    long endMillis = Math.min(untilMillis, genesisMillis + stream.untilMillis());
+    double due = (double) Math.max(System.currentTimeMillis(), genesisMillis + stream.fromMillis());
+    while ((due += 1e3 * hosts * random.nextExponential() / stream.peakRate()) < endMillis) {
+      if (random.nextDouble() * stream.peakRate() < stream.rateAt((long) due - genesisMillis)) {
+        TrafficMix.Order order = next();
+        Transaction transaction = mix.sign(order);
+        Activities.sleepUntil((long) due);
+        send(order, transaction, (long) due);
+      }
+    }
+  }
+
+  private TrafficMix.Order next() {
+    TrafficMix.Order order = mix.next();
+    Draft draft = order.draft();
+    Call call =
+        switch (ops.draw(random)) {
+          case MIX -> draft.call();
+          case PUT -> put();
+          case COMPUTE -> new Call.Compute(stream.loops(), 0, 0, 0, 200_000 + 40L * stream.loops());
+          case FAILING ->
+              new Call.Batch(List.of(put(), new Call.Transfer(users.key(0), Amounts.MAX, true)));
+        };
+    return new TrafficMix.Order(
+        order.sender(), new Draft(draft.genesis(), draft.era(), draft.nonce(), draft.tip(), call));
+  }
+
+  private Call put() {
+    byte[] value = new byte[stream.valueBytes()];
+    random.nextBytes(value);
+    return new Call.Put(Genesis.itemKey(random.nextInt(256)), value);
+  }
+
+  private void send(TrafficMix.Order order, Transaction transaction, long dueMillis) {
+    Traffic.Noise noise = stream.noise();
+    long slotMillis = host.site().slotMillis();
+    Key sender = users.key(order.sender());
+    if (random.nextDouble() < noise.reordered()) {
+      // Held back, so that the sender's later transactions arrive first and leave a gap.
+      long delayMillis = random.nextLong(slotMillis);
+      after(
+          delayMillis,
+          () -> host.load().send(transaction, sender, stream, nodes, dueMillis + delayMillis));
+    } else {
+      host.load().send(transaction, sender, stream, nodes, dueMillis);
+    }
+    if (random.nextDouble() < noise.duplicate()) {
+      submit(anyNode(), transaction);
+    }
+    if (random.nextDouble() < noise.replayed()) {
+      LiveNode node = anyNode();
+      after(REPLAY_SLOTS * slotMillis, () -> submit(node, transaction));
+    }
+    if (random.nextDouble() < noise.invalid()) {
+      sendInvalid(spoil(order));
+    }
+  }
+
+  /** A wrong signature, another chain, a sender with no account, or bytes that are no call. */
+  private Transaction spoil(TrafficMix.Order order) {
+    Draft draft = order.draft();
+    SigningKey signer = users.signer(order.sender());
+    byte[] bytes = new byte[SigningKey.SEED_BYTES];
+    random.nextBytes(bytes);
+    return switch (random.nextInt(4)) {
+      case 0 -> draft.withSignature(signer.key(), signer.sign(bytes));
+      case 1 -> new Draft(Hash.of(bytes), draft.nonce(), draft.call()).sign(signer);
+      case 2 -> draft.sign(SigningKey.fromSeed(bytes));
+      default -> Transaction.ofContent(bytes);
+    };
+  }
+
+  private void sendInvalid(Transaction transaction) {
+    LiveNode node = anyNode();
+    long sent = System.currentTimeMillis();
+    submit(node, transaction)
+        .whenComplete((_, refusal) ->
+            host.record()
+                .write(
+                    Recorder.answer("transaction", node.name(), sent)
+                        .put("hash", transaction.hash().toString())
+                        .put("outcome", refusal == null ? "accepted" : "refused")
+                        .put("expect", "never")));
+  }
+
+  private LiveNode anyNode() {
+    return host.nodes().get(random.nextInt(host.nodes().size()));
+  }
+
+  private static CompletableFuture<JsonNode> submit(LiveNode node, Transaction transaction) {
+    return node.endpoint().rpc().call("author_submitExtrinsic", Hex.encode(transaction.encode()));
+  }
+
+  private void after(long delayMillis, Runnable task) {
+    host.activities()
+        .start(
+            "noise of " + stream.name(),
+            () -> {
+              Thread.sleep(delayMillis);
+              task.run();
+            });
+  }
+}

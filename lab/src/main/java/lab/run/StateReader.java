@@ -1,0 +1,100 @@
+package lab.run;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import kestrel.codec.BlockId;
+import kestrel.crypto.Key;
+import lab.ledger.Accounts;
+import lab.ledger.Genesis;
+import lab.ledger.Storage;
+import lab.scenario.Member;
+import lab.scenario.Plan;
+import lab.scenario.Reads;
+
+/** This host's share of one stream of reads, mostly of accounts that are busy just then. */
+final class StateReader {
+  private final Host host;
+  private final Reads reads;
+  private final List<LiveNode> nodes;
+  private final int hosts;
+  private final Random random;
+
+  StateReader(Host host, Reads reads) {
+    Plan plan = host.site().plan();
+    List<Member> endpoints = plan.pick(reads.endpoints(), plan.members(), "reads." + reads.name());
+    this.host = host;
+    this.reads = reads;
+    this.nodes = host.nodesAmong(endpoints);
+    this.hosts = host.site().shareOf(endpoints).of();
+    this.random = plan.random("reads." + reads.name() + " on " + host.site().host());
+  }
+
+  void run(long untilMillis) throws InterruptedException {
+    double due = (double) Math.max(System.currentTimeMillis(), host.site().genesisMillis());
+    while (!nodes.isEmpty()
+        && (due += 1e3 * hosts * random.nextExponential() / reads.rate()) < untilMillis) {
+      Activities.sleepUntil((long) due);
+      LiveNode node = anyNode();
+      if (random.nextDouble() < reads.best()) {
+        ask(node).readAtHead(key());
+      } else if (node.watcher().finalized() instanceof BlockId block) {
+        askFinalized(node, block);
+      }
+    }
+  }
+
+  /** The same question goes to a second node now, and to a third some slots later. */
+  private void askFinalized(LiveNode node, BlockId block) {
+    byte[] key = key();
+    byte[] prefix = Storage.userData(account(), new byte[0]);
+    Consumer<LiveNode> question =
+        switch (random.nextInt(8)) {
+          case 0 -> other -> ask(other).keys(block.hash(), prefix);
+          case 1 -> other -> ask(other).blockHash(block.number());
+          default -> other -> ask(other).read(block.hash(), key);
+        };
+    question.accept(node);
+    askIfFinal(anyNode(), block, question);
+    LiveNode third = anyNode();
+    long delayMillis = random.nextLong(20 * host.site().slotMillis());
+    CompletableFuture.delayedExecutor(delayMillis, MILLISECONDS)
+        .execute(() -> askIfFinal(third, block, question));
+  }
+
+  private static void askIfFinal(LiveNode node, BlockId block, Consumer<LiveNode> question) {
+    if (node.watcher().finalized() instanceof BlockId reached
+        && reached.number() >= block.number()) {
+      question.accept(node);
+    }
+  }
+
+  private byte[] key() {
+    if (random.nextDouble() < reads.absent()) {
+      return Storage.account(Accounts.filler(~host.site().plan().seed(), random.nextLong()));
+    }
+    return switch (random.nextInt(10)) {
+      case 0 -> Storage.FEE_TOTAL.key();
+      case 1 -> Storage.FEE_TOTALS.key();
+      case 2, 3 -> Storage.userData(account(), Genesis.itemKey(random.nextInt(3)));
+      default -> Storage.account(account());
+    };
+  }
+
+  private Key account() {
+    return host.load().recentSender(random) instanceof Key sender
+        ? sender
+        : Accounts.authority(host.site().plan().seed()).key();
+  }
+
+  private LiveNode anyNode() {
+    return nodes.get(random.nextInt(nodes.size()));
+  }
+
+  private Questions ask(LiveNode node) {
+    return new Questions(node.name(), node.endpoint().rpc(), host.record());
+  }
+}

@@ -1,0 +1,191 @@
+package lab.run;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.net.URI;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.BiConsumer;
+import kestrel.codec.BlockId;
+import kestrel.codec.Header;
+import lab.ledger.Storage;
+import lab.network.NodeProcess;
+import lab.network.RpcClient;
+import lab.network.RpcFailure;
+import lab.record.Recorder;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Records what one node tells a client that follows it, and questions it after each restart. */
+public final class Watcher {
+  private static final long RETRY_MILLIS = 100;
+  private static final long LEAST_STATUS_MILLIS = 2_000;
+  private static final int STATUS_SLOTS = 4;
+
+  /** Every justification of a larger set would outweigh the rest of a host's record. */
+  private static final int MAX_SEATS_FOR_JUSTIFICATIONS = 64;
+
+  private final Site site;
+  private final String node;
+  private final URI uri;
+  private final Recorder record;
+  private final Activities activities;
+  private final ChainRecord chain;
+  private final boolean asksVersions;
+  private volatile @Nullable BlockId head;
+  private volatile @Nullable BlockId finalized;
+  private volatile @Nullable JsonNode status;
+  private volatile @Nullable BlockId finalizedBeforeStart;
+  private volatile boolean stopped;
+
+  Watcher(
+      Site site, String node, URI uri, Recorder record, Activities activities, ChainRecord chain) {
+    this.site = site;
+    this.node = node;
+    this.uri = uri;
+    this.record = record;
+    this.activities = activities;
+    this.chain = chain;
+    this.asksVersions = site.scenario().steps("upgrade").findAny().isPresent();
+  }
+
+  /** Null until the node has caught up since its last start. */
+  public @Nullable BlockId head() {
+    return head;
+  }
+
+  public @Nullable BlockId finalized() {
+    return finalized;
+  }
+
+  /** The last answer of {@code tessera_status} since its last start. */
+  public @Nullable JsonNode status() {
+    return status;
+  }
+
+  /** For what the node had said before the lab itself was restarted. */
+  void recall(BlockId block) {
+    finalizedBeforeStart = block;
+  }
+
+  /** Notices after this are left out, so that the record can end on a justified block. */
+  void stop() {
+    stopped = true;
+  }
+
+  void follow(NodeProcess process) {
+    if (finalized != null) {
+      finalizedBeforeStart = finalized;
+    }
+    head = null;
+    finalized = null;
+    status = null;
+    activities.start(
+        "watching " + node,
+        () -> {
+          while (process.isAlive() && !stopped) {
+            try (RpcClient rpc = new RpcClient(uri)) {
+              watch(rpc, process);
+            } catch (CompletionException noAnswer) {
+              Thread.sleep(RETRY_MILLIS);
+            }
+          }
+        });
+  }
+
+  private void watch(RpcClient rpc, NodeProcess process) throws InterruptedException {
+    askStatus(rpc);
+    question(rpc);
+    CountDownLatch lost = new CountDownLatch(1);
+    subscribe(rpc, "chain_subscribeNewHeads", lost, (notice, _) -> onHead(rpc, notice));
+    subscribe(
+        rpc,
+        "chain_subscribeFinalizedHeads",
+        lost,
+        (notice, sent) -> onFinalized(rpc, notice, sent));
+    if (site.plan().seats() <= MAX_SEATS_FOR_JUSTIFICATIONS) {
+      subscribe(
+          rpc,
+          "grandpa_subscribeJustifications",
+          lost,
+          (notice, _) -> chain.justified(node, notice));
+    }
+    long periodMillis = Math.max(LEAST_STATUS_MILLIS, STATUS_SLOTS * site.slotMillis());
+    while (!lost.await(periodMillis, MILLISECONDS) && process.isAlive() && !stopped) {
+      askStatus(rpc);
+    }
+    Thread.sleep(RETRY_MILLIS);
+  }
+
+  private void askStatus(RpcClient rpc) {
+    long sent = System.currentTimeMillis();
+    ObjectNode answer = (ObjectNode) rpc.call("tessera_status").join();
+    status = answer.deepCopy();
+    record.write(Recorder.answer("status", node, sent).set("status", answer.without("keys")));
+  }
+
+  /** Whatever a node had finalized or signed must have outlived its restart. */
+  private void question(RpcClient rpc) {
+    if (!(finalizedBeforeStart instanceof BlockId before)) {
+      return;
+    }
+    Questions ask = new Questions(node, rpc, record);
+    CompletableFuture.allOf(
+            ask.signingHistory(),
+            ask.blockHash(before.number()),
+            ask.read(before.hash(), Storage.LAST_BLOCK.key()),
+            ask.read(before.hash(), Storage.FEE_TOTAL.key()),
+            ask.read(before.hash(), Storage.FEE_TOTALS.key()))
+        .join();
+  }
+
+  private void onHead(RpcClient rpc, JsonNode notice) {
+    Header header = ChainRecord.header(notice);
+    head = header.id();
+    record.write(naming(header, Recorder.line("head").put("node", node)));
+    chain.saw(header, rpc);
+    if (asksVersions) {
+      new Questions(node, rpc, record).version(header.hash());
+    }
+  }
+
+  private void onFinalized(RpcClient rpc, JsonNode notice, long sent) {
+    Header header = ChainRecord.header(notice);
+    finalized = header.id();
+    record.write(naming(header, Recorder.answer("finalized", node, sent)));
+    chain.sawFinalized(header, rpc);
+    new Questions(node, rpc, record).blockTimes(header.hash());
+  }
+
+  private static ObjectNode naming(Header header, ObjectNode line) {
+    return line.put("hash", header.hash().toString()).put("number", header.number());
+  }
+
+  private void subscribe(
+      RpcClient rpc, String method, CountDownLatch lost, BiConsumer<JsonNode, Long> notices) {
+    long sent = System.currentTimeMillis();
+    rpc.subscribe(
+        method,
+        new RpcClient.Listener() {
+          @Override
+          public boolean heard(JsonNode result) {
+            try {
+              if (!stopped) {
+                notices.accept(result, sent);
+              }
+            } catch (RuntimeException e) {
+              record.problem(
+                  "%s sent a notice of %s that cannot be read: %s".formatted(node, method, e));
+            }
+            return true;
+          }
+
+          @Override
+          public void lost(RpcFailure why) {
+            lost.countDown();
+          }
+        });
+  }
+}

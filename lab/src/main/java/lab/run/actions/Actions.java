@@ -1,0 +1,52 @@
+package lab.run.actions;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import lab.run.Action;
+import lab.run.LiveNode;
+import lab.scenario.Scenario;
+import lab.scenario.Step;
+
+/** Every action, by its name in a scenario. */
+public final class Actions {
+  private static final Map<String, Function<Step, Action>> ALL =
+      new TreeMap<>(
+          Map.ofEntries(
+              Map.entry("bond", Staking::bond),
+              Map.entry("kill", step -> new Outage(LiveNode::kill, step)),
+              Map.entry("partition", Partition::new),
+              Map.entry("pause", _ -> new Pause()),
+              Map.entry("power-cut", _ -> Actions::nothing),
+              Map.entry("snapshot", _ -> new Snapshot()),
+              Map.entry("start", Start::new),
+              Map.entry("stop", step -> new Outage(LiveNode::stop, step)),
+              Map.entry("unbond", Staking::unbond),
+              Map.entry("upgrade", Upgrade::new),
+              Map.entry("wait", _ -> Actions::nothing)));
+
+  private static final Set<String> MAY_BE_EXTERNAL = Set.of("partition", "power-cut");
+
+  private Actions() {}
+
+  /** The action of each step, by the step's name. Any key still unread is then refused. */
+  public static Map<String, Action> of(Scenario scenario) {
+    Map<String, Action> actions = new HashMap<>();
+    for (Step step : scenario.steps()) {
+      Function<Step, Action> maker = ALL.get(step.action());
+      if (maker == null) {
+        throw step.options().wrong("action", "must be one of: " + String.join(", ", ALL.keySet()));
+      }
+      if (step.external() && !MAY_BE_EXTERNAL.contains(step.action())) {
+        throw step.options().wrong("external", "is only for a partition or a power-cut");
+      }
+      actions.put(step.name(), maker.apply(step));
+    }
+    scenario.root().refuseUnknown();
+    return actions;
+  }
+
+  private static void nothing(Action.Turn turn) {}
+}

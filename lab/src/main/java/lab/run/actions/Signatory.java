@@ -1,0 +1,40 @@
+package lab.run.actions;
+
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import kestrel.codec.Transaction;
+import kestrel.crypto.Hex;
+import kestrel.crypto.SigningKey;
+import kestrel.node.OperatorError;
+import lab.ledger.Call;
+import lab.ledger.Draft;
+import lab.run.Action;
+import lab.run.LiveNode;
+import tools.jackson.databind.JsonNode;
+
+/** An account that a step sends from, through the first of some nodes that answers. */
+record Signatory(Action.Turn turn, SigningKey key, List<LiveNode> through) {
+  private static final int ATTEMPTS = 60;
+  private static final long RETRY_MILLIS = 500;
+
+  void send(Call call) throws InterruptedException {
+    long nonce = ask("system_accountNextIndex", key.key().toString()).asLong();
+    Transaction transaction = new Draft(turn.host().genesis().hash(), nonce, call).sign(key);
+    turn.host().load().send(transaction, turn.step().name(), through);
+  }
+
+  JsonNode read(byte[] storageKey) throws InterruptedException {
+    return ask("state_getStorage", Hex.encode(storageKey));
+  }
+
+  private JsonNode ask(String method, String argument) throws InterruptedException {
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      try {
+        return through.get(attempt % through.size()).endpoint().rpc().call(method, argument).join();
+      } catch (CompletionException downOrCatchingUp) {
+        Thread.sleep(RETRY_MILLIS);
+      }
+    }
+    throw new OperatorError("no node answered " + method);
+  }
+}

@@ -1,0 +1,34 @@
+package lab.run.actions;
+
+import java.util.Locale;
+import lab.ledger.Accounts;
+import lab.ledger.Call;
+import lab.ledger.Program;
+import lab.run.Action;
+import lab.run.Site;
+import lab.scenario.Section;
+import lab.scenario.Step;
+
+/** Schedules a program, through the target's nodes on the host of its first. */
+final class Upgrade implements Action {
+  private final Program program;
+  private final int block;
+  private final int ahead;
+
+  Upgrade(Step step) {
+    Section in = step.options();
+    program = Program.valueOf(in.choice("program", "v2", "v1").toUpperCase(Locale.ROOT));
+    block = in.count("block", 0);
+    ahead = in.count("ahead", 5);
+  }
+
+  @Override
+  public void begin(Turn turn) throws InterruptedException {
+    Site site = turn.host().site();
+    if (turn.members().getFirst().host() == site.host()) {
+      long at = block > 0 ? block : turn.host().progress().head() + ahead;
+      new Signatory(turn, Accounts.authority(site.plan().seed()), turn.nodes())
+          .send(new Call.Upgrade(program.code(), at));
+    }
+  }
+}
