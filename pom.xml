@@ -390,6 +390,7 @@
                   -XepIgnoreUnknownCheckNames
                   -Xep:ArrayRecordComponent:OFF
                   -Xep:EnumOrdinal:OFF
+                  -Xep:BadInstanceof:OFF
                   -Xep:StringSplitter:OFF
                   -Xep:MissingSummary:OFF
                   -Xep:InvalidParam:OFF

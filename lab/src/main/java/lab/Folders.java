@@ -9,31 +9,34 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Whole folders. One that is not there counts as empty. */
+/** Whole folders, which the JDK handles only a file at a time. */
 public final class Folders {
   private Folders() {}
 
-  public static void delete(Path folder) throws IOException {
-    for (Path path : tree(folder).reversed()) {
-      Files.delete(path);
+  /** The folder and all that is under it, each folder before its contents. */
+  public static List<Path> tree(Path folder) throws IOException {
+    try (Stream<Path> walk = Files.walk(folder)) {
+      return walk.sorted().toList();
     }
   }
 
-  /** Replaces {@code to}. */
+  /** Does nothing if there is no such folder. */
+  public static void delete(Path folder) throws IOException {
+    if (Files.exists(folder)) {
+      for (Path entry : tree(folder).reversed()) {
+        Files.delete(entry);
+      }
+    }
+  }
+
+  /** Replaces {@code to}, with nothing if there is no {@code from}. */
   public static void copy(Path from, Path to) throws IOException {
     delete(to);
-    Files.createDirectories(requireNonNull(to.toAbsolutePath().getParent()));
-    for (Path path : tree(from)) {
-      Files.copy(path, to.resolve(from.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
-    }
-  }
-
-  private static List<Path> tree(Path folder) throws IOException {
-    if (!Files.exists(folder)) {
-      return List.of();
-    }
-    try (Stream<Path> tree = Files.walk(folder)) {
-      return tree.toList();
+    if (Files.exists(from)) {
+      Files.createDirectories(requireNonNull(to.toAbsolutePath().getParent()));
+      for (Path entry : tree(from)) {
+        Files.copy(entry, to.resolve(from.relativize(entry)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
     }
   }
 }

@@ -123,7 +123,8 @@ public final class LiveNode {
 
   private void recordExit(int code) {
     String cause = mayExit && exitCause.equals("unplanned") ? "expected" : exitCause;
-    ObjectNode line = Recorder.line("exit").put("node", name()).put("cause", cause).put("code", code);
+    ObjectNode line =
+        Recorder.line("exit").put("node", name()).put("cause", cause).put("code", code);
     record.writeNow(exitCause.equals("unplanned") ? line : line.put("t", signalledMillis));
     if (cause.equals("unplanned")) {
       record.problem(

@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import kestrel.node.OperatorError;
 import lab.Folders;
 import lab.load.Endpoint;
