@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import kestrel.node.OperatorError;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 import lab.judge.Judge;
 import lab.record.Lines;
 import lab.record.RunInfo;

@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import kestrel.crypto.Key;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 import lab.scenario.Member;
 import lab.scenario.Pass;
 import lab.scenario.Plan;

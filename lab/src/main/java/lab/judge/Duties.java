@@ -16,7 +16,7 @@ import kestrel.codec.Schedule;
 import kestrel.codec.ValidatorSet;
 import kestrel.codec.VoteKind;
 import kestrel.crypto.Key;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 import lab.network.Client;
 import lab.scenario.Member;
 import tools.jackson.databind.node.ObjectNode;

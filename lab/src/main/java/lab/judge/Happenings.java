@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import kestrel.codec.Header;
 import kestrel.crypto.Hash;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 import lab.network.Client;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;

@@ -15,7 +15,7 @@ import kestrel.codec.Params;
 import kestrel.codec.Vote;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 import lab.record.Lines;
 import lab.scenario.Member;
 import lab.scenario.Plan;

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.DoubleStream;
 import kestrel.codec.Header;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 import lab.load.Spread;
 import lab.load.Stages;
 import lab.load.Ticket;

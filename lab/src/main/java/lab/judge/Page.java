@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 import lab.load.Spread;
 import lab.load.Wait;
 import tools.jackson.databind.JsonNode;
@@ -17,24 +17,6 @@ import tools.jackson.databind.node.ObjectNode;
 /** The report as one page that needs no other file. */
 record Page(History history, Latency latency, JsonNode report) {
   private static final int MAX_POINTS = 400;
-  private static final String TEMPLATE =
-      """
-      <!doctype html>
-      <meta charset="utf-8">
-      <title>%1$s</title>
-      <style>
-        body { font: 15px system-ui, sans-serif; max-width: 960px; margin: 2em auto; padding: 0 1em }
-        svg { font-size: 11px; width: 100%% }
-        th, td { text-align: left; vertical-align: top; padding: 2px 1em 2px 0 }
-      </style>
-      <h1>%1$s</h1>
-      <ul>%2$s</ul>
-      <h2>Finality lag, in blocks</h2>
-      %3$s
-      <h2>Seconds from submit to finalized, by time of submission</h2>
-      %4$s
-      %5$s
-      """;
 
   /** A figure, or a small table of them, on one line. */
   static String plain(JsonNode figure) {
@@ -70,7 +52,23 @@ record Page(History history, Latency latency, JsonNode report) {
                     history.secondsSinceGenesis(turn.untilMillis())))
             .toList();
     double seconds = history.secondsSinceGenesis(history.endMillis());
-    return TEMPLATE.formatted(
+    return """
+      <!doctype html>
+      <meta charset="utf-8">
+      <title>%1$s</title>
+      <style>
+        body { font: 15px system-ui, sans-serif; max-width: 960px; margin: 2em auto; padding: 0 1em }
+        svg { font-size: 11px; width: 100%% }
+        th, td { text-align: left; vertical-align: top; padding: 2px 1em 2px 0 }
+      </style>
+      <h1>%1$s</h1>
+      <ul>%2$s</ul>
+      <h2>Finality lag, in blocks</h2>
+      %3$s
+      <h2>Seconds from submit to finalized, by time of submission</h2>
+      %4$s
+      %5$s
+      """.formatted(
         escape(title),
         failures,
         new Chart(seconds, List.of(lag())).svg(marks),

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 import lab.network.Client;
 import lab.scenario.Member;
 import tools.jackson.databind.JsonNode;

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import kestrel.codec.Header;
 import kestrel.codec.Reader;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 import tools.jackson.databind.JsonNode;
 
 /** Reads records back. */

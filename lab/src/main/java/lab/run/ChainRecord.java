@@ -13,7 +13,7 @@ import kestrel.codec.Justification;
 import kestrel.codec.Writer;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 import lab.ledger.Storage;
 import lab.network.RpcClient;
 import lab.network.RpcFailure;

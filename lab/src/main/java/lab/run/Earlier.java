@@ -11,7 +11,7 @@ import java.util.Set;
 import kestrel.codec.BlockId;
 import kestrel.codec.Header;
 import kestrel.crypto.Hash;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 import lab.record.Lines;
 import lab.scenario.Step;
 import org.jspecify.annotations.Nullable;

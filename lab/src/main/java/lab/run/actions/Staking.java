@@ -2,7 +2,7 @@ package lab.run.actions;
 
 import java.math.BigInteger;
 import kestrel.crypto.SigningKey;
-import lab.conform.Json;
+import kestrel.node.compare.Json;
 import lab.ledger.AccountState;
 import lab.ledger.Call;
 import lab.ledger.Genesis;
