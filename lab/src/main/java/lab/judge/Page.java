@@ -53,27 +53,28 @@ record Page(History history, Latency latency, JsonNode report) {
             .toList();
     double seconds = history.secondsSinceGenesis(history.endMillis());
     return """
-      <!doctype html>
-      <meta charset="utf-8">
-      <title>%1$s</title>
-      <style>
-        body { font: 15px system-ui, sans-serif; max-width: 960px; margin: 2em auto; padding: 0 1em }
-        svg { font-size: 11px; width: 100%% }
-        th, td { text-align: left; vertical-align: top; padding: 2px 1em 2px 0 }
-      </style>
-      <h1>%1$s</h1>
-      <ul>%2$s</ul>
-      <h2>Finality lag, in blocks</h2>
-      %3$s
-      <h2>Seconds from submit to finalized, by time of submission</h2>
-      %4$s
-      %5$s
-      """.formatted(
-        escape(title),
-        failures,
-        new Chart(seconds, List.of(lag())).svg(marks),
-        new Chart(seconds, waits()).svg(marks),
-        tables());
+    <!doctype html>
+    <meta charset="utf-8">
+    <title>%1$s</title>
+    <style>
+      body { font: 15px system-ui, sans-serif; max-width: 960px; margin: 2em auto; padding: 0 1em }
+      svg { font-size: 11px; width: 100%% }
+      th, td { text-align: left; vertical-align: top; padding: 2px 1em 2px 0 }
+    </style>
+    <h1>%1$s</h1>
+    <ul>%2$s</ul>
+    <h2>Finality lag, in blocks</h2>
+    %3$s
+    <h2>Seconds from submit to finalized, by time of submission</h2>
+    %4$s
+    %5$s
+    """
+        .formatted(
+            escape(title),
+            failures,
+            new Chart(seconds, List.of(lag())).svg(marks),
+            new Chart(seconds, waits()).svg(marks),
+            tables());
   }
 
   private Chart.Line lag() {
