@@ -1,0 +1,13 @@
+# Disagreements between the nodes
+
+Each time a differential run stopped, and whose fault it was: the spec's, Ordo's, Kestrel's or the harness's.
+Cases where the spec was silent are also in [spec/amendments.md](../spec/amendments.md).
+
+## Execution (`bin/lab diff`)
+
+| Case | Rule | Fault | Outcome |
+|---|---|---|---|
+| The first run stopped because Kestrel's traces give each call's `output`, and Ordo's do not | C1: answers may have more fields | The harness's. It compared any field whose name the spec uses anywhere | It now compares only the fields that the spec gives each kind of object |
+
+It has found no disagreement in execution itself. [docs/differential-testing.md](../docs/differential-testing.md)
+says what was run, and how we know that it would have noticed.
