@@ -65,7 +65,7 @@ final class Host {
     this.index = index;
     this.address = Cluster.addressOf(index);
     this.identity = Key.fromBytes(dice.hash().toBytes());
-    this.timeline = new Timeline(index);
+    this.timeline = new Timeline(index, cluster.slowness);
     this.uplink = new Uplink(this, timeline, cluster.megabits);
     this.chain = new ChainDisk(cluster.genesis);
     this.signer =
@@ -270,13 +270,13 @@ final class Host {
   }
 
   private void after(long micros, Runnable action) {
-    timeline.at(timeline.now() + micros, action);
+    timeline.at(timeline.now() + timeline.stretch(micros), action);
   }
 
   /** Queues for the worker that is free first. */
   private void work(long micros, Runnable done) {
     Arrays.sort(workerFreeMicros);
-    workerFreeMicros[0] = Math.max(workerFreeMicros[0], timeline.now()) + micros;
+    workerFreeMicros[0] = Math.max(workerFreeMicros[0], timeline.now()) + timeline.stretch(micros);
     timeline.at(workerFreeMicros[0], done);
   }
 }

@@ -43,6 +43,9 @@ public final class ScaleCommand implements Callable<Integer> {
   @Option(names = "--megabits", description = "Each node's uplink, a second.")
   private long megabits = 100;
 
+  @Option(names = "--slowness", description = "Multiplies all costs of CPU and disk.")
+  private int slowness = 1;
+
   @Option(names = "--report", paramLabel = "FILE", description = "Write the result as JSON.")
   private @Nullable Path reportFile;
 
@@ -52,14 +55,13 @@ public final class ScaleCommand implements Callable<Integer> {
         || validators > ValidatorSet.MAX_MEMBERS
         || offline >= validators
         || Math.min(fullNodes, Math.min(offline, rate)) < 0
-        || slots < 1
-        || megabits < 1) {
+        || Math.min(slots, Math.min(megabits, slowness)) < 1) {
       System.err.println("lab sim scale: a number is out of range. See --help.");
       return 2;
     }
     Supplier<Map<String, Object>> cluster =
         CheapSignatures.create(
-            Cluster.class, seed.longValue(), validators, fullNodes, offline, rate, slots, megabits);
+            Cluster.class, seed.longValue(), validators, fullNodes, offline, rate, slots, megabits, slowness);
     Map<String, Object> report = cluster.get();
     if (reportFile != null) {
       Json.write(reportFile, report);

@@ -20,13 +20,13 @@ final class Timeline {
     }
   }
 
-  private final int owner;
+  private final int owner; private final int slowness;
   private final PriorityQueue<Item> items = new PriorityQueue<>();
   private long added;
   private long nowMicros;
 
-  Timeline(int owner) {
-    this.owner = owner;
+  /** {@code slowness} multiplies the time that all work takes, though not that on the wire. */
+Timeline(int owner, int slowness) { this.owner = owner; this.slowness = slowness;
   }
 
   long now() {
@@ -46,10 +46,12 @@ final class Timeline {
 
   /** The consensus thread is busy for this long, and whatever is due meanwhile waits. */
   void spend(long micros) {
-    nowMicros += micros;
+    nowMicros += stretch(micros);
   }
 
-  void runBefore(long endMicros) {
+  long stretch(long workMicros) { return workMicros * slowness; }
+
+void runBefore(long endMicros) {
     for (Item item = takeBefore(endMicros); item != null; item = takeBefore(endMicros)) {
       nowMicros = Math.max(nowMicros, item.micros);
       item.action.run();
