@@ -28,7 +28,8 @@ public final class Cluster implements Supplier<Map<String, Object>> {
 
   final Params params = Params.preset(GENESIS_MILLIS, 6000);
   final Header genesis;
-  final long megabits; final int slowness;
+  final long megabits;
+  final int slowness;
   private final Dice dice;
   private final int validators;
   private final int offline;
@@ -39,14 +40,22 @@ public final class Cluster implements Supplier<Map<String, Object>> {
 
   /** The last {@code offline} validators lose power as the first slot starts. */
   public Cluster(
-      long seed, int validators, int fullNodes, int offline, int rate, int slots, long megabits, int slowness)
+      long seed,
+      int validators,
+      int fullNodes,
+      int offline,
+      int rate,
+      int slots,
+      long megabits,
+      int slowness)
       throws SignerException {
     this.dice = new Dice(seed, 0);
     this.validators = validators;
     this.offline = offline;
     this.rate = rate;
     this.slots = slots;
-    this.megabits = megabits; this.slowness = slowness;
+    this.megabits = megabits;
+    this.slowness = slowness;
     List<byte[]> seeds = Stream.generate(() -> dice.hash().toBytes()).limit(validators).toList();
     this.genesis =
         Header.genesis(

@@ -61,7 +61,15 @@ public final class ScaleCommand implements Callable<Integer> {
     }
     Supplier<Map<String, Object>> cluster =
         CheapSignatures.create(
-            Cluster.class, seed.longValue(), validators, fullNodes, offline, rate, slots, megabits, slowness);
+            Cluster.class,
+            seed.longValue(),
+            validators,
+            fullNodes,
+            offline,
+            rate,
+            slots,
+            megabits,
+            slowness);
     Map<String, Object> report = cluster.get();
     if (reportFile != null) {
       Json.write(reportFile, report);

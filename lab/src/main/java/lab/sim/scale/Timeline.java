@@ -20,13 +20,16 @@ final class Timeline {
     }
   }
 
-  private final int owner; private final int slowness;
+  private final int owner;
+  private final int slowness;
   private final PriorityQueue<Item> items = new PriorityQueue<>();
   private long added;
   private long nowMicros;
 
   /** {@code slowness} multiplies the time that all work takes, though not that on the wire. */
-Timeline(int owner, int slowness) { this.owner = owner; this.slowness = slowness;
+  Timeline(int owner, int slowness) {
+    this.owner = owner;
+    this.slowness = slowness;
   }
 
   long now() {
@@ -49,9 +52,11 @@ Timeline(int owner, int slowness) { this.owner = owner; this.slowness = slowness
     nowMicros += stretch(micros);
   }
 
-  long stretch(long workMicros) { return workMicros * slowness; }
+  long stretch(long workMicros) {
+    return workMicros * slowness;
+  }
 
-void runBefore(long endMicros) {
+  void runBefore(long endMicros) {
     for (Item item = takeBefore(endMicros); item != null; item = takeBefore(endMicros)) {
       nowMicros = Math.max(nowMicros, item.micros);
       item.action.run();
