@@ -2,19 +2,15 @@ package kestrel.consensus.net;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
 import kestrel.codec.Ballot;
 import kestrel.codec.Position;
 import kestrel.codec.ValidatorSet;
 import kestrel.codec.Vote;
-import kestrel.codec.wire.Hello;
 import kestrel.codec.wire.Votes;
 import kestrel.consensus.Consensus;
 import kestrel.consensus.PeerId;
@@ -34,13 +30,6 @@ final class VoteGossip {
   private final SequencedMap<PeerId, Map<Ballot, BitSet>> known = new LinkedHashMap<>();
   private Position position = Position.ZERO;
   private long forgetMillis;
-  private static final long PACE = Long.getLong("pace", 25);
-  private static final int EAGER = Integer.getInteger("eager", 1000);
-  private static final long LAZY = Long.getLong("lazy", 500);
-  private final Map<Ballot, TreeMap<Long, BitSet>> history = new HashMap<>();
-  private long haveMillis;
-  private long grewMillis;
-  private final Map<PeerId, Map<Ballot, Integer>> told = new HashMap<>();
 
   VoteGossip(Context context) {
     this.context = context;
@@ -79,7 +68,7 @@ final class VoteGossip {
   }
 
   void held(boolean own) {
-    sendTimer.paced(own ? 0 : PACE);
+    sendTimer.paced(own ? 0 : context.params.gossipMillis() / 40);
   }
 
   void peerMoved() {
@@ -131,46 +120,27 @@ final class VoteGossip {
 
   private void sendHeldVotes() {
     List<Peer> followers = Followers.of(context);
-    if (EAGER < 1000)
-      Collections.shuffle(followers, new SplittableRandom(context.settings.identity().hashCode()));
-    boolean tell = context.now() >= haveMillis;
-    if (tell) haveMillis = context.now() + 100;
-    if (EAGER < 1000) sendTimer.after(context.now() < grewMillis + LAZY + 100 ? 100 : 1000);
     for (long round = Math.max(1, position.round() - 1); round <= position.round() + 1; round++) {
       for (TargetVotes held : consensus.heldVotes(round)) {
         BitSet have = held.members();
-        TreeMap<Long, BitSet> past = history.computeIfAbsent(held.ballot(), _ -> new TreeMap<>());
-        if (past.isEmpty() || !past.lastEntry().getValue().equals(have)) {
-          past.put(context.now(), have);
-          grewMillis = context.now();
-        }
-        var old = past.floorEntry(context.now() - LAZY);
-        BitSet ripe = old == null ? new BitSet() : (BitSet) old.getValue().clone();
-        for (Hello.Proof proof : context.settings.proofs()) {
-          int own = context.currentSet().indexOf(proof.key());
-          if (own >= 0 && have.get(own)) ripe.set(own);
-        }
         for (Peer peer : followers) {
           Position theirs = peer.status().position();
           if (theirs.setId() == position.setId() && round >= theirs.round() - 1) {
-            boolean eager = followers.indexOf(peer) < EAGER;
-            sendUnknown(peer, held, have, eager ? have : ripe, !eager && tell);
+            sendUnknown(peer, held, have);
           }
         }
       }
     }
   }
 
-  private void sendUnknown(Peer peer, TargetVotes held, BitSet have, BitSet ripe, boolean tell) {
+  private void sendUnknown(Peer peer, TargetVotes held, BitSet have) {
     BitSet has = knownTo(peer).computeIfAbsent(held.ballot(), _ -> new BitSet());
-    BitSet lacks = (BitSet) ripe.clone();
+    BitSet lacks = (BitSet) have.clone();
     lacks.andNot(has);
-    Integer before = told.computeIfAbsent(peer.id, _ -> new HashMap<>()).get(held.ballot());
-    if (lacks.isEmpty() && !(tell && !Integer.valueOf(have.cardinality()).equals(before))) {
+    if (lacks.isEmpty()) {
       return;
     }
     has.or(lacks);
-    told.get(peer.id).put(held.ballot(), have.cardinality());
     List<Signature> signatures = new ArrayList<>(lacks.cardinality());
     for (int member = lacks.nextSetBit(0); member >= 0; member = lacks.nextSetBit(member + 1)) {
       signatures.add(held.vote(member).signature());
