@@ -23,6 +23,7 @@ final class Run {
   private static final long DEADLINE_MILLIS = 20_000;
 
   private static final int DEADLINE_SLOTS = 30;
+  private static final int STUCK_SLOTS = 5;
 
   private final World world;
   private final long number;
@@ -118,19 +119,30 @@ final class Run {
         && status.keys().stream().allMatch(key -> key.voting() || !key.member());
   }
 
+  /** Piled-up set changes extend the deadline, but only while every late node keeps finalizing. */
   private void await(String promise, List<Machine> machines, Predicate<Machine> isKept) {
-    long deadlineMillis =
-        world.agenda.now() + DEADLINE_MILLIS + world.slots(DEADLINE_SLOTS + changesPiledUp());
+    long deadlineMillis = world.agenda.now() + DEADLINE_MILLIS + world.slots(DEADLINE_SLOTS);
+    long extendedMillis = deadlineMillis + world.slots(changesPiledUp());
+    long lowest = 0;
+    long roseMillis = world.agenda.now();
     while (!machines.stream().allMatch(isKept)) {
-      if (world.agenda.now() > deadlineMillis) {
-        List<Machine> late = machines.stream().filter(isKept.negate()).toList();
-        throw new Violation(
-            promise,
-            "not on "
-                + late
-                + world.machines.stream().map(Run::describe).collect(Collectors.joining()));
+      long nowMillis = world.agenda.now();
+      List<Machine> late = machines.stream().filter(isKept.negate()).toList();
+      long height =
+          late.stream()
+              .mapToLong(machine -> machine.chain.checkpoint().header().number())
+              .min()
+              .orElseThrow();
+      if (height > lowest) {
+        lowest = height;
+        roseMillis = nowMillis;
       }
-      world.agenda.runUntil(world.agenda.now() + world.params.gossipMillis());
+      boolean isStuck = nowMillis - roseMillis > world.slots(STUCK_SLOTS);
+      if (nowMillis > (isStuck ? deadlineMillis : extendedMillis)) {
+        String all = world.machines.stream().map(Run::describe).collect(Collectors.joining());
+        throw new Violation(promise, "not on " + late + all);
+      }
+      world.agenda.runUntil(nowMillis + world.params.gossipMillis());
     }
   }
 
