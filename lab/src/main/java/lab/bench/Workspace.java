@@ -56,6 +56,7 @@ record Workspace(Path path) {
     deleteTree(base());
     long stateBytes;
     try (Store store = Store.open(base(), options, workload::load)) {
+      store.awaitIdle();
       System.err.println("Measuring the state...");
       stateBytes = TrieSize.of(store.state(store.genesis().hash()));
     }
@@ -84,12 +85,12 @@ record Workspace(Path path) {
     }
   }
 
-  /** A table file never changes, so a copy can share it and takes no room until it compacts. */
+  /** A file of tables or rows never changes, so a copy can share it and takes no room until it compacts. */
   void copyBaseToNode() throws IOException {
     deleteTree(node());
     for (Path from : tree(base())) {
       Path to = node().resolve(base().relativize(from));
-      if (from.toString().endsWith(".sst")) {
+      if (from.toString().matches(".*[.](sst|rows)")) {
         Files.createLink(to, from);
       } else {
         Files.copy(from, to);

@@ -18,15 +18,11 @@ import kestrel.trie.Pair;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.EnvOptions;
-import org.rocksdb.IngestExternalFileOptions;
-import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
-import org.rocksdb.SstFileWriter;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -46,8 +42,6 @@ final class Database implements AutoCloseable {
   private interface Action {
     void run() throws RocksDBException;
   }
-
-  private static final String SCRATCH_FOLDER = "loading";
 
   private final Path path;
   private final boolean synced;
@@ -79,7 +73,6 @@ final class Database implements AutoCloseable {
       }
       throw fault(path, e);
     }
-    Folder.deleteTree(path.resolve(SCRATCH_FOLDER));
   }
 
   byte @Nullable [] get(Table table, byte[] key) {
@@ -153,25 +146,6 @@ final class Database implements AutoCloseable {
     if (synced) {
       run(rocks::syncWal);
     }
-  }
-
-  /** Adds ascending pairs to the bulk table as a finished file, past the log and the buffers. */
-  void ingest(String name, Iterable<Pair> pairs) {
-    Path file = path.resolve(SCRATCH_FOLDER).resolve(name + ".sst");
-    path.resolve(SCRATCH_FOLDER).toFile().mkdir();
-    run(() -> {
-      try (EnvOptions environment = new EnvOptions();
-          Options options = new Options(tuning.database, tuning.bulk);
-          SstFileWriter writer = new SstFileWriter(environment, options);
-          IngestExternalFileOptions move = new IngestExternalFileOptions().setMoveFiles(true)) {
-        writer.open(file.toString());
-        for (Pair pair : pairs) {
-          writer.put(pair.key(), pair.value());
-        }
-        writer.finish();
-        rocks.ingestExternalFile(handle(Table.BULK), List.of(file.toString()), move);
-      }
-    });
   }
 
   @Override

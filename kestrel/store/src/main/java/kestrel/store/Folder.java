@@ -12,7 +12,7 @@ import kestrel.trie.LocalFault;
 
 /** A store's folder, which a file marks as ours before anything else is put there. */
 record Folder(Path path) {
-  private static final String FORMAT = "kestrel store, format 1";
+  private static final String FORMAT = "kestrel store, format 2";
 
   Path chain() {
     return path.resolve("chain");
@@ -20,6 +20,10 @@ record Folder(Path path) {
 
   Path state() {
     return path.resolve("state");
+  }
+
+  Path rows() {
+    return path.resolve("rows");
   }
 
   private Path marker() {
@@ -39,6 +43,7 @@ record Folder(Path path) {
       }
       Files.createDirectories(chain());
       Files.createDirectories(state());
+      Files.createDirectories(rows());
       // A folder's name is durable only once the folder that holds it is synced.
       for (Path above = path.toAbsolutePath(); above != null; above = above.getParent()) {
         if (Files.isWritable(above)) {
@@ -72,6 +77,7 @@ record Folder(Path path) {
   void delete() {
     deleteTree(chain());
     deleteTree(state());
+    deleteTree(rows());
     deleteTree(marker());
   }
 

@@ -23,8 +23,12 @@ record NewRows(long serial, List<byte[]> rows, long[] replaced) {
     return id >>> INDEX_BITS;
   }
 
+  static int placeOf(long id) {
+    return (int) id & ((1 << INDEX_BITS) - 1);
+  }
+
   byte[] row(long id) {
-    return rows.get((int) (id - id(serial, 0)));
+    return rows.get(placeOf(id));
   }
 
   long bytes() {

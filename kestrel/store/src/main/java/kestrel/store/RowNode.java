@@ -87,6 +87,16 @@ final class RowNode implements Node {
     return reader.new Embedded(row, slot + 1, row[slot], row, start + (int) ~pointer, size);
   }
 
+  /** Whether a row looks like a branch with no value, whose children all have rows of their own. */
+  static boolean onlyLinks(byte[] row) {
+    if (row.length < HEAD_BYTES || (char) U16.get(row, 4) != NO_VALUE) {
+      return false;
+    }
+    int partialBytes = ((char) U16.get(row, 0) + 1) / 2;
+    int childCount = Integer.bitCount((char) U16.get(row, 2));
+    return row.length == HEAD_BYTES + partialBytes + SLOT_BYTES * childCount;
+  }
+
   /** The size of a node's own part, without embedded children. */
   static int size(Nibbles partial, int childCount, @Nullable Value value) {
     int valueBytes =

@@ -19,7 +19,8 @@ record RowReader(RowSource source, boolean checked) {
 
     @Override
     public Node open() {
-      return nodeOf(this, source.row(id, checked), 0);
+      Row row = source.row(id, checked);
+      return nodeOf(this, row.bytes(), row.start());
     }
   }
 
@@ -66,7 +67,7 @@ record RowReader(RowSource source, boolean checked) {
 
     @Override
     public byte[] bytes() {
-      byte[] value = source.row(id, checked);
+      byte[] value = source.row(id, checked).toBytes();
       if (checked && !Hash.of(value).equals(hash)) {
         throw corrupt();
       }

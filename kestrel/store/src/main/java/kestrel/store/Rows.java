@@ -1,7 +1,6 @@
 package kestrel.store;
 
-import static kestrel.store.Database.Table.BULK;
-
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
@@ -9,12 +8,11 @@ import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import kestrel.crypto.Hash;
 import kestrel.store.Database.Batch;
 import kestrel.trie.LocalFault;
-import kestrel.trie.Pair;
 import kestrel.trie.Subtree;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +21,7 @@ final class Rows implements AutoCloseable {
   private static final char NEXT_SERIAL = 'n';
   private static final int MIN_PARALLEL_CHANGES = 64;
 
-  private final Database database;
+  private final DiskRows disk;
   private final StoreOptions options;
   private final RowCache cache;
   private final Map<Long, NewRows> unwritten = new ConcurrentHashMap<>();
@@ -34,8 +32,8 @@ final class Rows implements AutoCloseable {
   private final LongAdder bytesRead = new LongAdder();
   private final LongAdder bytesWritten = new LongAdder();
 
-  Rows(Database database, StoreOptions options) {
-    this.database = database;
+  Rows(Database database, Path folder, StoreOptions options) {
+    this.disk = new DiskRows(database, folder, options);
     this.options = options;
     this.cache = new RowCache(options.cacheBytes());
     this.nextSerial = new AtomicLong(database.number(NEXT_SERIAL, 1));
@@ -50,7 +48,7 @@ final class Rows implements AutoCloseable {
   RowState state(long topRow, Hash root, Supplier<LocalFault> whyMissing) {
     RowSource source =
         (id, checked) -> {
-          byte[] row = find(id, checked);
+          Row row = find(id, checked);
           if (row == null) {
             throw whyMissing.get();
           }
@@ -59,24 +57,25 @@ final class Rows implements AutoCloseable {
     return new RowState(this, new RowReader(source, false), topRow, root, null);
   }
 
-  private byte @Nullable [] find(long id, boolean checked) {
-    byte[] row = checked ? null : cache.get(id);
-    if (row != null) {
-      return row;
+  private @Nullable Row find(long id, boolean checked) {
+    Row cached = checked ? null : cache.get(id);
+    if (cached != null) {
+      return cached;
     }
     NewRows waiting = unwritten.get(NewRows.serialOf(id));
     if (waiting != null) {
-      return waiting.row(id);
+      return Row.of(waiting.row(id));
     }
-    row = database.get(BULK, Keys.number(id));
-    if (row != null) {
-      rowsRead.increment();
-      bytesRead.add(row.length);
-      if (!checked) {
-        cache.put(id, row);
-      }
+    byte[] row = disk.read(id);
+    if (row == null) {
+      return null;
     }
-    return row;
+    rowsRead.increment();
+    bytesRead.add(row.length);
+    if (!checked) {
+      cache.put(id, row);
+    }
+    return Row.of(row);
   }
 
   long nextSerial() {
@@ -107,6 +106,7 @@ final class Rows implements AutoCloseable {
     for (int i = 0; i < added.rows().size(); i++) {
       cache.put(NewRows.id(added.serial(), i), added.rows().get(i));
     }
+    cache.tidy();
   }
 
   void uncache(long[] ids) {
@@ -116,7 +116,7 @@ final class Rows implements AutoCloseable {
   }
 
   void put(Batch batch, NewRows added) {
-    pairsOf(added).forEach(pair -> batch.put(BULK, pair.key(), pair.value()));
+    disk.put(batch, added);
   }
 
   /** Goes with any write of rows, so that no later run gives their ids to others. */
@@ -124,25 +124,22 @@ final class Rows implements AutoCloseable {
     batch.putNumber(NEXT_SERIAL, nextSerial.get());
   }
 
-  void ingest(NewRows added) {
-    database.ingest(Long.toString(added.serial()), pairsOf(added));
-  }
-
   void delete(Batch batch, long[] ids) {
     uncache(ids);
-    for (long id : ids) {
-      batch.delete(BULK, Keys.number(id));
-    }
+    disk.delete(batch, ids);
   }
 
-  void deleteSerials(Batch batch, long from, long until) {
-    batch.deleteRange(BULK, Keys.number(NewRows.id(from, 0)), Keys.number(NewRows.id(until, 0)));
+  /** Durably deletes every row of these updates, in one write with some others. */
+  void deleteSerials(long from, long until, Consumer<Batch> others) {
+    disk.deleteSerials(from, until, others);
   }
 
-  private static Iterable<Pair> pairsOf(NewRows added) {
-    return IntStream.range(0, added.rows().size())
-        .mapToObj(i -> new Pair(Keys.number(NewRows.id(added.serial(), i)), added.rows().get(i)))
-        .toList();
+  void sweepIfDue() {
+    disk.sweepIfDue();
+  }
+
+  void awaitIdle() {
+    disk.awaitIdle();
   }
 
   @Nullable Subtree inParallel(int changes, Supplier<@Nullable Subtree> update) {
@@ -163,5 +160,6 @@ final class Rows implements AutoCloseable {
   @Override
   public void close() {
     hashers.close();
+    disk.close();
   }
 }

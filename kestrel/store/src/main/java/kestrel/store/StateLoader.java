@@ -20,7 +20,6 @@ public final class StateLoader implements AutoCloseable {
   /** Blocks may be imported meanwhile; they would need years to use this many serial numbers. */
   private static final long SERIAL_GAP = 1L << 30;
 
-  private static final long MIN_FILE_BYTES = 2 << 20;
   private static final int PAIR_OVERHEAD_BYTES = 64;
 
   private final Database database;
@@ -48,10 +47,7 @@ public final class StateLoader implements AutoCloseable {
     state = stored(load.topRow(), load.root());
     if (saved != null) {
       long from = resume ? saved.nextSerial() : saved.firstSerial();
-      database.write(batch -> {
-        rows.deleteSerials(batch, from, firstSerial + SERIAL_GAP);
-        load.write(batch);
-      });
+      rows.deleteSerials(from, firstSerial + SERIAL_GAP, load::write);
     }
     int threads = Math.min(rows.options().threads(), 6);
     writers = new Background("state-loader", threads, threads);
@@ -94,11 +90,7 @@ public final class StateLoader implements AutoCloseable {
   }
 
   private void write(NewRows added) {
-    if (added.bytes() >= MIN_FILE_BYTES) {
-      rows.ingest(added);
-    } else {
-      database.write(batch -> rows.put(batch, added));
-    }
+    database.write(batch -> rows.put(batch, added));
     rows.unstage(added);
   }
 

@@ -179,6 +179,7 @@ final class States implements AutoCloseable {
       path.forEach(header -> records.keep(header.id()));
       dead.forEach(records::discard);
     });
+    rows.sweepIfDue();
     history.advanceTo(finalized.number());
   }
 
@@ -200,19 +201,22 @@ final class States implements AutoCloseable {
     rows.skipSerialsTo(load.nextSerial());
     live.put(header.hash(), Layer.stored(header, load.topRow()));
     live.keySet().retainAll(Set.of(header.hash()));
-    database.writeDurably(batch -> {
-      history.restartAt(batch, header.number());
-      records.restartAt(batch, header.id(), load.topRow());
-      rows.deleteSerials(batch, 0, load.firstSerial());
-      rows.delete(batch, load.replaced());
-      rows.putNextSerial(batch);
-      Load.erase(batch);
-    });
+    rows.deleteSerials(
+        0,
+        load.firstSerial(),
+        batch -> {
+          history.restartAt(batch, header.number());
+          records.restartAt(batch, header.id(), load.topRow());
+          rows.delete(batch, load.replaced());
+          rows.putNextSerial(batch);
+          Load.erase(batch);
+        });
   }
 
   void awaitIdle() {
     writer.awaitAll();
     history.awaitIdle();
+    rows.awaitIdle();
   }
 
   @Override

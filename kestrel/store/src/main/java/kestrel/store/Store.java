@@ -61,7 +61,7 @@ public final class Store implements AutoCloseable {
       }
       stateDatabase = new Database(folder.state(), options);
       closers.add(stateDatabase::close);
-      rows = new Rows(stateDatabase, options);
+      rows = new Rows(stateDatabase, folder.rows(), options);
       closers.add(rows::close);
       states = new States(stateDatabase, rows, blocks);
       closers.add(states::close);

@@ -11,6 +11,9 @@
  * Finality deletes the added rows of the forks that lost. Pruning, later, deletes the rows that the
  * winner replaced. A reader that was too slow finds a row missing, never changed.
  *
+ * <p>A full block's rows go into a file of their own, and not through the database, whose
+ * compactions would copy them many times over: see {@code DiskRows}.
+ *
  * <p>There are two databases, so that a vote's sync does not wait for a block's megabytes of rows.
  * The chain's says which block is final, and is written only once that block's rows are durable.
  * The state's follows behind, and catches up at the next start if it was interrupted.

@@ -57,7 +57,7 @@ class StateLoaderTest {
       Header child = chain.grow(target);
       chain.finalize(child);
       chain.reopen();
-
+      chain.store.awaitIdle();
       chain.assertState(target);
       assertThat(chain.store.blocks().setId()).isEqualTo(9);
       assertThat(chain.store.authorsAfter(child.hash())).isEqualTo(TestChain.set(1));

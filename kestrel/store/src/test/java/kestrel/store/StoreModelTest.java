@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
@@ -39,6 +40,8 @@ class StoreModelTest {
         TestChain.SMALL,
         TestChain.SMALL.withCacheBytes(0).withThreads(1).withRowBytes(0),
         TestChain.SMALL.withCacheBytes(8 << 20).withRowBytes(400),
+        TestChain.SMALL.withFileBytes(2000),
+        TestChain.SMALL.withFileBytes(1).withCacheBytes(0).withRowBytes(200),
         TestChain.SMALL.withHistoryBlocks(StoreOptions.ARCHIVE));
   }
 
@@ -111,9 +114,11 @@ class StoreModelTest {
     }
   }
 
-  @Test
-  void aHeldStateIsRightUntilItIsPruned() throws Exception {
-    try (TestChain chain = new TestChain(temp, 2, TestChain.SMALL.withCacheBytes(0))) {
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 1 << 20})
+  void aHeldStateIsRightUntilItIsPruned(int fileBytes) throws Exception {
+    StoreOptions options = TestChain.SMALL.withCacheBytes(0).withFileBytes(fileBytes);
+    try (TestChain chain = new TestChain(temp, 2, options)) {
       Header winner = chain.growBy(chain.genesis, 5);
       Header loser = chain.growBy(chain.genesis, 5);
       CompletableFuture<Void> readers =
@@ -178,6 +183,10 @@ class StoreModelTest {
       for (rows.seekToFirst(); rows.isValid(); rows.next()) {
         ids.add(Keys.numberOf(rows.key()));
       }
+    }
+    try (Database database = new Database(folder.resolve("state"), TestChain.SMALL);
+        DiskRows disk = new DiskRows(database, folder.resolve("rows"), TestChain.SMALL)) {
+      ids.addAll(disk.liveInFiles());
     }
     return ids;
   }
