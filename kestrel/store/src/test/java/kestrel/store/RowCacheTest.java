@@ -28,7 +28,7 @@ class RowCacheTest {
     Random random = new Random(seed);
     long hits = 0;
     for (int i = 0; i < 30_000; i++) {
-      long id = 1 + random.nextInt(4000);
+      long id = 1L + random.nextInt(4000);
       Row row = cache.get(id);
       if (row == null) {
         cache.put(id, rowOf(id));
