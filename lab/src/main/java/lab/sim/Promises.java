@@ -13,6 +13,7 @@ import kestrel.codec.BlockId;
 import kestrel.codec.Header;
 import kestrel.codec.Justification;
 import kestrel.codec.Position;
+import kestrel.codec.UnsealedHeader;
 import kestrel.codec.ValidatorSet;
 import kestrel.codec.Vote;
 import kestrel.codec.VoteKind;
@@ -21,6 +22,7 @@ import kestrel.consensus.Consensus;
 import kestrel.consensus.Effect;
 import kestrel.consensus.Evidence;
 import kestrel.consensus.KeyLog;
+import kestrel.consensus.Order;
 import kestrel.consensus.SavedRounds;
 import kestrel.consensus.Signatures;
 import kestrel.crypto.Key;
@@ -34,8 +36,8 @@ final class Promises {
 
   /** What a machine has let out, which its disks must remember. */
   private static final class Record {
-    final List<Ballot> ballots = new ArrayList<>();
-    long lastSlot;
+    final List<Vote> votes = new ArrayList<>();
+    final Map<Key, Long> lastSlots = new HashMap<>();
     long told;
     long answered;
   }
@@ -43,7 +45,7 @@ final class Promises {
   private final List<Header> chain = new ArrayList<>();
   private final Map<Long, ValidatorSet> sets = new HashMap<>();
   private final Map<Turn, BlockId> votes = new HashMap<>();
-  private final Map<Slot, Header> seals = new HashMap<>();
+  private final Map<Slot, UnsealedHeader> seals = new HashMap<>();
   private final Map<Machine, Record> records = new HashMap<>();
   private final Set<Key> excused = new HashSet<>();
 
@@ -69,23 +71,26 @@ final class Promises {
       record.told = 0;
     }
     if (machine.hasLostLog) {
-      record.ballots.clear();
-      record.lastSlot = 0;
+      record.votes.clear();
+      record.lastSlots.clear();
     }
     machine.hasLostChain = false;
     machine.hasLostLog = false;
     long number = machine.chain.checkpoint().header().number();
     require(number >= record.told, "finalized height never falls", machine, "restarted lower");
     for (KeyLog log : logs) {
-      require(log.lastSlot() >= record.lastSlot, "durable before sent", machine, "forgot a seal");
-      for (Ballot ballot : record.ballots) {
+      long lastSlot = record.lastSlots.getOrDefault(log.key(), 0L);
+      require(log.lastSlot() >= lastSlot, "durable before sent", machine, "forgot a seal");
+      for (Vote vote : record.votes) {
+        Ballot ballot = vote.ballot();
         boolean isBarred = !log.maySign(ballot.position(), ballot.kind());
-        require(isBarred, "durable before sent", machine, ballot);
+        require(
+            isBarred || !vote.voter().equals(log.key()), "durable before sent", machine, ballot);
       }
     }
   }
 
-  void signed(Machine machine, Signatures signatures) {
+  void signed(Machine machine, List<Order> orders, Signatures signatures) {
     Record record = recordOf(machine);
     for (Vote vote : signatures.cast()) {
       Ballot ballot = vote.ballot();
@@ -96,18 +101,19 @@ final class Promises {
           "durable before sent",
           machine,
           ballot);
-      record.ballots.add(ballot);
+      record.votes.add(vote);
       BlockId earlier =
           votes.put(new Turn(vote.voter(), ballot.position(), ballot.kind()), ballot.target());
       boolean isOnly = earlier == null || earlier.equals(ballot.target());
       require(isOnly || excused.contains(vote.voter()), "no double vote", machine, ballot);
     }
-    for (Header header : signatures.sealed()) {
-      Key author = Signer.keyOf(machine.seeds.getFirst());
-      record.lastSlot = header.slot();
-      Header earlier = seals.put(new Slot(author, header.slot()), header);
-      boolean isOnly = earlier == null || earlier.equals(header);
-      require(isOnly || excused.contains(author), "no double block", machine, header);
+    for (Order order : orders) {
+      if (order instanceof Order.Seal(Key author, UnsealedHeader header)) {
+        record.lastSlots.put(author, header.slot());
+        UnsealedHeader earlier = seals.put(new Slot(author, header.slot()), header);
+        boolean isOnly = earlier == null || earlier.equals(header);
+        require(isOnly || excused.contains(author), "no double block", machine, header);
+      }
     }
   }
 

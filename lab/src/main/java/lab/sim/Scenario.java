@@ -30,6 +30,8 @@ record Scenario(
   /** What a machine is in for, besides the faults that may strike any. */
   enum Role {
     SOUND,
+    /** A key with no machine of its own, which the first sound machine runs as well. */
+    LODGER,
     /** Stops at some moment and never comes back. */
     DOOMED,
     /** Comes back with an old or empty disk. */
@@ -83,6 +85,9 @@ record Scenario(
     List<Role> keyed = new ArrayList<>();
     for (int i = 0; i < validators; i++) {
       keyed.add(i < tolerated ? dice.oneOf(suspects) : Role.SOUND);
+    }
+    if (validators >= 4 && dice.percent(15)) {
+      keyed.set(validators - 1, Role.LODGER);
     }
     List<Role> roles = dice.shuffled(keyed);
     for (int fullNodes = dice.oneOf(0, 0, 1, 2); fullNodes > 0; fullNodes--) {

@@ -308,7 +308,7 @@ final class SimulatedNode {
   private void sign(List<Order> orders) {
     try {
       Signatures signatures = signer.carryOut(orders);
-      world.promises.signed(machine, signatures);
+      world.promises.signed(machine, orders, signatures);
       after(world.workMillis(), new Event.Signed(signatures));
     } catch (SignerException e) {
       if (!hasBadDisk) {

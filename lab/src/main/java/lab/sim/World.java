@@ -43,13 +43,24 @@ final class World {
         Stream.generate(() -> dice.hash().toBytes()).limit(scenario.validators()).toList();
     this.rules = new Rules(scenario, seeds.stream().map(Signer::keyOf).toList());
     this.genesis = rules.genesis(dice.hash());
+    List<byte[]> lodgers = new ArrayList<>();
     for (int i = 0; i < scenario.roles().size(); i++) {
       Scenario.Role role = scenario.roles().get(i);
-      List<byte[]> own = i < seeds.size() ? List.of(seeds.get(i)) : List.of();
+      List<byte[]> own = new ArrayList<>(i < seeds.size() ? List.of(seeds.get(i)) : List.of());
+      if (role == Scenario.Role.LODGER) {
+        lodgers.addAll(own);
+        continue;
+      }
       for (int copies = role == Scenario.Role.TWIN ? 2 : 1; copies > 0; copies--) {
         machines.add(new Machine(machines.size(), role, own, newIdentity(), genesis));
       }
     }
+    machines.stream()
+        .filter(machine -> machine.role == Scenario.Role.SOUND)
+        .findFirst()
+        .orElseThrow()
+        .seeds
+        .addAll(lodgers);
     this.bootNodes =
         machines.stream()
             .filter(machine -> machine.role == Scenario.Role.SOUND || !scenario.discovery())
