@@ -12,6 +12,7 @@ import kestrel.codec.ValidatorSet;
 import kestrel.codec.Vote;
 import kestrel.codec.VoteKind;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public final class Consensus {
   private final HeldHeartbeats heartbeats;
   private final Writes writes;
   private final OwnKeys keys;
+  private final Shadow shadow;
   private final Authoring authoring;
   private final Finalizing finalizing;
   private Voting voting;
@@ -53,9 +55,10 @@ public final class Consensus {
     heartbeats = new HeldHeartbeats(genesis.params(), votes, outbox);
     writes = new Writes(checkpoint.header().number(), votes, placement, outbox);
     keys = new OwnKeys(start, votes, heartbeats, writes);
+    shadow = new Shadow(votes);
     authoring = new Authoring(genesis, tree, keys, outbox);
     finalizing = new Finalizing(checkpoint, tree, votes, writes, outbox);
-    voting = new Voting(genesis.params(), tree, votes, keys);
+    voting = new Voting(genesis.params(), tree, votes, keys, shadow);
     votes(saved.votes());
     keys.repeatLoggedVotes();
   }
@@ -103,6 +106,11 @@ public final class Consensus {
   /** F10: drops the votes of those rounds above r+1 that are not wanted (N7). */
   public void dropRoundsUnless(LongPredicate wanted) {
     votes.dropFutureRoundsUnless(wanted);
+  }
+
+  /** Works out how another node's key should vote. It changes nothing that this node does. */
+  public void shadow(Key key) {
+    shadow.follow(key);
   }
 
   // Answers to effects.
@@ -153,7 +161,7 @@ public final class Consensus {
     if (block.announcement() != null) {
       votes.enterSet(checkpoint());
       heartbeats.clear();
-      voting = new Voting(genesis.params(), tree, votes, keys);
+      voting = new Voting(genesis.params(), tree, votes, keys, shadow);
       keys.repeatLoggedVotes();
     }
   }
@@ -213,6 +221,7 @@ public final class Consensus {
     for (Vote vote : batch) {
       if (!isDiverged() && votes.hold(vote, own)) {
         keys.noteHeld(vote, nowMillis);
+        shadow.noteHeld(vote);
       }
     }
   }
@@ -227,12 +236,17 @@ public final class Consensus {
     return outbox.takeNews();
   }
 
+  /** Must be taken now and then, once any key is shadowed. */
+  public List<ShadowVote> takeShadowVotes() {
+    return shadow.takeClosed();
+  }
+
   /** When time alone may next make a rule apply: after now, and {@code Long.MAX_VALUE} if never. */
   public long wakeMillis() {
     if (isDiverged()) {
       return Long.MAX_VALUE;
     }
-    if (keys.isEmpty()) {
+    if (keys.isEmpty() && shadow.isEmpty()) {
       return placement.nextWindowMillis();
     }
     long resumeMillis = keys.resumeMillis(nowMillis);
@@ -354,6 +368,7 @@ public final class Consensus {
         List.of(
             ConsensusStatus.RoundTally.of(votes, VoteKind.PREVOTE),
             ConsensusStatus.RoundTally.of(votes, VoteKind.PRECOMMIT)),
-        ConsensusStatus.Tip.allOf(tree));
+        ConsensusStatus.Tip.allOf(tree),
+        heartbeats.beating(nowMillis));
   }
 }

@@ -15,6 +15,7 @@ import kestrel.crypto.Key;
  * @param signing false once a write has failed (S3), or the node has diverged
  * @param tallies the prevotes and precommits of round r
  * @param tips the live blocks that have no child, best first
+ * @param beating the members whose heartbeats are current, which happens only in a stall (S7)
  */
 public record ConsensusStatus(
     Header head,
@@ -25,7 +26,8 @@ public record ConsensusStatus(
     boolean signing,
     List<KeyState> keys,
     List<RoundTally> tallies,
-    List<Tip> tips) {
+    List<Tip> tips,
+    List<Key> beating) {
 
   public record KeyState(Key key, boolean member, boolean trusted, boolean voting) {}
 
@@ -37,14 +39,21 @@ public record ConsensusStatus(
       return new RoundTally(
           kind,
           tally.targets().stream()
-              .map(target -> new Backing(target.ballot().target(), target.size()))
+              .map(target ->
+                  new Backing(
+                      target.ballot().target(),
+                      target.members().stream().mapToObj(set::member).toList()))
               .sorted(Comparator.comparingInt(Backing::members).reversed())
               .toList(),
           set.members().stream().filter(key -> !tally.hasVoted(set.indexOf(key))).toList());
     }
   }
 
-  public record Backing(BlockId target, int members) {}
+  public record Backing(BlockId target, List<Key> voters) {
+    public int members() {
+      return voters.size();
+    }
+  }
 
   /** {@code rejected} if the block, or an ancestor of it, is. */
   public record Tip(Header header, BlockStatus status, boolean rejected) {

@@ -43,6 +43,14 @@ final class HeldHeartbeats {
         && byMember.values().stream().filter(counts).count() >= threshold;
   }
 
+  /** The members that were heard in this slot or the last. */
+  List<Key> beating(long nowMillis) {
+    return all().stream()
+        .filter(heartbeat -> heartbeat.slot() >= params.slotAt(nowMillis) - 1)
+        .map(Heartbeat::member)
+        .toList();
+  }
+
   List<Heartbeat> all() {
     return List.copyOf(byMember.values());
   }

@@ -1,5 +1,6 @@
 package kestrel.consensus;
 
+import java.util.function.Predicate;
 import kestrel.codec.Params;
 import kestrel.codec.Vote;
 import kestrel.codec.VoteKind;
@@ -14,6 +15,7 @@ final class Voting {
   private final BlockTree tree;
   private final HeldVotes votes;
   private final OwnKeys keys;
+  private final Shadow shadow;
 
   /** F's number on entering this round, the one before, and the one before that. */
   private long h0;
@@ -24,11 +26,12 @@ final class Voting {
   /** The wake time w. Asleep, it is a time that never comes. */
   private long wokeMillis = ASLEEP;
 
-  Voting(Params params, BlockTree tree, HeldVotes votes, OwnKeys keys) {
+  Voting(Params params, BlockTree tree, HeldVotes votes, OwnKeys keys, Shadow shadow) {
     this.gossipMillis = params.gossipMillis();
     this.tree = tree;
     this.votes = votes;
     this.keys = keys;
+    this.shadow = shadow;
     this.h0 = tree.finalized().number();
     this.h1 = -1;
     this.h2 = -1;
@@ -76,7 +79,7 @@ final class Voting {
         thisRound().completable()
             || nowMillis >= prevoteMillis()
             || (candidate != lastRound().estimate() && tree.finalized().number() > h2);
-    return due && keys.cast(VoteKind.PREVOTE, candidate, _ -> true);
+    return due && cast(VoteKind.PREVOTE, candidate, _ -> true);
   }
 
   /** Rule 13. */
@@ -91,7 +94,7 @@ final class Voting {
             || round.prevotesSettled()
             || nowMillis >= precommitMillis()
             || (tree.finalized().number() > h1 && round.splitIsEvident());
-    return due && keys.cast(VoteKind.PRECOMMIT, ghost, this::hasPrevoted);
+    return due && cast(VoteKind.PRECOMMIT, ghost, this::hasPrevoted);
   }
 
   /** Rule 14. */
@@ -109,6 +112,11 @@ final class Voting {
       return prevoteMillis();
     }
     return nowMillis < precommitMillis() ? precommitMillis() : Long.MAX_VALUE;
+  }
+
+  private boolean cast(VoteKind kind, LiveBlock target, Predicate<KeyLog> applies) {
+    shadow.cast(kind, target, applies);
+    return keys.cast(kind, target, applies);
   }
 
   /** F5. */

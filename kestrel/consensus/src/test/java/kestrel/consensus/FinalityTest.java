@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import kestrel.codec.Header;
 import kestrel.codec.ValidatorSet;
+import kestrel.crypto.Key;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -202,6 +203,28 @@ class FinalityTest {
     story.precommit(chain.get(1999), 3);
     assertThat(story.finalized()).isEqualTo(chain.get(1999));
     assertThat(story.node.liveAndDeadHeaders()).containsExactly(chain.getLast());
+  }
+
+  @Test
+  void aShadowNotesWhatAKeyWouldVoteBesideWhatItDidAndCountsForNothing() {
+    Story story = new Story(4);
+    Key key = story.set.member(0);
+    story.node.shadow(key);
+    Header block = story.nextBlock();
+    Position first = story.node.position();
+    story.prevote(block, 1, 2);
+    assertThat(story.node.status().tallies().getFirst().missing()).contains(key);
+
+    story.prevote(story.genesis, 0);
+    story.finalizeBy(block, 1, 2, 3);
+    assertThat(story.node.takeShadowVotes()).isEmpty();
+
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    assertThat(story.node.takeShadowVotes())
+        .containsExactly(
+            new ShadowVote(key, first, PREVOTE, block.id(), story.genesis.id()),
+            new ShadowVote(key, first, PRECOMMIT, block.id(), null));
+    assertThat(story.effects(Effect.Sign.class)).isEmpty();
   }
 
   @Test

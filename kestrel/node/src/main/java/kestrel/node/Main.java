@@ -1,9 +1,13 @@
 package kestrel.node;
 
 import kestrel.node.conform.ConformCommand;
+import kestrel.node.db.DbCommand;
 import kestrel.node.explain.ExplainCommand;
 import kestrel.node.join.JoinCommand;
 import picocli.AutoComplete.GenerateCompletion;
+import kestrel.node.keys.KeysCommand;
+import kestrel.node.keys.SwitchCommand;
+import kestrel.node.monitor.StatusCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -21,9 +25,13 @@ import picocli.CommandLine.ScopeType;
       RunCommand.class,
       InitCommand.class,
       JoinCommand.class,
+      StatusCommand.class,
+      KeysCommand.class,
+      SwitchCommand.class,
       HistoryCommand.class,
       ExplainCommand.class,
       GenerateCompletion.class,
+      DbCommand.class,
       HelpCommand.class,
     })
 public final class Main {

@@ -1,15 +1,11 @@
 package kestrel.node;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
-import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.node.config.Config;
+import kestrel.node.keys.Secrets;
 import kestrel.signer.Disk;
 import kestrel.signer.FileDisk;
 import kestrel.signer.MemoryDisk;
@@ -20,12 +16,11 @@ import kestrel.store.GenesisFile;
 
 /** Finds the keys that a configuration names, and their signing logs. */
 public final class ValidatorKeys {
-  private static final Pattern SEED = Pattern.compile("0x\\p{XDigit}{64}");
 
   private ValidatorKeys() {}
 
   public static Signer openSigner(Config config) throws SignerException {
-    List<byte[]> seeds = seeds(config);
+    List<byte[]> seeds = new Secrets(config).seeds();
     // A full node has nothing to mirror, and leaves nothing outside its data folder.
     Disk mirror = seeds.isEmpty() ? new MemoryDisk() : new FileDisk(config.validator().mirror());
     return Signer.open(
@@ -36,38 +31,25 @@ public final class ValidatorKeys {
         config.validator().autoResume());
   }
 
-  static SigningLogs openLogs(Config config) throws SignerException {
+  public static SigningLogs openLogs(Config config) throws SignerException {
+    return openLogs(config, List.of());
+  }
+
+  /** The logs of the node's keys, and of any that it is about to get. It needs no password. */
+  public static SigningLogs openLogs(Config config, List<Key> newKeys) throws SignerException {
     return SigningLogs.open(
         genesisHash(config),
-        keys(config),
+        Stream.concat(keys(config).stream(), newKeys.stream()).toList(),
         new FileDisk(config.signingFolder()),
         new FileDisk(config.validator().mirror()),
         config.validator().autoResume());
   }
 
   static List<Key> keys(Config config) {
-    return seeds(config).stream().map(Signer::keyOf).toList();
+    return new Secrets(config).keys();
   }
 
   private static Hash genesisHash(Config config) {
     return GenesisFile.header(config.genesis()).hash();
-  }
-
-  private static List<byte[]> seeds(Config config) {
-    Path file = config.validator().seedFile();
-    List<byte[]> seeds = new ArrayList<>();
-    try {
-      for (String line : file == null ? List.<String>of() : Files.readAllLines(file)) {
-        if (SEED.matcher(line.strip()).matches()) {
-          seeds.add(Hex.decode(line.strip()));
-        } else if (!line.isBlank()) {
-          // The line may be most of a secret, so it is not quoted.
-          throw new OperatorError(file + ": each line must be 0x and 64 hex digits");
-        }
-      }
-    } catch (IOException e) {
-      throw new OperatorError("cannot read the seed file " + file, e);
-    }
-    return seeds;
   }
 }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import kestrel.codec.wire.Address;
+import kestrel.crypto.Key;
 import kestrel.execution.pool.Limits;
 import kestrel.node.OperatorError;
 import kestrel.store.StoreOptions;
@@ -24,6 +25,7 @@ public record Config(
     Address rpc,
     Address http,
     Validator validator,
+    List<Key> shadowed,
     Storage storage,
     Limits pool,
     int threads,
@@ -52,8 +54,13 @@ public record Config(
     }
   }
 
-  /** Without a seed file the node is a full node. */
-  public record Validator(@Nullable Path seedFile, Path mirror, boolean autoResume) {
+  /** With neither a folder of keys nor a seed file, the node is a full node. */
+  public record Validator(
+      @Nullable Path keys,
+      @Nullable Path passwordFile,
+      @Nullable Path seedFile,
+      Path mirror,
+      boolean autoResume) {
     static Validator from(Table table, Path data) {
       Path chosen = table.optionalPath("mirror");
       Path mirror = chosen != null ? chosen : defaultMirror();
@@ -62,7 +69,11 @@ public record Config(
             "mirror", "must be outside the data folder, or a restore takes it back too");
       }
       return new Validator(
-          table.optionalPath("seed_file"), mirror, table.flag("auto_resume", true));
+          table.optionalPath("keys"),
+          table.optionalPath("password_file"),
+          table.optionalPath("seed_file"),
+          mirror,
+          table.flag("auto_resume", true));
     }
 
     private static Path defaultMirror() {
@@ -98,6 +109,11 @@ public record Config(
     return config;
   }
 
+  /** Whether the node follows votes (N7) even when it has no key. */
+  public boolean followsVotes() {
+    return network.followVotes() || !shadowed.isEmpty();
+  }
+
   public Path chainFolder() {
     return data.resolve("chain");
   }
@@ -120,6 +136,7 @@ public record Config(
         root.table("rpc").address("listen", "127.0.0.1:9944"),
         root.table("http").address("listen", "127.0.0.1:9615"),
         Validator.from(root.table("validator"), data),
+        root.table("shadow").keys("keys"),
         Storage.from(root.table("storage")),
         poolLimits(root.table("pool")),
         root.number("threads", Runtime.getRuntime().availableProcessors(), 1, 1_024),

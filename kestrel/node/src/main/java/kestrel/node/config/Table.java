@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import kestrel.codec.wire.Address;
+import kestrel.crypto.Key;
 import kestrel.node.OperatorError;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -76,6 +77,17 @@ final class Table {
     return get(name, JsonNode::isArray, "a list of \"host:port\"")
         .valueStream()
         .map(item -> parse(name, item.stringValue(item.toString())))
+        .toList();
+  }
+
+  List<Key> keys(String name) {
+    Predicate<JsonNode> isKey = item -> item.stringValue("").matches("0x\\p{XDigit}{64}");
+    return get(
+            name,
+            list -> list.isArray() && list.valueStream().allMatch(isKey),
+            "a list of 0x public keys")
+        .valueStream()
+        .map(item -> Key.fromHex(item.stringValue()))
         .toList();
   }
 

@@ -23,7 +23,10 @@ public record Finality(
     int members,
     int threshold,
     List<Tally> tallies,
-    List<Fork> forks) {
+    List<Fork> forks,
+    long slot,
+    boolean followsVotes,
+    List<String> beating) {
 
   private static final int MAX_FORKS = 16;
 
@@ -36,15 +39,17 @@ public record Finality(
   /** Votes of one kind by target, most first, and the members who have cast none. */
   public record Tally(String kind, List<Backing> targets, List<String> missing) {}
 
-  public record Backing(String hash, long number, int members) {}
+  public record Backing(String hash, long number, int members, List<String> voters) {}
 
   /** A chain up to its tip, from where it leaves F or an earlier fork of the list. */
   public record Fork(Block tip, long from, int parentFork, String status) {}
 
   /**
    * @param live the headers above F
+   * @param slot the current one
    */
-  public static Finality of(ConsensusStatus status, List<Header> live) {
+  public static Finality of(
+      ConsensusStatus status, List<Header> live, long slot, boolean followsVotes) {
     ValidatorSet set = status.finalized().set();
     return new Finality(
         new Block(status.head()),
@@ -54,7 +59,10 @@ public record Finality(
         set.size(),
         set.threshold(),
         status.tallies().stream().map(Finality::tally).toList(),
-        forks(status.tips(), live));
+        forks(status.tips(), live),
+        slot,
+        followsVotes || !status.keys().isEmpty(),
+        names(status.beating()));
   }
 
   private static Tally tally(ConsensusStatus.RoundTally tally) {
@@ -63,9 +71,16 @@ public record Finality(
         tally.targets().stream()
             .map(each ->
                 new Backing(
-                    each.target().hash().toString(), each.target().number(), each.members()))
+                    each.target().hash().toString(),
+                    each.target().number(),
+                    each.members(),
+                    names(each.voters())))
             .toList(),
-        tally.missing().stream().map(Key::toString).toList());
+        names(tally.missing()));
+  }
+
+  private static List<String> names(List<Key> keys) {
+    return keys.stream().map(Key::toString).toList();
   }
 
   private static List<Fork> forks(List<ConsensusStatus.Tip> tips, List<Header> live) {

@@ -12,7 +12,8 @@ record Effects(
     PoolGossip transactions,
     Disagreements disagreements,
     Publisher publisher,
-    Overviews overviews) {
+    Overviews overviews,
+    ShadowRecord shadow) {
 
   void carryOut(Effect effect) {
     switch (effect) {
@@ -27,7 +28,10 @@ record Effects(
       case Effect.Build build -> blocks.build(build);
       case Effect.Persist persist -> writes.persist(persist);
       case Effect.Sign sign -> writes.sign(sign);
-      case Effect.Finalize finalize -> writes.finalize(finalize);
+      case Effect.Finalize finalize -> {
+        shadow.finalizing(finalize.chain());
+        writes.finalize(finalize);
+      }
       case Effect.Alarm alarm -> disagreements.raise(alarm);
       case Effect.Diverged diverged -> writes.inTurn(() -> disagreements.record(diverged));
       case Effect.Equivocated proof -> writes.inTurn(() -> disagreements.keep(proof.evidence()));
@@ -41,5 +45,6 @@ record Effects(
     }
     publisher.publish(engine.consensus());
     overviews.count(event, engine.consensus());
+    shadow.follow(event, engine.consensus());
   }
 }

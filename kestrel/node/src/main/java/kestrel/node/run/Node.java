@@ -9,9 +9,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import kestrel.codec.Header;
 import kestrel.consensus.Engine;
+import kestrel.consensus.KeyLog;
 import kestrel.consensus.SavedRounds;
 import kestrel.consensus.Start;
 import kestrel.consensus.net.NetworkSettings;
+import kestrel.crypto.Key;
 import kestrel.execution.pool.Pool;
 import kestrel.network.Identity;
 import kestrel.network.Traffic;
@@ -82,6 +84,7 @@ public final class Node {
 
     Identity identity = Identity.loadOrCreate(config.data().resolve("identity"));
     Engine engine = restoreEngine(chain, signer, identity, startedMillis);
+    ShadowRecord shadow = startShadowing(engine, chain, signer);
     Loop loop = new Loop(engine, clock);
     listeners.push(loop::stop);
 
@@ -95,9 +98,9 @@ public final class Node {
     ChainView view =
         new ChainView(chain.store(), new Standing(finalized, finalized, caughtUp, diverged));
     Overviews overviews =
-        new Overviews(config.name(), chain, loop, pool, disagreements, clock, new Activity());
+        new Overviews(config, chain, loop, pool, disagreements, clock, new Activity());
     OperatorMethods operator =
-        new OperatorMethods(loop, writes, disagreements, chain.times(), overviews);
+        new OperatorMethods(loop, writes, disagreements, chain.times(), overviews, shadow);
     ChainApi api = new ChainApi(view, chain.importer(), pool, Main.VERSION, operator::peers);
     operator.addTo(api.methods());
 
@@ -110,7 +113,8 @@ public final class Node {
       BlockWork blocks = new BlockWork(chain, pool, clock, workers, loop::post);
       Publisher publisher = publisher(view, follower, api);
       Effects effects =
-          new Effects(links, blocks, writes, transactions, disagreements, publisher, overviews);
+          new Effects(
+              links, blocks, writes, transactions, disagreements, publisher, overviews, shadow);
       consensusThread.execute(() -> loop.run(effects));
       traffic = links.transport().traffic();
     }
@@ -118,6 +122,14 @@ public final class Node {
         new MonitorServer(config.http(), overviews::take, overviews.activity(), traffic));
     listeners.push(new RpcServer(config.rpc(), api.methods(), sharedPool("rpc")));
     logStart(finalized, signer);
+  }
+
+  /** A key that has been switched to this node needs no shadow. */
+  private ShadowRecord startShadowing(Engine engine, Chain chain, Signer signer) {
+    List<Key> own = signer.logs().stream().map(KeyLog::key).toList();
+    List<Key> keys = config.shadowed().stream().filter(key -> !own.contains(key)).toList();
+    keys.forEach(engine.consensus()::shadow);
+    return new ShadowRecord(keys, config.data(), chain.shelf()::header, workers.pool("shadow", 1));
   }
 
   private void logStart(Header finalized, Signer signer) {
@@ -152,7 +164,7 @@ public final class Node {
                 network.maxPeers(),
                 network.validatorPeers(),
                 network.discovery(),
-                network.followVotes()),
+                config.followsVotes()),
             new SplittableRandom());
     for (StoredBlock block : store.unfinalized()) {
       engine.restore(block.header(), block.whole());

@@ -10,7 +10,12 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The {@code tessera_} methods of R1, which are about this node rather than the chain. */
 record OperatorMethods(
-    Loop loop, Writes writes, Disagreements disagreements, BlockTimes times, Overviews overviews) {
+    Loop loop,
+    Writes writes,
+    Disagreements disagreements,
+    BlockTimes times,
+    Overviews overviews,
+    ShadowRecord shadow) {
   record Status(
       String client,
       boolean caughtUp,
@@ -34,6 +39,7 @@ record OperatorMethods(
   void addTo(Methods methods) {
     methods.add("tessera_status", _ -> status());
     methods.add("tessera_finality", _ -> overviews.finality());
+    methods.add("tessera_shadow", _ -> shadow.summary());
     methods.add(
         "tessera_signingHistory", _ -> JsonMapper.shared().readTree(writes.history().toJson()));
     methods.add("tessera_blockTimes", arguments -> times.of(arguments.parsed(0, Hash::fromHex)));

@@ -18,6 +18,7 @@ import kestrel.consensus.net.PeerSummary;
 import kestrel.crypto.Key;
 import kestrel.execution.pool.Pool;
 import kestrel.node.Main;
+import kestrel.node.config.Config;
 import kestrel.node.monitor.Activity;
 import kestrel.node.monitor.Condition;
 import kestrel.node.monitor.Finality;
@@ -25,7 +26,7 @@ import kestrel.node.monitor.Overview;
 
 /** Gathers what the monitor shows: counts as events pass, and the rest when it is asked for. */
 record Overviews(
-    String name,
+    Config config,
     Chain chain,
     Loop loop,
     Pool pool,
@@ -63,21 +64,28 @@ record Overviews(
   }
 
   Finality finality() {
-    Reading now = loop.ask(Reading::new);
-    return Finality.of(now.status(), now.headers());
+    return finality(loop.ask(Reading::new));
+  }
+
+  private Finality finality(Reading now) {
+    return Finality.of(now.status(), now.headers(), slot(), config.followsVotes());
+  }
+
+  private long slot() {
+    return Math.max(0, params().slotAt(clock.nowMillis()));
   }
 
   Overview take() {
     Reading now = loop.ask(Reading::new);
-    long slot = Math.max(0, params().slotAt(clock.nowMillis()));
+    long slot = slot();
     List<PeerSummary> peers = now.peers();
     return new Overview(
-        name,
+        config.name(),
         Main.VERSION,
         condition(now.status(), slot),
         slot,
         params().slotMillis(),
-        Finality.of(now.status(), now.headers()),
+        finality(now),
         duties(now.status(), slot),
         peers.stream().collect(groupingBy(Overviews::clientOf, TreeMap::new, counting())),
         peers.stream().filter(PeerSummary::member).count(),

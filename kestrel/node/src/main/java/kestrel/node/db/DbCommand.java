@@ -1,0 +1,189 @@
+package kestrel.node.db;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import kestrel.codec.Block;
+import kestrel.codec.Header;
+import kestrel.consensus.SavedRounds;
+import kestrel.crypto.Hash;
+import kestrel.node.ConfigOptions;
+import kestrel.node.OperatorError;
+import kestrel.node.config.Config;
+import kestrel.node.run.Chain;
+import kestrel.store.Store;
+import kestrel.store.StoreOptions;
+import kestrel.trie.Cursor;
+import kestrel.trie.RootBuilder;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code kestrel db}. */
+@Command(
+    name = "db",
+    description = "Inspects, verifies, exports and imports a stopped node's chain.")
+public final class DbCommand {
+  @Command(name = "inspect", description = "Says what the database holds.")
+  void inspect(@Mixin ConfigOptions options) throws IOException {
+    Config config = options.read();
+    try (Store store = openExisting(config)) {
+      Header finalized = store.finalized();
+      byte[] saved = store.consensus();
+      row("Genesis", store.genesis().hash());
+      row("Finalized", "#" + finalized.number() + " " + finalized.hash());
+      row("State root", finalized.stateRoot());
+      row("Set", store.blocks().setId() + ", of " + store.authorsAfter(finalized.hash()).size());
+      row("Blocks from", "#" + oldestBlockNumber(store));
+      row("States from", "#" + store.oldestStateNumber());
+      row("Unfinalized", store.unfinalized().size() + " blocks");
+      row("Votes saved at", saved == null ? "none" : SavedRounds.decode(saved).position());
+      row("Diverged", store.divergence() == null ? "no" : "YES");
+    }
+    try (Stream<Path> files = Files.walk(config.chainFolder())) {
+      long bytes = files.filter(Files::isRegularFile).mapToLong(f -> f.toFile().length()).sum();
+      row("On disk", "%,d MiB".formatted(bytes >> 20));
+    }
+  }
+
+  @Command(
+      name = "verify",
+      description = "Checks the finalized state and blocks against their hashes.")
+  void verify(@Mixin ConfigOptions options) {
+    try (Store store = openExisting(options.read())) {
+      Header finalized = store.finalized();
+      System.out.printf("%,d keys give the root of %s.%n", verifyState(store), finalized);
+      System.out.printf("%,d blocks lead to it, each with its own body.%n", verifyBlocks(store));
+    }
+  }
+
+  @Command(name = "export", description = "Writes finalized blocks, with their justifications.")
+  void export(
+      @Mixin ConfigOptions options,
+      @Option(names = "--file", required = true, paramLabel = "FILE") Path file,
+      @Option(names = "--from", paramLabel = "NUMBER", defaultValue = "1") long from,
+      @Option(names = "--to", paramLabel = "NUMBER", description = "By default the last finalized.")
+          @Nullable Long to)
+      throws IOException {
+    try (Store store = openExisting(options.read())) {
+      long first = Math.max(1, oldestBlockNumber(store));
+      long last = store.finalized().number();
+      long until = to == null ? last : to;
+      if (from < first || until > last || from > until) {
+        throw new OperatorError("this node can export only blocks " + first + " to " + last);
+      }
+      Progress progress = new Progress("blocks");
+      Stream<BlockFile.Item> items =
+          LongStream.rangeClosed(from, until).mapToObj(number -> item(store, number, progress));
+      BlockFile.write(file, store.genesis().hash(), items.iterator());
+      System.out.printf("Wrote blocks %d to %d to %s.%n", from, until, file);
+    }
+  }
+
+  @Command(
+      name = "import",
+      description = "Executes and finalizes exported blocks. It may be repeated.")
+  void importBlocks(
+      @Mixin ConfigOptions options,
+      @Option(names = "--file", required = true, paramLabel = "FILE") Path file)
+      throws IOException {
+    try (Chain chain = Chain.open(options.read())) {
+      if (chain.store().divergence() != null) {
+        throw new OperatorError("this node has diverged, and imports nothing (docs/operating.md)");
+      }
+      Progress progress = new Progress("blocks");
+      BlockImport blocks = new BlockImport(chain);
+      BlockFile.read(
+          file,
+          chain.store().genesis().hash(),
+          item -> {
+            blocks.take(item);
+            progress.step();
+          });
+      System.out.printf(
+          "Read %,d blocks. %s is finalized.%n", progress.count(), chain.store().finalized());
+    }
+  }
+
+  /** Checks each stored node against its parent's reference, and the root against the pairs. */
+  private static long verifyState(Store store) {
+    Header finalized = store.finalized();
+    Progress progress = new Progress("keys");
+    RootBuilder root = new RootBuilder();
+    Cursor cursor = new Cursor(store.state(finalized.hash()).checked(), new byte[0], null);
+    while (cursor.advance()) {
+      root.add(cursor.key(), cursor.value());
+      progress.step();
+    }
+    if (!root.finish().equals(finalized.stateRoot())) {
+      throw damaged("the state does not give the root of " + finalized);
+    }
+    return progress.count();
+  }
+
+  private static long verifyBlocks(Store store) {
+    Progress progress = new Progress("blocks");
+    Hash expected = store.finalized().hash();
+    long first = Math.max(1, oldestBlockNumber(store));
+    for (long number = store.finalized().number(); number >= first; number--) {
+      Block block = item(store, number, progress).block();
+      if (!block.hash().equals(expected) || !block.bodyMatches()) {
+        throw damaged("block " + number + " is not the one that was finalized");
+      }
+      expected = block.header().parentHash();
+    }
+    return progress.count();
+  }
+
+  private static BlockFile.Item item(Store store, long number, Progress progress) {
+    Block block = finalizedBlock(store, number);
+    if (block == null) {
+      throw damaged("block " + number + " is missing");
+    }
+    progress.step();
+    return new BlockFile.Item(block, store.blocks().justification(block.hash()));
+  }
+
+  /** A node that joined without history (N11) has whole blocks only from there on. */
+  private static long oldestBlockNumber(Store store) {
+    long low = 1;
+    long high = store.finalized().number() + 1;
+    while (low < high) {
+      long middle = (low + high) / 2;
+      if (finalizedBlock(store, middle) == null) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low == 1 ? 0 : low;
+  }
+
+  private static @Nullable Block finalizedBlock(Store store, long number) {
+    Hash hash = store.blocks().finalizedHash(number);
+    return hash == null ? null : store.blocks().block(hash);
+  }
+
+  /** With no limit on history, so that looking at an archive can never prune it. */
+  private static Store openExisting(Config config) {
+    if (!Files.isDirectory(config.chainFolder())) {
+      throw new OperatorError("there is no database in " + config.chainFolder());
+    }
+    StoreOptions options = StoreOptions.defaults().withHistoryBlocks(StoreOptions.ARCHIVE);
+    return Store.open(config.chainFolder(), config.genesis(), options);
+  }
+
+  private static OperatorError damaged(String problem) {
+    return new OperatorError(
+        "the database is damaged: "
+            + problem
+            + ". Delete the chain folder, but not the signing folder, and sync again.");
+  }
+
+  private static void row(String name, Object value) {
+    System.out.printf("%-15s %s%n", name, value);
+  }
+}

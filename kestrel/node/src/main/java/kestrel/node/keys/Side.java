@@ -1,0 +1,98 @@
+package kestrel.node.keys;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.node.OperatorError;
+import kestrel.node.ValidatorKeys;
+import kestrel.node.config.Config;
+import kestrel.signer.History;
+import kestrel.signer.SignerException;
+import kestrel.signer.SigningLogs;
+
+/** One of the two stopped nodes in a switch, and its client's way to do S11. */
+sealed interface Side {
+  Config config();
+
+  /** Retires the keys, and gives their history. */
+  History export() throws IOException, SignerException;
+
+  void takeOver(History history) throws IOException, SignerException;
+
+  /** Fails if this node is plainly unable to take keys over, before any is retired. */
+  void requireStopped() throws IOException, SignerException;
+
+  record Kestrel(Config config) implements Side {
+    @Override
+    public History export() throws SignerException {
+      try (SigningLogs logs = ValidatorKeys.openLogs(config)) {
+        return logs.export();
+      }
+    }
+
+    @Override
+    public void takeOver(History history) throws SignerException {
+      try (SigningLogs logs = ValidatorKeys.openLogs(config)) {
+        logs.importHistory(history);
+      }
+    }
+
+    @Override
+    public void requireStopped() throws SignerException {
+      ValidatorKeys.openLogs(config).close();
+    }
+
+    @Override
+    public String toString() {
+      return "Kestrel";
+    }
+  }
+
+  /** Ordo's files are its own business, so its own commands do the work. */
+  record Ordo(Config config, Path configFile, String program) implements Side {
+    @Override
+    public History export() throws IOException, SignerException {
+      Files.deleteIfExists(historyFile());
+      run("history", "export", "--file", historyFile().toString());
+      return History.fromJson(Files.readString(historyFile()));
+    }
+
+    @Override
+    public void takeOver(History history) throws IOException {
+      PrivateFiles.write(historyFile(), history.toJson());
+      run("history", "import", "--file", historyFile().toString());
+    }
+
+    /** It cannot open its database while it runs. */
+    @Override
+    public void requireStopped() throws IOException {
+      run("init");
+    }
+
+    @Override
+    public String toString() {
+      return "Ordo";
+    }
+
+    private Path historyFile() {
+      return config.data().resolve("switch-history.json");
+    }
+
+    private void run(String... arguments) throws IOException {
+      List<String> line = new ArrayList<>(List.of(program));
+      line.addAll(List.of(arguments));
+      line.addAll(List.of("--config", configFile.toString()));
+      Process process =
+          new ProcessBuilder(line)
+              .inheritIO()
+              .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+              .start();
+      if (process.onExit().join().exitValue() != 0) {
+        throw new OperatorError(
+            String.join(" ", line) + " failed. Is Ordo stopped? Then run the switch again.");
+      }
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package kestrel.signer;
+
+import java.io.IOException;
+import java.security.AlgorithmParameters;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.Optional;
+import javax.crypto.Cipher;
+import javax.crypto.EncryptedPrivateKeyInfo;
+import javax.crypto.SecretKey;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.PBEKeySpec;
+import javax.crypto.spec.PBEParameterSpec;
+import kestrel.codec.DecodeException;
+import kestrel.codec.Reader;
+import kestrel.codec.Writer;
+import kestrel.crypto.SigningKey;
+
+/**
+ * A seed under a password, as an encrypted PKCS #8 key in PEM (RFCs 5958, 8018 and 8410). That is
+ * what OpenSSL reads and writes, so a key never depends on Kestrel to be recovered.
+ */
+public final class KeyFile {
+  private static final String SCHEME = "PBEWithHmacSHA256AndAES_256";
+
+  /** OWASP's figure for PBKDF2 with SHA-256. */
+  private static final int ITERATIONS = 600_000;
+
+  private static final byte[] ED25519 = HexFormat.of().parseHex("302e020100300506032b657004220420");
+  private static final String BEGIN = "-----BEGIN ENCRYPTED PRIVATE KEY-----";
+  private static final String END = "-----END ENCRYPTED PRIVATE KEY-----";
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private KeyFile() {}
+
+  public static byte[] newSeed() {
+    return random(SigningKey.SEED_BYTES);
+  }
+
+  public static boolean looksLikeOne(String text) {
+    return text.contains(BEGIN) && text.indexOf(END) > text.indexOf(BEGIN);
+  }
+
+  public static String encrypt(byte[] seed, char[] password) {
+    try {
+      Cipher cipher = Cipher.getInstance(SCHEME);
+      cipher.init(
+          Cipher.ENCRYPT_MODE,
+          keyFrom(password),
+          new PBEParameterSpec(random(16), ITERATIONS, new IvParameterSpec(random(16))));
+      AlgorithmParameters parameters = AlgorithmParameters.getInstance("PBES2");
+      parameters.init(cipher.getParameters().getEncoded());
+      byte[] sealed = cipher.doFinal(new Writer().raw(ED25519).raw(seed).toBytes());
+      byte[] der = new EncryptedPrivateKeyInfo(parameters, sealed).getEncoded();
+      String lines = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
+      return String.join("\n", BEGIN, lines, END, "");
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalStateException("this Java runtime lacks " + SCHEME, e);
+    }
+  }
+
+  /** Empty if the password is wrong, or the text is no such key: the scheme cannot tell which. */
+  public static Optional<byte[]> decrypt(String text, char[] password) {
+    if (!looksLikeOne(text)) {
+      return Optional.empty();
+    }
+    try {
+      String lines = text.substring(text.indexOf(BEGIN) + BEGIN.length(), text.indexOf(END));
+      var sealed = new EncryptedPrivateKeyInfo(Base64.getMimeDecoder().decode(lines));
+      Reader plain = new Reader(sealed.getKeySpec(keyFrom(password)).getEncoded());
+      plain.expect(ED25519, "an Ed25519 key");
+      return Optional.of(plain.raw(SigningKey.SEED_BYTES));
+    } catch (GeneralSecurityException
+        | IOException
+        | IllegalArgumentException
+        | DecodeException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static SecretKey keyFrom(char[] password) throws GeneralSecurityException {
+    return SecretKeyFactory.getInstance(SCHEME).generateSecret(new PBEKeySpec(password));
+  }
+
+  private static byte[] random(int length) {
+    byte[] bytes = new byte[length];
+    RANDOM.nextBytes(bytes);
+    return bytes;
+  }
+}

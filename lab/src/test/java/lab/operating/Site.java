@@ -1,0 +1,151 @@
+package lab.operating;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import kestrel.codec.Params;
+import kestrel.codec.wire.Address;
+import lab.ledger.Genesis;
+import lab.network.Client;
+import lab.network.NodePlan;
+import lab.network.NodeProcess;
+import lab.network.RpcClient;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** One node's folder, and an operator at its command line. */
+final class Site implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofMinutes(4);
+  private static final Path BIN = Path.of(System.getProperty("repository.root"), "bin");
+
+  final Path folder;
+  final NodePlan plan;
+  private @Nullable NodeProcess process;
+
+  Site(
+      Path root,
+      String name,
+      Client client,
+      List<byte[]> seeds,
+      List<Site> boot,
+      Map<String, Object> settings)
+      throws IOException {
+    folder = root.resolve(name);
+    List<Address> bootNodes = boot.stream().map(site -> site.plan.listen()).toList();
+    plan =
+        new NodePlan(name, client, freePort(), freePort(), freePort(), seeds, bootNodes, settings);
+    plan.writeTo(folder, root.resolve("genesis.bin"));
+  }
+
+  /** A Kestrel node that has an empty folder for encrypted keys. */
+  static Site withKeyFolder(Path root, String name, List<Site> boot, List<String> shadowed)
+      throws IOException {
+    Map<String, Object> settings =
+        Map.of(
+            "validator.keys",
+            "keys",
+            "validator.password_file",
+            "password",
+            "validator.mirror",
+            "mirror",
+            "shadow.keys",
+            shadowed);
+    Site site = new Site(root, name, Client.KESTREL, List.of(), boot, settings);
+    Path password = Files.writeString(site.folder.resolve("password"), "correct horse\n");
+    Files.setPosixFilePermissions(password, PosixFilePermissions.fromString("rw-------"));
+    return site;
+  }
+
+  /** A chain of two validators, both of whom finality needs. */
+  static void writeGenesis(Path root) throws IOException {
+    new Genesis(1, Params.preset(System.currentTimeMillis(), 600), 2, 10)
+        .write(root.resolve("genesis.bin"));
+  }
+
+  static String binary(Client client) {
+    return BIN.resolve(client.toString()).toString();
+  }
+
+  String config() {
+    return folder.resolve("node.toml").toString();
+  }
+
+  /** Runs a command that must succeed, and gives what it printed. */
+  String run(String... arguments) throws IOException {
+    return outputOf(0, arguments);
+  }
+
+  String refusalOf(String... arguments) throws IOException {
+    return outputOf(1, arguments);
+  }
+
+  void start() {
+    process = NodeProcess.start(plan.client(), folder, Map.of(), "run");
+  }
+
+  /** Asks until the answer satisfies the condition. */
+  JsonNode await(String method, Predicate<JsonNode> condition) throws InterruptedException {
+    JsonNode answer = null;
+    try (RpcClient rpc = new RpcClient(plan.rpcUri())) {
+      for (long end = System.nanoTime() + PATIENCE.toNanos(); System.nanoTime() < end; ) {
+        answer = rpc.call(method).exceptionally(_ -> null).join();
+        if (answer != null && condition.test(answer)) {
+          return answer;
+        }
+        Thread.sleep(200);
+      }
+    }
+    throw new AssertionError(plan.name() + " kept answering " + method + " with " + answer);
+  }
+
+  /** Waits until a few more blocks are final. */
+  void awaitFinality() throws InterruptedException {
+    long from = await("tessera_status", _ -> true).at("/finalized/number").asLong();
+    await(
+        "tessera_status",
+        status ->
+            status.at("/finalized/number").asLong() > from + 3
+                && status.get("caughtUp").asBoolean());
+  }
+
+  void stop() {
+    if (process != null) {
+      NodeProcess.stopAll(List.of(process));
+      process = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    stop();
+  }
+
+  private String outputOf(int exitCode, String... arguments) throws IOException {
+    List<String> line = new ArrayList<>(List.of(binary(plan.client())));
+    line.addAll(List.of(arguments));
+    line.addAll(List.of("--config", config()));
+    ProcessBuilder builder = new ProcessBuilder(line).redirectErrorStream(true);
+    builder.environment().put("TESSERA_NO_BUILD", "1");
+    Process command = builder.start();
+    String output = new String(command.getInputStream().readAllBytes(), UTF_8);
+    assertThat(command.onExit().join().exitValue()).as("%s: %s", line, output).isEqualTo(exitCode);
+    assertThat(output).doesNotContain("\tat ");
+    return output;
+  }
+
+  private static Address freePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0)) {
+      return new Address("127.0.0.1", socket.getLocalPort());
+    }
+  }
+}
