@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import kestrel.codec.Header;
+import kestrel.codec.Position;
 import kestrel.codec.ValidatorSet;
 import kestrel.crypto.Key;
 import org.junit.jupiter.api.Test;
