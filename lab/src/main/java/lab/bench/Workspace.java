@@ -85,7 +85,10 @@ record Workspace(Path path) {
     }
   }
 
-  /** A file of tables or rows never changes, so a copy can share it and takes no room until it compacts. */
+  /**
+   * A file of tables or rows never changes, so a copy can share it and takes no room until it
+   * compacts.
+   */
   void copyBaseToNode() throws IOException {
     deleteTree(node());
     for (Path from : tree(base())) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import kestrel.codec.Header;
 import kestrel.codec.Schedule;
 import kestrel.codec.UnsealedHeader;
@@ -114,6 +115,18 @@ final class Blocks {
     }
     stage.tick(stage.params.windowMillis(tip.header().slot(), 0));
     return tip;
+  }
+
+  /** The next block, of which much is said before its verdict comes. */
+  void executeSlowly(Consumer<Link> meanwhile) {
+    long slot = Math.max(stage.slot(), stage.head().header().slot() + 1);
+    Link block = make(stage.head(), slot, 0);
+    stage.tick(stage.params.slotStartMillis(slot));
+    stage.send(step(block.header(), "whole"));
+    for (int times = 1 + dice.below(3); times > 0; times--) {
+      meanwhile.accept(block);
+    }
+    stage.send(step(block.header(), "valid"));
   }
 
   /** Gives a block again, to move its status on. */

@@ -109,6 +109,7 @@ final class Generator {
     maybe.accept(1, votes::spoil);
     maybe.accept(1, votes::echo);
     maybe.accept(2, votes::justify);
+    maybe.accept(2, () -> blocks.executeSlowly(votes::insist));
     maybe.accept(2, outages::restart);
     maybe.accept(2, outages::stall);
     maybe.accept(1, outages::beat);
