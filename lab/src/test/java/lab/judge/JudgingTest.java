@@ -1,0 +1,125 @@
+package lab.judge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import kestrel.codec.Header;
+import kestrel.codec.Params;
+import kestrel.codec.UnsealedHeader;
+import kestrel.codec.ValidatorSet;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import kestrel.crypto.Signature;
+import kestrel.node.compare.Json;
+import lab.ledger.Accounts;
+import lab.load.Spread;
+import lab.scenario.Plan;
+import lab.scenario.Scenario;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Made-up records of four validators, with slots of a second from time 0. */
+class JudgingTest {
+  private static final String FOUR_VALIDATORS =
+      "'chain': {'slot_millis': 1000}, 'groups': {'v': {'count': 4}}";
+
+  @Test
+  void aStepThatWasBegunAndNeverEndedVoidsTheRun() {
+    History history = history("'crash': {'action': 'kill', 'for': '1 s'}");
+    add(history, "'type': 'step', 't': 5000, 'name': 'crash', 'turn': 0, 'phase': 'begin'");
+    assertThat(Voiding.reasons(history))
+        .singleElement()
+        .asString()
+        .contains("crash was not taken in full");
+    add(history, "'type': 'step', 't': 6000, 'name': 'crash', 'turn': 0, 'phase': 'end'");
+    assertThat(Voiding.reasons(history)).isEmpty();
+  }
+
+  @Test
+  void aPowerCutThatNobodyMadeVoidsTheRun() {
+    History history = history("'cut': {'action': 'power-cut', 'target': {'name': 'v-1'}}");
+    add(history, "'type': 'step', 't': 5000, 'name': 'cut', 'turn': 0, 'phase': 'begin'");
+    assertThat(Voiding.reasons(history))
+        .singleElement()
+        .asString()
+        .contains("did not cut the power");
+    add(history, "'type': 'exit', 't': 5100, 'node': 'v-1', 'cause': 'power'");
+    assertThat(Voiding.reasons(history)).isEmpty();
+  }
+
+  @Test
+  void aBlockThatCrossesAPartitionVoidsTheRun() {
+    History history = history("");
+    add(
+        history,
+        "'type': 'partition', 't': 0, 'name': 'split', 'one_way': false, 'sides': [['v-0', 'v-1'], ['v-2', 'v-3']]");
+    Hash block = addBlock(history, 50);
+    String head = "'type': 'head', 't': 50100, 'number': 1, 'hash': '" + block + "', 'node': ";
+    add(history, head + "'v-0'");
+    add(history, head + "'v-1'");
+    assertThat(Voiding.reasons(history)).isEmpty();
+    add(history, head + "'v-2'");
+    assertThat(Voiding.reasons(history))
+        .containsExactly("blocks crossed the partition of step split");
+  }
+
+  @Test
+  void aLostTransactionWaitsForEver() {
+    History history = history("");
+    String transaction =
+        "'type': 'transaction', 'node': 'v-0', 'scored': true, 'sent': 1000, 't': 3000";
+    add(history, transaction + ", 'block': '" + Hash.ZERO + "'");
+    add(history, transaction);
+    JsonNode waits = latency(history).during(List.of(new Period("all", 0, 2_000))).get("latency_s");
+    assertThat(waits.get("p50").doubleValue()).isEqualTo(2);
+    assertThat(waits.get("p99").doubleValue()).isInfinite();
+  }
+
+  @Test
+  void finalityResumesWithABlockMadeAfterTheQuorumReturned() {
+    History history = history("");
+    add(history, "'type': 'exit', 't': 10000, 'node': 'v-0', 'cause': 'kill'");
+    add(history, "'type': 'exit', 't': 11000, 'node': 'v-1', 'cause': 'kill'");
+    add(history, "'type': 'start', 't': 20000, 'node': 'v-1'");
+    String notice =
+        "'type': 'finalized', 'node': 'v-2', 'sent': 0, 'number': 1, 'hash': '%s', 't': ";
+    add(history, notice.formatted(addBlock(history, 10)) + 21_000);
+    assertThat(latency(history).resumption().max()).isInfinite();
+    add(history, notice.formatted(addBlock(history, 23)) + 24_500);
+    assertThat(latency(history).resumption()).isEqualTo(new Spread(1, 4.5, 4.5, 4.5));
+  }
+
+  private static History history(String steps) {
+    Plan plan = new Plan(Scenario.of(json(FOUR_VALIDATORS + ", 'steps': {" + steps + "}")), 1, 1);
+    ValidatorSet set = new ValidatorSet(Accounts.validators(1, 4).keys());
+    History history = new History(plan, Header.genesis(Params.preset(0, 1_000), set, Hash.ZERO));
+    plan.members()
+        .forEach(node -> add(history, "'type': 'start', 't': 0, 'node': '" + node.name() + "'"));
+    add(history, "'type': 'end', 't': 100000, 'host': 0");
+    return history;
+  }
+
+  private static Hash addBlock(History history, long slot) {
+    Header header =
+        new UnsealedHeader(history.genesis().hash(), 1, Hash.ZERO, Hash.ZERO, slot, 0, null)
+            .seal(Signature.fromBytes(new byte[Signature.BYTES]));
+    add(
+        history,
+        "'type': 'header', 't': %d, 'header': '%s'"
+            .formatted(1_000 * slot, Hex.encode(header.encode())));
+    return header.hash();
+  }
+
+  private static Latency latency(History history) {
+    return new Latency(history, new Availability(history));
+  }
+
+  private static void add(History history, String fields) {
+    history.add(json(fields));
+    history.sort();
+  }
+
+  private static JsonNode json(String fields) {
+    return Json.parse("{" + fields.replace('\'', '"') + "}");
+  }
+}

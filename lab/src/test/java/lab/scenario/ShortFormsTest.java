@@ -1,0 +1,63 @@
+package lab.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs each file of lab/scenarios/short on real processes, side by side if there are the cores. */
+class ShortFormsTest {
+  private static final Path ROOT = Path.of(System.getProperty("repository.root"));
+  private static final int CORES_EACH = 4;
+
+  /**
+   * These nodes live for a minute, and compiling them fully would take much of two cores for it.
+   */
+  private static final String QUICK_START = "-Xmx512m -XX:TieredStopAtLevel=1 -XX:+UseSerialGC";
+
+  private record Outcome(int exitCode, String output) {}
+
+  @TestFactory
+  List<DynamicTest> eachPasses(@TempDir Path folder) throws IOException {
+    List<DynamicTest> tests = new ArrayList<>();
+    int atOnce = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_EACH);
+    try (ExecutorService runs = Executors.newFixedThreadPool(atOnce);
+        Stream<Path> files = Files.list(ROOT.resolve("lab/scenarios/short"))) {
+      for (Path file : files.sorted().toList()) {
+        String name = file.getFileName().toString();
+        Future<Outcome> run = runs.submit(() -> run(file, folder.resolve(name)));
+        tests.add(
+            DynamicTest.dynamicTest(
+                name,
+                () -> assertThat(run.get().exitCode()).as("%s", run.get().output()).isZero()));
+      }
+    }
+    return tests;
+  }
+
+  private static Outcome run(Path scenario, Path folder) throws IOException, InterruptedException {
+    ProcessBuilder command =
+        new ProcessBuilder(
+            ROOT.resolve("bin/lab").toString(),
+            "run",
+            scenario.toString(),
+            "--dir",
+            folder.toString());
+    command.environment().putAll(Map.of("KESTREL_OPTS", QUICK_START, "LAB_OPTS", QUICK_START));
+    Process lab = command.redirectErrorStream(true).start();
+    String output = new String(lab.getInputStream().readAllBytes(), UTF_8);
+    return new Outcome(lab.waitFor(), output);
+  }
+}
