@@ -1,5 +1,6 @@
 package kestrel.node.compare;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,11 +26,23 @@ public final class Answers {
           "receipts", List.of("outcome", "admit_fuel", "dispatch_fuel", "output"));
 
   private static final int SHOWN_CHARS = 140;
+  private static final String OPENING = "\"0x";
 
   /** Where two answers first differ, as a JSON pointer, and what each has there. */
   public record Difference(String pointer, JsonNode first, JsonNode second) {
     Difference under(Object step) {
       return new Difference("/" + step + pointer, first, second);
+    }
+
+    /** One of the two, cut down to where they differ if it is long. */
+    String show(JsonNode side) {
+      String text = side.isMissingNode() ? "nothing" : side.toString();
+      int differs = Arrays.mismatch(first.toString().toCharArray(), second.toString().toCharArray());
+      if (side.isString() && differs > SHOWN_CHARS / 2) {
+        int fromByte = (differs - OPENING.length()) / 2;
+        text = "from byte %d, %s".formatted(fromByte, text.substring(OPENING.length() + 2 * fromByte));
+      }
+      return text.length() <= SHOWN_CHARS ? text : text.substring(0, SHOWN_CHARS) + "...";
     }
   }
 
@@ -48,11 +61,6 @@ public final class Answers {
     return first.has("error") && second.has("error")
         ? Optional.empty()
         : compare(first, second, FIELDS);
-  }
-
-  static String brief(JsonNode node) {
-    String text = node.isMissingNode() ? "nothing" : node.toString();
-    return text.length() <= SHOWN_CHARS ? text : text.substring(0, SHOWN_CHARS) + "...";
   }
 
   private static JsonNode essence(JsonNode node, List<String> fields) {

@@ -44,8 +44,8 @@ public record Parting(Claim first, Claim second, Difference difference) {
     String pointer = difference.pointer();
     List<String> lines = new ArrayList<>();
     lines.add("At %s:".formatted(pointer));
-    lines.add("  %s has %s".formatted(first.source(), Answers.brief(difference.first())));
-    lines.add("  %s has %s".formatted(second.source(), Answers.brief(difference.second())));
+    lines.add("  %s has %s".formatted(first.source(), difference.show(difference.first())));
+    lines.add("  %s has %s".formatted(second.source(), difference.show(difference.second())));
     if (pointer.startsWith("/values/")) {
       lines.add("  for key " + request.at(pointer.replace("values", "keys")).asString(""));
     }
