@@ -175,12 +175,7 @@ final class MeasuredNode implements Callable<Integer> {
       Header header = block.header();
       Build build =
           importer.build(
-              head,
-              header.slot(),
-              header.rank(),
-              authorOf(header),
-              block.body().transactions().iterator(),
-              () -> false);
+              head, header.slot(), header.rank(), authorOf(header), block.body().transactions());
       importer.adopt((Build.Draft) build, header);
       built.addSince(dueNanos);
       advance(header);

@@ -11,10 +11,17 @@ public final class Blake2b {
   }
 
   public static byte[] digest(int digestBytes, byte[] data, int offset, int length) {
-    Blake2bDigest hasher = new Blake2bDigest(digestBytes * 8);
-    hasher.update(data, offset, length);
     byte[] digest = new byte[digestBytes];
-    hasher.doFinal(digest, 0);
+    if (!Sodium.blake2b(digest, data, offset, length)) {
+      portable(digest, data, offset, length);
+    }
     return digest;
+  }
+
+  /** Half as fast. */
+  static void portable(byte[] digest, byte[] data, int offset, int length) {
+    Blake2bDigest hasher = new Blake2bDigest(digest.length * 8);
+    hasher.update(data, offset, length);
+    hasher.doFinal(digest, 0);
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import kestrel.codec.Block;
 import kestrel.codec.Header;
@@ -34,24 +35,34 @@ public final class BlockExecutor {
   private static final int PROGRAMS_KEPT = 8;
   private static final int QUEUED_TASKS = 1024;
 
-  /** An entry takes some 90 bytes, so the two generations take about 2% of the heap. */
-  private static final int SIGNATURES_KEPT =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 8192, 8192, 131_072);
+  /** For signatures, and as much again for footprints. */
+  private static final long RECENT_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 64, 1 << 20, 32 << 20);
+
+  /** A thread that runs ahead is mostly waiting for the disk, which serves many reads at once. */
+  private static final int WORKERS_PER_CORE = 4;
+
+  private static final int MAX_WORKERS = 32;
+  private static final int KEYS_PER_TRANSACTION = 3;
 
   private final Importer.Options options;
   private final Programs programs;
   private final Signatures signatures;
+  private final Recent<List<byte[]>> footprints;
   private final ThreadPoolExecutor workers;
 
   public BlockExecutor(Importer.Options options) {
     this.options = options;
     programs = options.caches() ? new Programs(PROGRAMS_KEPT) : Programs.UNCACHED;
-    signatures = options.caches() ? new Signatures(SIGNATURES_KEPT) : Signatures.UNCACHED;
+    signatures =
+        options.caches() ? new Signatures(new Recent<>(RECENT_BYTES)) : Signatures.UNCACHED;
+    footprints = new Recent<>(options.caches() ? RECENT_BYTES : 0);
+    int workerCount = Math.min(WORKERS_PER_CORE * options.threads(), MAX_WORKERS);
     // Nothing depends on work done ahead, so what does not fit the queue is dropped.
     workers =
         new ThreadPoolExecutor(
-            options.threads(),
-            options.threads(),
+            workerCount,
+            workerCount,
             60,
             SECONDS,
             new ArrayBlockingQueue<>(QUEUED_TASKS),
@@ -108,8 +119,8 @@ public final class BlockExecutor {
   }
 
   /** A rejection stands only if a second run, which trusts no cache, ends the same way. */
-  Executed execute(Context context, Block block, Key author) {
-    Executed executed = executeQuickly(context, block, author);
+  Executed execute(Context context, Block block, Key author, List<Transaction> following) {
+    Executed executed = executeQuickly(context, block, author, following);
     if (executed.verdict() instanceof Verdict.Rejected rejected
         && !rejected.equals(executeAfresh(context, block, author))) {
       throw new LocalFault(
@@ -119,11 +130,33 @@ public final class BlockExecutor {
     return executed;
   }
 
-  private Executed executeQuickly(Context context, Block block, Key author) {
+  /** X5. */
+  Build build(
+      Context bare,
+      long slot,
+      int rank,
+      Key author,
+      List<Transaction> candidates,
+      BooleanSupplier stop) {
+    Context context = remembering(bare, candidates.size());
+    BlockBuilder builder = new BlockBuilder(context, slot, rank, author);
     return guarded(() -> {
-      Supplier<Session> sessions = sessions(context);
-      try (RunAhead ahead = runAhead(context, sessions, block.body().transactions())) {
-        return run(context, block, author, sessions.get(), ahead);
+      try (RunAhead ahead = runAhead(context, candidates, List.of())) {
+        return builder.build(() -> session(context), ahead, stop);
+      }
+    });
+  }
+
+  Validity validate(Context context, Transaction transaction) {
+    return guarded(() -> scout(remembering(context, 1)).validate(transaction));
+  }
+
+  Executed executeQuickly(Context bare, Block block, Key author, List<Transaction> following) {
+    List<Transaction> transactions = block.body().transactions();
+    Context context = remembering(bare, transactions.size() + following.size());
+    return guarded(() -> {
+      try (RunAhead ahead = runAhead(context, transactions, following)) {
+        return run(context, block, author, session(context), ahead);
       }
     });
   }
@@ -154,19 +187,30 @@ public final class BlockExecutor {
     return programs.of(state);
   }
 
-  /** Each session starts from the parent's state. */
-  Supplier<Session> sessions(Context context) {
+  /** It starts from the parent's state. */
+  Session session(Context context) {
     State state = context.state();
-    Program program = program(state);
-    return () -> new Session(program, signatures, new Overlay(state), Detail.NOTHING);
+    return new Session(program(state), signatures, new Overlay(state), Detail.NOTHING);
   }
 
-  RunAhead runAhead(Context context, Supplier<Session> sessions, List<Transaction> transactions) {
-    RunAhead ahead = new RunAhead(context, sessions, transactions);
+  private RunAhead runAhead(Context context, List<Transaction> own, List<Transaction> following) {
+    RunAhead ahead = new RunAhead(scout(context), own, following);
     if (options.caches() && options.threads() > 1) {
-      ahead.start(workers, options.threads());
+      ahead.start(workers, workers.getMaximumPoolSize());
     }
     return ahead;
+  }
+
+  private Scout scout(Context context) {
+    return new Scout(context, program(context.state()), signatures, footprints);
+  }
+
+  private Context remembering(Context context, int transactions) {
+    if (!options.caches()) {
+      return context;
+    }
+    State state = new FetchedState(context.state(), KEYS_PER_TRANSACTION * transactions);
+    return new Context(context.genesis(), context.parent(), state);
   }
 
   void compileAhead(State state) {

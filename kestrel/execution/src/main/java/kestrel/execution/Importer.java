@@ -2,12 +2,11 @@ package kestrel.execution;
 
 import static kestrel.execution.BlockExecutor.guarded;
 
-import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import kestrel.codec.Block;
+import kestrel.codec.Body;
 import kestrel.codec.DecodeException;
 import kestrel.codec.Header;
 import kestrel.codec.Reader;
@@ -16,7 +15,6 @@ import kestrel.codec.Witness;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.execution.CallTrace.Detail;
-import kestrel.sandbox.CallResult;
 import kestrel.sandbox.Entry;
 import kestrel.sandbox.Program;
 import kestrel.store.Store;
@@ -36,7 +34,7 @@ public final class Importer {
   /**
    * Neither can change a result.
    *
-   * @param threads how many run ahead of a block; with 1, none do
+   * @param threads the cores to use; with 1, nothing runs ahead of a block
    * @param caches false to compile, check and read everything anew for each block
    */
   public record Options(int threads, boolean caches) {
@@ -63,39 +61,37 @@ public final class Importer {
 
   /** Executes a block (X3). If it is valid, the store has it and its state on return. */
   public Verdict importBlock(Block block, Key author) {
-    BlockExecutor.Executed executed = executor.execute(contextOf(block), block, author);
+    return importBlock(block, author, Body.EMPTY);
+  }
+
+  /** While catching up: cores that this block leaves idle get ahead with the body that follows. */
+  public Verdict importBlock(Block block, Key author, Body following) {
+    BlockExecutor.Executed executed =
+        executor.execute(contextOf(block), block, author, following.transactions());
     if (executed.state() != null) {
       keep(block, executed.state());
     }
     return executed.verdict();
   }
 
-  /**
-   * Builds on a parent (X5), and stores nothing. Candidates are pulled one at a time, until they
-   * run out, the block is full or {@code stop} says so.
-   */
+  /** Executes a block only to warm the JIT and the caches, and keeps nothing. */
+  public void rehearse(Block block, Key author) {
+    executor.executeQuickly(contextOf(block), block, author, List.of());
+  }
+
+  /** Builds on a parent (X5), and stores nothing. It asks {@code stop} before each candidate. */
   public Build build(
       Header parent,
       long slot,
       int rank,
       Key author,
-      Iterator<Transaction> candidates,
+      List<Transaction> candidates,
       BooleanSupplier stop) {
-    Context context = contextAfter(parent);
-    BlockBuilder builder = new BlockBuilder(context, slot, rank, author);
-    return guarded(() -> builder.build(executor.sessions(context), candidates, stop));
+    return executor.build(contextAfter(parent), slot, rank, author, candidates, stop);
   }
 
-  /** Builds from candidates that no pool has seen, and so runs ahead of them as an import does. */
   public Build build(Header parent, long slot, int rank, Key author, List<Transaction> candidates) {
-    Context context = contextAfter(parent);
-    BlockBuilder builder = new BlockBuilder(context, slot, rank, author);
-    return guarded(() -> {
-      Supplier<Session> sessions = executor.sessions(context);
-      try (RunAhead ahead = executor.runAhead(context, sessions, candidates)) {
-        return builder.build(sessions, ahead, () -> false);
-      }
-    });
+    return build(parent, slot, rank, author, candidates, () -> false);
   }
 
   /** Stores a draft under its seal, without executing it again. */
@@ -126,15 +122,18 @@ public final class Importer {
     return new Witness(context.genesis(), context.parent(), block, author, proof.build());
   }
 
-  /** X7. It leaves the signature checked and the sender's path warm, for the block to come. */
+  /** X7. It leaves the signature checked and the keys' paths warm, for the block to come. */
   public Validity validate(Header at, Transaction transaction) {
-    Context context = contextAfter(at);
-    return Validity.of(query(context, Entry.VALIDATE, context.input(transaction)));
+    return executor.validate(contextAfter(at), transaction);
   }
 
   /** X7. Empty if the program gives no {@code u64}. */
   public OptionalLong nonce(Header at, Key account) {
-    byte[] output = query(contextAfter(at), Entry.NONCE, account.toBytes()).output();
+    Context context = contextAfter(at);
+    long fuel = context.params().admitFuel();
+    byte[] output =
+        guarded(() -> executor.session(context).call(Entry.NONCE, null, account.toBytes(), fuel))
+            .output();
     return output.length == Long.BYTES
         ? OptionalLong.of(new Reader(output).u64())
         : OptionalLong.empty();
@@ -153,11 +152,6 @@ public final class Importer {
   /** P12. Null if the program has none. */
   public byte @Nullable [] metadata(Header at) {
     return program(at).customSection("tessera_metadata");
-  }
-
-  private CallResult query(Context context, Entry entry, byte[] input) {
-    long fuel = context.params().admitFuel();
-    return guarded(() -> executor.sessions(context).get().call(entry, null, input, fuel));
   }
 
   private Program program(Header at) {

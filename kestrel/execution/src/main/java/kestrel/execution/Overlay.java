@@ -3,11 +3,11 @@ package kestrel.execution;
 import static kestrel.trie.State.KEY_ORDER;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import kestrel.trie.Changes;
 import kestrel.trie.ProofBuilder;
 import kestrel.trie.State;
@@ -15,15 +15,29 @@ import org.jspecify.annotations.Nullable;
 
 /** The parent's state under a block's writes so far (H2), with a journal for undoing them. */
 final class Overlay {
-  /** What the overlay said of a key before a write: a value, that it was cleared, or nothing. */
-  private record Undo(byte[] key, byte @Nullable [] value, boolean cleared) {}
+  /** What the block has done to one key. */
+  private static final class Cell {
+    final byte[] key;
+    boolean written;
+
+    /** Null if the key is cleared, or not written. */
+    byte @Nullable [] value;
+
+    Cell(byte[] key) {
+      this.key = key;
+    }
+  }
+
+  private record Undo(Cell cell, boolean written, byte @Nullable [] value) {}
 
   private final State parent;
   private final @Nullable ProofBuilder witness;
 
-  // Kept apart, so that next_key need not scan the cleared keys that H3 does not charge for.
-  private final NavigableMap<byte[], byte[]> values = new TreeMap<>(KEY_ORDER);
-  private final NavigableSet<byte[]> cleared = new TreeSet<>(KEY_ORDER);
+  /** Every key that was read or written. Its order must reach no result. */
+  private final Map<StorageKey, Cell> cells = new HashMap<>();
+
+  /** The cells with a value. H3 does not charge for cleared ones, so they must not be scanned. */
+  private final NavigableMap<byte[], Cell> present = new TreeMap<>(KEY_ORDER);
 
   private final List<Undo> journal = new ArrayList<>();
 
@@ -41,22 +55,22 @@ final class Overlay {
     if (witness != null) {
       witness.addValue(key);
     }
-    byte[] value = values.get(key);
-    return value != null || cleared.contains(key) ? value : parent.get(key);
+    Cell cell = cell(key);
+    return cell.written ? cell.value : parent.get(key);
   }
 
   void set(byte[] key, byte[] value) {
     if (witness != null) {
       witness.addPath(key);
     }
-    journal.add(new Undo(key, values.put(key, value), cleared.remove(key)));
+    write(cell(key), value);
   }
 
   void clear(byte[] key) {
     if (witness != null) {
       witness.addCleared(key);
     }
-    journal.add(new Undo(key, values.remove(key), !cleared.add(key)));
+    write(cell(key), null);
   }
 
   /** H3. Each skip is announced before looking further. */
@@ -64,9 +78,9 @@ final class Overlay {
     if (witness != null) {
       witness.addPath(key);
     }
-    byte[] written = values.higherKey(key);
+    byte[] written = present.higherKey(key);
     byte[] inherited = parent.nextKey(key);
-    while (inherited != null && isBefore(inherited, written) && cleared.contains(inherited)) {
+    while (inherited != null && isBefore(inherited, written) && isCleared(inherited)) {
       onSkip.run();
       inherited = parent.nextKey(inherited);
     }
@@ -84,23 +98,14 @@ final class Overlay {
   void undoTo(int mark) {
     while (journal.size() > mark) {
       Undo undo = journal.removeLast();
-      if (undo.value == null) {
-        values.remove(undo.key);
-      } else {
-        values.put(undo.key, undo.value);
-      }
-      if (undo.cleared) {
-        cleared.add(undo.key);
-      } else {
-        cleared.remove(undo.key);
-      }
+      assign(undo.cell, undo.written, undo.value);
     }
   }
 
   Changes changesSince(int mark) {
     Changes.Builder changes = Changes.builder();
     for (Undo undo : journal.subList(mark, journal.size())) {
-      changes.put(undo.key, values.get(undo.key));
+      changes.put(undo.cell.key, undo.cell.value);
     }
     return changes.build();
   }
@@ -108,15 +113,50 @@ final class Overlay {
   /** The state that the writes lead to, with its root. */
   State commit() {
     Changes.Builder changes = Changes.builder();
-    values.forEach(changes::put);
-    cleared.forEach(changes::clear);
+    present.forEach((key, cell) -> changes.put(key, cell.value));
+    for (Cell cell : cells.values()) {
+      if (cell.written && cell.value == null) {
+        changes.clear(cell.key);
+      }
+    }
     return parent.apply(changes.build());
+  }
+
+  /** In no order, and whether or not the call that touched them aborted. */
+  List<byte[]> touchedKeys() {
+    List<byte[]> keys = new ArrayList<>(cells.size());
+    cells.values().forEach(cell -> keys.add(cell.key));
+    return keys;
+  }
+
+  private Cell cell(byte[] key) {
+    return cells.computeIfAbsent(new StorageKey(key), hashed -> new Cell(hashed.bytes()));
+  }
+
+  private boolean isCleared(byte[] key) {
+    Cell cell = cells.get(new StorageKey(key));
+    return cell != null && cell.written && cell.value == null;
+  }
+
+  private void write(Cell cell, byte @Nullable [] value) {
+    journal.add(new Undo(cell, cell.written, cell.value));
+    assign(cell, true, value);
+  }
+
+  private void assign(Cell cell, boolean written, byte @Nullable [] value) {
+    if (cell.value == null && value != null) {
+      present.put(cell.key, cell);
+    } else if (cell.value != null && value == null) {
+      present.remove(cell.key);
+    }
+    cell.written = written;
+    cell.value = value;
   }
 
   /** Cleared keys are in the witness already. */
   private void witnessFirstPresent(ProofBuilder proof, byte @Nullable [] from) {
     byte[] key = from;
-    while (key != null && cleared.contains(key)) {
+    while (key != null && isCleared(key)) {
       key = parent.nextKey(key);
     }
     if (key != null) {

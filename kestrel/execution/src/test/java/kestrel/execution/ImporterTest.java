@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import kestrel.codec.Block;
+import kestrel.codec.Body;
 import kestrel.codec.Header;
 import kestrel.codec.Params;
 import kestrel.codec.Transaction;
@@ -77,6 +77,17 @@ class ImporterTest {
   }
 
   @Test
+  void triesLeaveNothingInTheBlockWhateverFollowsIt() {
+    Build.Draft draft = draft(transactions(8));
+    importer.validate(genesis, Scribe.transaction(9));
+    importer.rehearse(sealed(draft), AUTHOR);
+    assertThat(store.hasState(sealed(draft).hash())).isFalse();
+    assertThat(importer.importBlock(sealed(draft), AUTHOR, new Body(transactions(500))))
+        .usingRecursiveComparison()
+        .isEqualTo(draft.verdict());
+  }
+
+  @Test
   void aDraftIsStoredOnlyOnceItIsAdopted() {
     Build.Draft draft = draft(transactions(2));
     Header header = sealed(draft).header();
@@ -102,12 +113,12 @@ class ImporterTest {
   }
 
   @Test
-  void theBuilderPullsNoCandidateOnceToldToStop() {
-    Iterator<Transaction> pool = transactions(5).iterator();
+  void theBuilderTakesNoCandidateOnceToldToStop() {
+    List<Transaction> pool = transactions(8);
     AtomicInteger polls = new AtomicInteger();
     Build build = importer.build(genesis, 1, 0, AUTHOR, pool, () -> polls.incrementAndGet() > 2);
     assertThat(((Build.Draft) build).body().transactions()).isEqualTo(transactions(2));
-    assertThat(pool.next()).isEqualTo(Scribe.transaction(2));
+    assertThat(((Build.Draft) build).leftOut()).isEmpty();
   }
 
   @Test
@@ -126,7 +137,7 @@ class ImporterTest {
   void aCorruptCacheIsALocalFaultAndNotARejection() {
     Context context = new Context(genesis, genesis, new Corrupt(store.state(genesis.hash())));
     Block block = sealed(draft(transactions(6)));
-    assertThatThrownBy(() -> executor.execute(context, block, AUTHOR))
+    assertThatThrownBy(() -> executor.execute(context, block, AUTHOR, List.of()))
         .isInstanceOf(LocalFault.class)
         .hasMessageContaining("state_root");
   }

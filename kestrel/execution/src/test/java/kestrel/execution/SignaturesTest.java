@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class SignaturesTest {
   @Test
   void aRememberedAnswerIsOnlyForTheSameKeyMessageAndSignature() {
-    Signatures signatures = new Signatures(5);
+    Signatures signatures = new Signatures(new Recent<>(800));
     SigningKey secret = SigningKey.fromSeed(new byte[32]);
     byte[] key = secret.key().toBytes();
     byte[] stranger = SigningKey.fromSeed(key).key().toBytes();

@@ -37,10 +37,12 @@ public final class Answers {
     /** One of the two, cut down to where they differ if it is long. */
     String show(JsonNode side) {
       String text = side.isMissingNode() ? "nothing" : side.toString();
-      int differs = Arrays.mismatch(first.toString().toCharArray(), second.toString().toCharArray());
+      int differs =
+          Arrays.mismatch(first.toString().toCharArray(), second.toString().toCharArray());
       if (side.isString() && differs > SHOWN_CHARS / 2) {
         int fromByte = (differs - OPENING.length()) / 2;
-        text = "from byte %d, %s".formatted(fromByte, text.substring(OPENING.length() + 2 * fromByte));
+        text =
+            "from byte %d, %s".formatted(fromByte, text.substring(OPENING.length() + 2 * fromByte));
       }
       return text.length() <= SHOWN_CHARS ? text : text.substring(0, SHOWN_CHARS) + "...";
     }

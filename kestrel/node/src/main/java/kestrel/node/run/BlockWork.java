@@ -129,7 +129,7 @@ final class BlockWork {
             order.slot(),
             order.rank(),
             order.author(),
-            candidates.iterator(),
+            candidates,
             () -> clock.nowMillis() > deadlineMillis);
     return switch (build) {
       case Build.Draft draft -> {
