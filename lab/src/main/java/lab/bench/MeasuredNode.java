@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import kestrel.codec.Block;
+import kestrel.codec.Body;
 import kestrel.codec.Header;
 import kestrel.codec.Schedule;
 import kestrel.codec.Transaction;
@@ -112,8 +113,13 @@ final class MeasuredNode implements Callable<Integer> {
     /** From a cold start, and counting the writes that are still behind at the end. */
     private void catchUp() throws IOException {
       long start = System.nanoTime();
+      byte[] following = blocks.next();
       for (int i = 0; i < plan.catchUpBlocks(); i++) {
-        receive(blocks.next(), System.nanoTime(), catchUp);
+        byte[] bytes = following;
+        long arrivalNanos = System.nanoTime();
+        boolean last = i + 1 == plan.catchUpBlocks();
+        following = last ? bytes : blocks.next();
+        receive(bytes, last ? Body.EMPTY : Block.decode(following).body(), arrivalNanos, catchUp);
         if (i == 0) {
           report.put("first_block_ms", Timings.millisSince(start));
         }
@@ -131,9 +137,9 @@ final class MeasuredNode implements Callable<Integer> {
         switch (i % 3) {
           case 0 -> {
             admitToPool(Block.decode(bytes));
-            receive(bytes, pace.await(), pooled);
+            receive(bytes, Body.EMPTY, pace.await(), pooled);
           }
-          case 1 -> receive(bytes, pace.await(), unseen);
+          case 1 -> receive(bytes, Body.EMPTY, pace.await(), unseen);
           default -> {
             Block block = Block.decode(bytes);
             admitToPool(block);
@@ -156,13 +162,13 @@ final class MeasuredNode implements Callable<Integer> {
       return CompletableFuture.supplyAsync(() -> importer.validate(at, transaction), pool);
     }
 
-    private void receive(byte[] bytes, long arrivalNanos, Timings timings) {
+    private void receive(byte[] bytes, Body following, long arrivalNanos, Timings timings) {
       Block block = Block.decode(bytes);
       ValidatorSet set = store.authorsAfter(head.hash());
       if (!Schedule.passes(store.genesis(), set, head, block.header()) || !block.bodyMatches()) {
         throw new IllegalStateException(block.header() + " does not follow " + head);
       }
-      Verdict verdict = importer.importBlock(block, authorOf(block.header()));
+      Verdict verdict = importer.importBlock(block, authorOf(block.header()), following);
       timings.addSince(arrivalNanos);
       if (verdict instanceof Verdict.Rejected rejected) {
         throw new IllegalStateException(block.header() + " was rejected: " + rejected);

@@ -9,6 +9,7 @@ import kestrel.codec.Params;
 import kestrel.codec.Transaction;
 import kestrel.consensus.Effect;
 import kestrel.consensus.Event;
+import kestrel.crypto.Hash;
 import kestrel.execution.Build;
 import kestrel.execution.Importer;
 import kestrel.execution.Verdict;
@@ -24,6 +25,7 @@ import org.slf4j.LoggerFactory;
 /** Executes and builds blocks, each on its own thread, so that a backlog never delays a duty. */
 final class BlockWork {
   private static final Logger log = LoggerFactory.getLogger(BlockWork.class);
+  private static final int REHEARSALS = 8;
 
   private final Store store;
   private final Importer importer;
@@ -38,6 +40,7 @@ final class BlockWork {
   private record Drafted(Build.Draft draft, long startedMillis, long builtMillis) {}
 
   private volatile @Nullable Drafted drafted;
+  private volatile boolean working;
 
   BlockWork(Chain chain, Pool pool, Clock clock, Workers workers, Consumer<Event> events) {
     this.store = chain.store();
@@ -49,9 +52,11 @@ final class BlockWork {
     this.events = events;
     this.importing = workers.pool("import", 1);
     this.building = workers.pool("build", 1);
+    workers.pool("rehearse", 1).execute(this::rehearse);
   }
 
   void execute(Header header) {
+    working = true;
     importing.execute(() -> {
       try {
         Block block = shelf.block(header.hash());
@@ -65,6 +70,7 @@ final class BlockWork {
   }
 
   void build(Effect.Build order) {
+    working = true;
     building.execute(() -> {
       try {
         events.accept(draft(order));
@@ -72,6 +78,25 @@ final class BlockWork {
         events.accept(new Event.BuildFailed());
       }
     });
+  }
+
+  /**
+   * Spends the wait for peers on the last blocks again, so that the first new one meets a warm JIT.
+   */
+  private void rehearse() {
+    Block block = shelf.block(store.finalized().hash());
+    for (int i = 0; i < REHEARSALS && !working && block != null; i++) {
+      Hash parent = block.header().parentHash();
+      if (block.body().size() == 0 || !store.hasState(parent)) {
+        return;
+      }
+      try {
+        importer.rehearse(block, shelf.authorOf(block.header()));
+      } catch (UnknownState | PrunedState gone) {
+        return;
+      }
+      block = shelf.block(parent);
+    }
   }
 
   private boolean judge(Block block) {
@@ -86,7 +111,8 @@ final class BlockWork {
     }
 
     long startedMillis = clock.nowMillis();
-    if (importer.importBlock(block, shelf.authorOf(header)) instanceof Verdict.Rejected rejected) {
+    Verdict verdict = importer.importBlock(block, shelf.authorOf(header), shelf.bodyAfter(header));
+    if (verdict instanceof Verdict.Rejected rejected) {
       log.warn("Rejected {} by rule {}: {}", header, rejected.rule(), rejected.detail());
       return false;
     }
