@@ -22,7 +22,11 @@ record StatusText(JsonNode status, Finality finality, JsonNode shadow, boolean a
     lines.add(
         "Round %d of set %d needs %d of %d"
             .formatted(finality.round(), finality.set(), finality.threshold(), finality.members()));
-    finality.tallies().forEach(tally -> describe(tally, lines));
+    if (isRoundAsleep()) {
+      lines.add("  no votes yet: there is no block to finalize");
+    } else if (finality.followsVotes()) {
+      finality.tallies().forEach(tally -> describe(tally, lines));
+    }
     if (finality.forks().size() > 1) {
       lines.add("");
       for (Finality.Fork fork : finality.forks()) {
@@ -40,6 +44,12 @@ record StatusText(JsonNode status, Finality finality, JsonNode shadow, boolean a
               lines.add("  %,9d %s".formatted(count.asLong(), what.replace('_', ' '))));
     }
     return lines;
+  }
+
+  /** Between blocks nobody is missing, since nobody has anything to vote for (F9, Wake). */
+  private boolean isRoundAsleep() {
+    return finality.head().equals(finality.finalized())
+        && finality.tallies().stream().allMatch(tally -> tally.targets().isEmpty());
   }
 
   private String verdict() {
@@ -65,6 +75,9 @@ record StatusText(JsonNode status, Finality finality, JsonNode shadow, boolean a
   private String cause() {
     if (status.path("peers").asLong() == 0) {
       return "This node has no peers.";
+    }
+    if (isRoundAsleep()) {
+      return "No valid block has come since.";
     }
     if (!finality.followsVotes()) {
       return "This node does not follow votes: set network.follow_votes to see why.";
