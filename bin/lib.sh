@@ -137,6 +137,12 @@ exec_java() {
   exec "$JAVA_HOME/bin/java" "@$ROOT/kestrel/jvm.options" -cp "$builds/$(<"$builds/current")/*" "$@"
 }
 
+# Where bin/rehearse leaves the cache for the current build of Kestrel.
+start_cache() {
+  local builds=$ROOT/target/programs/kestrel
+  echo "$builds/$(<"$builds/current")/start.aot"
+}
+
 # The stamp lives among the outputs, so that deleting them brings a rebuild.
 npm_stamp() {
   if [[ $1 == runtime ]]; then
