@@ -15,6 +15,7 @@ import { Executor } from "./node/executor.js";
 import { Node } from "./node/node.js";
 import { patch, type Plant } from "./patch.js";
 import { Signer } from "./signing/signer.js";
+import { finish } from "./steps.js";
 
 const WRONG_ROOT = { stateRoot: ZERO_HASH };
 
@@ -68,9 +69,10 @@ export const MISBEHAVIOURS: Record<string, Plant> = {
         return frame({ type: "announce", header, entries: null });
       });
       patch(Answerer.prototype, "answer", (honest, _, request) => {
-        if (request.type === "getMissing" || request.type === "getWitness") return {};
         return honest(request.type === "getBlocks" ? { ...request, bodies: false } : request);
       });
+      patch(Answerer.prototype, "missing", () => ({}));
+      patch(Answerer.prototype, "witness", async () => ({}));
     },
   },
   "lie-state": {
@@ -109,7 +111,7 @@ function equivocateBlocks(): void {
     const { header } = effect;
     const author = authorOf(node, header);
     const parent = node.store.header(header.parentHash)!;
-    const empty = node.chain.build(parent, header.slot, header.rank, author.key, []);
+    const empty = finish(node.chain.building(parent, header.slot, header.rank, author.key, []));
     if (empty.verdict !== "valid") return;
     const isSame = empty.header.bodyRoot === header.bodyRoot;
     node.blocks.add(sealHeader({ ...empty.header, ...(isSame && WRONG_ROOT) }, author), []);

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { createServer, type AddressInfo } from "node:net";
 import { after, before, test } from "node:test";
 import { connect } from "node:tls";
 import WebSocket from "ws";
@@ -127,6 +128,20 @@ test("a peer that breaks the protocol is dropped, and the node carries on", asyn
   const impostor = await dial(node, { proofs: [{ key: set.keys[0], signature }] });
   await until("an impostor is dropped", isDropped(impostor.peer, "a bad proof"));
   await node.finalizesMore();
+});
+
+test("a peer cannot hide an address from the node by claiming it", async (context) => {
+  const listener = createServer((socket) => socket.destroy()).listen(0, "127.0.0.1");
+  context.after(() => listener.close());
+  await once(listener, "listening");
+  let wasDialled = false;
+  listener.on("connection", () => (wasDialled = true));
+  const { port } = listener.address() as AddressInfo;
+  const { peer, heard } = await dial(node, { address: Buffer.from(`127.0.0.1:${port}`) });
+  await until("the address is dialled while the claimant is a peer", () => {
+    peer.send({ type: "getPeers" }); // A silent peer would be dropped.
+    return wasDialled && !peer.closedBy && heard.some(({ type }) => type === "peers");
+  });
 });
 
 /** Returns the results so far, a list that grows. */

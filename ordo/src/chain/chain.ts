@@ -4,13 +4,12 @@ import { Key, type Block, type Header, type Transaction, type Witness } from "..
 import { decode, fromHex, prefixed, struct, tryDecode, u64, type Decoded } from "../codec/scale.js";
 import { Overlay } from "../sandbox/overlay.js";
 import { Program } from "../sandbox/program.js";
-import { contextAfter, Execution, finish, reasonForRefusal } from "./execution.js";
-import type { Draft, Rejected, Setting, Steps, TracedCall, Verdict } from "./execution.js";
+import type { Steps } from "../steps.js";
+import { contextAfter, Execution, reasonForRefusal } from "./execution.js";
+import type { Draft, Rejected, Setting, TracedCall, Verdict } from "./execution.js";
 import { authors } from "./schedule.js";
 import type { ChainStore } from "./store.js";
-import { makeWitness } from "./witness.js";
-
-export type { Draft, Rejected, Verdict };
+import { witnessing } from "./witness.js";
 
 export type Validity = Decoded<typeof Validity>;
 const Validity = prefixed(
@@ -29,10 +28,6 @@ export class Chain {
     return verdict;
   }
 
-  import(...args: Parameters<Chain["importing"]>): Verdict {
-    return finish(this.importing(...args));
-  }
-
   building(
     parent: Header,
     slot: number,
@@ -41,10 +36,6 @@ export class Chain {
     candidates: Iterable<Transaction>,
   ): Steps<Draft | Rejected> {
     return new Execution(this.setting(parent, slot, author)).building(rank, candidates);
-  }
-
-  build(...args: Parameters<Chain["building"]>): Draft | Rejected {
-    return finish(this.building(...args));
   }
 
   /** Stores a draft as valid, under its sealed header. */
@@ -57,10 +48,10 @@ export class Chain {
     return authors(this.store.genesis, this.store.authorSet(parentHash), slot)[rank];
   }
 
-  witness(block: Block, author: Key): Witness {
+  witnessing(block: Block, author: Key): Steps<Witness> {
     const parent = this.parentOf(block);
     const { genesis } = this.store;
-    return makeWitness({ genesis, parent, block, author }, this.store.state(parent));
+    return witnessing({ genesis, parent, block, author }, this.store.state(parent));
   }
 
   validate(at: Header, transaction: Transaction): Validity | { refused: string } {

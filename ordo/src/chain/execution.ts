@@ -11,6 +11,7 @@ import { struct, tryDecode, u32, u64, u8, vec, type Decoded } from "../codec/sca
 import type { HostCall } from "../sandbox/machine.js";
 import type { Overlay } from "../sandbox/overlay.js";
 import type { Outcome, Program } from "../sandbox/program.js";
+import type { Steps } from "../steps.js";
 import { Edit, type Update } from "../trie/edit.js";
 
 const MAX_TRANSACTION_BYTES = 278_528;
@@ -100,16 +101,6 @@ function rejected(rule: Rule, reason: string): Rejected {
   return { verdict: "rejected", rule, reason };
 }
 
-/** Work that pauses after each transaction, so that a node can attend to its peers meanwhile. */
-export type Steps<T> = Generator<void, T>;
-
-export function finish<T>(steps: Steps<T>): T {
-  for (;;) {
-    const step = steps.next();
-    if (step.done) return step.value;
-  }
-}
-
 /** One pass over one block. */
 export class Execution {
   private readonly params;
@@ -121,10 +112,6 @@ export class Execution {
   constructor(readonly setting: Setting) {
     this.params = setting.genesis.params!;
     this.context = contextAfter(setting.genesis, setting.parent);
-  }
-
-  check(block: Block): Verdict {
-    return finish(this.checking(block));
   }
 
   /** X3 */
@@ -144,7 +131,7 @@ export class Execution {
     if (ending.announcement?.join() !== header.announcement?.join()) {
       return rejected("set_change", "the header does not announce what end returned");
     }
-    const valid = this.conclude(ending);
+    const valid = yield* this.concluding(ending);
     if (valid.root === header.stateRoot) return valid;
     return { ...rejected("state_root", "the header has another root"), root: valid.root };
   }
@@ -161,7 +148,7 @@ export class Execution {
       state.undoTo(0);
       return yield* new Execution(this.setting).building(rank, body.slice(0, body.length >> 1));
     }
-    const valid = this.conclude(ending);
+    const valid = yield* this.concluding(ending);
     const place = { parentHash: parent.hash, number: parent.number + 1, slot, rank };
     const roots = { stateRoot: valid.root, bodyRoot: bodyRoot(body) };
     const header = { ...place, ...roots, announcement: valid.announcement };
@@ -235,10 +222,11 @@ export class Execution {
     return announcement === undefined ? undefined : { announcement, endUsed: end.fuel };
   }
 
-  private conclude(ending: Pick<Valid, "announcement" | "endUsed">): Valid {
+  private *concluding(ending: Pick<Valid, "announcement" | "endUsed">): Steps<Valid> {
     const { parent, writes } = this.setting.state;
     const { beginUsed, receipts } = this;
-    return { verdict: "valid", ...ending, ...new Edit(parent).apply(writes), beginUsed, receipts };
+    const update = yield* new Edit(parent).applying(writes);
+    return { verdict: "valid", ...ending, ...update, beginUsed, receipts };
   }
 
   call(entry: string, input: Buffer, fuel: number): Outcome {

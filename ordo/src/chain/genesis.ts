@@ -5,6 +5,7 @@ import { Header } from "../codec/block.js";
 import { bytes, checked, EMPTY, prefixed, Reader, struct, wrapped } from "../codec/scale.js";
 import { MAX_KEY_BYTES, MAX_VALUE_BYTES } from "../sandbox/overlay.js";
 import { Program } from "../sandbox/program.js";
+import { finish } from "../steps.js";
 import { Edit, type Writes } from "../trie/edit.js";
 import type { Nibbles } from "../trie/node.js";
 import { EMPTY_ROOT, Trie, type Nodes } from "../trie/trie.js";
@@ -37,7 +38,7 @@ export class GenesisFile {
     let state = new Trie(EMPTY_ROOT, nodes);
     // The keys ascend, so each batch rewrites only the right edge of the trie so far.
     for (const batch of this.batches()) {
-      const { root, entries } = new Edit(state).apply(batch);
+      const { root, entries } = finish(new Edit(state).applying(batch));
       entries.forEach((entry, hash) => database.put(hash, entry));
       state = new Trie(root, nodes);
       await database.keepUp();

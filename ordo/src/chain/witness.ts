@@ -3,6 +3,7 @@
 import { bodyRoot, type Witness } from "../codec/block.js";
 import { CODE, NEXT_CODE, Overlay } from "../sandbox/overlay.js";
 import { Program } from "../sandbox/program.js";
+import { finish, type Steps } from "../steps.js";
 import type { Nibbles } from "../trie/node.js";
 import { provenTrie, Recording } from "../trie/proof.js";
 import type { Trie } from "../trie/trie.js";
@@ -29,19 +30,19 @@ class ThoroughOverlay extends Overlay {
   }
 }
 
-function execute(claim: Claim, state: Overlay, trace?: TracedCall[]): Verdict {
+function executing(claim: Claim, state: Overlay, trace?: TracedCall[]): Steps<Verdict> {
   const { genesis, parent, block, author } = claim;
   const code = state.get(CODE);
   if (!code) throw new Error("the state has no program at :code");
   const program = Program.of(code);
   const { slot } = block.header;
-  return new Execution({ genesis, parent, slot, author, program, state, trace }).check(block);
+  return new Execution({ genesis, parent, slot, author, program, state, trace }).checking(block);
 }
 
-export function makeWitness(claim: Claim, parentState: Trie): Witness {
+export function* witnessing(claim: Claim, parentState: Trie): Steps<Witness> {
   const recording = new Recording(parentState);
   const state = new ThoroughOverlay(recording.trie);
-  execute(claim, state);
+  yield* executing(claim, state);
   // Setting it to an invalid program gets past the charge, but never reaches the overlay.
   recording.trie.find(NEXT_CODE);
   for (const key of state.cleared) recording.addLoneSiblings(key);
@@ -57,5 +58,5 @@ export function executeWitness(witness: Witness, trace?: TracedCall[]): Verdict 
   if (block.header.bodyRoot !== bodyRoot(block.body)) {
     throw new Error("the witness's body is not that of its header");
   }
-  return execute(witness, new Overlay(provenTrie(parent.stateRoot, nodes)), trace);
+  return finish(executing(witness, new Overlay(provenTrie(parent.stateRoot, nodes)), trace));
 }

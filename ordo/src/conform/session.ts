@@ -11,6 +11,7 @@ import { Block, bodyRoot, sealHeader, Transaction, Witness } from "../codec/bloc
 import type { Hash, Header, Key } from "../codec/block.js";
 import { decode, EMPTY, encode, fromHex, toHex, tryDecode } from "../codec/scale.js";
 import { KeyPair } from "../crypto.js";
+import { finish } from "../steps.js";
 import { prove } from "../trie/proof.js";
 import { hashIn, listOf, natural, result, text, traceFor, type Request } from "./request.js";
 
@@ -70,13 +71,13 @@ export class Session {
     const pair = this.origin.pairs.get(this.author(parent, slot, rank));
     if (!pair) throw new Error("the author's seed was not given");
 
-    const draft = this.chain.build(parent, slot, rank, pair.key, candidates);
+    const draft = finish(this.chain.building(parent, slot, rank, pair.key, candidates));
     if (draft.verdict === "rejected") return draft;
     const block = { header: sealHeader(draft.header, pair), body: draft.body };
     this.chain.commit(draft, block.header);
     // A trace is that of importing, without the candidates that were left out.
     const calls = traceFor<TracedCall>(request);
-    const verdict = calls ? this.chain.import(block, pair.key, calls) : draft;
+    const verdict = calls ? finish(this.chain.importing(block, pair.key, calls)) : draft;
     return { ...result(block.header, verdict, calls), block: toHex(encode(Block, block)) };
   }
 
@@ -91,7 +92,7 @@ export class Session {
     const author = authorIfPasses(this.store.genesis, set, parent, block.header);
     if (!author) return rejected("header");
     if (bodyRoot(block.body) !== block.header.bodyRoot) return rejected("body");
-    return result(block.header, this.chain.import(block, author, calls), calls);
+    return result(block.header, finish(this.chain.importing(block, author, calls)), calls);
   }
 
   finalize(request: Request) {
@@ -127,7 +128,7 @@ export class Session {
     const block = decode(Block, fromHex(request.block));
     const { parentHash, slot, rank } = block.header;
     const author = this.author(this.known(parentHash), slot, rank);
-    return { witness: toHex(encode(Witness, this.chain.witness(block, author))) };
+    return { witness: toHex(encode(Witness, finish(this.chain.witnessing(block, author)))) };
   }
 
   private author(parent: Header, slot: number, rank: number): Key {

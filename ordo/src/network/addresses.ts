@@ -28,7 +28,7 @@ export function sample<T>(items: Iterable<T>, count: number): T[] {
 export class Contact {
   /** Only a hint. */
   validator: Key | null = null;
-  /** Who answered here last. */
+  /** Who answered a dial here last. Anyone can name an address in a Hello, so that is not enough. */
   identity?: Key;
   /** From a Hello, this node's or another's; a boot node's name may mean nothing elsewhere. */
   isShared = false;
@@ -63,5 +63,13 @@ export class AddressBook {
       this.contacts.set(address, new Contact(address));
     }
     return this.contacts.get(address);
+  }
+
+  /** From a Hello or from Peers. */
+  hear(address: string, validator?: Key | null): void {
+    const contact = this.learn(address);
+    if (!contact) return;
+    contact.isShared = true;
+    contact.validator = validator ?? contact.validator;
   }
 }

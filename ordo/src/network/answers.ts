@@ -1,9 +1,11 @@
 /** Answering peers' requests (N10). */
 
-import type { Hash, Header } from "../codec/block.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Body, Hash, Header } from "../codec/block.js";
 import { encode } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import type { Node } from "../node/node.js";
+import { inSlices } from "../steps.js";
 import { proveRange } from "../trie/proof.js";
 import { answerType, MAX_JUSTIFICATIONS, MAX_MESSAGE_BYTES, Message } from "./messages.js";
 import type { Answers } from "./messages.js";
@@ -29,65 +31,65 @@ function fitting<T>(items: Iterable<T>, bytesOf: (item: T) => number): T[] {
   return taken;
 }
 
-function sizeOf(item: { header: Header; body?: Buffer[] | null; justification: unknown }) {
-  const proof = item.justification
-    ? encode(Justification, item.justification as Justification)
-    : [];
+function sizeOf(item: { header: Header; body?: Body | null; justification: Justification | null }) {
+  const proof = item.justification ? encode(Justification, item.justification) : [];
   return [item.header.bytes, proof, ...(item.body ?? [])].reduce((n, { length }) => n + length, 8);
 }
 
 export class Answerer {
-  private readonly queue: { peer: Peer; request: Request }[] = [];
-  private isWorking = false;
+  /** One for each type, so that a peer who asks for witnesses delays nobody's blocks. */
+  private readonly queues = new Map<Request["type"], Promise<void>>();
 
   constructor(private readonly node: Node) {}
 
   take(peer: Peer, request: Request): void {
     if (peer.unanswered >= MAX_OUTSTANDING) return this.reply(peer, request, {});
     // A peer's import of the newest block waits for this one, and it is cheap.
-    if (request.type === "getMissing") return this.serve(peer, request);
+    if (request.type === "getMissing") return this.reply(peer, request, this.missing(request));
     peer.unanswered++;
-    this.queue.push({ peer, request });
-    if (!this.isWorking) this.work();
+    const earlier = this.queues.get(request.type) ?? Promise.resolve();
+    const served = earlier.then(() => this.serve(peer, request));
+    this.queues.set(request.type, served);
   }
 
-  /** Rests for as long as each answer took, so that peers get at most half of the node's time. */
-  private work(): void {
-    const next = this.queue.shift();
-    this.isWorking = !!next;
-    if (!next) return;
-    const startMillis = performance.now();
-    next.peer.unanswered--;
-    this.serve(next.peer, next.request);
-    setTimeout(() => this.work(), performance.now() - startMillis);
+  /** Once every peer is closed, this waits for the answer that may still be reading the store. */
+  async drain(): Promise<void> {
+    await Promise.all(this.queues.values());
   }
 
-  private serve(peer: Peer, request: Request): void {
+  /** Rests for as long as the answer took, so that a queue gets at most half of the node's time. */
+  private async serve(peer: Peer, request: Request): Promise<void> {
     if (peer.closedBy) return;
-    this.reply(peer, request, peer.backlogBytes > MAX_BACKLOG_BYTES ? {} : this.answer(request));
+    const startMillis = performance.now();
+    const fields = peer.backlogBytes > MAX_BACKLOG_BYTES ? {} : await this.answer(request);
+    peer.unanswered--;
+    this.reply(peer, request, fields);
+    await sleep(performance.now() - startMillis);
   }
 
   private reply(peer: Peer, { type, id }: Request, fields: object): void {
     peer.send({ type: answerType(type), id, ...NOTHING, ...fields } as Message);
   }
 
-  answer(request: Request): object {
+  async answer(request: Request): Promise<object> {
     switch (request.type) {
       case "getBlocks":
         return { blocks: fitting(this.blocks(request), sizeOf) };
       case "getMissing":
-        const body = this.node.blocks.body(request.block) ?? [];
-        const transactions = request.indices.map((index) => body[index]);
-        return transactions.every(Boolean) ? { transactions } : {};
+        return this.missing(request);
       case "getJustifications":
         return { justified: fitting(this.justifications(request.setId), sizeOf) };
       case "getState":
         return { nodes: this.state(request) };
       case "getWitness":
-        const witness = this.witness(request.block);
-        const { length } = encode(Message, { type: "witness", id: 0, witness });
-        return length <= MAX_MESSAGE_BYTES[1] ? { witness } : {};
+        return this.witness(request.block);
     }
+  }
+
+  missing({ block, indices }: Message<"getMissing">): object {
+    const body = this.node.blocks.body(block) ?? [];
+    const transactions = indices.map((index) => body[index]);
+    return transactions.every(Boolean) ? { transactions } : {};
   }
 
   private *blocks({ from, count, bodies }: Message<"getBlocks">) {
@@ -125,10 +127,12 @@ export class Answerer {
     return proveRange(trie, from, until, Math.min(maxBytes, MAX_STATE_BYTES));
   }
 
-  private witness(hash: Hash) {
+  async witness(hash: Hash): Promise<object> {
     const { store, chain } = this.node;
     const [header, body] = [store.header(hash), store.body(hash)];
-    if (!header || !body || !store.isValid(header.parentHash)) return null;
-    return chain.witness({ header, body }, chain.authorOf(header));
+    if (!header || !body || !store.isValid(header.parentHash)) return {};
+    const witness = await inSlices(chain.witnessing({ header, body }, chain.authorOf(header)));
+    const { length } = encode(Message, { type: "witness", id: 0, witness });
+    return length <= MAX_MESSAGE_BYTES[1] ? { witness } : {};
   }
 }

@@ -10,6 +10,8 @@ const END = 2;
 /** Smaller than a frame may be: a vote waits behind at most one of these. */
 const FRAME_BYTES = 16_384 - HEADER_BYTES;
 const MAX_BACKLOG_BYTES = 2 ** 26;
+/** A peer whose messages have taken this long waits for the others, and for the node's own work. */
+const TURN_MILLIS = 20;
 
 /** A message, ready to be sent to any number of peers. */
 export interface Frames {
@@ -37,6 +39,7 @@ export class Link {
   private readonly partial = [0, 1].map(() => ({ bytes: EMPTY as Buffer, length: 0 }));
   private readonly slowLane: Buffer[] = [];
   private slowBytes = 0;
+  private spentMillis = 0;
 
   /** `receive` may throw a DecodeError, which closes the link (N4). */
   constructor(
@@ -63,9 +66,9 @@ export class Link {
     if (this.backlogBytes > MAX_BACKLOG_BYTES) return this.close("it does not read");
     const { lane, frames } = "frames" in message ? message : frame(message);
     if (!this.socket.writableCorked) {
-      // What is sent in one turn of the event loop shares a TLS record and a system call.
+      // What is sent before the next `await` shares a TLS record and a system call.
       this.socket.cork();
-      process.nextTick(() => this.socket.uncork());
+      queueMicrotask(() => this.socket.uncork());
     }
     for (const bytes of frames) {
       if (lane === 0) {
@@ -89,11 +92,13 @@ export class Link {
   private read(chunk: Buffer): void {
     let bytes = this.unread.length > 0 ? Buffer.concat([this.unread, chunk]) : chunk;
     try {
-      while (bytes.length >= HEADER_BYTES && !this.closedBy) {
+      while (bytes.length >= HEADER_BYTES && !this.closedBy && this.spentMillis < TURN_MILLIS) {
         const end = HEADER_BYTES + bytes.readUInt16LE(1);
         ensure(bytes[0] <= (LANE | END) && end > HEADER_BYTES, "a bad frame");
         if (bytes.length < end) break;
+        const startMillis = performance.now();
         this.takeFrame(bytes[0], bytes.subarray(HEADER_BYTES, end));
+        this.spentMillis += performance.now() - startMillis;
         bytes = bytes.subarray(end);
       }
     } catch (error) {
@@ -101,6 +106,16 @@ export class Link {
       this.close(`it broke the protocol: ${error.message}`);
     }
     this.unread = bytes;
+    if (this.spentMillis >= TURN_MILLIS) this.giveWay();
+  }
+
+  private giveWay(): void {
+    this.socket.pause();
+    setImmediate(() => {
+      this.spentMillis = 0;
+      this.socket.resume();
+      this.read(EMPTY);
+    });
   }
 
   private takeFrame(flags: number, payload: Buffer): void {

@@ -50,9 +50,10 @@ export class Network implements PeerListener {
     this.peers.maintain();
   }
 
-  stop(): void {
+  async stop(): Promise<void> {
     this.timers.forEach(clearInterval);
     this.peers.stop();
+    await this.answerer.drain();
   }
 
   status(): Message<"status"> {

@@ -27,6 +27,8 @@ export class Peer extends Link {
   justifications: Justification[] = [];
   /** Its requests that are not yet answered. */
   unanswered = 0;
+  /** How many short ids it was the first to offer, in this slot. */
+  newIds = 0;
 
   private readonly outstanding = new Map<number, (answer?: Message) => void>();
   private nextId = 0;

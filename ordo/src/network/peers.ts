@@ -166,7 +166,7 @@ export class Peers {
     socket.on("close", () => {
       this.all.delete(peer);
       const wasPeer = performance.now() - peer.openedMillis > LONGEST_REFUSAL_MILLIS;
-      if (this.connected.delete(peer) && wasPeer) this.noteBootNode(identity, true);
+      if (this.connected.delete(peer) && wasPeer) this.noteBootNode(peer, true);
       this.node.peerCount = this.connected.size;
       if (peer.closedBy?.startsWith("it ")) report(`dropped ${peer.name}: ${peer.closedBy}`);
     });
@@ -182,10 +182,11 @@ export class Peers {
     peer.send(this.listener.status());
   }
 
-  private noteBootNode(identity: Key, isLost: boolean): void {
+  private noteBootNode({ identity, greeting }: Peer, isLost: boolean): void {
     for (const address of this.node.config.bootNodes) {
       const contact = this.book.contacts.get(address)!;
-      if (contact.identity === identity) contact.isLost = isLost;
+      const claimsIt = isLost && greeting!.address === address;
+      if (contact.identity === identity || claimsIt) contact.isLost = isLost;
     }
   }
 
@@ -198,11 +199,7 @@ export class Peers {
       peer.status = message;
       this.admit(peer);
     } else if (message.type === "peers") {
-      for (const { address, validator } of message.peers) {
-        const contact = this.book.learn(address.toString());
-        if (contact) contact.isShared = true;
-        if (contact && validator) contact.validator = validator;
-      }
+      for (const one of message.peers) this.book.hear(one.address.toString(), one.validator);
     } else if (this.connected.has(peer)) {
       if (message.type === "getPeers") this.sendPeers(peer);
       else this.listener.receive(peer, message);
@@ -216,15 +213,13 @@ export class Peers {
     for (const { key, signature } of proofs) ensure(verify(key, proof, signature), "a bad proof");
     const keys = proofs.map(({ key }) => key);
     peer.greeting = { address: address.toString(), keys };
-    const validator = keys.find((key) => set.has(key)) ?? keys[0] ?? null;
-    const contact = this.book.learn(peer.greeting.address);
-    if (contact) Object.assign(contact, { validator, identity: peer.identity, isShared: true });
+    this.book.hear(peer.greeting.address, keys.find((key) => set.has(key)) ?? keys.at(0));
   }
 
   private admit(peer: Peer): void {
     const dialled = this.book.contacts.get(peer.dialled ?? "");
     if (dialled) dialled.isDialling = false;
-    this.noteBootNode(peer.identity, false);
+    this.noteBootNode(peer, false);
     const twin = [...this.connected].findLast(({ identity }) => identity === peer.identity);
     if (twin && !this.replaces(peer, twin)) return peer.close("duplicate");
     if (!twin && !this.findRoom(peer)) {

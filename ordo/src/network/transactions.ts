@@ -8,6 +8,8 @@ import { MAX_TRANSACTIONS, shortId, type Message } from "./messages.js";
 import type { Peer } from "./peer.js";
 
 const MAX_SIGHTINGS = 131_072;
+/** So that one peer's made-up ids cannot fill the sightings, and hide everyone else's offers. */
+const MAX_NEW_IDS_PER_SLOT = 16_384;
 const MAX_BATCH_BYTES = 2 ** 20;
 const MAX_BACKLOG_BYTES = 2 ** 23;
 
@@ -72,6 +74,7 @@ export class TransactionGossip {
   takeOffer(peer: Peer, { ids }: Message<"haveTransactions">): void {
     const wanted = [];
     for (const id of ids) {
+      if (!this.sightings.has(id) && ++peer.newIds > MAX_NEW_IDS_PER_SLOT) continue;
       const sighting = this.sight(id);
       const isHere = sighting.arrivedMillis !== undefined || this.node.pool.find(id);
       if (!isHere && !this.awaited.has(id) && this.sightings.has(id)) {
@@ -139,6 +142,7 @@ export class TransactionGossip {
   }
 
   onSlot(slot: number): void {
+    for (const peer of this.peers) peer.newIds = 0;
     for (const [id, sighting] of this.sightings) {
       if (sighting.slot > slot - 3) break;
       this.sightings.delete(id);

@@ -44,8 +44,7 @@ export async function run(config: Config): Promise<void> {
 
   await stopSignal;
   rpc.stop();
-  network.stop();
-  await node.stop();
+  await Promise.all([network.stop(), node.stop()]);
   await store.close();
   await signing?.close();
   report("stopped");

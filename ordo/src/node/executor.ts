@@ -1,16 +1,13 @@
 /** Executes and builds blocks, one at a time and in slices, so that votes keep flowing. */
 
-import { setImmediate as breathe } from "node:timers/promises";
-import type { Draft } from "../chain/chain.js";
-import type { Steps } from "../chain/execution.js";
+import type { Draft } from "../chain/execution.js";
 import type { Header, Transaction } from "../codec/block.js";
 import type { Duty } from "../consensus/consensus.js";
 import type { TreeBlock } from "../consensus/tree.js";
+import { inSlices } from "../steps.js";
 import type { Node } from "./node.js";
 import type { Divergence } from "./records.js";
 import { describe, report } from "./report.js";
-
-const SLICE_MILLIS = 8;
 
 export class Executor {
   /** Why each rejected block was, in case it is later justified (D3). */
@@ -43,21 +40,11 @@ export class Executor {
     });
   }
 
-  private async inSlices<T>(steps: Steps<T>): Promise<T> {
-    for (;;) {
-      await breathe();
-      for (const end = performance.now() + SLICE_MILLIS; performance.now() < end;) {
-        const step = steps.next();
-        if (step.done) return step.value;
-      }
-    }
-  }
-
   /** Returns the node's own result if it rejects the block. */
   async execute(header: Header): Promise<Divergence | undefined> {
     const { chain, store } = this.node;
     const block = { header, body: store.body(header.hash)! };
-    const verdict = await this.inSlices(chain.importing(block, chain.authorOf(header)));
+    const verdict = await inSlices(chain.importing(block, chain.authorOf(header)));
     if (verdict.verdict === "valid") return undefined;
     report(`rejected ${describe(header)} by the rule ${verdict.rule}: ${verdict.reason}`);
     const { hash, number, stateRoot: headerRoot } = header;
@@ -84,9 +71,7 @@ export class Executor {
     const startMillis = this.node.now();
     const candidates = this.until(startMillis + consensus.slots.T, pool.ready());
     const { parent, slot, rank, signer } = duty;
-    const draft = await this.inSlices(
-      chain.building(parent.header, slot, rank, signer.key, candidates),
-    );
+    const draft = await inSlices(chain.building(parent.header, slot, rank, signer.key, candidates));
     if (draft.verdict !== "valid") {
       report(`cannot build a block in slot ${slot}: ${draft.reason}`);
       duty.built = null;

@@ -2,6 +2,7 @@
 
 import type { Hash } from "../codec/block.js";
 import { toHex } from "../codec/scale.js";
+import { finish, type Steps } from "../steps.js";
 import { digest, encodeNode, fromBinary, layout, nibbleAt, toBinary } from "./node.js";
 import type { Binary, Nibbles, Node, Value } from "./node.js";
 import { EMPTY_ROOT, EMPTY_TRIE, Nodes, Trie } from "./trie.js";
@@ -22,16 +23,18 @@ export class Edit {
 
   constructor(private readonly base: Trie) {}
 
-  apply(writes: Writes): Update {
+  *applying(writes: Writes): Steps<Update> {
     let top: Draft | undefined = this.base.top && copy(this.base.top);
     // Sets go first, so that a branch is merged only if it must be: a witness holds no more (X8).
     for (const [key, value] of writes) {
       if (value) top = this.set(top, key, 0, this.hold(value));
+      yield;
     }
     for (const [key, value] of writes) {
       if (!value) top = top && this.clear(top, key, 0);
+      yield;
     }
-    const root = top ? toHex(fromBinary(this.keep(this.encode(top)))) : EMPTY_ROOT;
+    const root = top ? toHex(fromBinary(this.keep(yield* this.encoding(top)))) : EMPTY_ROOT;
     return { root, entries: this.entries };
   }
 
@@ -80,13 +83,17 @@ export class Edit {
     return { hashed, bytes: hashed ? this.keep(value) : toBinary(value) };
   }
 
-  private encode({ partial, value, children }: Draft): Buffer {
-    const references = children.map((child) => {
-      if (typeof child !== "object") return child;
-      const encoding = this.encode(child);
-      return encoding.length >= layout.hashedNodeBytes ? this.keep(encoding) : toBinary(encoding);
-    });
-    return encodeNode({ partial, value, children: references });
+  private *encoding(node: Draft): Steps<Buffer> {
+    const { children } = node;
+    for (let nibble = 0; nibble < children.length; nibble++) {
+      const child = children[nibble];
+      if (typeof child !== "object") continue;
+      const bytes = yield* this.encoding(child);
+      children[nibble] =
+        bytes.length >= layout.hashedNodeBytes ? this.keep(bytes) : toBinary(bytes);
+    }
+    if (children.length > 0) yield;
+    return encodeNode(node as Node);
   }
 
   private keep(entry: Buffer): Binary {
@@ -111,6 +118,6 @@ function split(node: Draft, key: Nibbles, at: number): Draft {
 }
 
 export function trieInMemory(pairs: Writes): Trie {
-  const { root, entries } = new Edit(EMPTY_TRIE).apply(pairs);
+  const { root, entries } = finish(new Edit(EMPTY_TRIE).applying(pairs));
   return new Trie(root, new Nodes((hash) => entries.get(hash)));
 }
