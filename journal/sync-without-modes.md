@@ -23,3 +23,7 @@ asked for by its top block, so a second try is always for one block: otherwise a
 
 **What it cannot do.** Finalize while catching up within one long set, if the server kept no justification on the way.
 F11 requires only those of F and of change blocks; any others that come with blocks are used.
+
+**First run against Ordo.** A new Kestrel node caught up over 1,445 nearly empty blocks in 7.6 s from its first import
+(one run, shared machine). Ordo gave a justification with nearly every block, and Kestrel checked and synced them all,
+which with 600 validators would be 401 signatures a block. It now takes those of change blocks, and one in 32 of the rest.

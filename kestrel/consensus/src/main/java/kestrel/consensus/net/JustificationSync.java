@@ -33,6 +33,9 @@ final class JustificationSync {
 
   private static final int MAX_PROVED = 64;
 
+  /** A peer may keep one for every block, and each costs t signature checks and a sync. */
+  private static final int STRIDE = 32;
+
   private record Offer(long setId, Justification justification, PeerId peer, int bytes) {
     long number() {
       return justification.target().number();
@@ -66,7 +69,8 @@ final class JustificationSync {
   /** Takes the justifications that came with a run of blocks, lowest first. */
   void cameWithBlocks(Peer peer, List<Blocks.Item> items) {
     long setId = -1;
-    for (Blocks.Item item : items) {
+long takenNumber = Long.MIN_VALUE;
+ for (Blocks.Item item : items) {
       Header header = item.header();
       if (header.number() <= context.finalizedNumber()) {
         continue;
@@ -74,7 +78,9 @@ final class JustificationSync {
       if (!consensus.statusOf(header.hash()).isPlaced()) {
         return;
       }
-      if (item.justification() != null) {
+      boolean isDue = header.announcement() != null || header.number() >= takenNumber + STRIDE;
+      if (item.justification() != null && isDue) {
+        takenNumber = header.number();
         setId = setId < 0 ? votersOf(header) : setId;
         offer(peer, setId, item.justification());
       }
