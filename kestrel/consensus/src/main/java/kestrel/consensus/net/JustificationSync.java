@@ -69,8 +69,8 @@ final class JustificationSync {
   /** Takes the justifications that came with a run of blocks, lowest first. */
   void cameWithBlocks(Peer peer, List<Blocks.Item> items) {
     long setId = -1;
-long takenNumber = Long.MIN_VALUE;
- for (Blocks.Item item : items) {
+    long takenNumber = Long.MIN_VALUE;
+    for (Blocks.Item item : items) {
       Header header = item.header();
       if (header.number() <= context.finalizedNumber()) {
         continue;
