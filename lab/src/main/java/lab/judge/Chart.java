@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.DoubleStream;
 
 /** Lines over the seconds of a run, as SVG, with the steps marked. */
 final class Chart {
@@ -16,7 +17,7 @@ final class Chart {
   private static final int WIDTH = 960;
   private static final int HEIGHT = 260;
   private static final int MARGIN = 40;
-  private static final int TICKS = 5;
+  private static final int MAX_TICKS = 8;
 
   private final double seconds;
   private final double top;
@@ -54,14 +55,7 @@ final class Chart {
             left, MARGIN - 4 - 12 * (labelled.size() % 3), mark.label());
       }
     }
-    for (int tick = 0; tick <= TICKS; tick++) {
-      double value = top * tick / TICKS;
-      add("<path d='M%d %.1fH%d' stroke='#8884'/>", MARGIN, y(value), WIDTH - MARGIN);
-      add("<text x='%d' y='%.1f' text-anchor='end'>%.1f</text>", MARGIN - 4, y(value) + 4, value);
-      add(
-          "<text x='%.1f' y='%d' text-anchor='middle'>%.0f s</text>",
-          x(seconds * tick / TICKS), HEIGHT - MARGIN + 16, seconds * tick / TICKS);
-    }
+    drawAxes();
     for (Line line : lines) {
       add("<polyline fill='none' stroke='%s' points='", line.colour());
       line.points().forEach(point -> add("%.1f,%.1f ", x(point.seconds()), y(point.value())));
@@ -70,6 +64,29 @@ final class Chart {
           MARGIN + 120 * lines.indexOf(line), HEIGHT - 6, line.colour(), line.label());
     }
     return svg + "</svg>";
+  }
+
+  private void drawAxes() {
+    for (double value : ticks(top)) {
+      add("<path d='M%d %.1fH%d' stroke='#8884'/>", MARGIN, y(value), WIDTH - MARGIN);
+      add("<text x='%d' y='%.1f' text-anchor='end'>%.0f</text>", MARGIN - 4, y(value) + 4, value);
+    }
+    for (double at : ticks(seconds)) {
+      add(
+          "<text x='%.1f' y='%d' text-anchor='middle'>%.0f s</text>",
+          x(at), HEIGHT - MARGIN + 16, at);
+    }
+  }
+
+  /** Whole multiples of 1, 2 or 5 times a power of ten. */
+  private static double[] ticks(double most) {
+    double step =
+        DoubleStream.iterate(1, power -> 10 * power)
+            .flatMap(power -> DoubleStream.of(power, 2 * power, 5 * power))
+            .filter(each -> each * MAX_TICKS >= most)
+            .findFirst()
+            .orElseThrow();
+    return DoubleStream.iterate(0, tick -> tick <= most, tick -> tick + step).toArray();
   }
 
   private double x(double at) {

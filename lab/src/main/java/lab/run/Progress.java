@@ -18,7 +18,7 @@ public record Progress(int running, long head, long finalized, long leastFinaliz
           long finalized = node.watcher().finalized() instanceof BlockId block ? block.number() : 0;
           heads.accept(head);
           finals.accept(finalized);
-          lags.accept(head - finalized);
+          lags.accept(node.watcher().finalized() == null ? 0 : head - finalized);
         });
     return heads.getCount() == 0
         ? new Progress(0, 0, 0, 0, 0)
