@@ -4,7 +4,7 @@
  */
 
 import { ClassicLevel } from "classic-level";
-import { fromBinary, type Binary } from "../trie/node.js";
+import { fromBinary, HASH_BYTES, type Binary } from "../trie/node.js";
 
 const FLUSH_DELAY_MILLIS = 50;
 const BACKLOG_BYTES = 4_000_000;
@@ -67,6 +67,12 @@ export class Database {
     if (this.waitingBytes < BACKLOG_BYTES) return;
     await this.flushed;
     this.flushInBackground();
+  }
+
+  /** Leaves one sorted level. Otherwise the first reads of a new database set off its compaction. */
+  async compact(): Promise<void> {
+    await this.flush();
+    await this.level.compactRange(Buffer.of(0), Buffer.alloc(HASH_BYTES, 255));
   }
 
   async close(): Promise<void> {

@@ -45,6 +45,7 @@ export class GenesisFile {
     }
     if (state.root !== header.stateRoot) throw new Error("its pairs do not give its state root");
     Program.inState(state);
+    await database.compact();
   }
 
   close(): void {
