@@ -143,6 +143,11 @@ public final class Pool {
     watchers.settle(block.hash(), new Fate.Finalized(block.hash()));
   }
 
+  /** For a node that will finalize nothing more (D3), so that its clients turn to another. */
+  public synchronized void dismissWatchers() {
+    watchers.dismiss();
+  }
+
   /** Has every transaction checked again, as after an upgrade. */
   public synchronized void suspectAll() {
     suspectBefore = ++now;

@@ -14,7 +14,13 @@ final class Watchers {
   /** The watched transactions of each unfinalized block on the head's chain. */
   private final Map<Hash, List<Hash>> byBlock = new HashMap<>();
 
+  private boolean dismissed;
+
   void add(Hash transaction, Consumer<Fate> watcher, Fate now) {
+    if (dismissed) {
+      watcher.accept(new Fate.Dropped());
+      return;
+    }
     byTransaction.computeIfAbsent(transaction, _ -> new ArrayList<>(1)).add(watcher);
     note(transaction, now);
     watcher.accept(now);
@@ -42,6 +48,12 @@ final class Watchers {
     if (transactions != null) {
       transactions.stream().distinct().forEach(transaction -> tell(transaction, fate));
     }
+  }
+
+  /** Tells all, and any who come later, that their transactions are dropped. */
+  void dismiss() {
+    dismissed = true;
+    List.copyOf(byTransaction.keySet()).forEach(each -> tell(each, new Fate.Dropped()));
   }
 
   private void note(Hash transaction, Fate fate) {

@@ -96,6 +96,14 @@ class PoolTest {
   }
 
   @Test
+  void nobodyIsLeftWatchingAPoolThatWillFinalizeNothingMore() {
+    List<Fate> before = watch(sentBy(1, 0, 0));
+    pool.dismissWatchers();
+    assertThat(before).containsExactly(new Fate.Ready(), new Fate.Dropped());
+    assertThat(watch(sentBy(2, 0, 0))).containsExactly(new Fate.Dropped());
+  }
+
+  @Test
   void aTransactionOfAnAbandonedBlockReturnsAndIsFinalizedElsewhere() {
     List<Fate> fates = watch(sentBy(1, 0, 0));
     Block lost = extend(sentBy(1, 0, 0));

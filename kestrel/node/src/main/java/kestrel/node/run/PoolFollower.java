@@ -45,6 +45,9 @@ final class PoolFollower {
     while (toldFinalized < standing.finalized().number()) {
       pool.finalized(requireNonNull(chain.shelf().finalizedAt(++toldFinalized)));
     }
+    if (standing.diverged()) {
+      pool.dismissWatchers();
+    }
   }
 
   /** Finalizing deletes rival forks, so the pool must first take back their transactions. */
