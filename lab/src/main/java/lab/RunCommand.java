@@ -138,7 +138,7 @@ final class RunCommand implements Callable<Integer> {
         new Host(
             new Site(
                 plan, new Venue.Hosts(hosts, port), host, data, record, info.genesisMillis()))) {
-      share.startNodes();
+      share.startNodes(actions);
       share.run(actions);
     }
     System.out.printf("Done. Gather %s from every host, and give them to `lab judge`.%n", record);
@@ -164,7 +164,7 @@ final class RunCommand implements Callable<Integer> {
           scenario.name(), seed, plan.members().size(), data);
       try (Venue venue = Venue.OneMachine.claim(plan.members().size(), port, relayed);
           Host all = new Host(new Site(plan, venue, 0, data, record, info.genesisMillis()))) {
-        all.startNodes();
+        all.startNodes(actions);
         if (all.startedInTime()) {
           all.run(actions);
           return;

@@ -3,7 +3,6 @@ package lab.judge;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,6 @@ import kestrel.codec.ValidatorSet;
 import kestrel.codec.VoteKind;
 import kestrel.crypto.Key;
 import kestrel.node.compare.Json;
-import lab.network.Client;
 import lab.scenario.Member;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -34,7 +32,9 @@ final class Duties {
   private final History history;
   private final Availability availability;
   private final Period period;
-  private final Map<Client, ObjectNode> counts = new EnumMap<>(Client.class);
+
+  /** By the name of a client, or of a node. */
+  private final Map<String, ObjectNode> counts = new HashMap<>();
 
   Duties(History history, Availability availability, Period period) {
     this.history = history;
@@ -44,8 +44,8 @@ final class Duties {
     countVotes();
   }
 
-  ObjectNode of(Client client) {
-    ObjectNode json = countsOf(client);
+  ObjectNode of(String clientOrNode) {
+    ObjectNode json = countsOf(clientOrNode);
     for (String duty : List.of("blocks", "votes")) {
       if (json.has(duty + "_due")) {
         json.put(
@@ -79,7 +79,7 @@ final class Duties {
           && availability.owner(
                   Schedule.authors(history.genesis(), set, block.slot()).get(block.rank()))
               instanceof Member author) {
-        add(author.client(), "blocks_finalized", 1);
+        add(author, "blocks_finalized", 1);
       }
       set = block.announcement() instanceof ValidatorSet next ? next : set;
     }
@@ -130,16 +130,18 @@ final class Duties {
         && availability.owner(key) instanceof Member node
         && !node.group().byzantine()
         && availability.isSettled(node, dueMillis, dueMillis + history.params().slotMillis())) {
-      add(node.client(), duty + "_due", 1);
-      add(node.client(), duty + "_late", onTime ? 0 : 1);
+      add(node, duty + "_due", 1);
+      add(node, duty + "_late", onTime ? 0 : 1);
     }
   }
 
-  private void add(Client client, String name, int more) {
-    countsOf(client).put(name, countsOf(client).path(name).asLong(0) + more);
+  private void add(Member node, String name, int more) {
+    for (ObjectNode sums : List.of(countsOf(node.client().toString()), countsOf(node.name()))) {
+      sums.put(name, sums.path(name).asLong(0) + more);
+    }
   }
 
-  private ObjectNode countsOf(Client client) {
-    return counts.computeIfAbsent(client, _ -> Json.object());
+  private ObjectNode countsOf(String clientOrNode) {
+    return counts.computeIfAbsent(clientOrNode, _ -> Json.object());
   }
 }

@@ -65,6 +65,22 @@ final class Happenings {
     return json;
   }
 
+  /** What the steps measured, by step and figure. */
+  static ObjectNode steps(History history) {
+    ObjectNode json = Json.object();
+    for (JsonNode line : history.lines("figure")) {
+      double value = line.get("value").asDouble();
+      ObjectNode figure =
+          json.withObjectProperty(line.get("step").asString())
+              .withObjectProperty(line.get("name").asString());
+      figure.put("count", figure.path("count").asLong(0) + 1);
+      figure.put("sum", figure.path("sum").asDouble(0) + value);
+      figure.put("min", Math.min(figure.path("min").asDouble(value), value));
+      figure.put("max", Math.max(figure.path("max").asDouble(value), value));
+    }
+    return json;
+  }
+
   /** What the nodes of one client went through. */
   static ObjectNode of(History history, Client client) {
     ObjectNode json = Json.object().put("deepest_reorg_blocks", deepestReorg(history, client));

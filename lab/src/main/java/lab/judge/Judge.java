@@ -135,6 +135,7 @@ public final class Judge {
     figures.set("resumption_s", Latency.json(latency.resumption()));
     figures.set("transactions", Happenings.transactions(history));
     figures.set("chain", Happenings.chain(history));
+    figures.set("steps", Happenings.steps(history));
 
     ObjectNode windows = figures.putObject("windows");
     for (Scenario.Window window : plan.scenario().windows()) {
@@ -158,9 +159,11 @@ public final class Judge {
       figures.set(
           client.toString(),
           Resources.ofClient(nodes, client)
-              .setAll(duties.of(client))
+              .setAll(duties.of(client.toString()))
               .setAll(Happenings.of(history, client)));
     }
+    plan.members()
+        .forEach(node -> nodes.withObjectProperty(node.name()).setAll(duties.of(node.name())));
     return figures.set("nodes", nodes);
   }
 
@@ -170,8 +173,10 @@ public final class Judge {
       voiding.add("the history checker made no report");
     }
     List<String> missed =
-        plan.scenario().pass().bounds().stream()
-            .flatMap(bound -> miss(bound, figures).stream())
+        Stream.concat(
+                history.lines("miss").stream().map(line -> line.get("text").asString()),
+                plan.scenario().pass().bounds().stream()
+                    .flatMap(bound -> miss(bound, figures).stream()))
             .toList();
     ObjectNode report =
         Json.object()

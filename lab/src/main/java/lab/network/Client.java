@@ -8,7 +8,7 @@ public enum Client {
   KESTREL,
   ORDO;
 
-  Path command() {
+  public Path command() {
     return Path.of(System.getProperty("repository.root"), "bin", toString());
   }
 

@@ -22,6 +22,23 @@ public interface Action {
       Activities.onAll(nodes, each);
     }
 
+    /** Adds a value to the report's {@code steps.STEP.FIGURE}. */
+    public void measure(String figure, double value) {
+      host.record()
+          .write(
+              Recorder.line("figure")
+                  .put("step", step.name())
+                  .put("name", figure)
+                  .put("value", value));
+    }
+
+    /** Says that a node did not do what the step demands of it, which fails the run. */
+    public void miss(LiveNode node, String what) {
+      String text = "step %s: %s %s".formatted(step.name(), node.name(), what);
+      host.say("Missed: " + text);
+      host.record().writeNow(Recorder.line("miss").put("text", text));
+    }
+
     /** Excuses this host's targets from deadlines, from then until now. */
     public void recordFault(long sinceMillis) {
       ObjectNode line =
@@ -33,6 +50,9 @@ public interface Action {
       host.record().write(line);
     }
   }
+
+  /** For each node that a turn will concern, before its first start. */
+  default void prepare(LiveNode node) throws IOException {}
 
   void begin(Turn turn) throws IOException, InterruptedException;
 

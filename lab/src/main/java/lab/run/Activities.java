@@ -24,7 +24,7 @@ public final class Activities implements AutoCloseable {
   private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
-  Activities(Recorder record) {
+  public Activities(Recorder record) {
     this.record = record;
   }
 

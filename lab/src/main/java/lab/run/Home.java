@@ -1,10 +1,15 @@
 package lab.run;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,16 +25,23 @@ public final class Home {
   private static final Map<String, String> PARTS =
       Map.of("chain", "data/chain", "log", "data/signing", "mirror", "mirror");
 
+  private static final String PASSWORD = "password";
+
   private final Site site;
   private final Member member;
   private final Map<String, Object> settings;
+  private final Map<String, String> environment = new ConcurrentHashMap<>(NodeProcess.SHARING);
   private volatile Client client;
+
+  /** Once set, where the secrets are is the business of {@code kestrel switch} alone. */
+  private volatile boolean keysMayMove;
 
   Home(Site site, Member member) {
     this.site = site;
     this.member = member;
     this.settings = new ConcurrentHashMap<>(member.group().settings());
     this.client = member.client();
+    member.group().environment().forEach((name, value) -> environment.put(name, value.toString()));
   }
 
   public static Set<String> parts() {
@@ -40,13 +52,23 @@ public final class Home {
     return site.folder().resolve("nodes").resolve(member.name());
   }
 
+  /** Where a client keeps its data, mirror and keys for this node. */
+  public Path sideOf(Client side) {
+    return side == member.client() ? folder() : folder().resolve("as-" + side);
+  }
+
   public Path part(String name) {
-    return folder().resolve(requireNonNull(PARTS.get(name)));
+    return sideOf(client).resolve(requireNonNull(PARTS.get(name)));
   }
 
   /** Where a snapshot keeps a part. */
   public Path saved(String part) {
     return folder().resolve("snapshot").resolve(part);
+  }
+
+  /** All that its commands have printed. */
+  public String log() throws IOException {
+    return new String(Files.readAllBytes(folder().resolve("node.log")), UTF_8);
   }
 
   public Client client() {
@@ -57,6 +79,21 @@ public final class Home {
   public void configure(Client newClient, Map<String, Object> changes) {
     client = newClient;
     settings.putAll(changes);
+  }
+
+  public void addEnvironment(Map<String, String> more) {
+    environment.putAll(more);
+  }
+
+  /** Writes one client's configuration for a switch. Kestrel encrypts the keys that it is given. */
+  public Path writeConfig(Client side) throws IOException {
+    keysMayMove = true;
+    Files.createDirectories(sideOf(side));
+    Path password = Files.writeString(folder().resolve(PASSWORD), "only a test\n");
+    Files.setPosixFilePermissions(password, PosixFilePermissions.fromString("rw-------"));
+    plan(side).writeTo(folder(), site.genesisFile());
+    return Files.copy(
+        folder().resolve("node.toml"), folder().resolve(side + ".toml"), REPLACE_EXISTING);
   }
 
   /** Runs a command such as {@code history trust} to its end. */
@@ -75,22 +112,34 @@ public final class Home {
 
   NodeProcess launch(String... command) throws IOException {
     plan().writeTo(folder(), site.genesisFile());
-    Map<String, String> environment = new HashMap<>(NodeProcess.SHARING);
-    member.group().environment().forEach((name, value) -> environment.put(name, value.toString()));
     return NodeProcess.start(client, folder(), environment, command);
   }
 
   NodePlan plan() {
+    return plan(client);
+  }
+
+  private NodePlan plan(Client side) {
     Venue venue = site.venue();
     Map<String, Object> all = new HashMap<>(settings);
     all.put("network.advertise", venue.advertised(member).toString());
+    if (keysMayMove) {
+      Path own = sideOf(side).toAbsolutePath();
+      all.put("data", own.resolve("data").toString());
+      all.put("validator.mirror", own.resolve("mirror").toString());
+      all.put("validator.seed_file", own.resolve("seeds.txt").toString());
+      if (side == Client.KESTREL) {
+        all.put("validator.keys", own.resolve("keys").toString());
+        all.put("validator.password_file", PASSWORD);
+      }
+    }
     return new NodePlan(
         member.name(),
-        client,
+        side,
         venue.listen(member),
         venue.rpc(member),
         venue.http(member),
-        member.secrets(),
+        keysMayMove ? List.of() : member.secrets(),
         site.plan().bootNodesOf(member).stream().map(venue::advertised).toList(),
         all);
   }

@@ -28,6 +28,7 @@ import lab.scenario.Member;
 import lab.scenario.Plan;
 import lab.scenario.Reads;
 import lab.scenario.Scenario;
+import lab.scenario.Step;
 import lab.scenario.Traffic;
 import tools.jackson.databind.JsonNode;
 
@@ -118,7 +119,14 @@ public final class Host implements AutoCloseable {
         "%6.1f s  %s%n", (System.currentTimeMillis() - site.genesisMillis()) / 1e3, text);
   }
 
-  public void startNodes() throws IOException {
+  public void startNodes(Map<String, Action> actions) throws IOException {
+    for (Step step : site.scenario().steps()) {
+      for (int turn = 0; turn < step.times(); turn++) {
+        for (LiveNode node : nodesAmong(site.plan().targetOf(step, turn))) {
+          requireNonNull(actions.get(step.name())).prepare(node);
+        }
+      }
+    }
     chain.recall(earlier);
     activities.every("showing life", 2 * POLL_MILLIS, () -> record.write(Recorder.line("alive")));
     List<LiveNode> starting = nodes.stream().filter(this::recall).toList();

@@ -93,6 +93,13 @@ public final class LiveNode {
     end("stop", running -> NodeProcess.stopAll(List.of(running)));
   }
 
+  public synchronized void stopIfRunning() {
+    if (process instanceof NodeProcess last && last.isAlive()) {
+      stop();
+    }
+    exitRecorded.join();
+  }
+
   public synchronized void kill() {
     end("kill", NodeProcess::kill);
   }
@@ -107,9 +114,7 @@ public final class LiveNode {
   }
 
   synchronized void shutDown() {
-    if (process instanceof NodeProcess last && last.isAlive()) {
-      stop();
-    }
+    stopIfRunning();
     endpoint.rpc().close();
   }
 

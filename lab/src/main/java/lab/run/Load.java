@@ -42,10 +42,11 @@ public final class Load implements AutoCloseable {
     this.chain = new FinalizedBlocks(endpoints(nodes));
   }
 
-  /** Sends a transaction of a step, which must be finalized, and whose wait is not scored. */
-  public void send(Transaction transaction, String step, List<LiveNode> through) {
+  /** Sends a transaction of a step, whose wait is not scored. */
+  public void send(
+      Transaction transaction, String step, List<LiveNode> through, boolean mustFinalize) {
     Ticket ticket = wallet(through).send(transaction, 0, System.currentTimeMillis());
-    open.add(new Open(ticket, step, through.getFirst().name(), false, true));
+    open.add(new Open(ticket, step, through.getFirst().name(), false, mustFinalize));
   }
 
   void send(

@@ -119,11 +119,14 @@ public final class Watcher {
     Thread.sleep(RETRY_MILLIS);
   }
 
-  private void askStatus(RpcClient rpc) {
+  /** Asks for {@code tessera_status} now, and records the answer. */
+  public JsonNode askStatus(RpcClient rpc) {
     long sent = System.currentTimeMillis();
     ObjectNode answer = (ObjectNode) rpc.call("tessera_status").join();
-    status = answer.deepCopy();
-    record.write(Recorder.answer("status", node, sent).set("status", answer.without("keys")));
+    status = answer;
+    record.write(
+        Recorder.answer("status", node, sent).set("status", answer.deepCopy().without("keys")));
+    return answer;
   }
 
   /** Whatever a node had finalized or signed must have outlived its restart. */

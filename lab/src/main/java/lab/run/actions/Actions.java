@@ -15,7 +15,12 @@ public final class Actions {
   private static final Map<String, Function<Step, Action>> ALL =
       new TreeMap<>(
           Map.ofEntries(
+              Map.entry("attack", Attack::new),
+              Map.entry("await", Await::new),
               Map.entry("bond", Staking::bond),
+              Map.entry("damage", Damage::new),
+              Map.entry("explain", Explain::new),
+              Map.entry("fail-disk", FailDisk::new),
               Map.entry("kill", step -> new Outage(LiveNode::kill, step)),
               Map.entry("partition", Partition::new),
               Map.entry("pause", _ -> new Pause()),
@@ -23,6 +28,7 @@ public final class Actions {
               Map.entry("snapshot", _ -> new Snapshot()),
               Map.entry("start", Start::new),
               Map.entry("stop", step -> new Outage(LiveNode::stop, step)),
+              Map.entry("switch", Switch::new),
               Map.entry("unbond", Staking::unbond),
               Map.entry("upgrade", Upgrade::new),
               Map.entry("wait", _ -> Actions::nothing)));

@@ -17,10 +17,10 @@ record Signatory(Action.Turn turn, SigningKey key, List<LiveNode> through) {
   private static final int ATTEMPTS = 60;
   private static final long RETRY_MILLIS = 500;
 
-  void send(Call call) throws InterruptedException {
+  void send(Call call, boolean mustFinalize) throws InterruptedException {
     long nonce = ask("system_accountNextIndex", key.key().toString()).asLong();
     Transaction transaction = new Draft(turn.host().genesis().hash(), nonce, call).sign(key);
-    turn.host().load().send(transaction, turn.step().name(), through);
+    turn.host().load().send(transaction, turn.step().name(), through, mustFinalize);
   }
 
   JsonNode read(byte[] storageKey) throws InterruptedException {

@@ -19,22 +19,26 @@ final class Staking implements Action {
   }
 
   private final Change change;
+  private final boolean mustFinalize;
 
-  private Staking(Change change) {
+  private Staking(Step step, Change change) {
+    this.mustFinalize = step.options().flag("must_finalize", true);
     this.change = change;
   }
 
   /** Stakes more than any validator of the genesis has. */
   static Staking bond(Step step) {
     long stake = Genesis.STAKE * step.options().count("stakes", 2);
-    return new Staking(_ -> new Call.Bond(BigInteger.valueOf(stake)));
+    return new Staking(step, _ -> new Call.Bond(BigInteger.valueOf(stake)));
   }
 
   static Staking unbond(Step step) {
-    return new Staking(validator -> {
-      JsonNode account = validator.read(Storage.account(validator.key().key()));
-      return new Call.Unbond(AccountState.decode(Json.bytes(account)).reserved());
-    });
+    return new Staking(
+        step,
+        validator -> {
+          JsonNode account = validator.read(Storage.account(validator.key().key()));
+          return new Call.Unbond(AccountState.decode(Json.bytes(account)).reserved());
+        });
   }
 
   @Override
@@ -42,7 +46,7 @@ final class Staking implements Action {
     for (LiveNode node : turn.nodes()) {
       for (SigningKey key : node.member().signers()) {
         Signatory validator = new Signatory(turn, key, turn.host().nodes());
-        validator.send(change.of(validator));
+        validator.send(change.of(validator), mustFinalize);
       }
     }
   }

@@ -28,7 +28,7 @@ final class Upgrade implements Action {
     if (turn.members().getFirst().host() == site.host()) {
       long at = block > 0 ? block : turn.host().progress().head() + ahead;
       new Signatory(turn, Accounts.authority(site.plan().seed()), turn.nodes())
-          .send(new Call.Upgrade(program.code(), at));
+          .send(new Call.Upgrade(program.code(), at), true);
     }
   }
 }

@@ -1,0 +1,82 @@
+/*
+ * Preloaded into a node, this makes writes or syncs under one folder fail, with no privileges.
+ *
+ * The fault is on while $FAILING_DISK is a symbolic link, whose text is a letter and the folder:
+ * 'f' for a full disk, 'w' for failing writes, 's' for failing syncs. The first call that fails
+ * leaves $FAILING_DISK.hit, so that the lab knows that the fault happened.
+ */
+#define _GNU_SOURCE
+#include <errno.h>
+#include <limits.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+/* The letter of the fault on this file, or 0. */
+static char fault_on(int fd) {
+  char fault[PATH_MAX] = {0}, name[32], file[PATH_MAX] = {0};
+  const char *control = getenv("FAILING_DISK");
+  int saved = errno;
+  snprintf(name, sizeof name, "/proc/self/fd/%d", fd);
+  /* The node's output is spared, or it could not say what is wrong. */
+  int applies = fd > STDERR_FILENO && control && readlink(control, fault, sizeof fault - 1) > 1 &&
+                readlink(name, file, sizeof file - 1) > 0 &&
+                strncmp(file, fault + 1, strlen(fault + 1)) == 0;
+  errno = saved;
+  return applies ? fault[0] : 0;
+}
+
+static int fail(char fault) {
+  char hit[PATH_MAX];
+  snprintf(hit, sizeof hit, "%s.hit", getenv("FAILING_DISK"));
+  mkdir(hit, 0700);
+  errno = fault == 'f' ? ENOSPC : EIO;
+  return -1;
+}
+
+static char write_fault(int fd) {
+  char fault = fault_on(fd);
+  return fault == 's' ? 0 : fault;
+}
+
+/* A disk that fills up takes part of the write first, which leaves a torn record. */
+static int takes_half(char fault, size_t count) {
+  return fault == 'f' && count >= 64;
+}
+
+ssize_t write(int fd, const void *bytes, size_t count) {
+  char fault = write_fault(fd);
+  if (fault && !takes_half(fault, count)) {
+    return fail(fault);
+  }
+  return syscall(SYS_write, fd, bytes, fault ? count / 2 : count);
+}
+
+ssize_t pwrite(int fd, const void *bytes, size_t count, off_t offset) {
+  char fault = write_fault(fd);
+  if (fault && !takes_half(fault, count)) {
+    return fail(fault);
+  }
+  return syscall(SYS_pwrite64, fd, bytes, fault ? count / 2 : count, offset);
+}
+
+ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t offset) {
+  return pwrite(fd, bytes, count, offset);
+}
+
+ssize_t writev(int fd, const struct iovec *parts, int count) {
+  char fault = write_fault(fd);
+  return fault ? fail(fault) : syscall(SYS_writev, fd, parts, count);
+}
+
+int fsync(int fd) {
+  return fault_on(fd) == 's' ? fail('s') : syscall(SYS_fsync, fd);
+}
+
+int fdatasync(int fd) {
+  return fault_on(fd) == 's' ? fail('s') : syscall(SYS_fdatasync, fd);
+}
