@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "bench",
     description = "Measures one node.",
-    subcommands = {ImportBench.class, MeasuredNode.class})
+    subcommands = {ImportBench.class})
 public final class BenchCommand {}

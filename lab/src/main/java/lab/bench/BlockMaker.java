@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -20,69 +21,89 @@ import kestrel.execution.Build;
 import kestrel.execution.Importer;
 import kestrel.store.Store;
 import lab.ledger.Accounts;
-import lab.ledger.Genesis;
+import lab.ledger.Program;
+import lab.ledger.Storage;
 import lab.ledger.TrafficMix;
 import me.tongfei.progressbar.ProgressBar;
 
-/** Builds full blocks of everyday traffic on a store, and has Ordo check each one's root. */
-final class BlockMaker {
+/** Builds full blocks on a store, writes them to a file, and has Ordo check each one's root. */
+final class BlockMaker implements AutoCloseable {
   private static final int WITNESSES_AT_ONCE = 4;
 
   private final Store store;
   private final Importer importer;
   private final Accounts validators;
   private final ValidatorSet set;
-  private final TrafficMix traffic;
+  private final DataOutputStream out;
+  private final WitnessCheck ordo;
+  private final ProgressBar bar;
+  private final Queue<CompletableFuture<Witness>> witnesses = new ArrayDeque<>();
 
-  BlockMaker(Store store, Workload workload) {
-    Genesis genesis = workload.genesis();
+  BlockMaker(Store store, Workload workload, Path file, int count) throws IOException {
     this.store = store;
     this.importer = new Importer(store, Importer.Options.defaults());
-    this.validators = genesis.validators();
-    this.set = store.authorsAfter(store.genesis().hash());
-    TrafficMix.Shape shape = TrafficMix.Shape.of(workload.users(), workload.fillers());
-    this.traffic =
-        new TrafficMix(
-            genesis.users(), workload.seed(), store.genesis().hash(), shape, workload.seed());
+    this.validators = workload.genesis().validators();
+    this.set = store.authorsAfter(store.finalized().hash());
+    this.out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)));
+    this.ordo = new WitnessCheck(Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 8));
+    this.bar = Progress.of("Making blocks", count);
   }
 
-  /** Gives the number of roots that Ordo did not confirm. */
-  int write(Path file, int count) throws IOException {
-    int checkers = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 8);
-    Queue<CompletableFuture<Witness>> witnesses = new ArrayDeque<>();
-    try (var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)));
-        WitnessCheck ordo = new WitnessCheck(checkers);
-        ProgressBar bar = Progress.of("Making blocks", count)) {
+  /** Everyday traffic from genesis on. Gives the number of roots that Ordo did not confirm. */
+  static int writeChain(Path file, Store store, Workload workload, int count) throws IOException {
+    Header tip = store.genesis();
+    TrafficMix traffic = workload.traffic(workload.genesis().users(), tip.hash(), workload.seed());
+    int size = tip.params().maxTransactions();
+    try (BlockMaker maker = new BlockMaker(store, workload, file, count)) {
+      var next = CompletableFuture.completedFuture(traffic.take(size));
       for (int i = 0; i < count; i++) {
-        Block block = build(store.finalized());
-        BlockFile.append(out, block);
-        Key author = author(block.header().slot());
-        witnesses.add(CompletableFuture.supplyAsync(() -> importer.witness(block, author)));
-        store.finalize(block.hash(), null);
-        if (witnesses.size() == WITNESSES_AT_ONCE) {
-          ordo.check(witnesses.remove().join());
-        }
-        bar.step();
+        List<Transaction> body = next.join();
+        next = CompletableFuture.supplyAsync(() -> traffic.take(size));
+        Header parent = tip;
+        tip = maker.add(parent, parent.slot() + 1, body);
+        store.finalize(parent.hash(), null);
       }
-      witnesses.forEach(witness -> ordo.check(witness.join()));
-      return ordo.wrongRoots();
+      return maker.wrongRoots();
     }
   }
 
-  private Block build(Header parent) {
-    long slot = parent.slot() + 1;
-    Key author = author(slot);
-    List<Transaction> candidates = traffic.take(store.genesis().params().maxTransactions());
-    Build build = importer.build(parent, slot, 0, author, candidates);
+  Header add(Header parent, long slot, List<Transaction> body) throws IOException {
+    Key author = Schedule.authors(store.genesis(), set, slot).getFirst();
+    Build build = importer.build(parent, slot, 0, author, body);
     if (!(build instanceof Build.Draft draft) || !draft.leftOut().isEmpty()) {
       throw new IllegalStateException("the traffic did not fill the block after " + parent);
     }
-    byte[] message = draft.header().sealMessage();
-    return importer.adopt(
-        draft, draft.header().seal(validators.signer(set.indexOf(author)).sign(message)));
+    var seal = validators.signer(set.indexOf(author)).sign(draft.header().sealMessage());
+    Block block = importer.adopt(draft, draft.header().seal(seal));
+    BlockFile.append(out, block);
+    witnesses.add(CompletableFuture.supplyAsync(() -> importer.witness(block, author)));
+    if (witnesses.size() == WITNESSES_AT_ONCE) {
+      ordo.check(witnesses.remove().join());
+    }
+    bar.step();
+    return block.header();
   }
 
-  private Key author(long slot) {
-    return Schedule.authors(store.genesis(), set, slot).getFirst();
+  long nonce(Header at, Key account) {
+    return importer.nonce(at, account).orElseThrow();
+  }
+
+  boolean runs(Header at, Program program) {
+    return Arrays.equals(store.state(at.hash()).get(Storage.CODE.key()), program.code());
+  }
+
+  /** Waits for every check. */
+  int wrongRoots() {
+    while (!witnesses.isEmpty()) {
+      ordo.check(witnesses.remove().join());
+    }
+    return ordo.wrongRoots();
+  }
+
+  @Override
+  public void close() throws IOException {
+    bar.close();
+    ordo.close();
+    out.close();
   }
 }

@@ -1,54 +1,117 @@
 package lab.bench;
 
-import java.util.Arrays;
+import java.net.URI;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
-import kestrel.crypto.Key;
-import kestrel.store.Store;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
 import kestrel.trie.State;
 import lab.ledger.Accounts;
 import lab.ledger.SkewedPicker;
 import lab.ledger.Storage;
+import lab.network.RpcClient;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
-/** Clients reading balances at the finalized block, on a fixed schedule, until they are stopped. */
+/** Clients reading balances at the finalized block over RPC, on a fixed schedule, until stopped. */
 final class FinalizedReads {
   private static final int READS_PER_SECOND = 200;
+  private static final int READS_PER_LOOK_AT_FINALITY = 50;
 
-  /** A check reads the whole path from disk, so checking all would be a load of its own. */
+  /** A check asks for a proof, so checking all would be a load of its own. */
   private static final int READS_PER_CHECK = 10;
 
-  private final Timings timings = new Timings("read");
-  private final CompletableFuture<Void> reader;
-  private volatile boolean stopped;
+  private record Final(String hash, long number, Hash root) {}
 
-  FinalizedReads(Store store, Workload workload) {
+  private final RpcClient rpc;
+  private final int catchUpBlocks;
+  private final Timings catchingUp = new Timings("catch_up_read");
+  private final Timings paced = new Timings("read");
+  private final Phaser asked = new Phaser(1);
+  private final CompletableFuture<Void> reader;
+  private volatile Final finalized;
+  private volatile boolean stopped;
+  private volatile @Nullable Throwable failure;
+
+  FinalizedReads(int port, Workload workload, int catchUpBlocks) {
+    this.rpc = new RpcClient(URI.create("ws://127.0.0.1:" + port));
+    this.catchUpBlocks = catchUpBlocks;
+    this.finalized = askFinalized().join();
     reader =
         CompletableFuture.runAsync(
-            () -> read(store, workload), Thread.ofPlatform().name("reads").daemon()::start);
+            () -> read(workload), Thread.ofPlatform().name("reads").daemon()::start);
   }
 
-  private void read(Store store, Workload workload) {
+  long finalizedNumber() {
+    return finalized.number;
+  }
+
+  private void read(Workload workload) {
     SkewedPicker accounts =
         new SkewedPicker(workload.fillers(), 0.9, 200, new SplittableRandom(workload.seed()));
     Pace pace = new Pace(TimeUnit.SECONDS.toNanos(1) / READS_PER_SECOND);
     for (long count = 0; !stopped; count++) {
-      Key account = Accounts.filler(workload.seed(), accounts.next());
-      byte[] key = Storage.account(account);
+      byte[] key = Storage.account(Accounts.filler(workload.seed(), accounts.next()));
       long due = pace.await();
-      State state = store.state(store.finalized().hash());
-      byte[] value = state.get(key);
-      timings.addSince(due);
-      if (count % READS_PER_CHECK == 0 && !Arrays.equals(value, state.checked().get(key))) {
-        throw new IllegalStateException("a read of " + account + " disagrees with the root");
+      Final at = finalized;
+      CompletableFuture<JsonNode> value = rpc.call("state_getStorage", Hex.encode(key), at.hash);
+      track(value.thenRun(() -> (at.number < catchUpBlocks ? catchingUp : paced).addSince(due)));
+      if (count % READS_PER_CHECK == 0) {
+        track(value.thenCompose(answer -> check(at, key, answer)));
+      }
+      if (count % READS_PER_LOOK_AT_FINALITY == 0) {
+        track(askFinalized().thenAccept(latest -> finalized = latest));
       }
     }
   }
 
+  private CompletableFuture<Final> askFinalized() {
+    return rpc.call("chain_getFinalizedHead")
+        .thenCompose(hash ->
+            rpc.call("chain_getHeader", hash.asString())
+                .thenApply(header ->
+                    new Final(
+                        hash.asString(),
+                        Long.decode(header.get("number").asString()),
+                        Hash.fromBytes(Hex.decode(header.get("stateRoot").asString())))));
+  }
+
+  private CompletableFuture<Void> check(Final at, byte[] key, JsonNode answer) {
+    return rpc.call("state_getReadProof", List.of(Hex.encode(key)), at.hash)
+        .thenAcceptAsync(proof -> {
+          List<byte[]> entries =
+              proof.get("proof").valueStream().map(entry -> Hex.decode(entry.asString())).toList();
+          byte[] proven = State.ofProof(at.root, entries).get(key);
+          if (proven == null ? !answer.isNull() : !Hex.encode(proven).equals(answer.asString(""))) {
+            throw new IllegalStateException(Hex.encode(key) + " disagrees with the root");
+          }
+        });
+  }
+
+  private void track(CompletableFuture<Void> request) {
+    asked.register();
+    request.whenComplete((_, thrown) -> {
+      if (thrown != null) {
+        failure = thrown;
+      }
+      asked.arriveAndDeregister();
+    });
+  }
+
   /** Throws if any read failed or was wrong. */
-  Timings stop() {
+  void stop(ObjectNode report) {
     stopped = true;
     reader.join();
-    return timings;
+    asked.arriveAndAwaitAdvance();
+    rpc.close();
+    if (failure != null) {
+      throw new IllegalStateException("a read failed: " + failure, failure);
+    }
+    paced.summarize(report);
+    catchingUp.summarize(report);
   }
 }

@@ -3,6 +3,7 @@ package lab.bench;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import kestrel.node.compare.Json;
@@ -18,8 +19,9 @@ import tools.jackson.databind.node.ObjectNode;
     name = "import",
     description = {
       "Times one node importing full blocks of mixed calls, on a state made from a seed.",
-      "A quarter of the blocks come back to back from a cold start. The rest are paced, and are in"
-          + " turn already pooled, never seen, and built by the node. Ordo checks every root."
+      "The first blocks come back to back from a cold start. The rest are paced, and are in turn"
+          + " already pooled, never seen, and built by the node. It is then killed and restarted,"
+          + " upgrades its program, and switches forks. Ordo checks every root."
     },
     showDefaultValues = true,
     sortOptions = false)
@@ -33,6 +35,12 @@ final class ImportBench implements Callable<Integer> {
   @Option(names = "--blocks", description = "Each has 2,000 transactions.")
   private int blocks = 120;
 
+  @Option(names = "--paced", description = "How many of the blocks; -1 for three quarters.")
+  private int paced = -1;
+
+  @Option(names = "--fork-depth", description = "Blocks undone by a switch of forks.")
+  private int forkDepth = 64;
+
   @Option(names = "--cores", description = "The node is held to this many.")
   private int cores = 4;
 
@@ -42,7 +50,7 @@ final class ImportBench implements Callable<Integer> {
   @Option(names = "--client", description = "kestrel or ordo.")
   private String client = "kestrel";
 
-  @Option(names = "--memory-mb", description = "Kestrel's whole budget; 5/8 of it is heap.")
+  @Option(names = "--memory-mb", description = "What Kestrel is told that the machine has.")
   private long memoryMb = 8192;
 
   @Option(names = "--interval-millis", description = "Between paced blocks.")
@@ -56,11 +64,15 @@ final class ImportBench implements Callable<Integer> {
 
   @Option(
       names = "--java-options",
-      description = "More flags for Kestrel's JVM, as for a profiler.")
+      description =
+          "More flags for Kestrel's JVM, as for a profiler. %%STAGE tells its two runs apart.")
   private String javaOptions = "";
 
   @Option(names = "--dir", description = "Keep the state and blocks here, for later runs.")
   private @Nullable Path dir;
+
+  @Option(names = "--use-up-state", description = "Needs less disk, but keeps only the blocks.")
+  private boolean useUpState;
 
   @Option(names = "--report", description = "Write the figures here, as JSON.")
   private @Nullable Path reportFile;
@@ -95,11 +107,12 @@ final class ImportBench implements Callable<Integer> {
     report.put("accounts", accounts).put("blocks", blocks).put("cores", cores);
     report.put("state_bytes", workspace.makeState(workload, making).stateBytes());
     report.put("wrong_roots", workspace.makeBlocks(workload, blocks, making).wrongRoots());
-    report.setAll(
-        client.equals("ordo")
-            ? MeasuredOrdo.measure(workspace, blocks, coreList)
-            : measureKestrel(workspace, workload, coreList));
-    report.put("disk_bytes_at_end", Workspace.size(workspace.node()));
+    if (client.equals("ordo")) {
+      report.setAll(MeasuredOrdo.measure(workspace, blocks, coreList));
+      report.put("disk_bytes_at_end", Workspace.size(workspace.node()));
+    } else {
+      measureKestrel(workspace, workload, coreList, report);
+    }
     Workspace.deleteTree(workspace.node());
     return report;
   }
@@ -110,40 +123,25 @@ final class ImportBench implements Callable<Integer> {
           "it needs %d accounts, %d blocks and a core at least"
               .formatted(MIN_ACCOUNTS, MIN_BLOCKS));
     }
+    if (paced >= blocks || forkDepth < 0) {
+      throw new IllegalArgumentException("some blocks must not be paced, and no depth is negative");
+    }
     if (!client.equals("kestrel") && !client.equals("ordo")) {
       throw new IllegalArgumentException("the client must be kestrel or ordo");
     }
   }
 
-  private ObjectNode measureKestrel(Workspace workspace, Workload workload, String coreList)
+  private void measureKestrel(
+      Workspace workspace, Workload workload, String cores, ObjectNode report)
       throws IOException, InterruptedException {
-    long heapMb = memoryMb * 5 / 8;
-    StoreOptions options =
-        StoreOptions.defaults()
-            .withCacheBytes((memoryMb << 20) / 4)
-            .withDirectReads(!pageCache)
-            .withThreads(cores)
-            .withRowBytes(rowBytes);
-    Path folder = workspace.path();
-    Json.write(
-        folder.resolve(MeasuredNode.PLAN_FILE),
-        new Plan(workload, blocks, intervalMillis, options));
     workspace.copyBaseToNode();
-    String lab = Path.of(System.getProperty("repository.root", "."), "bin", "lab").toString();
-    ProcessBuilder builder =
-        new ProcessBuilder(
-            "taskset", "-c", coreList, lab, "bench", "measured-node", folder.toString());
-    builder.environment().put("TESSERA_NO_BUILD", "1");
-    builder
-        .environment()
-        .put("LAB_OPTS", "-Xms%1$dm -Xmx%1$dm %2$s".formatted(heapMb, javaOptions));
-    Process node = builder.inheritIO().start();
-    Runtime.getRuntime().addShutdownHook(new Thread(node::destroyForcibly));
-    if (node.waitFor() != 0) {
-      throw new IllegalStateException("the node ended with status " + node.exitValue());
+    if (useUpState) {
+      workspace.dropBase();
     }
-    ObjectNode result = Json.read(folder.resolve(MeasuredNode.RESULT_FILE), ObjectNode.class);
-    return result.put("disk_bytes_at_start", Workspace.size(workspace.base()));
+    int pacedBlocks = paced < 0 ? blocks * 3 / 4 : paced;
+    Plan plan = new Plan(blocks, pacedBlocks, intervalMillis, forkDepth, rowBytes);
+    List<String> flags = List.of("-XX:MaxRAM=%dm %s".formatted(memoryMb, javaOptions).split(" +"));
+    new MeasuredKestrel(workspace, workload, plan, cores, flags).measure(report, !pageCache);
   }
 
   private static void print(ObjectNode report) {

@@ -1,13 +1,16 @@
 package lab.bench;
 
-import kestrel.store.StoreOptions;
-
-/** What the measured process is to do: a quarter of the blocks back to back, and the rest paced. */
-record Plan(Workload workload, int blocks, long intervalMillis, StoreOptions store) {
+/**
+ * What the measured process is to do.
+ *
+ * @param pacedBlocks how many of the blocks, the last ones, come one to an interval
+ * @param forkDepth the length of the shorter fork after the restart
+ */
+record Plan(int blocks, int pacedBlocks, long intervalMillis, int forkDepth, int rowBytes) {
   /** As on a healthy network, finality follows the head closely. */
   static final int FINALITY_LAG_BLOCKS = 2;
 
   int catchUpBlocks() {
-    return Math.max(1, blocks / 4);
+    return blocks - pacedBlocks;
   }
 }

@@ -4,6 +4,7 @@ import java.util.SplittableRandom;
 import kestrel.codec.Header;
 import kestrel.codec.Params;
 import kestrel.codec.ValidatorSet;
+import kestrel.crypto.Hash;
 import kestrel.store.StateLoader;
 import kestrel.trie.Changes;
 import lab.ledger.AccountState;
@@ -11,6 +12,7 @@ import lab.ledger.Accounts;
 import lab.ledger.Amounts;
 import lab.ledger.Genesis;
 import lab.ledger.Storage;
+import lab.ledger.TrafficMix;
 import me.tongfei.progressbar.ProgressBar;
 
 /** A large first state, from a seed. Up to a million of its accounts have keys and send. */
@@ -35,6 +37,11 @@ record Workload(long seed, int accounts) {
     return new Genesis(seed, Params.preset(0, 6000), VALIDATORS, users())
         .fillers(fillers())
         .userStorage(accounts / ACCOUNTS_PER_OWNER, ITEMS_EACH, MEAN_ITEM_BYTES);
+  }
+
+  TrafficMix traffic(Accounts senders, Hash genesis, long trafficSeed) {
+    return new TrafficMix(
+        senders, seed, genesis, TrafficMix.Shape.of(users(), fillers()), trafficSeed);
   }
 
   Header load(StateLoader loader) {

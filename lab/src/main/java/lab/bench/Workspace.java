@@ -1,6 +1,7 @@
 package lab.bench;
 
 import java.io.BufferedOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -33,6 +34,14 @@ record Workspace(Path path) {
 
   Path blocks() {
     return path.resolve("blocks.bin");
+  }
+
+  Path aftermath() {
+    return path.resolve("aftermath.bin");
+  }
+
+  Path file(String name) {
+    return path.resolve(name);
   }
 
   static Store openExisting(Path folder, StoreOptions options) {
@@ -78,21 +87,28 @@ record Workspace(Path path) {
     }
     copyBaseToNode();
     try (Store store = openExisting(node(), options.unsynced())) {
-      int wrongRoots = new BlockMaker(store, workload).write(blocks(), count);
+      int wrongRoots = BlockMaker.writeChain(blocks(), store, workload, count);
       MadeBlocks made = new MadeBlocks(workload, count, wrongRoots);
       Json.write(note, made);
       return made;
     }
   }
 
-  /**
-   * A file of tables or rows never changes, so a copy can share it and takes no room until it
-   * compacts.
-   */
   void copyBaseToNode() throws IOException {
-    deleteTree(node());
-    for (Path from : tree(base())) {
-      Path to = node().resolve(base().relativize(from));
+    copyStore(base(), node());
+  }
+
+  /** Gives up the state, so that the files that the node rewrites do not take room twice. */
+  void dropBase() throws IOException {
+    Files.delete(path.resolve("state.json"));
+    deleteTree(base());
+  }
+
+  /** A file of tables or rows never changes, so a copy shares it until one of them rewrites it. */
+  static void copyStore(Path source, Path target) throws IOException {
+    deleteTree(target);
+    for (Path from : tree(source)) {
+      Path to = target.resolve(source.relativize(from));
       if (from.toString().matches(".*[.](sst|rows)")) {
         Files.createLink(to, from);
       } else {
@@ -115,8 +131,12 @@ record Workspace(Path path) {
     return file;
   }
 
-  static long size(Path folder) throws IOException {
-    return tree(folder).stream().mapToLong(file -> file.toFile().length()).sum();
+  /** Files may come and go meanwhile. */
+  static long size(Path path) {
+    File[] inside = path.toFile().listFiles();
+    return inside == null
+        ? path.toFile().length()
+        : Stream.of(inside).mapToLong(file -> size(file.toPath())).sum();
   }
 
   static void deleteTree(Path folder) throws IOException {

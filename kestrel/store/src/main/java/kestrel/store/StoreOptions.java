@@ -37,7 +37,8 @@ public record StoreOptions(
   /** Sized to the heap and the cores that this process was given. */
   public static StoreOptions defaults() {
     Runtime runtime = Runtime.getRuntime();
-    long cacheBytes = Math.min(runtime.maxMemory() / 4, 2L << 30);
+    long heapBytes = runtime.maxMemory();
+    long cacheBytes = Math.min(Math.max(heapBytes / 8, (heapBytes - (1 << 30)) / 2), 2L << 30);
     return new StoreOptions(
         cacheBytes, false, runtime.availableProcessors(), MIN_HISTORY_BLOCKS, 3072, 1 << 20, true);
   }

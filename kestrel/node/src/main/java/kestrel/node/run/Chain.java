@@ -13,7 +13,10 @@ public record Chain(Store store, Importer importer, Shelf shelf, BlockTimes time
 
   /** Loads the genesis state if the folder is new. */
   public static Chain open(Config config) {
-    Store store = Store.open(config.chainFolder(), config.genesis(), options(config));
+    return on(Store.open(config.chainFolder(), config.genesis(), options(config)), config);
+  }
+
+  public static Chain on(Store store, Config config) {
     Importer importer = new Importer(store, new Importer.Options(config.threads(), true));
     return new Chain(store, importer, new Shelf(store, importer), new BlockTimes());
   }
@@ -24,7 +27,7 @@ public record Chain(Store store, Importer importer, Shelf shelf, BlockTimes time
     return new Checkpoint(finalized, store.blocks().setId(), store.authorsAfter(finalized.hash()));
   }
 
-  private static StoreOptions options(Config config) {
+  public static StoreOptions options(Config config) {
     Config.Storage storage = config.storage();
     return StoreOptions.defaults()
         .withCacheBytes(storage.cacheBytes())

@@ -38,7 +38,6 @@ import org.slf4j.LoggerFactory;
 /** Puts the parts together, and takes them apart again in the opposite order. */
 public final class Node {
   private static final Logger log = LoggerFactory.getLogger(Node.class);
-  private static final int MAX_THREADS_PER_POOL = 8;
 
   private final Config config;
   private final Clock clock;
@@ -111,7 +110,7 @@ public final class Node {
     } else {
       Links links = openLinks(chain, identity, loop);
       BlockWork blocks = new BlockWork(chain, pool, clock, workers, loop::post);
-      Publisher publisher = publisher(view, follower, api);
+      Publisher publisher = Publisher.of(view, follower, api, workers);
       Effects effects =
           new Effects(
               links, blocks, writes, transactions, disagreements, publisher, overviews, shadow);
@@ -179,22 +178,8 @@ public final class Node {
         transport, chain.shelf(), sharedPool("verify"), workers.pool("serve", 2), loop::post);
   }
 
-  private Publisher publisher(ChainView view, PoolFollower follower, ChainApi api) {
-    Runnable checkSoon = workers.coalescing("pool-check", follower::check);
-    Runnable follow =
-        () -> {
-          follower.follow(view.standing());
-          checkSoon.run();
-        };
-    return new Publisher(
-        view,
-        List.of(
-            workers.coalescing("pool-follow", follow),
-            workers.coalescing("subscribers", api::tellSubscribers)));
-  }
-
   private Executor sharedPool(String name) {
-    return workers.pool(name, Math.clamp(config.threads(), 2, MAX_THREADS_PER_POOL));
+    return workers.shared(name, config.threads());
   }
 
   /** A database must not be closed under a thread that is using it; leaving it open is safe. */

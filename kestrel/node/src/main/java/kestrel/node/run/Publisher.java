@@ -2,6 +2,7 @@ package kestrel.node.run;
 
 import java.util.List;
 import kestrel.consensus.Consensus;
+import kestrel.rpc.ChainApi;
 import kestrel.rpc.ChainView;
 import kestrel.rpc.Standing;
 import org.slf4j.Logger;
@@ -14,6 +15,20 @@ import org.slf4j.LoggerFactory;
 record Publisher(ChainView view, List<Runnable> triggers) {
   private static final Logger log = LoggerFactory.getLogger(Publisher.class);
 
+  static Publisher of(ChainView view, PoolFollower follower, ChainApi api, Workers workers) {
+    Runnable checkSoon = workers.coalescing("pool-check", follower::check);
+    Runnable follow =
+        () -> {
+          follower.follow(view.standing());
+          checkSoon.run();
+        };
+    return new Publisher(
+        view,
+        List.of(
+            workers.coalescing("pool-follow", follow),
+            workers.coalescing("subscribers", api::tellSubscribers)));
+  }
+
   static Standing standingOf(Consensus consensus) {
     return new Standing(
         consensus.head(),
@@ -23,8 +38,11 @@ record Publisher(ChainView view, List<Runnable> triggers) {
   }
 
   void publish(Consensus consensus) {
+    publish(standingOf(consensus));
+  }
+
+  void publish(Standing now) {
     Standing before = view.standing();
-    Standing now = standingOf(consensus);
     if (now.equals(before)) {
       return;
     }

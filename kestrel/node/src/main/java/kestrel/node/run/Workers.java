@@ -18,6 +18,7 @@ import kestrel.sandbox.SandboxThread;
 final class Workers {
   private static final int IDLE_SECONDS = 30;
   private static final int STOP_SECONDS = 5;
+  private static final int MAX_SHARED_THREADS = 8;
 
   private final Consumer<Throwable> fail;
   private final List<ThreadPoolExecutor> pools = new CopyOnWriteArrayList<>();
@@ -41,6 +42,11 @@ final class Workers {
     pool.allowCoreThreadTimeOut(true);
     pools.add(pool);
     return task -> pool.execute(() -> run(task));
+  }
+
+  /** A pool for tasks that need no order, on a machine with so many cores. */
+  Executor shared(String name, int cores) {
+    return pool(name, Math.clamp(cores, 2, MAX_SHARED_THREADS));
   }
 
   /** Returns a trigger. The task runs after each pull, but pulls that pile up count as one. */
