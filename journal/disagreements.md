@@ -11,3 +11,15 @@ Cases where the spec was silent are also in [spec/amendments.md](../spec/amendme
 
 It has found no disagreement in execution itself. [docs/differential-testing.md](../docs/differential-testing.md)
 says what was run, and how we know that it would have noticed.
+
+## Consensus (`bin/lab scripts`)
+
+The nodes have not disagreed on any script, from the first one run. That was suspicious enough to test the
+harness, which had two faults of its own:
+
+| Case | Rule | Fault | Outcome |
+|---|---|---|---|
+| No node diverged in the first 500 scripts, as the coverage counts showed | D3 | The harness's. Its quorums followed the node's head, which is never a rejected block | A move now finalizes a chain that the node rejects |
+| A mutant that kept a block's last mark survived 10,000 scripts | F8 | The harness's. Blocks were seldom marked twice before their verdict | A move now does that |
+
+[docs/conformance.md](../docs/conformance.md) has the runs.
