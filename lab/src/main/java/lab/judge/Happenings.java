@@ -136,17 +136,30 @@ final class Happenings {
         && !finalized.contains(block.hash());
   }
 
-  /** How many nodes had exited, and had not reported a head since. */
-  private static long notFollowing(History history, long millis) {
+  /**
+   * How many nodes had exited, and had not yet started again and reported a head. A notice that was
+   * on its way when its node was killed is no sign of a return.
+   */
+  static long notFollowing(History history, long millis) {
+    Set<String> stopped = new HashSet<>();
     Set<String> away = new HashSet<>();
-    Stream.concat(history.lines("head").stream(), history.lines("exit").stream())
+    Stream.of("exit", "start", "head")
+        .flatMap(type -> history.lines(type).stream())
         .filter(line -> History.time(line) < millis)
         .sorted(comparingLong(History::time))
         .forEach(line -> {
-          if (line.has("cause")) {
-            away.add(line.get("node").asString());
-          } else {
-            away.remove(line.get("node").asString());
+          String node = line.get("node").asString();
+          switch (line.get("type").asString()) {
+            case "exit" -> {
+              stopped.add(node);
+              away.add(node);
+            }
+            case "start" -> stopped.remove(node);
+            default -> {
+              if (!stopped.contains(node)) {
+                away.remove(node);
+              }
+            }
           }
         });
     return away.size();

@@ -89,6 +89,17 @@ class JudgingTest {
     assertThat(latency(history).resumption()).isEqualTo(new Spread(1, 4.5, 4.5, 4.5));
   }
 
+  @Test
+  void aNodeIsBackOnlyWithAHeadAfterItsNextStart() {
+    History history = history("");
+    add(history, "'type': 'exit', 't': 10000, 'node': 'v-0', 'cause': 'kill'");
+    add(history, "'type': 'head', 't': 10002, 'node': 'v-0'");
+    add(history, "'type': 'start', 't': 11000, 'node': 'v-0'");
+    add(history, "'type': 'head', 't': 14000, 'node': 'v-0'");
+    assertThat(Happenings.notFollowing(history, 13_000)).isOne();
+    assertThat(Happenings.notFollowing(history, 15_000)).isZero();
+  }
+
   private static History history(String steps) {
     Plan plan = new Plan(Scenario.of(json(FOUR_VALIDATORS + ", 'steps': {" + steps + "}")), 1, 1);
     ValidatorSet set = new ValidatorSet(Accounts.validators(1, 4).keys());
