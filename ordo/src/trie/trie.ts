@@ -9,8 +9,8 @@ import { nibbleAt, toBinary, type Binary, type Nibbles, type Node, type Value } 
 
 export const EMPTY_ROOT = hashOf(Buffer.of(0));
 
-/** Half of the node cache, in rough bytes of heap. */
-const CACHE_BYTES = 8_000_000;
+/** Half of the node cache, in rough bytes of heap: what a full block reads, and then changes. */
+const CACHE_BYTES = 16_000_000;
 const heapBytes = (node: Node) => 300 + node.partial.length + 70 * node.children.length;
 
 /** Nodes and hashed values, found by their hashes: in a database, or in a proof. */
