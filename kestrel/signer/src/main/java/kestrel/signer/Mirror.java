@@ -2,9 +2,7 @@ package kestrel.signer;
 
 import java.io.IOException;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import kestrel.codec.DecodeException;
@@ -27,6 +25,7 @@ final class Mirror {
 
   private final RecordFile file;
   private final Map<Key, Reach> reached = new TreeMap<>();
+  private boolean isTorn;
 
   Mirror(Disk disk, Hash genesisHash, Collection<Key> keys) throws IOException {
     String chain = shortName(genesisHash) + "-";
@@ -48,6 +47,11 @@ final class Mirror {
   /** Null if the key's mirror is missing or unreadable. */
   @Nullable Reach find(Key key) {
     return reached.get(key);
+  }
+
+  /** Whether opening had to drop a last change. */
+  boolean isTorn() {
+    return isTorn;
   }
 
   /** Makes sure that each log has a mirror, and that none is behind. */
@@ -78,15 +82,19 @@ final class Mirror {
 
   private boolean load(RecordFile source, Collection<Key> keys) {
     try {
-      List<byte[]> records = Objects.requireNonNullElse(source.read(), List.of());
-      for (byte[] record : records) {
+      RecordFile.Contents contents = source.read();
+      if (contents == null || contents.ending() == RecordFile.Ending.DAMAGED) {
+        return false;
+      }
+      for (byte[] record : contents.records()) {
         for (Map.Entry<Key, Reach> entry : Reader.decode(record, in -> in.list(Mirror::read))) {
           if (keys.contains(entry.getKey())) {
             reached.merge(entry.getKey(), entry.getValue(), Reach::max);
           }
         }
       }
-      return !records.isEmpty();
+      isTorn |= contents.ending() == RecordFile.Ending.TORN;
+      return true;
     } catch (IOException | DecodeException unreadable) {
       return false;
     }

@@ -1,11 +1,14 @@
 package kestrel.signer;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
-import kestrel.codec.Reader;
 import kestrel.codec.Writer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,18 @@ final class RecordFile {
   static final int MAX_CHANGE_BYTES = 1 << 18;
 
   private static final String UNFINISHED = ".new";
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  /** Each change is synced before the next is written, so a crash can spoil only the last. */
+  enum Ending {
+    WHOLE,
+    /** The last change is bad, whether by a crash or by damage. */
+    TORN,
+    DAMAGED
+  }
+
+  /** The records before the first bad one. */
+  record Contents(List<byte[]> records, Ending ending) {}
 
   private final Disk disk;
   private final String name;
@@ -28,27 +43,23 @@ final class RecordFile {
     this.name = name;
   }
 
-  /** The records before the first that is torn or damaged, or null if there is no file. */
-  @Nullable List<byte[]> read() throws IOException {
+  /** Null if there is no file. */
+  @Nullable Contents read() throws IOException {
     byte[] bytes = disk.read(name);
     if (bytes == null) {
       return null;
     }
     List<byte[]> records = new ArrayList<>();
-    Reader in = new Reader(bytes);
-    while (in.remaining() >= 2 * Integer.BYTES) {
-      long length = in.u32();
-      long checksum = in.u32();
-      if (length == 0 || length > in.remaining()) {
-        break;
-      }
-      byte[] record = in.raw(length);
-      if (checksum != checksum(record)) {
-        break;
-      }
+    int end = 0;
+    while (recordAt(bytes, end) instanceof byte[] record) {
       records.add(record);
+      end += HEADER_BYTES + record.length;
     }
-    return records;
+    if (records.isEmpty()
+        || IntStream.range(end, bytes.length).anyMatch(at -> recordAt(bytes, at) != null)) {
+      return new Contents(records, Ending.DAMAGED);
+    }
+    return new Contents(records, end == bytes.length ? Ending.WHOLE : Ending.TORN);
   }
 
   /** Must come before the first {@link #append}, which may not follow a torn record. */
@@ -74,6 +85,20 @@ final class RecordFile {
   @Override
   public String toString() {
     return disk + "/" + name;
+  }
+
+  private static byte @Nullable [] recordAt(byte[] bytes, int offset) {
+    if (bytes.length - offset < HEADER_BYTES) {
+      return null;
+    }
+    ByteBuffer in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).position(offset);
+    int length = in.getInt();
+    long checksum = Integer.toUnsignedLong(in.getInt());
+    if (length <= 0 || length > in.remaining()) {
+      return null;
+    }
+    byte[] record = Arrays.copyOfRange(bytes, in.position(), in.position() + length);
+    return checksum == checksum(record) ? record : null;
   }
 
   private static byte[] frame(byte[] record) {

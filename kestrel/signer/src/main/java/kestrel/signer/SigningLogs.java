@@ -171,15 +171,21 @@ public final class SigningLogs implements AutoCloseable {
   }
 
   private void load() throws IOException, SignerException {
-    List<byte[]> records = file.read();
-    if (records == null) {
+    RecordFile.Contents contents = file.read();
+    if (contents == null) {
       return;
     }
+    if (contents.ending() == RecordFile.Ending.TORN || mirror.isTorn()) {
+      warnings.add(
+          "the last change to "
+              + file
+              + " or its mirror was half written or damaged, and is dropped");
+    }
     try {
-      if (records.isEmpty()) {
-        throw new DecodeException("its checksum is wrong");
+      if (contents.ending() == RecordFile.Ending.DAMAGED) {
+        throw new DecodeException("a checksum is wrong");
       }
-      for (byte[] record : records) {
+      for (byte[] record : contents.records()) {
         History history = Reader.decode(record, History::read);
         if (!history.genesisHash().equals(genesisHash)) {
           throw new SignerException(file + " belongs to another chain, " + history.genesisHash());

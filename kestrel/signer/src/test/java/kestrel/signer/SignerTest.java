@@ -191,6 +191,26 @@ class SignerTest {
   }
 
   @Test
+  void noFlippedByteMakesTheMirrorVouchForAnOldLog() throws Exception {
+    Machine original = Machine.trusted();
+    MemoryDisk oldLog = original.logDisk.copy();
+    Signer signer = original.start();
+    signer.carryOut(prevote(1, 1));
+    signer.carryOut(prevote(2, 1));
+    String name = original.mirrorDisk.names().getFirst();
+    byte[] file = requireNonNull(original.mirrorDisk.read(name));
+    for (int i = 0; i < file.length; i++) {
+      Machine machine = new Machine();
+      machine.logDisk = oldLog.copy();
+      byte[] damaged = file.clone();
+      damaged[i] ^= 4;
+      machine.mirrorDisk.write(name, damaged);
+      machine.mirrorDisk = machine.mirrorDisk.copy();
+      assertThat(machine.logAtStart().trusted()).as("byte %d", i).isFalse();
+    }
+  }
+
+  @Test
   void theLogStaysSmall() throws Exception {
     Machine machine = Machine.trusted();
     Signer signer = machine.start();

@@ -23,6 +23,8 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -53,6 +55,7 @@ final class Database implements AutoCloseable {
   private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
 
   private boolean closed;
+  private @Nullable String loss;
 
   Database(Path path, StoreOptions options) {
     NativeLibrary.load();
@@ -64,7 +67,7 @@ final class Database implements AutoCloseable {
             new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.records),
             new ColumnFamilyDescriptor("bulk".getBytes(US_ASCII), tuning.bulk));
     try {
-      rocks = RocksDB.open(tuning.database, path.toString(), families, tables);
+      rocks = open(families);
     } catch (RocksDBException e) {
       tuning.close();
       if (String.valueOf(e.getMessage()).matches("(?s).*(While lock file|lock hold by).*")) {
@@ -73,6 +76,29 @@ final class Database implements AutoCloseable {
       }
       throw fault(path, e);
     }
+  }
+
+  /** By default RocksDB drops its log from the first bad record on, and tells nobody. */
+  private RocksDB open(List<ColumnFamilyDescriptor> families) throws RocksDBException {
+    try {
+      tuning.database.setWalRecoveryMode(WALRecoveryMode.AbsoluteConsistency);
+      return RocksDB.open(tuning.database, path.toString(), families, tables);
+    } catch (RocksDBException e) {
+      if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Corruption) {
+        throw e;
+      }
+      loss =
+          ("The latest writes to %s were half written or damaged (%s), and are dropped. Unless the"
+                  + " machine has just crashed, check the disk.")
+              .formatted(path, e.getMessage());
+      tuning.database.setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery);
+      return RocksDB.open(tuning.database, path.toString(), families, tables);
+    }
+  }
+
+  /** What opening had to give up, if anything. */
+  Optional<String> loss() {
+    return Optional.ofNullable(loss);
   }
 
   byte @Nullable [] get(Table table, byte[] key) {
@@ -173,8 +199,7 @@ final class Database implements AutoCloseable {
   }
 
   LocalFault corrupt(String what) {
-    return new LocalFault(
-        "the database at %s is corrupt: %s. Delete it and sync again.".formatted(path, what));
+    return new LocalFault("the database at %s is corrupt: %s".formatted(path, what));
   }
 
   private ColumnFamilyHandle handle(Table table) {

@@ -181,8 +181,7 @@ final class RowFile {
   }
 
   private IOException damaged(int position) {
-    return new IOException(
-        "%s is damaged at byte %d. Delete the database and sync again.".formatted(path, position));
+    return new IOException("%s is damaged at byte %d".formatted(path, position));
   }
 
   private static String fileName(long serial, long generation) {

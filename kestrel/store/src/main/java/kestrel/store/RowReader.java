@@ -88,7 +88,6 @@ record RowReader(RowSource source, boolean checked) {
   }
 
   private static LocalFault corrupt() {
-    return new LocalFault(
-        "the stored state does not match its hashes. Delete the database and sync again.");
+    return new LocalFault("the stored state is corrupt: it does not match its hashes");
   }
 }

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import kestrel.codec.Header;
 import kestrel.codec.Justification;
 import kestrel.codec.Position;
@@ -123,6 +124,11 @@ public final class Store implements AutoCloseable {
 
   public Header genesis() {
     return genesis;
+  }
+
+  /** What opening found that the operator should hear of. */
+  public List<String> warnings() {
+    return Stream.concat(chain.loss().stream(), stateDatabase.loss().stream()).toList();
   }
 
   /** F. It is durable, and never goes back. */

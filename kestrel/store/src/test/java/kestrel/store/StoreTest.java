@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -63,6 +64,26 @@ class StoreTest {
     assertThat(chain.store.divergence()).containsExactly(8);
     chain.store.clearDivergence();
     assertThat(chain.store.divergence()).isNull();
+  }
+
+  @Test
+  void writesThatALogHasLostAreReported() throws IOException {
+    chain.store.saveConsensus(new byte[] {7});
+    chain.reopen();
+    assertThat(chain.store.warnings()).isEmpty();
+
+    chain.store.saveConsensus(new byte[] {8});
+    try (DirectoryStream<Path> logs =
+        Files.newDirectoryStream(new Folder(chain.folder).chain(), "*.log")) {
+      for (Path log : logs) {
+        byte[] bytes = Files.readAllBytes(log);
+        bytes[bytes.length - 1] ^= 1;
+        Files.write(log, bytes);
+      }
+    }
+    chain.reopen();
+    assertThat(chain.store.warnings()).singleElement().asString().contains("damaged");
+    assertThat(chain.store.consensus()).containsExactly(7);
   }
 
   @Test
