@@ -9,6 +9,7 @@
 #include <errno.h>
 #include <limits.h>
 #include <stdio.h>
+#include <stdio_ext.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
@@ -71,6 +72,16 @@ ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t offset) {
 ssize_t writev(int fd, const struct iovec *parts, int count) {
   char fault = write_fault(fd);
   return fault ? fail(fault) : syscall(SYS_writev, fd, parts, count);
+}
+
+/* The C library's streams make their own system calls, so they are caught where they flush. */
+int fflush_unlocked(FILE *stream) {
+  char fault = stream ? write_fault(fileno(stream)) : 0;
+  if (fault) {
+    __fpurge(stream);
+    return fail(fault);
+  }
+  return fflush(stream);
 }
 
 int fsync(int fd) {
