@@ -19,9 +19,12 @@ export function hashOf(input: Uint8Array): Hex {
  * libsodium is 25 times faster than the exact check, and ZIP-215 accepts all that it accepts. It
  * refuses more, so its refusal proves nothing.
  */
+export function verifyQuickly(key: Buffer, message: Buffer, signature: Buffer): boolean {
+  return sodium.crypto_sign_verify_detached(signature, message, key);
+}
+
 export const verifiers = [
-  (key: Buffer, message: Buffer, signature: Buffer) =>
-    sodium.crypto_sign_verify_detached(signature, message, key),
+  verifyQuickly,
   (key: Buffer, message: Buffer, signature: Buffer) =>
     ed25519.verify(signature, message, key, { zip215: true }),
 ];

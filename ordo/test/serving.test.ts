@@ -7,7 +7,7 @@ import { after, before, test } from "node:test";
 import { connect } from "node:tls";
 import WebSocket from "ws";
 import { executeWitness } from "../src/chain/witness.js";
-import { ZERO_HASH } from "../src/codec/block.js";
+import { sealHeader, ZERO_HASH } from "../src/codec/block.js";
 import { EMPTY, fromHex, toHex } from "../src/codec/scale.js";
 import { isValidJustification } from "../src/consensus/justification.js";
 import { ValidatorSet } from "../src/consensus/set.js";
@@ -127,6 +127,13 @@ test("a peer that breaks the protocol is dropped, and the node carries on", asyn
   await until("a stranger is dropped", isDropped(stranger.peer, "another genesis"));
   const impostor = await dial(node, { proofs: [{ key: set.keys[0], signature }] });
   await until("an impostor is dropped", isDropped(impostor.peer, "a bad proof"));
+  // ZIP-215 accepts this proof, by the neutral point, but only the slow check does.
+  const neutral = Buffer.concat([Buffer.of(1)], 64);
+  const proof = { key: toHex(neutral.subarray(0, 32)), signature: neutral };
+  const odd = await dial(node, { proofs: [proof] });
+  assert.ok(await odd.peer.request({ type: "getJustifications", setId: set.id }));
+  const flooder = await dial(node, { proofs: Array(1000).fill(proof) });
+  await until("a flood of them is dropped", isDropped(flooder.peer, "slow to check"));
   await node.finalizesMore();
 });
 
@@ -142,6 +149,22 @@ test("a peer cannot hide an address from the node by claiming it", async (contex
     peer.send({ type: "getPeers" }); // A silent peer would be dropped.
     return wasDialled && !peer.closedBy && heard.some(({ type }) => type === "peers");
   });
+});
+
+test("made-up headers do not crowd out a real block", async () => {
+  const source = await dial(node);
+  const answer = await source.peer.request({ type: "getBlocks", from: 1, count: 1, bodies: true });
+  const [{ header, body }] = answer!.blocks;
+  const hermit = net.add([], { boot_nodes: [] }).start();
+  await hermit.reaches("it answers", () => true);
+  const { peer } = await dial(hermit);
+  for (let slot = 1; slot <= 1100; slot++) {
+    const orphan = sealHeader({ ...header, number: 9, parentHash: ZERO_HASH, slot }, net.users[0]);
+    peer.send({ type: "announce", header: orphan, entries: null });
+  }
+  peer.send({ type: "announce", header, entries: body });
+  await hermit.reaches("it has the real block", ({ head }) => head.hash === header.hash);
+  await hermit.stop();
 });
 
 /** Returns the results so far, a list that grows. */

@@ -6,7 +6,15 @@
 
 import { bodyRoot, Hash, isValidSet, Key } from "../codec/block.js";
 import type { Block, Body, Header, Transaction, UnsealedHeader } from "../codec/block.js";
-import { bytes, checked, compactLength, encode, option, prefixed } from "../codec/scale.js";
+import {
+  byteLength,
+  bytes,
+  checked,
+  compactLength,
+  encode,
+  option,
+  prefixed,
+} from "../codec/scale.js";
 import { struct, tryDecode, u32, u64, u8, vec, type Decoded } from "../codec/scale.js";
 import type { HostCall } from "../sandbox/machine.js";
 import type { Overlay } from "../sandbox/overlay.js";
@@ -14,13 +22,13 @@ import type { Outcome, Program } from "../sandbox/program.js";
 import type { Steps } from "../steps.js";
 import { Edit, type Update } from "../trie/edit.js";
 
-const MAX_TRANSACTION_BYTES = 278_528;
+export const MAX_TRANSACTION_BYTES = 278_528;
 const MAX_ADMISSION_BYTES = 256;
 const MAX_DISPATCH_OUTPUT_BYTES = 4096;
 
-export const SUCCEEDED = 0;
+const SUCCEEDED = 0;
 export const FAILED = 1;
-export const ABORTED = 2;
+const ABORTED = 2;
 
 export type Receipt = Decoded<typeof Receipt>;
 const Receipt = struct({
@@ -116,7 +124,7 @@ export class Execution {
 
   /** X3 */
   *checking({ header, body }: Block): Steps<Verdict> {
-    const size = body.reduce((sum, transaction) => sum + transaction.length, 0);
+    const size = byteLength(body);
     const tooLarge = body.some((transaction) => transaction.length > MAX_TRANSACTION_BYTES);
     if (tooLarge || !this.fits(body.length, size)) return rejected("limits", "too large a body");
     let rejection = this.begin();

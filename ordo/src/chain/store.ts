@@ -117,12 +117,9 @@ export class ChainStore {
   finalize(hash: Hash, justification?: Justification): void {
     const branch: Header[] = [];
     let header = this.isValid(hash) ? this.header(hash) : undefined;
-    for (
-      ;
-      header && header.number > this.finalized.number;
-      header = this.header(header.parentHash)
-    ) {
+    while (header && header.number > this.finalized.number) {
       branch.push(header);
+      header = this.header(header.parentHash);
     }
     if (header?.hash !== this.finalized.hash) {
       throw new Error(`block ${hash} is not a valid descendant of the last finalized block`);

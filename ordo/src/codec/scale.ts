@@ -21,6 +21,10 @@ export function fromHex(text: unknown): Buffer {
   throw new Error("expected 0x hex");
 }
 
+export function byteLength(parts: { length: number }[]): number {
+  return parts.reduce((sum, { length }) => sum + length, 0);
+}
+
 export class DecodeError extends Error {}
 
 export function ensure(condition: boolean, problem: string): asserts condition {

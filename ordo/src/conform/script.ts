@@ -27,14 +27,12 @@ export interface Script {
   steps: Step[];
 }
 
-export type ScriptState = ReturnType<ScriptedNode["settle"]>;
-
 export function runScript(script: Script) {
   const scripted = new ScriptedNode(script);
   return { states: [scripted.settle(), ...script.steps.map((step) => scripted.take(step))] };
 }
 
-export class ScriptedNode {
+class ScriptedNode {
   private readonly genesis: Header;
   private node: Consensus;
   private now = 0;
@@ -46,7 +44,7 @@ export class ScriptedNode {
     this.node = this.start(nothingSaved(this.genesis), script.logs ?? []);
   }
 
-  take(step: Step): ScriptState {
+  take(step: Step) {
     if ("tick" in step) this.setClock(step.tick);
     if ("restart" in step) this.setClock(step.restart);
     if (!this.node.diverged) this.apply(step);

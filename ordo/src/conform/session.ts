@@ -149,13 +149,10 @@ export class Session {
   private extensible(hash: Hash): Header | undefined {
     const { store, aboveFinalized } = this;
     let ancestor = store.header(hash);
-    while (
-      ancestor &&
-      ancestor.hash !== store.finalized.hash &&
-      !aboveFinalized.has(ancestor.hash)
-    ) {
-      ancestor =
-        ancestor.number > store.finalized.number ? store.header(ancestor.parentHash) : undefined;
+    while (ancestor && ancestor.hash !== store.finalized.hash) {
+      if (aboveFinalized.has(ancestor.hash)) break;
+      if (ancestor.number <= store.finalized.number) return undefined;
+      ancestor = store.header(ancestor.parentHash);
     }
     if (!ancestor || !store.isValid(hash)) return undefined;
     aboveFinalized.add(hash);
@@ -163,9 +160,8 @@ export class Session {
   }
 
   private async openStore(): Promise<void> {
-    this.chain = new Chain(
-      await ChainStore.open(this.origin.directory, this.origin.genesis, false),
-    );
+    const { directory, genesis } = this.origin;
+    this.chain = new Chain(await ChainStore.open(directory, genesis, false));
   }
 
   private removeTemporary(): void {

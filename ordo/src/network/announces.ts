@@ -1,6 +1,7 @@
 /** Announcing blocks in compact form, and putting announced ones together again (N6). */
 
 import type { Body, Header, Transaction } from "../codec/block.js";
+import { byteLength } from "../codec/scale.js";
 import { STALL_SLOTS } from "../consensus/slots.js";
 import type { Node } from "../node/node.js";
 import { frame, type Frames } from "./link.js";
@@ -11,8 +12,8 @@ import type { TransactionGossip } from "./transactions.js";
 
 const REMEMBERED_ANNOUNCES = 16;
 /** Past these, a block is fetched only when a head or a vote names it. */
-const MAX_UNASKED_PER_PARENT = 16;
-const MAX_UNASKED_WAITING = 1024;
+const MAX_RIVALS = 16;
+const MAX_WAITING = 1024;
 
 export class Announces {
   constructor(
@@ -51,13 +52,14 @@ export class Announces {
     const { blocks, pool, tree } = this.node;
     peer.announced = [header.hash, ...peer.announced.slice(0, REMEMBERED_ANNOUNCES - 1)];
     if (!blocks.lacks(header) || (!tree.header(header.hash) && !this.hasRoom(header))) return;
-    blocks.add(header);
-    if (!entries) return;
+    if (!blocks.add(header) || !entries) return;
 
     const body = entries.map((entry) => (typeof entry === "string" ? pool.find(entry) : entry));
     // A few short ids could otherwise stand for gigabytes to hash. Sync fetches an oversized body.
-    const bytes = body.reduce((sum, transaction) => sum + (transaction?.length ?? 0), 0);
-    if (bytes > this.node.store.params.maxBodyBytes) return;
+    if (
+      byteLength(body.filter((transaction) => !!transaction)) > this.node.store.params.maxBodyBytes
+    )
+      return;
     const indices = [...body.keys()].filter((index) => !body[index]);
     if (indices.length > 0) {
       const answer = await this.sync.whileFetchingBody(header.hash, () =>
@@ -73,8 +75,7 @@ export class Announces {
   private hasRoom(header: Header): boolean {
     const { tree } = this.node;
     const parent = tree.get(header.parentHash);
-    if (!parent && !this.sync.isWithinReach(header.number)) return false;
-    const rivals = parent?.children.filter((child) => child.header.slot === header.slot) ?? [];
-    return rivals.length < MAX_UNASKED_PER_PARENT && tree.waiting.size < MAX_UNASKED_WAITING;
+    if (!parent) return this.sync.isWithinReach(header.number) && tree.waiting.size < MAX_WAITING;
+    return parent.children.filter((child) => child.header.slot === header.slot).length < MAX_RIVALS;
   }
 }

@@ -2,22 +2,21 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Body, Hash, Header } from "../codec/block.js";
-import { encode } from "../codec/scale.js";
+import { byteLength, encode } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import type { Node } from "../node/node.js";
 import { inSlices } from "../steps.js";
 import { proveRange } from "../trie/proof.js";
 import { answerType, MAX_JUSTIFICATIONS, MAX_MESSAGE_BYTES, Message } from "./messages.js";
 import type { Answers } from "./messages.js";
-import type { Peer } from "./peer.js";
+import { MAX_OUTSTANDING, type Peer } from "./peer.js";
 
-const MAX_OUTSTANDING = 16;
 const MAX_ANSWER_BYTES = 2 ** 22;
 const MAX_STATE_BYTES = 2 ** 20;
 const MAX_BACKLOG_BYTES = 2 ** 24;
 const NOTHING = { blocks: [], transactions: [], justified: [], nodes: [], witness: null };
 
-export type Request = Message<keyof Answers>;
+type Request = Message<keyof Answers>;
 
 /** Takes items while they fit in an answer, and always the first. */
 function fitting<T>(items: Iterable<T>, bytesOf: (item: T) => number): T[] {
@@ -33,7 +32,7 @@ function fitting<T>(items: Iterable<T>, bytesOf: (item: T) => number): T[] {
 
 function sizeOf(item: { header: Header; body?: Body | null; justification: Justification | null }) {
   const proof = item.justification ? encode(Justification, item.justification) : [];
-  return [item.header.bytes, proof, ...(item.body ?? [])].reduce((n, { length }) => n + length, 8);
+  return 8 + byteLength([item.header.bytes, proof, ...(item.body ?? [])]);
 }
 
 export class Answerer {

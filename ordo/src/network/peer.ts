@@ -6,7 +6,7 @@ import type { Justification } from "../codec/votes.js";
 import { Link } from "./link.js";
 import { answerType, type Answers, type Message } from "./messages.js";
 
-const MAX_OUTSTANDING = 16;
+export const MAX_OUTSTANDING = 16;
 const REQUEST_TIMEOUT_MILLIS = 30_000;
 
 type Request<T extends keyof Answers> = Omit<Message<T>, "id"> & { type: T };
@@ -29,6 +29,8 @@ export class Peer extends Link {
   unanswered = 0;
   /** How many short ids it was the first to offer, in this slot. */
   newIds = 0;
+  /** One Peers may come unasked (N5). An endless stream would wash out the address book. */
+  peersDue = 1;
 
   private readonly outstanding = new Map<number, (answer?: Message) => void>();
   private nextId = 0;
@@ -70,6 +72,11 @@ export class Peer extends Link {
       const timer = setTimeout(settle, REQUEST_TIMEOUT_MILLIS);
       this.outstanding.set(id, settle);
     });
+  }
+
+  askForPeers(): void {
+    this.peersDue++;
+    this.send({ type: "getPeers" });
   }
 
   takeAnswer(answer: Message<Answers[keyof Answers]>): void {

@@ -3,9 +3,9 @@
 import { once } from "node:events";
 import { connect, createSecureContext, createServer, type TLSSocket } from "node:tls";
 import type { Key } from "../codec/block.js";
-import { ensure } from "../codec/scale.js";
+import { ensure, fromHex } from "../codec/scale.js";
 import { peerMessage } from "../codec/votes.js";
-import { verify } from "../crypto.js";
+import { verify, verifyQuickly } from "../crypto.js";
 import { CLIENT, type Node } from "../node/node.js";
 import { report } from "../node/report.js";
 import { AddressBook, formatAddress, parseAddress, sample, type Contact } from "./addresses.js";
@@ -19,6 +19,8 @@ const REFUSAL_MILLIS = 1000;
 /** N5 lets a node with no room keep a newcomer for 2 s. */
 const LONGEST_REFUSAL_MILLIS = 3000;
 const DUPLICATE_MILLIS = 5000;
+/** Signing by E7 never gives a proof that needs the exact check. A thousand would take seconds. */
+const MAX_ODD_PROOFS = 4;
 
 export interface PeerListener {
   status(): Message<"status">;
@@ -116,7 +118,7 @@ export class Peers {
     for (const contact of chosen) this.dial(contact);
     if (now - this.askedMillis > (isShort ? 1000 : 60_000)) {
       this.askedMillis = now;
-      sample(peers, 1)[0]?.send({ type: "getPeers" });
+      sample(peers, 1)[0]?.askForPeers();
     }
   }
 
@@ -199,6 +201,8 @@ export class Peers {
       peer.status = message;
       this.admit(peer);
     } else if (message.type === "peers") {
+      if (peer.peersDue === 0) return;
+      peer.peersDue--;
       for (const one of message.peers) this.book.hear(one.address.toString(), one.validator);
     } else if (this.connected.has(peer)) {
       if (message.type === "getPeers") this.sendPeers(peer);
@@ -210,7 +214,12 @@ export class Peers {
     const { genesis, set } = this.node.consensus;
     ensure(genesisHash === genesis.hash, "it follows another genesis");
     const proof = peerMessage(genesis.hash, peer.identity);
-    for (const { key, signature } of proofs) ensure(verify(key, proof, signature), "a bad proof");
+    const odd = proofs.filter(
+      ({ key, signature }) => !verifyQuickly(fromHex(key), proof, signature),
+    );
+    for (const { key, signature } of odd.slice(0, MAX_ODD_PROOFS))
+      ensure(verify(key, proof, signature), "a bad proof");
+    ensure(odd.length <= MAX_ODD_PROOFS, "a flood of proofs that are slow to check");
     const keys = proofs.map(({ key }) => key);
     peer.greeting = { address: address.toString(), keys };
     this.book.hear(peer.greeting.address, keys.find((key) => set.has(key)) ?? keys.at(0));
@@ -229,7 +238,7 @@ export class Peers {
     }
     this.connected.add(peer);
     this.node.peerCount = this.connected.size;
-    if (peer.dialled && this.node.config.discovery) peer.send({ type: "getPeers" });
+    if (peer.dialled && this.node.config.discovery) peer.askForPeers();
     this.listener.joined(peer);
   }
 

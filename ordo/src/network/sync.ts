@@ -9,7 +9,7 @@ import type { Justification } from "../codec/votes.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import type { Node } from "../node/node.js";
 import { sample } from "./addresses.js";
-import { MAX_BLOCKS, MAX_JUSTIFICATIONS, type Message } from "./messages.js";
+import { MAX_BLOCKS, MAX_JUSTIFICATIONS } from "./messages.js";
 import type { Peer } from "./peer.js";
 
 /** How far headers, and then bodies, may run ahead of execution. */
@@ -116,8 +116,9 @@ export class Sync {
     yield* this.forwardNeed();
     for (const peer of this.peers) {
       yield* this.headerNeed(peer.status.head, peer.status.headNumber, graceMillis);
-      for (const one of peer.justifications)
-        yield* this.headerNeed(one.targetHash, one.targetNumber);
+      for (const { targetHash, targetNumber } of peer.justifications) {
+        yield* this.headerNeed(targetHash, targetNumber);
+      }
     }
     for (const poll of [...consensus.rounds.polls.values()].flat()) {
       for (const { hash, number } of poll.targets.values()) {
@@ -187,9 +188,8 @@ export class Sync {
     const hasEnded = ahead.some(({ status }) => status.setId > set.id);
     const ask = async (peer: Peer) => {
       const answer = await peer.request({ type: "getJustifications", setId: set.id });
-      const justifications = answer?.justified.map(({ justification }) => justification) ?? [];
-      this.keep(peer, justifications);
-      return justifications.length > 0 && !peer.closedBy;
+      this.keep(peer, answer?.justified ?? []);
+      return !!answer?.justified.length && !peer.closedBy;
     };
     const timing = { graceMillis: hasEnded ? 0 : slots.T, patienceMillis: slots.millis };
     yield { key: `justifications/${set.id}/${hasEnded}`, isLikely, ask, ...timing };
@@ -197,23 +197,23 @@ export class Sync {
 
   private async getBlocks(peer: Peer, from: Hash | number, count: number, bodies: boolean) {
     const answer = await peer.request({ type: "getBlocks", from, count, bodies });
-    const blocks: Message<"blocks">["blocks"] = answer?.blocks.slice(0, count) ?? [];
-    const added = blocks.toSorted((a, b) => a.header.number - b.header.number);
-    const matched = added.map(({ header, body }) => this.node.blocks.add(header, body));
-    // Each costs t signature checks, so of the rest only the highest is worth having.
-    const justified = added.filter(({ justification }) => justification);
-    const worthwhile = justified.filter(
-      (one) => one.header.announcement || one === justified.at(-1),
-    );
-    this.keep(
-      peer,
-      worthwhile.map(({ justification }) => justification!),
-    );
-    return blocks.length > 0 && matched.every(Boolean) && (!bodies || !!blocks[0].body);
+    const given = answer?.blocks.slice(0, count) ?? [];
+    const first = given.at(0)?.header;
+    if (first?.hash !== from && first?.number !== from) return false;
+    const blocks = typeof from === "number" ? given : given.toReversed();
+    // In a chain, at most one header can cost a failed check of its seal.
+    if (blocks.slice(1).some(({ header }, i) => header.parentHash !== blocks[i].header.hash))
+      return false;
+    const matched = blocks.map(({ header, body }) => this.node.blocks.add(header, body));
+    // Each costs t signature checks, so of those that end no set only the highest is worth having.
+    const highest = blocks.findLast(({ justification }) => justification);
+    const worthwhile = blocks.filter((one) => one.header.announcement || one === highest);
+    this.keep(peer, worthwhile);
+    return matched.every(Boolean) && (!bodies || !!given[0].body);
   }
 
-  private keep(peer: Peer, justifications: Justification[]): void {
-    const all = [...peer.justifications, ...justifications];
+  private keep(peer: Peer, items: { justification: Justification | null }[]): void {
+    const all = [...peer.justifications, ...items.flatMap((item) => item.justification ?? [])];
     peer.justifications = [...new Map(all.map((one) => [one.targetHash, one])).values()]
       .sort((a, b) => a.targetNumber - b.targetNumber)
       .slice(0, MAX_JUSTIFICATIONS);

@@ -10,7 +10,7 @@ import type { Peer } from "./peer.js";
 
 const MAX_KNOWN_TARGETS = 4096;
 
-export function toBitmap(members: bigint, setSize: number): Buffer {
+function toBitmap(members: bigint, setSize: number): Buffer {
   const digits = 2 * Math.ceil(setSize / 8);
   return Buffer.from(members.toString(16).padStart(digits, "0"), "hex").reverse();
 }

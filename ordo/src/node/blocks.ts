@@ -1,6 +1,7 @@
 /** Between the tree, which knows only headers, and the store, which has bodies and old blocks. */
 
 import { bodyRoot, type Body, type Hash, type Header } from "../codec/block.js";
+import { byteLength } from "../codec/scale.js";
 import type { Node } from "./node.js";
 
 const MAX_UNPLACED_HEADERS = 16_384;
@@ -34,13 +35,17 @@ export class Blocks {
     return header.number > tree.finalized.header.number && !tree.dead.has(header.hash);
   }
 
-  /** Returns false if the body is not this block's (E6). */
+  /** Returns false if the header does not pass (B3), or the body is not this block's (E6). */
   add(header: Header, body: Body | null = null): boolean {
     const { tree, records } = this.node;
     if (!this.lacks(header)) return true;
+    tree.add(header, "header");
+    // At once, so that checking the seal takes the sender's turn, and only live blocks are exempt.
+    if (tree.get(header.parentHash)) tree.place(this.node.now());
+    if (!tree.header(header.hash)) return false;
     const matches = !body || bodyRoot(body) === header.bodyRoot;
-    const bytes = body?.reduce((sum, transaction) => sum + transaction.length, 0) ?? 0;
-    const hasRoom = !!tree.get(header.parentHash) || this.unstoredBytes < MAX_WAITING_BODY_BYTES;
+    const bytes = byteLength(body ?? []);
+    const hasRoom = tree.live.has(header.hash) || this.unstoredBytes < MAX_WAITING_BODY_BYTES;
     const kept = matches && hasRoom ? body : null;
     const stored = records.status(header);
     this.unstored.set(header.hash, { header, body: kept, bytes: kept ? bytes : 0 });

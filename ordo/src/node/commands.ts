@@ -10,11 +10,13 @@ import { Network } from "../network/network.js";
 import { RpcServer } from "../rpc/server.js";
 import { SigningFolder } from "../signing/folder.js";
 import type { Config } from "./config.js";
+import { makeFolder } from "./files.js";
 import { Node } from "./node.js";
 import { describe, report } from "./report.js";
 
-function openStore(config: Config): Promise<ChainStore> {
-  return ChainStore.open(join(config.data, "chain"), config.genesis);
+async function openStore({ data, genesis }: Config): Promise<ChainStore> {
+  await makeFolder(join(data, "chain"));
+  return ChainStore.open(join(data, "chain"), genesis);
 }
 
 function openSigning({ data, mirror, pairs, autoResume }: Config, genesis: Header) {

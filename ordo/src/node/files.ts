@@ -1,6 +1,6 @@
 /** Small files that must survive a power cut. */
 
-import { open, readFile, rename } from "node:fs/promises";
+import { mkdir, open, readFile, rename } from "node:fs/promises";
 import { dirname } from "node:path";
 
 export function readIfPresent(path: string): Promise<Buffer | undefined> {
@@ -13,6 +13,14 @@ export function readIfPresent(path: string): Promise<Buffer | undefined> {
 export async function syncFolder(path: string): Promise<void> {
   const folder = await open(path, "r");
   await folder.sync().finally(() => folder.close());
+}
+
+/** Also the entries of those that lead to it, if they are new. The path is absolute. */
+export async function makeFolder(path: string): Promise<void> {
+  const first = (await mkdir(path, { recursive: true })) ?? path;
+  for (let made = path; made.length >= first.length; made = dirname(made)) {
+    await syncFolder(dirname(made));
+  }
 }
 
 /** A crash leaves either the old contents or the new. */

@@ -54,6 +54,7 @@ export class Records {
     const unplaced = new Set<Header>();
     for (let hash of new Set(votes.map((vote) => vote.targetHash))) {
       for (let header; !tree.get(hash) && (header = tree.header(hash)); hash = header.parentHash) {
+        if (unplaced.has(header)) break;
         unplaced.add(header);
       }
     }
@@ -66,8 +67,9 @@ export class Records {
     const { store } = this;
     const { finalized } = store;
     let set = ValidatorSet.first(store.genesis);
-    for (let end; (end = this.endOf(set.id));)
+    for (let end; (end = this.endOf(set.id));) {
       set = new ValidatorSet(set.id + 1, end.announcement!);
+    }
 
     const progress = this.read("progress", Progress);
     const headers = new Map(progress?.unplaced.map((header) => [header.hash, header]));

@@ -6,12 +6,12 @@
 
 import { EventEmitter } from "node:events";
 import type { Chain } from "../chain/chain.js";
+import { MAX_TRANSACTION_BYTES } from "../chain/execution.js";
 import type { Body, Hash, Header, Key, Transaction } from "../codec/block.js";
 import { hashOf } from "../crypto.js";
 import { shortId } from "../network/messages.js";
 
 const LIMITS = { count: 32_768, bytes: 2 ** 25, perSender: 4096 };
-const MAX_TRANSACTION_BYTES = 278_528;
 const RECHECKS_PER_HEAD = 256;
 const SLICE_MILLIS = 5;
 

@@ -54,7 +54,7 @@ export function storageChanges({ store }: Node, header: Header, keys: Buffer[]) 
   };
 }
 
-export function requireCaughtUp({ consensus }: Node): void {
+function requireCaughtUp({ consensus }: Node): void {
   if (!consensus.caughtUp) throw new RpcError("catchingUp");
 }
 

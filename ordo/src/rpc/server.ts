@@ -4,6 +4,7 @@ import { once } from "node:events";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import { WebSocketServer, type WebSocket } from "ws";
 import type { Node } from "../node/node.js";
+import { report } from "../node/report.js";
 import { methods, type Methods } from "./methods.js";
 import { RpcError } from "./params.js";
 import { topics, type Topic } from "./subscriptions.js";
@@ -40,8 +41,9 @@ class Session {
   }
 
   subscribe({ notification: method, start }: Topic, params: unknown[]): string {
-    if (this.stops.size >= MAX_SUBSCRIPTIONS)
+    if (this.stops.size >= MAX_SUBSCRIPTIONS) {
       throw new RpcError("internal", "too many subscriptions");
+    }
     const subscription = String(this.nextId++);
     const notify = (result: unknown) =>
       this.send(JSON.stringify({ jsonrpc: "2.0", method, params: { subscription, result } }));
@@ -85,6 +87,7 @@ export class RpcServer {
 
   async start(): Promise<void> {
     await once(this.http.listen(this.node.config.rpc), "listening");
+    this.http.on("error", (error) => report(`cannot accept a client: ${error.message}`));
   }
 
   stop(): void {
@@ -143,10 +146,8 @@ export class RpcServer {
       const given = ((params ?? []) as unknown[]).map((param) => param ?? undefined);
       answer = JSON.stringify({ jsonrpc: "2.0", id, result: handler(given, session) ?? null });
     } catch (error) {
-      answer = failure(
-        id,
-        error instanceof RpcError ? error : new RpcError("internal", `${error}`),
-      );
+      const known = error instanceof RpcError ? error : new RpcError("internal", `${error}`);
+      answer = failure(id, known);
     }
     return id === undefined ? undefined : answer;
   }

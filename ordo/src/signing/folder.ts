@@ -2,12 +2,12 @@
 
 import { ClassicLevel } from "classic-level";
 import { constants } from "node:fs";
-import { mkdir, open, readFile } from "node:fs/promises";
+import { open, readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { Hash, type Key } from "../codec/block.js";
 import { encode, struct, tryDecode, u64, u8 } from "../codec/scale.js";
 import { blake2b } from "../crypto.js";
-import { readIfPresent, replaceFile, syncFolder } from "../node/files.js";
+import { makeFolder, readIfPresent, replaceFile, syncFolder } from "../node/files.js";
 import { compareProgress, SigningLog, type LogJson, type Progress } from "./log.js";
 
 const FORMAT = "tessera-history-1";
@@ -58,9 +58,8 @@ export class SigningFolder {
 
   /** Locks the folder, loads or creates each key's log, and applies S10. */
   static async open(options: FolderOptions): Promise<SigningFolder> {
-    await mkdir(options.folder, { recursive: true });
-    await mkdir(options.mirror, { recursive: true });
-    await Promise.all([options.folder, options.mirror].map((path) => syncFolder(join(path, ".."))));
+    await makeFolder(options.folder);
+    await makeFolder(options.mirror);
     // Node has no file locks. LevelDB's dies with the process, which a file with a pid would not.
     const lock = new ClassicLevel(join(options.folder, "lock"));
     await lock.open().catch((error: Error) => {
