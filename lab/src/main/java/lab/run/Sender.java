@@ -113,9 +113,10 @@ final class Sender {
           () -> host.load().send(transaction, sender, stream, nodes, dueMillis + delayMillis));
     } else {
       host.load().send(transaction, sender, stream, nodes, dueMillis);
-    }
-    if (random.nextDouble() < noise.duplicate()) {
-      submit(anyNode(), transaction);
+      // Never of one held back, which could then be finalized before its wallet knew of it.
+      if (random.nextDouble() < noise.duplicate()) {
+        submit(anyNode(), transaction);
+      }
     }
     if (random.nextDouble() < noise.replayed()) {
       LiveNode node = anyNode();
