@@ -8,6 +8,13 @@ const STATE_VERSION = 1;
 /** In key order, with null for a clear, as in spec C2. */
 export type Writes = [Hex, Hex | null][];
 
+export type Call = [entry: string, input: Hex];
+
+export interface Result {
+  output: Hex;
+  writes: Writes;
+}
+
 export function stateRoot(state: State): Promise<Hex> {
   return executor.calculate_state_root([...state], STATE_VERSION);
 }
@@ -18,16 +25,16 @@ export async function readProof(root: Hex, proof: Hex[]): Promise<State> {
 }
 
 /** Runs one entry of a program. smoldot has no fuel, so the call must be one that returns. */
-export async function call(
-  code: Hex,
-  entry: string,
-  input: Hex,
-  state: State,
-): Promise<{ output: Hex; writes: Writes }> {
+export function call(code: Hex, entry: string, input: Hex, state: State): Promise<Result> {
+  return run(code, [[entry, input]], state);
+}
+
+/** Runs calls in turn, each seeing the writes of those before, and gives the last one's output. */
+export async function run(code: Hex, calls: Call[], state: State): Promise<Result> {
   const task = {
     id: 0,
     wasm: code,
-    calls: [[entry, [input]]],
+    calls: calls.map(([entry, input]) => [entry, [input]]),
     mockSignatureHost: 0,
     allowUnresolvedImports: false,
     runtimeLogLevel: 0,
@@ -39,7 +46,8 @@ export async function call(
       [...state.keys()].sort().find((key) => key > after && key.startsWith(prefix)),
   };
   const answer = await executor.run_task(task, storage as executor.JsCallback);
-  if (!answer.Call) throw new Error(`smoldot could not run ${entry}: ${JSON.stringify(answer)}`);
+  if (!answer.Call)
+    throw new Error(`smoldot could not run ${calls[0][0]}: ${JSON.stringify(answer)}`);
   const diff: [Hex, Hex | undefined][] = answer.Call.storageDiff;
   const writes: Writes = diff.map(([key, value]) => [key, value ?? null]);
   return { output: answer.Call.result, writes: writes.sort(([a], [b]) => (a < b ? -1 : 1)) };

@@ -22,6 +22,9 @@ record Scout(
   /** A pooled transaction has paid nothing yet, so it gets only what a few transfers need. */
   private static final long POOLED_DISPATCH_FUEL = 1_000_000;
 
+  /** Many tries run at once, and a small heap has no room for 16 MiB each. */
+  private static final int MAX_PAGES = 16;
+
   private static final int ARRAY_BYTES = 24;
 
   /** For a transaction of a block. Its footprint is worth keeping if that block is yet to come. */
@@ -31,7 +34,7 @@ record Scout(
       footprint.forEach(context.state()::get);
       return;
     }
-    Session session = session();
+    Session session = session(program.withMaxPages(MAX_PAGES));
     byte[] input = context.input(transaction);
     Admission admission =
         Admission.of(session.call(Entry.ADMIT, null, input, context.params().admitFuel()));
@@ -48,7 +51,7 @@ record Scout(
 
   /** X7. A transaction that passes for the first time is then tried. */
   Validity validate(Transaction transaction) {
-    Session session = session();
+    Session session = session(program);
     byte[] input = context.input(transaction);
     CallResult answer = session.call(Entry.VALIDATE, null, input, context.params().admitFuel());
     Validity validity = Validity.of(answer);
@@ -74,7 +77,7 @@ record Scout(
     footprints.put(transaction.hash(), footprint, bytes);
   }
 
-  private Session session() {
-    return new Session(program, signatures, new Overlay(context.state()), Detail.NOTHING);
+  private Session session(Program running) {
+    return new Session(running, signatures, new Overlay(context.state()), Detail.NOTHING);
   }
 }

@@ -19,11 +19,14 @@ public final class Instance {
   int stackLeft = STACK_LIMIT;
 
   private final long fuelLimit;
+  private final int maxPages;
   private long fuelLeft;
   private long top;
 
   /** It has no pages yet. */
-  Instance(Host host, long fuelLimit, long[] globals, long heapBase, byte[] usedMemory) {
+  Instance(
+      Host host, long fuelLimit, int maxPages, long[] globals, long heapBase, byte[] usedMemory) {
+    this.maxPages = maxPages;
     this.host = host;
     this.fuelLimit = fuelLimit;
     this.fuelLeft = fuelLimit;
@@ -82,7 +85,7 @@ public final class Instance {
   }
 
   void grow(long pages) {
-    Abort.unless(memoryBytes / PAGE_BYTES + pages <= MAX_PAGES);
+    Abort.unless(memoryBytes / PAGE_BYTES + pages <= maxPages);
     charge(pages * ADDED_PAGE_FUEL);
     addZeroedPages((int) pages);
   }

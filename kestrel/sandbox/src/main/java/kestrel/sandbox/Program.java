@@ -20,6 +20,7 @@ public final class Program {
   private final WasmModule.Memory memory;
   private final long[] globals;
   private final long dataBytes;
+  private final int maxPages;
 
   private Program(WasmModule module) {
     compiled = new ModuleCompiler(module).load();
@@ -28,6 +29,17 @@ public final class Program {
     memory = module.memory();
     globals = module.globals().stream().mapToLong(WasmModule.Global::initial).toArray();
     dataBytes = memory.data().stream().mapToLong(segment -> segment.bytes().length).sum();
+    maxPages = Instance.MAX_PAGES;
+  }
+
+  private Program(Program same, int maxPages) {
+    compiled = same.compiled;
+    entries = same.entries;
+    customSections = same.customSections;
+    memory = same.memory;
+    globals = same.globals;
+    dataBytes = same.dataBytes;
+    this.maxPages = maxPages;
   }
 
   /**
@@ -35,6 +47,11 @@ public final class Program {
    */
   public static Program compile(byte[] code) {
     return new Program(WasmModule.parse(code));
+  }
+
+  /** The same program, but aborting sooner than P11 says. Its results are not for consensus. */
+  public Program withMaxPages(int pages) {
+    return new Program(this, Math.min(pages, maxPages));
   }
 
   /** Whether this names an exported function of P7's type. */
@@ -58,7 +75,8 @@ public final class Program {
       return SandboxThread.call(() -> call(entry, input, fuelLimit, host));
     }
     Instance instance =
-        new Instance(host, fuelLimit, globals.clone(), memory.heapBase(), thread.usedMemory());
+        new Instance(
+            host, fuelLimit, maxPages, globals.clone(), memory.heapBase(), thread.usedMemory());
     try {
       byte[] output = run(instance, function, input);
       return new CallResult(false, instance.fuelUsed(), output);

@@ -69,6 +69,13 @@ class ProgramTest {
   }
 
   @Test
+  void aLowerCapOnMemoryAffectsOnlyTheCopyThatHasIt() {
+    Program program = compile(code().i32(2).op(Op.MEMORY_GROW, 0).drop().i64(0));
+    assertThat(call(program.withMaxPages(2), PLENTY).aborted()).isTrue();
+    assertThat(call(program, PLENTY).aborted()).isFalse();
+  }
+
+  @Test
   void anAddedPageCostsMoreThanAnInitialOne() {
     Program program = compile(code().i32(2).op(Op.MEMORY_GROW, 0).drop().i64(0));
     assertThat(call(program, PLENTY).fuelUsed()).isEqualTo(CALL_FUEL + 4 + 2 * 32_000);
