@@ -17,6 +17,7 @@ import kestrel.codec.UnsealedHeader;
 import kestrel.codec.ValidatorSet;
 import kestrel.codec.Vote;
 import kestrel.codec.VoteKind;
+import kestrel.consensus.BlockStatus;
 import kestrel.consensus.Checkpoint;
 import kestrel.consensus.Consensus;
 import kestrel.consensus.Effect;
@@ -92,9 +93,10 @@ final class Promises {
 
   void signed(Machine machine, List<Order> orders, Signatures signatures) {
     Record record = recordOf(machine);
+    SavedRounds saved = machine.chain.rounds();
     for (Vote vote : signatures.cast()) {
       Ballot ballot = vote.ballot();
-      SavedRounds saved = machine.chain.rounds();
+
       boolean isSaved = saved != null && !ballot.position().isAfter(saved.position());
       require(
           isSaved && machine.chain.isDurable(ballot.target()),
@@ -108,11 +110,31 @@ final class Promises {
       require(isOnly || excused.contains(vote.voter()), "no double vote", machine, ballot);
     }
     for (Order order : orders) {
+      if (order instanceof Order.Trust(_, Position floor)) {
+        boolean isPast = saved != null && saved.position().isAfter(floor);
+        require(isPast, "a key is barred only from rounds that are over", machine, order);
+      }
       if (order instanceof Order.Seal(Key author, UnsealedHeader header)) {
         record.lastSlots.put(author, header.slot());
         UnsealedHeader earlier = seals.put(new Slot(author, header.slot()), header);
         boolean isOnly = earlier == null || earlier.equals(header);
         require(isOnly || excused.contains(author), "no double block", machine, header);
+      }
+    }
+  }
+
+  /**
+   * S3, step 1: all that the node holds of the saved votes' targets is, or now becomes, durable.
+   */
+  void persisting(Machine machine, Effect.Persist persist, Consensus consensus) {
+    for (Vote vote : persist.rounds().votes()) {
+      BlockId target = vote.ballot().target();
+      Header held = consensus.findHeader(target.hash());
+      if (held != null
+          && held.id().equals(target)
+          && consensus.statusOf(target.hash()) == BlockStatus.VALID) {
+        boolean isKept = machine.chain.isDurable(target) || persist.headers().contains(held);
+        require(isKept, "durable before sent", machine, vote);
       }
     }
   }

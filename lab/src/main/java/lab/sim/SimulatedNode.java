@@ -246,8 +246,10 @@ final class SimulatedNode {
       case Effect.Execute(Header header) -> executor.execute(header);
       case Effect.Build build -> executor.build(build);
       case Effect.Admit(List<Transaction> transactions) -> executor.admit(transactions, false);
-      case Effect.Persist persist ->
-          write(() -> machine.chain.persist(persist), new Event.Persisted());
+      case Effect.Persist persist -> {
+        world.promises.persisting(machine, persist, engine.consensus());
+        write(() -> machine.chain.persist(persist), new Event.Persisted());
+      }
       case Effect.Finalize finalize -> write(() -> finalizeBy(finalize), new Event.Finalized());
       case Effect.Sign(List<Order> orders) -> after(world.workMillis(), () -> sign(orders));
       case Effect.Diverged diverged -> {
