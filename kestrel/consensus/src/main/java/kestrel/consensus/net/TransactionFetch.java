@@ -25,6 +25,12 @@ final class TransactionFetch {
 
   private static final int REFUSAL_BURST = 16_384;
 
+  /**
+   * Every connection starts with a full allowance, so one that is being turned away pays more. It
+   * still gets a little, since such visits are all that a node has when nobody has room for it.
+   */
+  private static final int VISITOR_MARKUP = 64;
+
   private static final class Source {
     final Peer peer;
     final TokenBucket refusals;
@@ -71,16 +77,13 @@ final class TransactionFetch {
   }
 
   void receive(Peer peer, Transactions message) {
-    // Each new connection has a full allowance, so one that is being turned away gets none.
-    if (peer.standing == Peer.Standing.LEAVING) {
-      return;
-    }
+    int markup = peer.standing == Peer.Standing.LEAVING ? VISITOR_MARKUP : 1;
     recent.forgetUnpooledBefore(context.now() - context.slots(2));
     Source source = sourceOf(peer);
     List<Transaction> admitting = new ArrayList<>();
     for (Transaction transaction : message.transactions()) {
       RecentTransactions.Entry entry = recent.find(transaction.shortId());
-      if (entry == null && source.refusals.take(cost(transaction), context.now())) {
+      if (entry == null && source.refusals.take(markup * cost(transaction), context.now())) {
         entry = recent.arrive(transaction, context.now());
         entry.source = peer.id;
         entry.holders.or(unwant(transaction.shortId()));

@@ -165,4 +165,13 @@ class GossipTest {
 
     assertThat(bench.punished()).containsExactly(alice);
   }
+
+@Test
+  void aPeerThatIsBeingTurnedAwayCanStillHandOverATransaction() {
+    PeerId fifth = Stream.generate(bench::greetedPeer).limit(3).toList().getLast();
+    bench.hear(fifth, new Transactions(List.of(FIRST)));
+
+    assertThat(bench.engine.peers()).extracting(PeerSummary::id).doesNotContain(fifth);
+    assertThat(bench.take(Effect.Admit.class)).containsExactly(new Effect.Admit(List.of(FIRST)));
+  }
 }
