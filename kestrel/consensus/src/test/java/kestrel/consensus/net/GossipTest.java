@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.codec.Block;
 import kestrel.codec.Position;
 import kestrel.codec.Transaction;
@@ -166,7 +167,7 @@ class GossipTest {
     assertThat(bench.punished()).containsExactly(alice);
   }
 
-@Test
+  @Test
   void aPeerThatIsBeingTurnedAwayCanStillHandOverATransaction() {
     PeerId fifth = Stream.generate(bench::greetedPeer).limit(3).toList().getLast();
     bench.hear(fifth, new Transactions(List.of(FIRST)));
