@@ -2,6 +2,7 @@
 
 import { parseArgs } from "node:util";
 import { conform } from "./conform/target.js";
+import { DiskFault } from "./disk.js";
 import { init, run, withLogs } from "./node/commands.js";
 import { readConfig } from "./node/config.js";
 import { plant, PLANTS } from "./plants.js";
@@ -37,7 +38,8 @@ async function main(): Promise<void> {
   switch (positionals.join(" ")) {
     case "run":
       const running = config();
-      plant(values.plant || running.plant);
+      running.plant = values.plant || running.plant;
+      plant(running.plant);
       await run(running);
       // Connections that were still being dialled would hold the process for seconds more.
       return process.exit(0);
@@ -59,6 +61,12 @@ async function main(): Promise<void> {
       throw new Error("no such command. See ordo --help.");
   }
 }
+
+// Anything else that gets here is a bug in Ordo, and deserves its trace.
+process.on("uncaughtException", (error) => {
+  console.error(error instanceof DiskFault ? `ordo: stopped: ${error.message}` : error);
+  process.exit(1);
+});
 
 main().catch((error: Error) => {
   console.error(`ordo: ${error.message}`);

@@ -174,6 +174,20 @@ describe("a network of four", { concurrency }, () => {
     await assertAgreement(net.nodes);
   });
 
+  it("ends a stall once the half that ran a bug is patched", async (context) => {
+    const net = new Testnet(4);
+    context.after(() => net.close());
+    const [sound, faulty] = [net.addTrusted([0, 1]), net.addTrusted([2, 3])];
+    for (const node of net.nodes) node.start("--plant", node === faulty ? "wrong-root@1" : "");
+    // With the other gone its fork becomes the longest, which it would never leave.
+    await faulty.reaches("it has a fork of its own", isStalled(3));
+    await sound.stop();
+    await faulty.reaches("its fork is long", isStalled(30));
+    await faulty.stop("SIGTERM");
+    for (const node of net.nodes) node.start();
+    await assertAgreement(net.nodes);
+  });
+
   /** What shows, in an honest node's log, that the misbehaviour took place. */
   const SIGNS = {
     "equivocate-votes": /finalized/,

@@ -63,6 +63,10 @@ export class TestNode {
     return this.child!.pid!;
   }
 
+  get exitCode(): number | null {
+    return this.child!.exitCode;
+  }
+
   start(...options: string[]): this {
     this.child = spawn(process.execPath, [MAIN, "run", "--config", this.config, ...options]);
     for (const stream of [this.child.stdout!, this.child.stderr!]) {

@@ -45,7 +45,7 @@ export class Chain {
 
   /** Of a header that passed B3, on a valid parent. */
   authorOf({ parentHash, slot, rank }: Header): Key {
-    return authors(this.store.genesis, this.store.authorSet(parentHash), slot)[rank];
+    return authors(this.store.genesis, this.store.lastChange(parentHash).announcement!, slot)[rank];
   }
 
   witnessing(block: Block, author: Key): Steps<Witness> {

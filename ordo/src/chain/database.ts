@@ -4,10 +4,18 @@
  */
 
 import { ClassicLevel } from "classic-level";
+import { join } from "node:path";
+import { DiskFault, readIfPresent } from "../disk.js";
 import { fromBinary, HASH_BYTES, type Binary } from "../trie/node.js";
 
 const FLUSH_DELAY_MILLIS = 50;
 const BACKLOG_BYTES = 4_000_000;
+
+/**
+ * LevelDB skips a damaged part of its log, and applies what follows. So each batch replaces the
+ * numbered key of the one before, and a batch lost from the middle leaves two such keys.
+ */
+const LAST_BATCH = "the-last-batch-written/";
 
 const TUNING = {
   keyEncoding: "buffer",
@@ -19,38 +27,68 @@ const TUNING = {
 };
 
 export class Database {
-  private waiting = new Map<Binary, Buffer | null>();
-  private writing = new Map<Binary, Buffer | null>();
+  private waiting = new Map<Binary, Buffer>();
+  private writing = new Map<Binary, Buffer>();
   private waitingBytes = 0;
   private timer: NodeJS.Timeout | undefined;
   /** Once a batch has failed this stays rejected, and nothing later is written. */
   private flushed = Promise.resolve();
   private failure: unknown;
+  private batches = 0;
 
   private constructor(
     private readonly level: ClassicLevel<Buffer, Buffer>,
     private readonly durable: boolean,
   ) {}
 
-  /** Unless `durable`, writes survive the process but perhaps not the machine. */
   static async open(directory: string, durable: boolean): Promise<Database> {
     const level = new ClassicLevel<Buffer, Buffer>(directory, TUNING);
-    await level.open().catch((error: Error) => {
-      throw new Error(`cannot open the database in ${directory}: ${error.cause ?? error}`);
-    });
-    return new Database(level, durable);
+    const database = new Database(level, durable);
+    try {
+      await level.open();
+      await database.checkRecovery();
+      return database;
+    } catch (error) {
+      await level.close();
+      throw database.fault(error);
+    }
+  }
+
+  private async checkRecovery(): Promise<void> {
+    const [gt, lt] = [LAST_BATCH, `${LAST_BATCH}~`].map(fromBinary);
+    const keys = await this.level.keys({ gt, lt }).all();
+    if (keys.length > 1) throw this.damage("a part of its log is lost");
+    this.batches = parseInt(keys.at(0)?.toString("latin1", LAST_BATCH.length) ?? "0");
+    const { location } = this.level;
+    if ((await readIfPresent(join(location, "LOG")))?.includes("Corruption")) {
+      console.error(`${location}: its last writes were damaged or cut short, and are dropped`);
+    }
+  }
+
+  damage(what: string): DiskFault {
+    const advice = "Delete that folder, and no other, and the node will fetch the chain again";
+    return new DiskFault(`the database in ${this.level.location} is corrupt: ${what}. ${advice}`);
+  }
+
+  private fault(error: unknown): DiskFault {
+    if (error instanceof DiskFault) return error;
+    const { message } = ((error as Error).cause ?? error) as Error;
+    if (message.startsWith("Corruption")) return this.damage(message);
+    return new DiskFault(`cannot use the database in ${this.level.location}: ${message}`);
   }
 
   get(key: Binary): Buffer | undefined {
-    let value = this.waiting.get(key);
-    if (value === undefined) value = this.writing.get(key);
-    return value === undefined ? this.level.getSync(fromBinary(key)) : (value ?? undefined);
+    try {
+      return this.waiting.get(key) ?? this.writing.get(key) ?? this.level.getSync(fromBinary(key));
+    } catch (error) {
+      throw this.fault(error);
+    }
   }
 
-  put(key: Binary, value: Buffer | null): void {
+  put(key: Binary, value: Buffer): void {
     if (this.failure) throw this.failure;
     this.waiting.set(key, value);
-    this.waitingBytes += key.length + (value?.length ?? 0);
+    this.waitingBytes += key.length + value.length;
     this.timer ??= setTimeout(() => this.flushInBackground(), FLUSH_DELAY_MILLIS);
   }
 
@@ -89,12 +127,13 @@ export class Database {
     this.waiting = new Map();
     this.waitingBytes = 0;
     const batch = this.level.batch();
-    for (const [key, value] of this.writing) {
-      if (value) batch.put(fromBinary(key), value);
-      else batch.del(fromBinary(key));
-    }
+    for (const [key, value] of this.writing) batch.put(fromBinary(key), value);
+    batch.del(fromBinary(LAST_BATCH + this.batches));
+    batch.put(fromBinary(LAST_BATCH + ++this.batches), Buffer.of(0));
     // Every batch is synced, since LevelDB's sync does not cover a log that it has since replaced.
-    await batch.write({ sync: this.durable });
+    await batch.write({ sync: this.durable }).catch((error) => {
+      throw this.fault(error);
+    });
     this.writing = new Map();
   }
 }

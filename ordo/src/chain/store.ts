@@ -1,16 +1,29 @@
 /**
  * All that a node keeps of the chain. Trie entries are stored under their 32-byte hashes, and
- * everything else under a readable name. Nothing is ever pruned.
+ * everything else under a readable name. Nothing is ever pruned. LevelDB does not check what it
+ * reads, so entries are checked against their hashes, and the rest carries a checksum.
  */
 
-import { Body, Hash, Header, type Block, type Key, type Params } from "../codec/block.js";
-import { decode, encode, type Codec } from "../codec/scale.js";
+import { Body, Hash, Header, type Block, type Params } from "../codec/block.js";
+import { decode, encode, struct, toHex, type Codec } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
+import { DiskFault, ifIntact, withChecksum } from "../disk.js";
 import { Recent } from "../recent.js";
 import type { Update } from "../trie/edit.js";
+import { digest, fromBinary, type Binary } from "../trie/node.js";
 import { Nodes, Trie } from "../trie/trie.js";
 import { Database } from "./database.js";
 import { GenesisFile } from "./genesis.js";
+
+/** Kept for a valid block: the last change block at or below it, and which code executed it. */
+const Validity = struct({ change: Hash, executedBy: Hash });
+
+export interface StoreOptions {
+  /** Without it, writes survive the process but perhaps not the machine. */
+  durable: boolean;
+  /** Names the running code. Its verdicts on blocks above F are the only ones believed (D1). */
+  executedBy: Hash;
+}
 
 export class ChainStore {
   readonly params: Params;
@@ -22,19 +35,21 @@ export class ChainStore {
   private constructor(
     private readonly database: Database,
     readonly genesis: Header,
+    private readonly executedBy: Hash,
   ) {
     this.params = genesis.params!;
-    this.nodes = new Nodes((hash) => database.get(hash));
+    this.nodes = new Nodes((hash) => this.entry(hash));
     this.lastFinalized = this.read(Header, "finalized") ?? genesis;
   }
 
   /** Loads the genesis file, given by its path or its bytes, unless the folder holds that chain. */
-  static async open(directory: string, genesis: string | Buffer, durable = true) {
+  static async open(directory: string, genesis: string | Buffer, options: StoreOptions) {
     const file = new GenesisFile(genesis);
     let database: Database | undefined;
     try {
-      database = await Database.open(directory, durable);
-      return await ChainStore.load(database, file).catch((error: Error) => {
+      database = await Database.open(directory, options.durable);
+      return await ChainStore.load(database, file, options).catch((error: Error) => {
+        if (error instanceof DiskFault) throw error;
         throw new Error(`cannot use the genesis file with ${directory}: ${error.message}`);
       });
     } catch (error) {
@@ -45,10 +60,10 @@ export class ChainStore {
     }
   }
 
-  private static async load(database: Database, file: GenesisFile): Promise<ChainStore> {
+  private static async load(database: Database, file: GenesisFile, options: StoreOptions) {
     const genesis = file.readHeader();
-    const store = new ChainStore(database, genesis);
-    const held = store.finalizedHash(0);
+    const store = new ChainStore(database, genesis, options.executedBy);
+    const held = store.read(Hash, "number/0");
     if (held === genesis.hash) return store;
     if (held) throw new Error(`the folder holds another chain, whose genesis is ${held}`);
     await file.loadState(genesis, database, store.nodes);
@@ -64,11 +79,17 @@ export class ChainStore {
   }
 
   header(hash: Hash): Header | undefined {
-    return this.headers.obtain(hash, () => this.read(Header, `header/${hash}`));
+    return this.headers.obtain(hash, () => this.partOf(hash, Header, "header"));
   }
 
   body(hash: Hash): Body | undefined {
-    return this.read(Body, `body/${hash}`);
+    return this.partOf(hash, Body, "body");
+  }
+
+  /** Damage can also hide a key, and "there is none" would then be a wrong answer. */
+  private partOf<T>(hash: Hash, codec: Codec<T>, part: string): T | undefined {
+    const key = `${part}/${hash}`;
+    return this.database.get(`valid/${hash}`) ? this.require(codec, key) : this.read(codec, key);
   }
 
   justification(hash: Hash): Justification | undefined {
@@ -76,17 +97,19 @@ export class ChainStore {
   }
 
   finalizedHash(number: number): Hash | undefined {
-    return this.read(Hash, `number/${number}`);
+    return number > this.finalized.number ? undefined : this.require(Hash, `number/${number}`);
   }
 
   /** Whether the block was executed and found valid, so that its state is held. */
   isValid(hash: Hash): boolean {
-    return this.database.get(`valid/${hash}`) !== undefined;
+    if (this.read(Validity, `valid/${hash}`)?.executedBy === this.executedBy) return true;
+    const header = this.header(hash);
+    return !!header && this.finalizedHash(header.number) === hash;
   }
 
-  /** The set that authors the children of a valid block (B2). */
-  authorSet(hash: Hash): Key[] {
-    return this.header(this.read(Hash, `valid/${hash}`)!)!.announcement!;
+  /** The last change block at or below a valid block. Its set authors that block's children (B2). */
+  lastChange(hash: Hash): Header {
+    return this.header(this.require(Validity, `valid/${hash}`).change)!;
   }
 
   /** The state of a valid block. */
@@ -103,14 +126,11 @@ export class ChainStore {
   }
 
   putValid({ header, body }: Block, entries: Update["entries"]): void {
-    const change = header.announcement
-      ? header.hash
-      : this.read(Hash, `valid/${header.parentHash}`);
-    if (!change) throw new Error(`the parent of block ${header.hash} is not valid`);
+    const { hash: change } = header.announcement ? header : this.lastChange(header.parentHash);
     entries.forEach((entry, hash) => this.database.put(hash, entry));
     this.putHeader(header);
     this.putBody(header.hash, body);
-    this.write(Hash, `valid/${header.hash}`, change);
+    this.write(Validity, `valid/${header.hash}`, { change, executedBy: this.executedBy });
   }
 
   /** Makes F a valid block that is F or descends from it. */
@@ -130,15 +150,6 @@ export class ChainStore {
     this.write(Header, "finalized", this.lastFinalized);
   }
 
-  /** A record whose meaning is the caller's, such as a snapshot of consensus. */
-  get(name: string): Buffer | undefined {
-    return this.database.get(`record/${name}`);
-  }
-
-  put(name: string, value: Buffer | null): void {
-    this.database.put(`record/${name}`, value);
-  }
-
   /** Resolves once every earlier write is durable. */
   sync(): Promise<void> {
     return this.database.flush();
@@ -153,12 +164,31 @@ export class ChainStore {
     return this.database.close();
   }
 
-  private read<T>(codec: Codec<T>, key: string): T | undefined {
-    const value = this.database.get(key);
+  /** Callers keep records of their own, such as a snapshot of consensus, under `record/`. */
+  read<T>(codec: Codec<T>, key: string): T | undefined {
+    const stored = this.database.get(key);
+    const value = stored && ifIntact(key, stored);
+    if (stored && !value) throw this.damage(`${key} fails its checksum`);
     return value && decode(codec, value);
   }
 
-  private write<T>(codec: Codec<T>, key: string, value: T): void {
-    this.database.put(key, encode(codec, value));
+  write<T>(codec: Codec<T>, key: string, value: T): void {
+    this.database.put(key, withChecksum(key, encode(codec, value)));
+  }
+
+  damage(what: string): DiskFault {
+    return this.database.damage(what);
+  }
+
+  private require<T>(codec: Codec<T>, key: string): T {
+    const value = this.read(codec, key);
+    if (value === undefined) throw this.damage(`${key} is missing`);
+    return value;
+  }
+
+  private entry(hash: Binary): Buffer {
+    const entry = this.database.get(hash);
+    if (entry && digest(entry) === hash) return entry;
+    throw this.damage(`the trie entry ${toHex(fromBinary(hash))} is missing or altered`);
   }
 }

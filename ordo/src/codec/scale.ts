@@ -207,6 +207,8 @@ export function bytes(most = Infinity): Codec<Buffer> {
   };
 }
 
+export const text = mapped(bytes(), String, (value) => Buffer.from(value));
+
 /** `Bytes(T)` */
 export function wrapped<T>(codec: Codec<T>): Codec<T> {
   return mapped(

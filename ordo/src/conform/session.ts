@@ -7,13 +7,15 @@ import { Chain } from "../chain/chain.js";
 import type { TracedCall } from "../chain/execution.js";
 import { authorIfPasses, authors } from "../chain/schedule.js";
 import { ChainStore } from "../chain/store.js";
-import { Block, bodyRoot, sealHeader, Transaction, Witness } from "../codec/block.js";
+import { Block, bodyRoot, sealHeader, Transaction, Witness, ZERO_HASH } from "../codec/block.js";
 import type { Hash, Header, Key } from "../codec/block.js";
 import { decode, EMPTY, encode, fromHex, toHex, tryDecode } from "../codec/scale.js";
 import { KeyPair } from "../crypto.js";
 import { finish } from "../steps.js";
 import { prove } from "../trie/proof.js";
 import { hashIn, listOf, natural, result, text, traceFor, type Request } from "./request.js";
+
+const STORE_OPTIONS = { durable: false, executedBy: ZERO_HASH };
 
 interface Origin {
   genesis: string | Buffer;
@@ -88,7 +90,7 @@ export class Session {
     if (!block) return rejected("decode");
     const parent = this.extensible(block.header.parentHash);
     if (!parent) return rejected("parent");
-    const set = this.store.authorSet(parent.hash);
+    const set = this.store.lastChange(parent.hash).announcement!;
     const author = authorIfPasses(this.store.genesis, set, parent, block.header);
     if (!author) return rejected("header");
     if (bodyRoot(block.body) !== block.header.bodyRoot) return rejected("body");
@@ -132,7 +134,8 @@ export class Session {
   }
 
   private author(parent: Header, slot: number, rank: number): Key {
-    const author = authors(this.store.genesis, this.store.authorSet(parent.hash), slot).at(rank);
+    const set = this.store.lastChange(parent.hash).announcement!;
+    const author = authors(this.store.genesis, set, slot).at(rank);
     if (!author) throw new Error("there is no such rank");
     return author;
   }
@@ -161,7 +164,7 @@ export class Session {
 
   private async openStore(): Promise<void> {
     const { directory, genesis } = this.origin;
-    this.chain = new Chain(await ChainStore.open(directory, genesis, false));
+    this.chain = new Chain(await ChainStore.open(directory, genesis, STORE_OPTIONS));
   }
 
   private removeTemporary(): void {

@@ -6,7 +6,7 @@ import { join } from "node:path";
 import type { TLSSocket } from "node:tls";
 import type { Key } from "../codec/block.js";
 import { toHex } from "../codec/scale.js";
-import { readIfPresent, replaceFile } from "../node/files.js";
+import { readIfPresent, replaceFile } from "../disk.js";
 
 export type Identity = ReturnType<typeof identityOf>;
 

@@ -1,22 +1,36 @@
 /** The commands `run`, `init` and `history`. */
 
 import { once } from "node:events";
+import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
+import { fileURLToPath } from "node:url";
 import { GenesisFile } from "../chain/genesis.js";
 import { ChainStore } from "../chain/store.js";
-import type { Header } from "../codec/block.js";
+import type { Hash, Header } from "../codec/block.js";
+import { hashOf } from "../crypto.js";
+import { makeFolder } from "../disk.js";
 import { loadIdentity } from "../network/identity.js";
 import { Network } from "../network/network.js";
 import { RpcServer } from "../rpc/server.js";
 import { SigningFolder } from "../signing/folder.js";
 import type { Config } from "./config.js";
-import { makeFolder } from "./files.js";
 import { Node } from "./node.js";
 import { describe, report } from "./report.js";
 
-async function openStore({ data, genesis }: Config): Promise<ChainStore> {
-  await makeFolder(join(data, "chain"));
-  return ChainStore.open(join(data, "chain"), genesis);
+/** Changes with any patch to Ordo, its plant or Node, since any of them might change a verdict. */
+function runningCode(plant: string): Hash {
+  const folder = fileURLToPath(new URL("..", import.meta.url));
+  const names = readdirSync(folder, { recursive: true, encoding: "utf8" }).sort();
+  const files = names.filter((name) => name.endsWith(".js")).map((name) => join(folder, name));
+  return hashOf(
+    Buffer.from([plant, process.version, ...files.map((file) => readFileSync(file))].join()),
+  );
+}
+
+async function openStore({ data, genesis, plant }: Config): Promise<ChainStore> {
+  const folder = join(data, "chain");
+  await makeFolder(folder);
+  return ChainStore.open(folder, genesis, { durable: true, executedBy: runningCode(plant) });
 }
 
 function openSigning({ data, mirror, pairs, autoResume }: Config, genesis: Header) {

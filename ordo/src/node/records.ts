@@ -2,7 +2,7 @@
 
 import type { ChainStore } from "../chain/store.js";
 import { Hash, Header } from "../codec/block.js";
-import { decode, encode, struct, u64, vec, type Codec } from "../codec/scale.js";
+import { option, struct, text, u32, u64, vec, type Decoded } from "../codec/scale.js";
 import { Justification, Vote } from "../codec/votes.js";
 import type { Consensus, Saved } from "../consensus/consensus.js";
 import { ValidatorSet } from "../consensus/set.js";
@@ -17,32 +17,29 @@ const Progress = struct({
   unplaced: vec(Header),
 });
 
-export interface Divergence {
-  hash: Hash;
-  number: number;
-  rule: string;
-  headerRoot: Hash;
-  computedRoot: Hash | null;
-}
+export type Divergence = Decoded<typeof Divergence>;
+const Divergence = struct({
+  hash: Hash,
+  number: u32,
+  rule: text,
+  headerRoot: Hash,
+  computedRoot: option(Hash),
+});
+const SavedDivergence = option(Divergence);
 
 export class Records {
   constructor(private readonly store: ChainStore) {}
 
-  private read<T>(name: string, codec: Codec<T>): T | undefined {
-    const bytes = this.store.get(name);
-    return bytes ? decode(codec, bytes) : undefined;
-  }
-
   /** The finalized change block that ended a set. */
   endOf(setId: number): Header | undefined {
-    const hash = this.read(`end/${setId}`, Hash);
+    const hash = this.store.read(Hash, `record/end/${setId}`);
     const header = hash ? this.store.header(hash) : undefined;
     // The record is written first, so a crash can leave one for a block that is not yet final.
     return header && this.store.finalizedHash(header.number) === hash ? header : undefined;
   }
 
   async saveFinalized(header: Header, justification: Justification, setId: number) {
-    if (header.announcement) this.store.put(`end/${setId}`, encode(Hash, header.hash));
+    if (header.announcement) this.store.write(Hash, `record/end/${setId}`, header.hash);
     this.store.finalize(header.hash, justification);
     await this.store.sync();
   }
@@ -59,19 +56,15 @@ export class Records {
       }
     }
     const blocks = { tips: tips.map(({ header }) => header.hash), unplaced: [...unplaced] };
-    this.store.put("progress", encode(Progress, { ...position, votes, ...blocks }));
+    this.store.write(Progress, "record/progress", { ...position, votes, ...blocks });
     await this.store.sync();
   }
 
   load(): Saved {
     const { store } = this;
     const { finalized } = store;
-    let set = ValidatorSet.first(store.genesis);
-    for (let end; (end = this.endOf(set.id));) {
-      set = new ValidatorSet(set.id + 1, end.announcement!);
-    }
-
-    const progress = this.read("progress", Progress);
+    const set = this.currentSet();
+    const progress = store.read(Progress, "record/progress");
     const headers = new Map(progress?.unplaced.map((header) => [header.hash, header]));
     for (let hash of progress?.tips ?? []) {
       for (let header; !headers.has(hash) && (header = store.header(hash));) {
@@ -85,24 +78,34 @@ export class Records {
     return { finalized, set, round, votes, blocks };
   }
 
+  private currentSet(): ValidatorSet {
+    const { store } = this;
+    const last = store.lastChange(store.finalized.hash);
+    let { id } = ValidatorSet.first(store.genesis);
+    for (let change: Header | undefined = store.genesis; change.hash !== last.hash; id++) {
+      change = this.endOf(id);
+      if (!change) throw store.damage(`the end of set ${id} is missing`);
+    }
+    return new ValidatorSet(id, last.announcement!);
+  }
+
   /** Rejections are not stored (D1). */
   status({ hash }: Header): Status {
     return this.store.isValid(hash) ? "valid" : this.store.body(hash) ? "whole" : "header";
   }
 
   get divergence(): Divergence | undefined {
-    const bytes = this.store.get("divergence");
-    return bytes ? JSON.parse(bytes.toString()) : undefined;
+    return this.store.read(SavedDivergence, "record/divergence") ?? undefined;
   }
 
   /** The rejected block itself is already stored, as every whole block is. */
   async saveDivergence(divergence: Divergence, justification: Justification): Promise<void> {
-    this.store.put("divergence/justification", encode(Justification, justification));
-    this.store.put("divergence", Buffer.from(JSON.stringify(divergence)));
+    this.store.write(Justification, "record/divergence/justification", justification);
+    this.store.write(SavedDivergence, "record/divergence", divergence);
     await this.store.sync();
   }
 
   clearDivergence(): void {
-    this.store.put("divergence", null);
+    this.store.write(SavedDivergence, "record/divergence", null);
   }
 }

@@ -1,8 +1,7 @@
 /** The methods of R1. */
 
 import { digestItems, type Hash, type Header } from "../codec/block.js";
-import { bytes, encode, fixedHex, mapped, struct, toHex, tryDecode } from "../codec/scale.js";
-import { u32, u8, vec } from "../codec/scale.js";
+import { encode, fixedHex, struct, text, toHex, tryDecode, u32, u8, vec } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import { hashOf } from "../crypto.js";
 import { CLIENT, type Node } from "../node/node.js";
@@ -11,7 +10,6 @@ import { prove } from "../trie/proof.js";
 import { asAccount, asBytes, asHash, asKeys, asNumber, asTransaction, RpcError } from "./params.js";
 
 /** P12 */
-const text = mapped(bytes(), String, (value) => Buffer.from(value));
 const RuntimeVersion = struct({
   specName: text,
   implName: text,
@@ -108,7 +106,7 @@ export function methods(node: Node): Methods {
     chain_getBlock(at) {
       const header = find(at);
       if (!header) return null;
-      const extrinsics = (store.body(header.hash) ?? []).map(toHex);
+      const extrinsics = store.body(header.hash)!.map(toHex);
       return { block: { header: headerJson(header), extrinsics }, justifications: null };
     },
     state_getStorage: (key, at) => hexOrNull(store.state(withState(at)).get(asBytes(key))),

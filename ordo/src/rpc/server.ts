@@ -3,6 +3,7 @@
 import { once } from "node:events";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import { WebSocketServer, type WebSocket } from "ws";
+import { DiskFault } from "../disk.js";
 import type { Node } from "../node/node.js";
 import { report } from "../node/report.js";
 import { methods, type Methods } from "./methods.js";
@@ -146,6 +147,7 @@ export class RpcServer {
       const given = ((params ?? []) as unknown[]).map((param) => param ?? undefined);
       answer = JSON.stringify({ jsonrpc: "2.0", id, result: handler(given, session) ?? null });
     } catch (error) {
+      if (error instanceof DiskFault) throw error;
       const known = error instanceof RpcError ? error : new RpcError("internal", `${error}`);
       answer = failure(id, known);
     }

@@ -1,17 +1,16 @@
 /** The logs on disk: their lock (S1), their mirror (S10), and moving them (S11). */
 
 import { ClassicLevel } from "classic-level";
-import { constants } from "node:fs";
-import { open, readFile } from "node:fs/promises";
+import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { Hash, type Key } from "../codec/block.js";
 import { encode, struct, tryDecode, u64, u8 } from "../codec/scale.js";
-import { blake2b } from "../crypto.js";
-import { makeFolder, readIfPresent, replaceFile, syncFolder } from "../node/files.js";
+import { ifIntact, makeFolder, overwriteFile, readIfPresent } from "../disk.js";
+import { replaceFile, withChecksum } from "../disk.js";
+import { report } from "../node/report.js";
 import { compareProgress, SigningLog, type LogJson, type Progress } from "./log.js";
 
 const FORMAT = "tessera-history-1";
-const CHECKSUM_BYTES = 8;
 const MirrorRecord = struct({ genesis: Hash, setId: u64, round: u64, stage: u8 });
 
 export interface History {
@@ -53,7 +52,7 @@ export class SigningFolder {
     private readonly options: FolderOptions,
     private readonly lock: ClassicLevel,
   ) {
-    this.file = join(options.folder, "logs.json");
+    this.file = join(options.folder, "logs");
   }
 
   /** Locks the folder, loads or creates each key's log, and applies S10. */
@@ -74,17 +73,27 @@ export class SigningFolder {
   }
 
   private async load(): Promise<void> {
-    const { genesis, keys, autoResume } = this.options;
-    const text = (await readIfPresent(this.file))?.toString();
-    for (const log of text === undefined ? [] : parseHistory(text, genesis, this.file)) {
-      this.logs.set(log.key, log);
-    }
+    const { keys, autoResume } = this.options;
+    for (const log of await this.readLogs()) this.logs.set(log.key, log);
     for (const key of keys) {
       const log = this.log(key);
       const mirror = await this.readMirror(key);
-      if (!mirror || compareProgress(mirror, log.progress) > 0 || !autoResume) log.trusted = false;
+      const isBehind = !mirror || compareProgress(mirror, log.progress) > 0;
+      if (isBehind && log.trusted) {
+        const why = mirror ? "ahead of it" : "missing or unreadable";
+        report(`the log of ${key} is now untrusted: ${this.mirrorFile(key)} is ${why}`);
+      }
+      if (isBehind || !autoResume) log.trusted = false;
     }
     await this.save();
+  }
+
+  private async readLogs(): Promise<SigningLog[]> {
+    const stored = await readIfPresent(this.file);
+    if (!stored) return [];
+    const text = ifIntact(FORMAT, stored)?.toString();
+    if (text) return parseHistory(text, this.options.genesis, this.file);
+    throw new Error(`${this.file} is corrupt. Delete it, and the keys will rejoin as untrusted`);
   }
 
   log(key: Key): SigningLog {
@@ -100,7 +109,7 @@ export class SigningFolder {
   async save(): Promise<void> {
     const text = JSON.stringify(history(this.options.genesis, this.logs.values()));
     const reached = this.own.map(({ key, progress }) => ({ key, progress }));
-    await replaceFile(this.file, text);
+    await replaceFile(this.file, withChecksum(FORMAT, Buffer.from(text)));
     await Promise.all(reached.map(({ key, progress }) => this.raiseMirror(key, progress)));
   }
 
@@ -110,9 +119,8 @@ export class SigningFolder {
 
   private async readMirror(key: Key): Promise<Progress | undefined> {
     const file = await readFile(this.mirrorFile(key)).catch(() => Buffer.alloc(0));
-    const record = file.subarray(CHECKSUM_BYTES);
-    if (!checksum(record).equals(file.subarray(0, CHECKSUM_BYTES))) return undefined;
-    const progress = tryDecode(MirrorRecord, record);
+    const record = ifIntact("", file);
+    const progress = record && tryDecode(MirrorRecord, record);
     if (progress) this.mirrored.set(key, progress);
     return progress;
   }
@@ -122,15 +130,7 @@ export class SigningFolder {
     const earlier = this.mirrored.get(key);
     if (earlier && compareProgress(earlier, progress) >= 0) return;
     const record = encode(MirrorRecord, { genesis: this.options.genesis, ...progress });
-    const flags = constants.O_WRONLY | constants.O_CREAT | (earlier ? 0 : constants.O_TRUNC);
-    const file = await open(this.mirrorFile(key), flags);
-    try {
-      await file.writeFile(Buffer.concat([checksum(record), record]));
-      await file.datasync();
-    } finally {
-      await file.close();
-    }
-    if (!earlier) await syncFolder(this.options.mirror);
+    await (earlier ? overwriteFile : replaceFile)(this.mirrorFile(key), withChecksum("", record));
     this.mirrored.set(key, progress);
   }
 
@@ -169,8 +169,4 @@ export class SigningFolder {
   close(): Promise<void> {
     return this.lock.close();
   }
-}
-
-function checksum(record: Buffer): Buffer {
-  return blake2b(record).subarray(0, CHECKSUM_BYTES);
 }

@@ -1,0 +1,68 @@
+/** Small files that must survive a power cut, and noticing when a disk fails or lies. */
+
+import { mkdir, open, readFile, rename } from "node:fs/promises";
+import { dirname } from "node:path";
+import { blake2b } from "./crypto.js";
+
+const CHECKSUM_BYTES = 8;
+
+/** A local fault (X6) that ends a running node. Its message is for the operator. */
+export class DiskFault extends Error {}
+
+function checksum(name: string, contents: Buffer): Buffer {
+  return blake2b(Buffer.concat([Buffer.from(name), contents])).subarray(0, CHECKSUM_BYTES);
+}
+
+/** The name counts too, so that one record cannot pass for another. */
+export function withChecksum(name: string, contents: Buffer): Buffer {
+  return Buffer.concat([checksum(name, contents), contents]);
+}
+
+export function ifIntact(name: string, stored: Buffer): Buffer | undefined {
+  const contents = stored.subarray(CHECKSUM_BYTES);
+  return checksum(name, contents).equals(stored.subarray(0, CHECKSUM_BYTES)) ? contents : undefined;
+}
+
+export function readIfPresent(path: string): Promise<Buffer | undefined> {
+  return readFile(path).catch((error: NodeJS.ErrnoException) => {
+    if (error.code !== "ENOENT") throw new DiskFault(`cannot read ${path}: ${error.message}`);
+    return undefined;
+  });
+}
+
+/** Opens a file or a folder, writes the contents if there are any, and syncs it. */
+async function sync(path: string, flags: string, contents?: string | Buffer) {
+  try {
+    const file = await open(path, flags, 0o600);
+    try {
+      if (contents) await file.writeFile(contents);
+      await file.sync();
+    } finally {
+      await file.close();
+    }
+  } catch (error) {
+    throw new DiskFault(`cannot write ${path}: ${(error as Error).message}`);
+  }
+}
+
+/** Its entry is durable, and so are those of any new folders above it. The path is absolute. */
+export async function makeFolder(path: string): Promise<void> {
+  const first = (await mkdir(path, { recursive: true })) ?? path;
+  for (let made = path; made.length >= first.length; made = dirname(made)) {
+    await sync(dirname(made), "r");
+  }
+}
+
+/** A crash leaves either the old contents or the new. */
+export async function replaceFile(path: string, contents: string | Buffer): Promise<void> {
+  await sync(`${path}.new`, "w", contents);
+  await rename(`${path}.new`, path).catch((error: Error) => {
+    throw new DiskFault(`cannot write ${path}: ${error.message}`);
+  });
+  await sync(dirname(path), "r");
+}
+
+/** One sync instead of two, for a file that exists and keeps its length. A crash may tear it. */
+export function overwriteFile(path: string, contents: Buffer): Promise<void> {
+  return sync(path, "r+", contents);
+}

@@ -1,0 +1,93 @@
+/** A node on a disk that lies or fails stops with one line, which names what is wrong. */
+
+import { ClassicLevel } from "classic-level";
+import assert from "node:assert/strict";
+import { readdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { fromHex } from "../src/codec/scale.js";
+import { blake2b } from "../src/crypto.js";
+import { accountKey, Testnet, until, type TestNode } from "./testnet.js";
+
+/** A lone validator, killed after it has finalized a few blocks. */
+async function killedNode(context: TestContext, blocks = 3) {
+  const net = new Testnet(1, { slotMillis: 60 });
+  context.after(() => net.close());
+  const node = net.addTrusted([0]).start();
+  await node.finalizesMore(blocks);
+  const [key, first] = ["0x" + accountKey(net.users[0]), await node.call("chain_getBlockHash", 1)];
+  const balance = fromHex(await node.call("state_getStorage", key, first));
+  await node.stop();
+  return { node, key, first, balance, chain: join(node.folder, "data/chain") };
+}
+
+async function assertStops(node: TestNode, line: RegExp): Promise<void> {
+  await until(`it says ${line}`, () => line.test(node.output) && node.exitCode === 1);
+  assert.doesNotMatch(node.output, /\n\s+at |rejected/);
+}
+
+function flipped(bytes: Buffer, at: number): Buffer {
+  return Buffer.from(bytes.map((byte, index) => (index === at ? byte ^ 1 : byte)));
+}
+
+/** Replaces one value behind the node's back, or removes it. */
+async function tamper(chain: string, key: Buffer, change?: (value: Buffer) => Buffer) {
+  const encodings = { keyEncoding: "buffer", valueEncoding: "buffer" };
+  const level = new ClassicLevel<Buffer, Buffer>(chain, encodings);
+  await (change ? level.put(key, change((await level.get(key))!)) : level.del(key));
+  await level.close();
+}
+
+async function assertNoAnswer(node: TestNode, ...call: [string, ...unknown[]]): Promise<void> {
+  await node.start().reaches("it answers", () => true);
+  await assert.rejects(node.answer(...call));
+  await assertStops(node, /chain is corrupt.*Delete/);
+}
+
+test("a flipped balance is not served", async (context) => {
+  const { node, key, first, balance, chain } = await killedNode(context);
+  await tamper(chain, blake2b(balance), (value) => flipped(value, 20));
+  await assertNoAnswer(node, "state_getStorage", key, first);
+});
+
+test("a flipped block hash is not served", async (context) => {
+  const { node, chain } = await killedNode(context);
+  await tamper(chain, Buffer.from("number/1"), (value) => flipped(value, 20));
+  await assertNoAnswer(node, "chain_getBlockHash", 1);
+});
+
+test("a lost block is not denied", async (context) => {
+  const { node, first, chain } = await killedNode(context);
+  await tamper(chain, Buffer.from(`header/${first}`));
+  await assertNoAnswer(node, "chain_getHeader", first);
+});
+
+test("a hole in the database's log is noticed at every start", async (context) => {
+  const { node, chain } = await killedNode(context, 40);
+  const log = join(
+    chain,
+    readdirSync(chain).find((name) => name.endsWith(".log"))!,
+  );
+  assert.ok(readFileSync(log).length > 2 ** 16, "the log goes on past the damaged block");
+  writeFileSync(log, flipped(readFileSync(log), 5000));
+  for (const _ of [1, 2]) assert.match(node.command("init").stderr, /part of its log is lost/);
+});
+
+test("a changed digit in the signing log is not believed", async (context) => {
+  const { node } = await killedNode(context);
+  const file = join(node.folder, "data/signing/logs");
+  const stored = readFileSync(file);
+  writeFileSync(file, flipped(stored, stored.indexOf(',"floor"') - 1));
+  await assertStops(node.start(), /signing\/logs is corrupt/);
+});
+
+test("a full disk stops the signing", { skip: process.platform !== "linux" }, async (context) => {
+  const { node } = await killedNode(context);
+  await node.start().votes();
+  const file = join(node.folder, "data/signing/logs.new");
+  await until("the next write goes to a full disk", () => {
+    symlinkSync("/dev/full", file);
+    return true;
+  });
+  await assertStops(node, /cannot write .*logs.new.*no space left/);
+});
