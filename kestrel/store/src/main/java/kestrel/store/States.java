@@ -1,6 +1,7 @@
 package kestrel.store;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class States implements AutoCloseable {
   /** How many blocks' rows may wait in memory for the disk. */
   private static final int MAX_UNWRITTEN = 4;
+
+  private static final char MADE_BY = 'M';
 
   private record Layer(Header header, long topRow, CompletableFuture<Void> written) {
     static Layer stored(Header header, long topRow) {
@@ -65,6 +68,17 @@ final class States implements AutoCloseable {
       }
     }
     history.advanceTo(finalized.number());
+  }
+
+  /** Drops every state above F, unless this same program made them. */
+  synchronized void keepOnlyIfMadeBy(byte[] program) {
+    if (Arrays.equals(program, database.get(Database.Table.RECORDS, Keys.of(MADE_BY)))) {
+      return;
+    }
+    awaitIdle();
+    live.keySet().retainAll(Set.of(blocks.finalized().hash()));
+    records.unsettled().forEach(records::discard);
+    database.writeDurably(batch -> batch.put(Database.Table.RECORDS, Keys.of(MADE_BY), program));
   }
 
   boolean has(Hash hash) {

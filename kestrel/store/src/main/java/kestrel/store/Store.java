@@ -148,6 +148,14 @@ public final class Store implements AutoCloseable {
         .toList();
   }
 
+  /**
+   * D1: if another program ran here last, forgets which blocks above F it found valid. Call it
+   * before importing anything.
+   */
+  public void forgetVerdictsUnlessBy(byte[] program) {
+    states.keepOnlyIfMadeBy(program);
+  }
+
   /** C4's "known": finalized and not pruned, or valid and descended from F. */
   public boolean hasState(Hash block) {
     return states.has(block);

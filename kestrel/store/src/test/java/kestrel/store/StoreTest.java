@@ -67,6 +67,23 @@ class StoreTest {
   }
 
   @Test
+  void aPatchedProgramMustExecuteTheBlocksAboveFAgain() {
+    chain.store.forgetVerdictsUnlessBy(new byte[] {1});
+    Header finalized = chain.grow(chain.genesis);
+    chain.finalize(finalized);
+    Header above = chain.grow(finalized);
+    chain.reopen();
+    chain.store.forgetVerdictsUnlessBy(new byte[] {1});
+    assertThat(chain.store.hasState(above.hash())).isTrue();
+
+    chain.store.forgetVerdictsUnlessBy(new byte[] {2});
+    assertThat(chain.store.hasState(above.hash())).isFalse();
+    chain.reopen();
+    assertThat(chain.store.unfinalized()).containsExactly(new StoredBlock(above, true, false));
+    chain.finalize(chain.grow(finalized));
+  }
+
+  @Test
   void writesThatALogHasLostAreReported() throws IOException {
     chain.store.saveConsensus(new byte[] {7});
     chain.reopen();

@@ -79,6 +79,7 @@ public final class Node {
     Chain chain = Chain.open(config);
     files.push(chain);
     chain.store().warnings().forEach(log::warn);
+    chain.store().forgetVerdictsUnlessBy(Installation.fingerprint());
     Disagreements disagreements = new Disagreements(chain, config.data());
     boolean diverged = disagreements.stillDiverged();
 
