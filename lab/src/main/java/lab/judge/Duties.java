@@ -93,7 +93,7 @@ final class Duties {
             .toList();
     long firstSet = Position.first(history.genesis().hash()).setId();
     Map<Position, List<History.Heard>> rounds =
-        history.votes().stream().collect(groupingBy(vote -> vote.ballot().position()));
+        history.votes().stream().filter(vote -> !isByzantine(vote.voter())).collect(groupingBy(vote -> vote.ballot().position()));
     rounds.forEach((position, votes) -> {
       // A round that nobody left, such as the last of a set, asked for no more votes than it got.
       if (rounds.containsKey(new Position(position.setId(), position.round() + 1))
@@ -101,6 +101,11 @@ final class Duties {
         countRound(sets.get((int) (position.setId() - firstSet)), votes);
       }
     });
+  }
+
+  /** A traitor can vote in a round long before it begins, which sets nobody's timer going. */
+  private boolean isByzantine(Key key) {
+    return availability.owner(key) instanceof Member node && node.group().byzantine();
   }
 
   private void countRound(ValidatorSet set, List<History.Heard> votes) {

@@ -155,7 +155,10 @@ final class Sender {
   }
 
   private LiveNode anyNode() {
-    return host.nodes().get(random.nextInt(host.nodes().size()));
+    List<LiveNode> started =
+        host.nodes().stream().filter(node -> node.member().group().starts()).toList();
+    List<LiveNode> among = started.isEmpty() ? nodes : started;
+    return among.get(random.nextInt(among.size()));
   }
 
   private static CompletableFuture<JsonNode> submit(LiveNode node, Transaction transaction) {

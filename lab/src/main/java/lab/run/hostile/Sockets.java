@@ -24,7 +24,9 @@ record Sockets(Venue venue, Member victim, Random random, LongAdder blows) {
   private static final int CONNECT_MILLIS = 1_000;
   private static final int SMALL_BUFFER_BYTES = 4_096;
   private static final int SUBSCRIPTIONS_EACH = 50;
-  private static final int READS_EACH = 50;
+
+  /** About 12 MB of answers: more than the kernel holds, and less than gets one client dropped. */
+  private static final int READS_EACH = 370;
 
   private static final String UPGRADE =
       """
