@@ -7,6 +7,8 @@
     </encoder>
   </appender>
   <logger name="io.netty" level="WARN"/>
+  <!-- It warns of every peer that is dropped for not reading. -->
+  <logger name="io.netty.handler.ssl.SslHandler" level="ERROR"/>
   <root level="${KESTREL_LOG:-INFO}">
     <appender-ref ref="console"/>
   </root>

@@ -93,7 +93,9 @@ final class Duties {
             .toList();
     long firstSet = Position.first(history.genesis().hash()).setId();
     Map<Position, List<History.Heard>> rounds =
-        history.votes().stream().filter(vote -> !isByzantine(vote.voter())).collect(groupingBy(vote -> vote.ballot().position()));
+        history.votes().stream()
+            .filter(vote -> !isByzantine(vote.voter()))
+            .collect(groupingBy(vote -> vote.ballot().position()));
     rounds.forEach((position, votes) -> {
       // A round that nobody left, such as the last of a set, asked for no more votes than it got.
       if (rounds.containsKey(new Position(position.setId(), position.round() + 1))

@@ -38,7 +38,10 @@ public final class Assault {
         activities.start(toString(), sockets::sendGarbage);
         setRogues(ROGUES, Tactics::garbage);
       }
-      case OVERSIZED -> setRogues(ROGUES, Tactics::oversized);
+      case OVERSIZED -> {
+        activities.start(toString(), sockets::leaveRequestsUnfinished);
+        setRogues(ROGUES, Tactics::oversized);
+      }
       case VOTES -> setRogues(ROGUES, Tactics::votes);
       case BLOCKS -> setRogues(ROGUES, Tactics::blocks);
       case TRANSACTIONS -> setRogues(ROGUES, Tactics::transactions);

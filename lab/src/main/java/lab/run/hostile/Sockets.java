@@ -23,6 +23,7 @@ import lab.scenario.Member;
 record Sockets(Venue venue, Member victim, Random random, LongAdder blows) {
   private static final int CONNECT_MILLIS = 1_000;
   private static final int SMALL_BUFFER_BYTES = 4_096;
+  private static final int UNFINISHED_BYTES = 2_000_000;
   private static final int SUBSCRIPTIONS_EACH = 50;
 
   /** About 12 MB of answers: more than the kernel holds, and less than gets one client dropped. */
@@ -53,6 +54,20 @@ record Sockets(Venue venue, Member victim, Random random, LongAdder blows) {
           byte[] noise = new byte[1 + random.nextInt(SMALL_BUFFER_BYTES)];
           random.nextBytes(noise);
           socket.getOutputStream().write(noise);
+        });
+  }
+
+  /** Each sends most of a large request for RPC, and then waits. */
+  void leaveRequestsUnfinished() throws InterruptedException, IOException {
+    byte[] body = new byte[UNFINISHED_BYTES];
+    String head = "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n";
+    keepOpening(
+        40,
+        400,
+        () -> venue.rpc(victim),
+        socket -> {
+          socket.getOutputStream().write(head.formatted(body.length + 1).getBytes(US_ASCII));
+          socket.getOutputStream().write(body);
         });
   }
 

@@ -1,10 +1,14 @@
 package kestrel.rpc.json;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -32,17 +36,37 @@ final class Connection extends SimpleChannelInboundHandler<Object> {
   private final Executor workers;
   private final Session overHttp;
   private final Session overWebSocket;
+  private final Backlog backlog;
   private int waitingRequests;
 
-  Connection(Channel channel, Methods methods, Executor workers) {
+  /** What has come in since the last whole request. */
+  private long arrivingBytes;
+
+  Connection(Channel channel, Methods methods, Executor workers, Backlog backlog) {
+    this.backlog = backlog;
     this.channel = channel;
     this.workers = workers;
     this.overHttp = new Session(methods, null, channel::close);
     this.overWebSocket = new Session(methods, this::sendFrame, channel::close);
   }
 
+  /** Goes first in the pipeline, since a request takes memory long before it is whole. */
+  ChannelHandler meter() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object message) {
+        int bytes = ((ByteBuf) message).readableBytes();
+        arrivingBytes += bytes;
+        backlog.add(channel, bytes);
+        context.fireChannelRead(message);
+      }
+    };
+  }
+
   @Override
   protected void channelRead0(ChannelHandlerContext context, Object message) {
+    backlog.remove(channel, arrivingBytes);
+    arrivingBytes = 0;
     if (message instanceof WebSocketFrame frame) {
       dispatch(overWebSocket, ByteBufUtil.getBytes(frame.content()), this::sendFrame);
     } else if (message instanceof FullHttpRequest request) {
@@ -72,12 +96,14 @@ final class Connection extends SimpleChannelInboundHandler<Object> {
 
   private void dispatch(Session session, byte[] message, Consumer<byte[]> reply) {
     countWaiting(1);
+    backlog.add(channel, message.length);
     workers.execute(() -> {
       try {
         if (channel.isActive()) {
           session.handle(message, reply);
         }
       } finally {
+        backlog.remove(channel, message.length);
         channel.eventLoop().execute(() -> countWaiting(-1));
       }
     });
@@ -90,7 +116,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> {
 
   private void sendFrame(byte[] message) {
     if (message.length > 0 && isReading()) {
-      channel.writeAndFlush(new TextWebSocketFrame(Unpooled.wrappedBuffer(message)));
+      write(new TextWebSocketFrame(Unpooled.wrappedBuffer(message)), message.length);
     }
   }
 
@@ -103,10 +129,15 @@ final class Connection extends SimpleChannelInboundHandler<Object> {
     response.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
     HttpUtil.setContentLength(response, body.length);
     HttpUtil.setKeepAlive(response, keepAlive);
-    var written = channel.writeAndFlush(response);
+    var written = write(response, body.length);
     if (!keepAlive) {
       written.addListener(ChannelFutureListener.CLOSE);
     }
+  }
+
+  private ChannelFuture write(Object answer, int bytes) {
+    backlog.add(channel, bytes);
+    return channel.writeAndFlush(answer).addListener(_ -> backlog.remove(channel, bytes));
   }
 
   /** Drops the client if its unread answers have passed the channel's high water mark. */

@@ -37,6 +37,7 @@ public final class RpcServer implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("rpc-io", true), NioIoHandler.newFactory());
   private final Semaphore places = new Semaphore(MAX_CONNECTIONS);
+  private final Backlog backlog = new Backlog();
   private final Channel listener;
 
   public RpcServer(Address address, Methods methods, Executor workers) throws IOException {
@@ -81,12 +82,15 @@ public final class RpcServer implements AutoCloseable {
       return;
     }
     channel.closeFuture().addListener(_ -> places.release());
+    backlog.open(channel);
+    Connection connection = new Connection(channel, methods, workers, backlog);
     channel
         .pipeline()
+        .addLast(connection.meter())
         .addLast(new HttpServerCodec())
         .addLast(new HttpObjectAggregator(MAX_REQUEST_BYTES))
         .addLast(new Upgrade())
-        .addLast(new Connection(channel, methods, workers));
+        .addLast(connection);
   }
 
   /** Turns the connection into a WebSocket if a request asks for that, whatever its path. */

@@ -1,0 +1,57 @@
+package kestrel.rpc.json;
+
+import io.netty.channel.Channel;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The bytes held for all clients together: requests that wait, and answers that are not yet read.
+ * Any client may have a large answer waiting, but not all of them at once.
+ */
+final class Backlog {
+  private static final long MAX_BYTES = 64 << 20;
+
+  private static final Logger log = LoggerFactory.getLogger(Backlog.class);
+
+  private final Map<Channel, Long> held = new HashMap<>();
+  private long totalBytes;
+
+  synchronized void open(Channel client) {
+    held.put(client, 0L);
+    client.closeFuture().addListener(_ -> forget(client));
+  }
+
+  /** Drops the client that holds the most, if there is now too much. */
+  void add(Channel client, long bytes) {
+    if (count(client, bytes) instanceof Channel fullest) {
+      log.info("Dropping the RPC client {}, which holds the most memory", fullest.remoteAddress());
+      fullest.close();
+    }
+  }
+
+  void remove(Channel client, long bytes) {
+    add(client, -bytes);
+  }
+
+  private synchronized @Nullable Channel count(Channel client, long bytes) {
+    if (held.computeIfPresent(client, (_, before) -> before + bytes) != null) {
+      totalBytes += bytes;
+    }
+    if (totalBytes <= MAX_BYTES) {
+      return null;
+    }
+    Channel fullest = Collections.max(held.entrySet(), Map.Entry.comparingByValue()).getKey();
+    forget(fullest);
+    return fullest;
+  }
+
+  private synchronized void forget(Channel client) {
+    if (held.remove(client) instanceof Long bytes) {
+      totalBytes -= bytes;
+    }
+  }
+}

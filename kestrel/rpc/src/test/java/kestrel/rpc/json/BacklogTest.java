@@ -1,0 +1,38 @@
+package kestrel.rpc.json;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
+import org.junit.jupiter.api.Test;
+
+class BacklogTest {
+  private final Backlog backlog = new Backlog();
+
+  @Test
+  void theClientThatHoldsTheMostGoesWhenAllTogetherHoldTooMuch() {
+    Channel greedy = holding(40);
+    Channel modest = holding(20);
+    backlog.remove(holding(4), 4 << 20);
+    assertThat(greedy.isOpen()).isTrue();
+
+    Channel last = holding(5);
+    assertThat(greedy.isOpen()).isFalse();
+    assertThat(holding(39).isOpen() && modest.isOpen() && last.isOpen()).isTrue();
+  }
+
+  @Test
+  void aClientThatHasLeftHoldsNothing() {
+    Channel gone = holding(60);
+    gone.close();
+    backlog.add(gone, 60 << 20);
+    assertThat(holding(64).isOpen()).isTrue();
+  }
+
+  private Channel holding(int megabytes) {
+    Channel client = new EmbeddedChannel();
+    backlog.open(client);
+    backlog.add(client, (long) megabytes << 20);
+    return client;
+  }
+}
