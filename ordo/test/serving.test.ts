@@ -212,6 +212,44 @@ test("a client follows a transfer to finality, and can prove its effect", async 
   assert.ok(heads.every(({ number }, index) => Number(number) === Number(heads[0].number) + index));
 });
 
+test("clients that never read share one budget, and others are still served", async () => {
+  const heads = await subscribe("chain_subscribeNewHeads");
+  const code = toHex(Buffer.from(":code"));
+  const request = JSON.stringify({
+    jsonrpc: "2.0",
+    id: 1,
+    method: "state_getStorage",
+    params: [code],
+  });
+  const count = Math.ceil(40e6 / (await node.call("state_getStorage", code)).length);
+  const idlers = Array.from({ length: 6 }, () => new WebSocket(`ws://${node.rpcAddress}`));
+  clients.push(...idlers);
+  await Promise.all(idlers.map((idler) => once(idler, "open")));
+  for (const idler of idlers) {
+    idler.on("error", () => idler.terminate()).pause();
+    for (let sent = 0; sent < count; sent++) idler.send(request);
+  }
+  await until("some are dropped", () => {
+    for (const idler of idlers) idler.ping(); // Only a write shows a paused socket its reset.
+    return idlers.some(({ readyState }) => readyState !== WebSocket.OPEN);
+  });
+  const before = heads.length;
+  await until("a reader still hears of heads", () => heads.length > before + 1);
+});
+
+test("peers that never end their messages share one budget", async () => {
+  const frame = Buffer.concat([Buffer.of(1, 255, 255), Buffer.alloc(65_535)]);
+  const unfinished = Buffer.concat(Array(500).fill(frame));
+  const hoarders = await Promise.all(Array.from({ length: 9 }, () => dial(node)));
+  for (const { socket, heard } of hoarders) {
+    await until("it greets", () => heard.length > 0);
+    socket.write(unfinished);
+  }
+  await until("one is dropped", () => node.output.includes("it holds too much memory"));
+  for (const { peer } of hoarders) peer.close("done");
+  await node.finalizesMore();
+});
+
 test("bad calls get their errors", async () => {
   const code = async (...call: [string, ...unknown[]]) => (await node.answer(...call)).error?.code;
   assert.equal(await code("no_such"), -32601);

@@ -1,7 +1,7 @@
 /** Messages over a socket, in frames and two lanes (N2). */
 
 import type { Duplex } from "node:stream";
-import { decode, encode, ensure, DecodeError, EMPTY } from "../codec/scale.js";
+import { byteLength, decode, encode, ensure, DecodeError, EMPTY } from "../codec/scale.js";
 import { laneOf, MAX_MESSAGE_BYTES, Message } from "./messages.js";
 
 const HEADER_BYTES = 3;
@@ -54,6 +54,11 @@ export class Link {
 
   get backlogBytes(): number {
     return this.socket.writableLength + this.slowBytes;
+  }
+
+  /** With the messages that it has begun, and not ended. */
+  get heldBytes(): number {
+    return this.backlogBytes + byteLength(this.partial.map(({ bytes }) => bytes));
   }
 
   close(reason: string): void {

@@ -2,6 +2,7 @@
 
 import { once } from "node:events";
 import { connect, createSecureContext, createServer, type TLSSocket } from "node:tls";
+import { overBudget } from "../budget.js";
 import type { Key } from "../codec/block.js";
 import { ensure, fromHex } from "../codec/scale.js";
 import { peerMessage } from "../codec/votes.js";
@@ -14,6 +15,7 @@ import { MAX_ADDRESSES, VERSION, type Message } from "./messages.js";
 import { Peer } from "./peer.js";
 
 const HANDSHAKE_MILLIS = 5000;
+const BUDGET_BYTES = 2 ** 28;
 const SPARE_CONNECTIONS = 256;
 const REFUSAL_MILLIS = 1000;
 /** N5 lets a node with no room keep a newcomer for 2 s. */
@@ -97,6 +99,7 @@ export class Peers {
       const limit = peer.status ? 5 * consensus.slots.millis + 10_000 : 2 * HANDSHAKE_MILLIS;
       if (now - peer.heardMillis > limit) peer.close("it fell silent");
     }
+    for (const peer of overBudget(this.all, BUDGET_BYTES)) peer.close("it holds too much memory");
     const due = this.unconnected().filter((contact) => contact.notBeforeMillis <= now);
     if (!config.discovery) return due.forEach((contact) => this.dial(contact));
 

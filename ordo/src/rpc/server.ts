@@ -6,6 +6,7 @@ import { WebSocketServer, type WebSocket } from "ws";
 import { DiskFault } from "../disk.js";
 import type { Node } from "../node/node.js";
 import { report } from "../node/report.js";
+import { Clients } from "./clients.js";
 import { methods, type Methods } from "./methods.js";
 import { RpcError } from "./params.js";
 import { topics, type Topic } from "./subscriptions.js";
@@ -14,7 +15,7 @@ const MAX_CONNECTIONS = 1024;
 const MAX_REQUEST_BYTES = 2 ** 24;
 const MAX_BATCH = 4096;
 const MAX_SUBSCRIPTIONS = 65_536;
-const MAX_BACKLOG_BYTES = 2 ** 26;
+const MAX_BATCH_BYTES = 2 ** 26;
 
 /** One WebSocket client, and its subscriptions. */
 class Session {
@@ -23,12 +24,17 @@ class Session {
   /** Notifications wait here while a request is handled, so that they follow its answer. */
   private held?: string[];
 
-  constructor(private readonly socket: WebSocket) {
+  constructor(
+    private readonly socket: WebSocket,
+    private readonly clients: Clients,
+  ) {
     socket.on("error", () => socket.terminate());
     socket.on("close", () => this.stops.forEach((stop) => stop()));
   }
 
   answer(handle: () => string | undefined): void {
+    // Nobody would stop a subscription that began after the close.
+    if (this.socket.readyState !== this.socket.OPEN) return;
     const held: string[] = (this.held = []);
     const answer = handle();
     this.held = undefined;
@@ -36,9 +42,9 @@ class Session {
   }
 
   private send(text: string): void {
-    if (this.held) this.held.push(text);
-    else if (this.socket.bufferedAmount > MAX_BACKLOG_BYTES) this.socket.terminate();
-    else this.socket.send(text);
+    if (this.held) return void this.held.push(text);
+    this.socket.send(text);
+    this.clients.spend(text.length);
   }
 
   subscribe({ notification: method, start }: Topic, params: unknown[]): string {
@@ -64,6 +70,7 @@ type Handler = (params: unknown[], session?: Session) => unknown;
 export class RpcServer {
   private readonly http = createServer((request, response) => this.post(request, response));
   private readonly sockets = new WebSocketServer({ noServer: true, maxPayload: MAX_REQUEST_BYTES });
+  private readonly clients = new Clients();
   private readonly handlers = new Map<string, Handler>();
 
   constructor(private readonly node: Node) {
@@ -78,10 +85,14 @@ export class RpcServer {
       this.handlers.set(unsubscribe, ([id], session) => needs(session).unsubscribe(String(id)));
     }
     this.http.maxConnections = MAX_CONNECTIONS;
+    this.http.on("connection", (socket) => this.clients.add(socket));
     this.http.on("upgrade", (request, stream, head) => {
       this.sockets.handleUpgrade(request, stream, head, (socket) => {
-        const session = new Session(socket);
-        socket.on("message", (data) => session.answer(() => this.handle(String(data), session)));
+        const session = new Session(socket, this.clients);
+        socket.on("message", (data: Buffer) => {
+          const answer = () => session.answer(() => this.handle(String(data), session));
+          this.clients.take(request.socket, data.length, answer);
+        });
       });
     });
   }
@@ -93,8 +104,7 @@ export class RpcServer {
 
   stop(): void {
     this.http.close();
-    this.http.closeAllConnections();
-    for (const socket of this.sockets.clients) socket.terminate();
+    this.clients.stop();
   }
 
   private post(request: IncomingMessage, response: ServerResponse): void {
@@ -106,10 +116,12 @@ export class RpcServer {
       if (bytes > MAX_REQUEST_BYTES) request.destroy();
       else chunks.push(chunk);
     });
-    request.on("end", () => {
-      const answer = this.handle(Buffer.concat(chunks).toString());
+    const respond = () => {
+      const answer = this.handle(Buffer.concat(chunks.splice(0)).toString());
       response.writeHead(answer ? 200 : 204, { "content-type": "application/json" }).end(answer);
-    });
+      this.clients.spend(answer?.length ?? 0);
+    };
+    request.on("end", () => this.clients.take(request.socket, bytes, respond));
   }
 
   private handle(text: string, session?: Session): string | undefined {
@@ -125,7 +137,7 @@ export class RpcServer {
     }
     let bytes = 0;
     const answers = request.flatMap((one) => {
-      const isFull = bytes > MAX_BACKLOG_BYTES;
+      const isFull = bytes > MAX_BATCH_BYTES;
       const answer = isFull
         ? failure(one?.id, new RpcError("internal", "the batch is too large"))
         : this.call(one, session);
