@@ -84,6 +84,17 @@ test("transactions never seen here close gaps, and make others stale", async () 
   assert.deepEqual([ready(), statusOf("b 0")], [["a 1", "b 1"], "invalid"]);
 });
 
+test("a peer's bad transactions stop costing checks, and do not hold up another's", async () => {
+  const { pool, ready, move, validated } = newPool();
+  await move({ a: 9 }, [], []);
+  const [flooder, honest] = [{ refusalsLeft: 2 }, { refusalsLeft: 2 }];
+  for (const text of ["a 0", "a 1", "a 2", "a 3", "b 0"]) {
+    pool.enqueue(transaction(text), hashOf(transaction(text)), text < "b" ? flooder : honest);
+  }
+  await move({ a: 9 }, [], []);
+  assert.deepEqual([validated, ready()], [["a 0", "a 1", "b 0"], ["b 0"]]);
+});
+
 test("an abandoned block's transactions return, unless the new chain has them", async () => {
   const { submit, ready, move, statusOf } = newPool();
   await move({ a: 2, b: 1 }, [], ["a 0", "a 1", "b 0"]);

@@ -7,6 +7,7 @@ import { Link } from "./link.js";
 import { answerType, type Answers, type Message } from "./messages.js";
 
 export const MAX_OUTSTANDING = 16;
+export const REFUSALS_PER_SLOT = 128;
 const REQUEST_TIMEOUT_MILLIS = 30_000;
 
 type Request<T extends keyof Answers> = Omit<Message<T>, "id"> & { type: T };
@@ -29,6 +30,8 @@ export class Peer extends Link {
   unanswered = 0;
   /** How many short ids it was the first to offer, in this slot. */
   newIds = 0;
+  /** How many more of its transactions may be refused in this slot, before the rest are ignored. */
+  refusalsLeft = REFUSALS_PER_SLOT;
   /** One Peers may come unasked (N5). An endless stream would wash out the address book. */
   peersDue = 1;
 

@@ -5,7 +5,7 @@ import { STALL_SLOTS } from "../consensus/slots.js";
 import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
 import { MAX_TRANSACTIONS, shortId, type Message } from "./messages.js";
-import type { Peer } from "./peer.js";
+import { REFUSALS_PER_SLOT, type Peer } from "./peer.js";
 
 const MAX_SIGHTINGS = 131_072;
 /** So that one peer's made-up ids cannot fill the sightings, and hide everyone else's offers. */
@@ -94,12 +94,13 @@ export class TransactionGossip {
   }
 
   takeTransactions(peer: Peer, { transactions }: Message<"transactions">): void {
+    if (peer.refusalsLeft === 0) return;
     for (const transaction of transactions) {
       const hash = hashOf(transaction);
       const isNew = this.sightings.get(shortId(hash))?.arrivedMillis === undefined;
       const { holders } = this.arrive(shortId(hash));
       if (!holders.includes(peer)) holders.push(peer);
-      if (isNew) this.node.pool.enqueue(transaction, hash);
+      if (isNew) this.node.pool.enqueue(transaction, hash, peer);
     }
   }
 
@@ -142,7 +143,10 @@ export class TransactionGossip {
   }
 
   onSlot(slot: number): void {
-    for (const peer of this.peers) peer.newIds = 0;
+    for (const peer of this.peers) {
+      peer.newIds = 0;
+      peer.refusalsLeft = REFUSALS_PER_SLOT;
+    }
     for (const [id, sighting] of this.sightings) {
       if (sighting.slot > slot - 3) break;
       this.sightings.delete(id);

@@ -34,7 +34,18 @@ interface Account {
   gap: number;
 }
 
-export type PoolStatus = "future" | "ready" | "dropped" | "invalid" | { usurped: Hash };
+/** A peer. Refusing a bad signature is slow, so only so many of its transactions are refused. */
+export interface Source {
+  refusalsLeft: number;
+}
+
+interface Arrival {
+  readonly hash: Hash;
+  readonly transaction: Transaction;
+  readonly source?: Source;
+}
+
+type PoolStatus = "future" | "ready" | "dropped" | "invalid" | { usurped: Hash };
 export type Refusal = { why: "invalid" | "pooled" | "full"; reason: string };
 
 export class Pool extends EventEmitter<{
@@ -47,7 +58,7 @@ export class Pool extends EventEmitter<{
   private bytes = 0;
   private heads = 0;
   /** From peers and from abandoned blocks, by short id, until there is time to validate them. */
-  private readonly arrivals = new Map<string, { hash: Hash; transaction: Transaction }>();
+  private readonly arrivals = new Map<string, Arrival>();
   private arrivalBytes = 0;
   private readonly doubted = new Set<Entry>();
   private worker?: NodeJS.Immediate;
@@ -156,12 +167,12 @@ export class Pool extends EventEmitter<{
   }
 
   /** Validates later. Returns false if too many are waiting. */
-  enqueue(transaction: Transaction, hash: Hash): boolean {
+  enqueue(transaction: Transaction, hash: Hash, source?: Source): boolean {
     const id = shortId(hash);
     if (this.find(id)) return true;
     const { count, bytes } = this.limits;
     if (this.arrivals.size >= count || this.arrivalBytes >= bytes) return false;
-    this.arrivals.set(id, { hash, transaction: Buffer.from(transaction) });
+    this.arrivals.set(id, { hash, transaction: Buffer.from(transaction), source });
     this.arrivalBytes += transaction.length;
     this.workSoon();
     return true;
@@ -229,24 +240,29 @@ export class Pool extends EventEmitter<{
   private validateNext(): boolean {
     const [entry] = this.doubted;
     const [arrival] = this.arrivals.values();
-    if (entry) {
-      this.doubted.delete(entry);
-      entry.checkedAt = this.heads;
-      const result = this.chain.validate(this.head, entry.transaction);
-      if ("refused" in result) this.remove(entry, "invalid");
-      else this.setNonce(entry.account, result.accountNonce);
-      // A refusal does not tell the account's nonce, so the sender's next transaction must.
-      const [next] = entry.account.entries.values();
-      if ("refused" in result && next) this.doubted.add(next);
-    } else if (arrival) {
-      const { hash, transaction } = arrival;
-      this.dequeue(shortId(hash));
-      const refusal = this.submit(transaction, hash, false);
-      if (refusal && !this.entry(hash)) {
-        this.emit("status", hash, refusal.why === "invalid" ? "invalid" : "dropped");
-      }
-    }
+    if (entry) this.recheck(entry);
+    else if (arrival) this.admit(arrival);
     return !!(entry ?? arrival);
+  }
+
+  private recheck(entry: Entry): void {
+    this.doubted.delete(entry);
+    entry.checkedAt = this.heads;
+    const result = this.chain.validate(this.head, entry.transaction);
+    if (!("refused" in result)) return this.setNonce(entry.account, result.accountNonce);
+    this.remove(entry, "invalid");
+    // A refusal does not tell the account's nonce, so the sender's next transaction must.
+    const [next] = entry.account.entries.values();
+    if (next) this.doubted.add(next);
+  }
+
+  private admit({ hash, transaction, source }: Arrival): void {
+    this.dequeue(shortId(hash));
+    if (source?.refusalsLeft === 0) return;
+    const refusal = this.submit(transaction, hash, false);
+    if (!refusal || this.entry(hash)) return;
+    if (source && refusal.why === "invalid") source.refusalsLeft--;
+    this.emit("status", hash, refusal.why === "invalid" ? "invalid" : "dropped");
   }
 
   /** For a block: by priority and then by age, but never ahead of the sender's lower nonces. */
