@@ -23,3 +23,21 @@ meant to be the plain hash-keyed design.
 
 The execution vectors found one bug in Ordo on their first run: a call's output was added to the
 arguments of its last traced host function.
+
+## A second try at 400 MB
+
+A count showed 23,000 reads a block. The node cache was a little smaller than one block's paths, so
+hashing read them again. LevelDB cannot be told not to map its tables, but it can be told to keep only
+64 open. The same 30 blocks, one run each on one core of a shared VM, after a compaction at the end of
+loading genesis:
+
+| Open tables | Node cache, MB | Median, ms | Worst, ms | Peak RSS, MB | Mapped at the end, MB |
+|---|---|---|---|---|---|
+| All | 16 | 769 | 1,589 | 607 | 306 |
+| **All** | **32** | 694 | 1,400 | 615 | 306 |
+| 64 | 16 | 1,227 | 2,223 | 383 | 62 |
+| 64 | 32 | 932 | 1,686 | 403 | 63 |
+
+No row meets both targets. Closing tables costs a third more time and frees nothing: the same pages
+stay in the kernel's cache, and are only no longer counted. So the target stays missed. Checking each
+entry against its hash, [added later](ordo-review.md), took the chosen row from 694 to 769 ms.

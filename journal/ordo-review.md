@@ -1,0 +1,35 @@
+# What a review and the fault scenarios found in Ordo
+
+Ordo passed its vectors and its own network tests before any of this. All were Ordo's faults, except
+that D1 was silent on the first.
+
+## By the scenarios
+
+| Scenario | Fault | Fix |
+|---|---|---|
+| `divergence-stall` | A patched node kept the bad blocks that it had accepted, and the stall never ended | A verdict is stored with a hash of the code that gave it. Above F, other code executes the block again. Forgetting at every start was simpler, but would replay a whole long stall |
+| `bad-disk` | LevelDB gave back flipped bits, and Ordo used them | Trie entries are checked against their hashes. Other records, and the signing log, carry a checksum. A record that must exist is never reported as absent |
+| `bad-disk` | LevelDB skipped a damaged part of its log and applied the rest | Each batch replaces a numbered key, so a hole leaves two. A lost end looks like a crash, and is only reported |
+| `bad-disk` | A full disk gave a stack trace that named no file | One line, with the file and the cause |
+| `hostile-peers` | 100 RPC clients that never read took 1,416 MB | Each had a bound, but not all together. Now clients share one budget and peers another, and the greediest go first |
+
+## By reading
+
+The order of S3's syncs, S9 and F11 held. What did not was mostly the cost of a hostile peer. ZIP-215
+makes a refusal about 25 times dearer than an acceptance, since only the slow check may refuse.
+
+- A peer that named another's address in its Hello stopped that address from being dialled.
+- 1,024 headers with made-up parents shut out every announced block.
+- A header with a future slot could bring a body past the bound on waiting bodies.
+- Bad seals, odd peer proofs and bad transactions could each hold the thread, or the pool, for seconds.
+- Made-up short ids could hide everyone's offers, and unasked Peers could wash out the address book.
+- Requests for witnesses stopped the thread, and delayed everyone's requests for blocks.
+- A new data folder's own directory entry was not synced.
+
+## Left
+
+- S3 asks for all that is held of the blocks that votes name. Of a block that still waits, Ordo saves
+  the header and not the body. It has not voted for such a block, and fetches it again.
+- LevelDB does not at once sync the directory entry of a new log file. Ordo relies on the file system
+  to do that when the file is synced, as ext4 does.
+- The limits on a peer are for each connection, so one that reconnects gets them anew.
