@@ -44,3 +44,46 @@ the duplicate was in a block before the wallet began to watch. The two kinds of 
 
 Found by reading, before any run: if a wallet saw a transaction in a finalized block, and the node that watched it then died
 before saying so, no node might ever report it, and it would count as lost. The wallet now remembers where it saw it.
+
+## A patch that did not end the stall (the spec's fault, and so both clients')
+
+In the first `divergence-stall`, finality never came back. D1 had a node forget its rejections at a restart, and said nothing of what it
+had accepted. So the patched Ordo took its own bad fork from its database as valid, and went on building on it: a minute later the two
+heads were #88 and #71, with #19 final. Kestrel would have done the same, had the bug been its own. D1 now covers both verdicts.
+Executing everything above F at every start would make each restart in a long stall slow, so Kestrel does it only when its jars or its
+Java runtime have changed. Kestrel has no planted bugs, so only a test of the store shows its side of this.
+
+## Slow RPC clients stopped the node's networking (both clients' fault)
+
+Each client was dropped at 16 MB of unread answers, but nothing bounded them together. A hundred clients with 12 MB each filled Kestrel's
+512 MB of direct memory in 20 s. Its peer connections draw on the same memory, so it missed 22% of its votes. Ordo grew from 80 to 1,416 MB.
+Both now have one bound for all clients, unfinished requests included, and drop whoever holds the most.
+
+Our first attack asked for 1.6 MB a client, and showed nothing: the kernel's buffers took it all. After the fix Kestrel still peaks near
+1,050 MB under this attack with a heap of 512 MB. Of that, 500 MB had been freed and was kept by the C library's allocator; `jcmd PID
+System.trim_native_heap` gave it back. It levels off, so we left it.
+
+## Damage that nobody mentioned (both clients' fault)
+
+`bad-disk` flips three bits in a file of recent writes, or 200 in a table.
+
+- **Ordo used what it read unchecked.** It failed on a program with flipped bits, as it might have served a flipped balance or rejected a
+  valid block. It now checks every entry. It also answered a full disk and a damaged log with stack traces.
+- **Kestrel came back at an earlier finalized block, and said nothing.** RocksDB drops its log from the first bad record on, which is right after
+  a power cut. The store now opens strictly first, and warns when it has to give something up.
+- **Kestrel took damage anywhere in a signing log or mirror for a torn last write.** A damaged mirror then read as an older one, which could vouch
+  for an old log. Now a bad record with anything after it is damage: the log is refused, and the mirror counts as unreadable.
+
+At first the scenario missed Kestrel's silence: it looked for the word "damaged" in the log of a node named `damaged-0`.
+
+Faults are injected by a preloaded library. A small file system would need root, and cannot fail a sync. A limit on file size would also cut off the node's own log.
+
+## A diverged node kept its clients waiting (Kestrel's fault)
+
+Reading the pool after a stake in `divergence-halt` seemed stuck, we saw that a diverged node refused new transactions, but left those it had
+taken watched for ever. It now ends each watch with `dropped`, so that a wallet tries another node.
+
+## A traitor started the clock (the judge's fault)
+
+In the first `hostile-peers` a quarter of all votes were late, the bystanders' as much as the victims'. A vote was due 4T after its round's first,
+and the attacker's keys vote in rounds that have not begun. The clock now starts at the first honest vote. The bounds stayed as they were.

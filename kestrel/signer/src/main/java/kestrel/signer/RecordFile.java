@@ -55,8 +55,7 @@ final class RecordFile {
       records.add(record);
       end += HEADER_BYTES + record.length;
     }
-    if (records.isEmpty()
-        || IntStream.range(end, bytes.length).anyMatch(at -> recordAt(bytes, at) != null)) {
+    if (records.isEmpty() || isFollowed(bytes, end)) {
       return new Contents(records, Ending.DAMAGED);
     }
     return new Contents(records, end == bytes.length ? Ending.WHOLE : Ending.TORN);
@@ -85,6 +84,15 @@ final class RecordFile {
   @Override
   public String toString() {
     return disk + "/" + name;
+  }
+
+  /** Whether anything was written after the bad record here, whose own length may be wrong. */
+  private static boolean isFollowed(byte[] bytes, int offset) {
+    int room = bytes.length - offset - HEADER_BYTES;
+    int length =
+        room < 0 ? 0 : ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(offset);
+    return (length > 0 && length < room)
+        || IntStream.range(offset, bytes.length).anyMatch(at -> recordAt(bytes, at) != null);
   }
 
   private static byte @Nullable [] recordAt(byte[] bytes, int offset) {
