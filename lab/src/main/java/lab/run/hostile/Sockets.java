@@ -60,13 +60,15 @@ record Sockets(Venue venue, Member victim, Random random, LongAdder blows) {
   /** Each sends most of a large request for RPC, and then waits. */
   void leaveRequestsUnfinished() throws InterruptedException, IOException {
     byte[] body = new byte[UNFINISHED_BYTES];
-    String head = "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n";
+    String head =
+        "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n"
+            .formatted(body.length + 1);
     keepOpening(
         40,
         400,
         () -> venue.rpc(victim),
         socket -> {
-          socket.getOutputStream().write(head.formatted(body.length + 1).getBytes(US_ASCII));
+          socket.getOutputStream().write(head.getBytes(US_ASCII));
           socket.getOutputStream().write(body);
         });
   }
