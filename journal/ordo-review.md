@@ -1,7 +1,7 @@
 # What a review and the fault scenarios found in Ordo
 
 Ordo passed its vectors and its own network tests before any of this. All were Ordo's faults, except
-that D1 was silent on the first.
+that D1 was silent on the first, and F10 on the last in the table.
 
 ## By the scenarios
 
@@ -12,6 +12,7 @@ that D1 was silent on the first.
 | `bad-disk` | LevelDB skipped a damaged part of its log and applied the rest | Each batch replaces a numbered key, so a hole leaves two. A lost end looks like a crash, and is only reported |
 | `bad-disk` | A full disk gave a stack trace that named no file | One line, with the file and the cause |
 | `hostile-peers` | 100 RPC clients that never read took 1,416 MB | Each had a bound, but not all together. Now clients share one budget and peers another, and the greediest go first |
+| A test of moving a key | A node that started some rounds behind its own log dropped those votes as too far ahead. Nobody else had the last one, so two validators stalled for good | A round with a logged vote is never dropped |
 
 ## By reading
 

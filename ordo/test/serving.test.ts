@@ -2,13 +2,16 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { writeFileSync } from "node:fs";
 import { createServer, type AddressInfo } from "node:net";
+import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { connect } from "node:tls";
 import WebSocket from "ws";
 import { executeWitness } from "../src/chain/witness.js";
 import { sealHeader, ZERO_HASH } from "../src/codec/block.js";
 import { EMPTY, fromHex, toHex } from "../src/codec/scale.js";
+import { PRECOMMIT, PREVOTE, voteMessage } from "../src/codec/votes.js";
 import { isValidJustification } from "../src/consensus/justification.js";
 import { ValidatorSet } from "../src/consensus/set.js";
 import { hashOf } from "../src/crypto.js";
@@ -18,7 +21,7 @@ import type { Message } from "../src/network/messages.js";
 import { Peer } from "../src/network/peer.js";
 import { provenTrie } from "../src/trie/proof.js";
 import type { Json } from "./process.js";
-import { accountKey, Testnet, until, type TestNode } from "./testnet.js";
+import { accountKey, member, Testnet, until, type TestNode } from "./testnet.js";
 
 const net = new Testnet(1, { users: 300 });
 const { genesis } = net;
@@ -165,6 +168,30 @@ test("made-up headers do not crowd out a real block", async () => {
   peer.send({ type: "announce", header, entries: body });
   await hermit.reaches("it has the real block", ({ head }) => head.hash === header.hash);
   await hermit.stop();
+});
+
+test("a logged vote is sent once its round is reached, however far ahead it was", async (context) => {
+  const four = new Testnet(4);
+  context.after(() => four.close());
+  const [heir, { hash }] = [four.add([0]), four.genesis];
+  const { id: setId } = ValidatorSet.first(four.genesis);
+  const votes = [{ set: setId, round: 50, kind: PRECOMMIT, hash, number: 0 }];
+  const log = { key: member(0).key, last_slot: 0, floor: { set: setId, round: 48 }, votes };
+  const file = join(heir.folder, "history.json");
+  writeFileSync(file, JSON.stringify({ format: "tessera-history-1", genesis: hash, logs: [log] }));
+  assert.equal(heir.command("history", "import", "--file", file).status, 0);
+  await heir.start().reaches("some slots have passed", ({ head }) => head.number >= 3);
+
+  const { peer, heard } = await dial(heir, { genesisHash: hash });
+  const status = await until("it greets", () => heard.find((it) => it.type === "status"));
+  peer.send({ ...status, round: 50 });
+  for (const kind of [PREVOTE, PRECOMMIT]) {
+    const ballot = { setId, round: 49, kind, targetHash: hash, targetNumber: 0 };
+    const signatures = [1, 2, 3].map((index) => member(index).sign(voteMessage(ballot)));
+    const others = Buffer.of(0b1110);
+    peer.send({ type: "votes", ...ballot, have: others, included: others, signatures });
+  }
+  await until("it is sent", () => heard.some((it) => it.type === "votes" && it.round === 50));
 });
 
 /** Returns the results so far, a list that grows. */

@@ -26,7 +26,8 @@ const FIRST_PORT = 10_400;
 const DEADLINE_MILLIS = 90_000;
 
 const seed = (label: string) => blake2b(Buffer.from(label));
-const memberKey = (index: number) => new KeyPair(seed(`member ${index}`)).key;
+export const member = (index: number) => new KeyPair(seed(`member ${index}`));
+const memberKey = (index: number) => member(index).key;
 
 export function accountKey({ key }: KeyPair): string {
   return ACCOUNT_PREFIX + blake2b(fromHex(key), 16).toString("hex") + key.slice(2);
@@ -167,7 +168,7 @@ export class Testnet {
     };
     fs.mkdirSync(folder);
     fs.writeFileSync(node.config, stringify(config));
-    const seeds = members.map((member) => toHex(seed(`member ${member}`)));
+    const seeds = members.map((index) => toHex(seed(`member ${index}`)));
     fs.writeFileSync(join(folder, "seeds.txt"), seeds.join("\n"));
     this.nodes.push(node);
     return node;

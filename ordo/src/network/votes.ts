@@ -55,10 +55,20 @@ export class VoteGossip {
 
   onSlot(): void {
     const { rounds, slot } = this.node.consensus;
-    for (const round of rounds.held) if (!this.isKept(round)) rounds.polls.delete(round);
+    for (const round of rounds.held) {
+      if (!this.isKept(round) && !this.isLogged(round)) rounds.polls.delete(round);
+    }
     if (slot < this.since.slot + STALL_SLOTS) return;
     this.since.slot = slot;
     for (const peer of this.peers) peer.knownVotes.clear();
+  }
+
+  /** F10: no peer may have a vote that is in the node's own log, and it cannot be cast again. */
+  private isLogged(round: number): boolean {
+    const { signers, set } = this.node.consensus;
+    return signers.some(({ log }) =>
+      log.votes.some((it) => it.setId === set.id && it.round === round),
+    );
   }
 
   private isKept(round: number): boolean {
