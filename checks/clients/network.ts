@@ -9,11 +9,11 @@ import {
   rmSync,
   writeFileSync,
 } from "node:fs";
-import { type AddressInfo, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 import { hexToU8a } from "@polkadot/util";
 import { makeGenesis } from "./genesis.js";
+import { claimPorts } from "./ports.js";
 import { type Client, type Hex, launcher } from "./repository.js";
 import { type Person, person } from "./wallet.js";
 
@@ -97,8 +97,8 @@ export class Network {
     const genesis = await makeGenesis(validators, pairs, clock);
     writeFileSync(`${folder}/genesis.bin`, hexToU8a(genesis.file));
 
-    const free = await freePorts(3 * clients.length);
-    const ports = clients.map(() => ({ peers: free.pop()!, rpc: free.pop()!, http: free.pop()! }));
+    let free = await claimPorts();
+    const ports = clients.map(() => ({ peers: free++, rpc: free++, http: free++ }));
     const nodes = clients.map((client, index) => {
       const home = `${folder}/${client}-${index}`;
       configure(home, validators[index], ports[index], ports.toSpliced(index, 1));
@@ -137,13 +137,4 @@ function configure(home: string, validator: Person, own: Ports, others: Ports[])
   mkdirSync(home);
   writeFileSync(`${home}/seeds.txt`, `${validator.seed}\n`);
   writeFileSync(`${home}/node.toml`, `${lines.join("\n")}\n`);
-}
-
-/** All are held at once, so that they differ. */
-export async function freePorts(count: number): Promise<number[]> {
-  const servers = Array.from({ length: count }, () => createServer().listen(0, "127.0.0.1"));
-  await Promise.all(servers.map((server) => once(server, "listening")));
-  const ports = servers.map((server) => (server.address() as AddressInfo).port);
-  await Promise.all(servers.map((server) => once(server.close(), "close")));
-  return ports;
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.BindException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import kestrel.codec.Params;
 import kestrel.codec.wire.Address;
@@ -27,6 +29,10 @@ import tools.jackson.databind.JsonNode;
 final class Site implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(4);
   private static final Path BIN = Path.of(System.getProperty("repository.root"), "bin");
+
+  /** Below the ports that the system hands out, which it may give away while a node is stopped. */
+  private static final AtomicInteger NEXT_PORT =
+      new AtomicInteger(25_000 + 50 * (int) (ProcessHandle.current().pid() % 100));
 
   final Path folder;
   final NodePlan plan;
@@ -144,8 +150,13 @@ final class Site implements AutoCloseable {
   }
 
   private static Address freePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0)) {
-      return new Address("127.0.0.1", socket.getLocalPort());
+    while (true) {
+      int port = NEXT_PORT.getAndIncrement();
+      try (ServerSocket _ = new ServerSocket(port)) {
+        return new Address("127.0.0.1", port);
+      } catch (BindException taken) {
+        // The next may be free.
+      }
     }
   }
 }
