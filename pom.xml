@@ -169,11 +169,6 @@
       </dependency>
       <dependency>
         <groupId>io.prometheus</groupId>
-        <artifactId>prometheus-metrics-exporter-httpserver</artifactId>
-        <version>1.10.0</version>
-      </dependency>
-      <dependency>
-        <groupId>io.prometheus</groupId>
         <artifactId>prometheus-metrics-exposition-textformats</artifactId>
         <version>1.10.0</version>
       </dependency>
@@ -181,11 +176,6 @@
         <groupId>io.prometheus</groupId>
         <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
         <version>1.10.0</version>
-      </dependency>
-      <dependency>
-        <groupId>org.hdrhistogram</groupId>
-        <artifactId>HdrHistogram</artifactId>
-        <version>2.2.2</version>
       </dependency>
       <dependency>
         <groupId>org.slf4j</groupId>
@@ -226,26 +216,6 @@
         <groupId>com.code-intelligence</groupId>
         <artifactId>jazzer</artifactId>
         <version>0.30.0</version>
-      </dependency>
-      <dependency>
-        <groupId>com.code-intelligence</groupId>
-        <artifactId>jazzer-api</artifactId>
-        <version>0.30.0</version>
-      </dependency>
-      <dependency>
-        <groupId>org.openjdk.jmh</groupId>
-        <artifactId>jmh-core</artifactId>
-        <version>1.37</version>
-      </dependency>
-      <dependency>
-        <groupId>org.openjdk.jmh</groupId>
-        <artifactId>jmh-generator-annprocess</artifactId>
-        <version>1.37</version>
-      </dependency>
-      <dependency>
-        <groupId>tools.profiler</groupId>
-        <artifactId>async-profiler</artifactId>
-        <version>4.6</version>
       </dependency>
     </dependencies>
   </dependencyManagement>
@@ -386,7 +356,7 @@
                   -XepExcludedPaths:.*/generated-.*
                   -Xep:NullAway:ERROR
                   -XepOpt:NullAway:AnnotatedPackages=kestrel,lab
-                  -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.*,org.junit.jupiter.api.io.TempDir,org.openjdk.jmh.annotations.Param
+                  -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.*,org.junit.jupiter.api.io.TempDir
                   -XepIgnoreUnknownCheckNames
                   -Xep:ArrayRecordComponent:OFF
                   -Xep:EnumOrdinal:OFF

@@ -89,11 +89,6 @@ public final class TrafficMix {
     return orders.parallelStream().map(this::sign).toList();
   }
 
-  /** Carries on from a chain on which this user has already sent. */
-  public void setNonce(int sender, int nonce) {
-    nonces[sender] = nonce;
-  }
-
   /** A sender alone, for callers that keep nonces themselves. */
   public int nextSender() {
     return shape.firstSender() + senders.next();

@@ -64,10 +64,6 @@ final class RecentTransactions {
     return pooled.entries.values();
   }
 
-  @Nullable Entry findPooled(long shortId) {
-    return pooled.entries.get(shortId);
-  }
-
   @Nullable Entry find(long shortId) {
     Entry entry = pooled.entries.get(shortId);
     return entry == null ? others.entries.get(shortId) : entry;
