@@ -5,13 +5,14 @@ import { type ChildProcess, execFileSync, spawn, spawnSync } from "node:child_pr
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
+import { createInterface } from "node:readline";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { claimPorts } from "./ports.js";
 import { ROOT } from "./repository.js";
 
 const DEADLINE_MILLIS = 300_000;
-/** Four blocks of ten ports, below those that the system hands out. */
-const PORT = 20_000 + 40 * (process.pid % 200);
+const PORT = await claimPorts();
 
 const folder = mkdtempSync(`${tmpdir()}/tessera-operator-`);
 let lab: ChildProcess;
@@ -185,12 +186,17 @@ describe("a network from bin/lab up", () => {
         timeout: DEADLINE_MILLIS,
       });
       assert.match(said, /Ready to run from #[1-9]/);
-      const node = spawn(kestrel, ["run", "--config", config], { stdio: "ignore" });
+      const node = spawn(kestrel, ["run", "--json-logs", "--config", config], {
+        stdio: ["ignore", "ignore", "pipe"],
+      });
+      const logged: string[] = [];
+      createInterface(node.stderr).on("line", (line) => logged.push(line));
       t.after(() => node.kill("SIGKILL"));
       await eventually(
         `it caught up from ${client}`,
         async () => (await fetch(`http://127.0.0.1:${own + 2}/health`)).ok,
       );
+      assert.ok(logged.some((line) => /^\{.*"level":"INFO".*starts as.*\}$/.test(line)));
     }
   });
 

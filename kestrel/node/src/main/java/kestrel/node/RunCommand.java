@@ -6,13 +6,21 @@ import kestrel.node.run.Node;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(name = "run", description = "Runs the node until Ctrl-C or SIGTERM.")
 final class RunCommand implements Callable<Integer> {
   @Mixin private ConfigOptions config;
 
+  @Option(names = "--json-logs", description = "Logs one JSON object a line.")
+  private boolean jsonLogs;
+
   @Override
   public Integer call() throws Exception {
+    if (jsonLogs) {
+      // Logback reads this once, when the first logger is made.
+      System.setProperty("logback.configurationFile", "logback-json.xml");
+    }
     Node node = new Node(config.read());
     Semaphore closed = new Semaphore(0);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopOnSignal(node, closed)));
