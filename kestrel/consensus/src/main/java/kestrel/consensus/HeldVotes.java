@@ -1,7 +1,6 @@
 package kestrel.consensus;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
@@ -25,6 +24,9 @@ final class HeldVotes {
     final Map<VoteKind, Tally> tallies = new EnumMap<>(VoteKind.class);
     @Nullable RoundView view;
     long viewedAtVersion;
+
+    /** No peer may have that vote, and its key may not cast another, so the round must be kept. */
+    boolean hasOwnVote;
 
     Tally tally(VoteKind kind) {
       return tallies.computeIfAbsent(kind, _ -> new Tally());
@@ -98,6 +100,7 @@ final class HeldVotes {
     Round round = rounds.computeIfAbsent(ballot.position().round(), _ -> new Round());
     Vote earlier = round.tally(ballot.kind()).add(set.indexOf(vote.voter()), vote);
     round.view = null;
+    round.hasOwnVote |= own;
     placement.need(ballot.target().hash());
     outbox.tell(new News.VoteHeld(vote, own));
     if (earlier != null) {
@@ -171,7 +174,9 @@ final class HeldVotes {
 
   /** F10. */
   void dropFutureRoundsUnless(LongPredicate wanted) {
-    if (futureRounds().keySet().removeIf(round -> !wanted.test(round))) {
+    if (futureRounds()
+        .entrySet()
+        .removeIf(round -> !round.getValue().hasOwnVote && !wanted.test(round.getKey()))) {
       needOnlyWhatIsNamed();
     }
   }
@@ -179,9 +184,10 @@ final class HeldVotes {
   private void makeRoomForRound() {
     Map<Long, Round> future = futureRounds();
     if (rounds.size() >= limits.futureRounds() && future.size() >= limits.futureRounds()) {
-      Comparator<Map.Entry<Long, Round>> bySize =
-          Map.Entry.comparingByValue(Comparator.comparingInt(Round::size));
-      future.remove(Collections.min(future.entrySet(), bySize).getKey());
+      future.values().stream()
+          .filter(round -> !round.hasOwnVote)
+          .min(Comparator.comparingInt(Round::size))
+          .ifPresent(future.values()::remove);
       needOnlyWhatIsNamed();
     }
   }

@@ -36,6 +36,25 @@ class ComingBackTest {
   }
 
   @Test
+  void aLoggedVoteFarAheadIsNeverDroppedSinceNoPeerMayHaveIt() {
+    Story story = new Story(new Limits(1 << 20, 4, 2), 4, 0);
+    for (int round = 1; round < 5; round++) {
+      story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    }
+    Header block = story.nextBlock();
+    story.restartFromGenesis();
+    assertThat(story.node.position().round()).isOne();
+
+    for (int round = 10; round < 15; round++) {
+      story.send(story.votes(PREVOTE, round, block, 1, 2));
+    }
+    story.node.dropRoundsUnless(_ -> false);
+
+    assertThat(story.node.allHeldRounds().votes()).contains(story.cast.getLast());
+    assertThat(story.node.heldVotes(14)).isEmpty();
+  }
+
+  @Test
   void inAStallATrustedKeyResumesOnAQuorumOfFreshHeartbeats() {
     Story story = new Story(4, 0);
     story.atSlot(20);

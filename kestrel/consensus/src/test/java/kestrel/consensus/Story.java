@@ -86,6 +86,12 @@ final class Story {
     settle();
   }
 
+  /** Keeps only the logs. */
+  void restartFromGenesis() {
+    node = new Consensus(Start.atGenesis(genesis, List.copyOf(logs.values()), now), limits);
+    settle();
+  }
+
   void loseLogs() {
     logs.replaceAll((key, _) -> KeyLog.empty(key, false));
   }
