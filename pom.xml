@@ -276,6 +276,7 @@
               <configurationParameters>
                 jqwik.database = ${project.build.directory}/jqwik-database
                 jqwik.reporting.onlyfailures = true
+                junit.jupiter.tempdir.cleanup.mode.default = ON_SUCCESS
               </configurationParameters>
             </properties>
           </configuration>
