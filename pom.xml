@@ -267,7 +267,7 @@
           <configuration>
             <argLine>
               --enable-native-access=ALL-UNNAMED -XX:-DontCompileHugeMethods
-              -XX:+UseCompactObjectHeaders -Xmx${test.heap}
+              -Xmx${test.heap}
             </argLine>
             <systemPropertyVariables>
               <repository.root>${maven.multiModuleProjectDirectory}</repository.root>
