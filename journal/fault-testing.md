@@ -87,3 +87,9 @@ taken watched for ever. It now ends each watch with `dropped`, so that a wallet 
 
 In the first `hostile-peers` a quarter of all votes were late, the bystanders' as much as the victims'. A vote was due 4T after its round's first,
 and the attacker's keys vote in rounds that have not begun. The clock now starts at the first honest vote. The bounds stayed as they were.
+
+## An `old-disk` that a careless node could pass (the scenario's fault)
+
+It passed at once, so we gave four of its nodes Ordo's `no-silence` bug, and still none was caught. Peers hand a returning node its own
+votes within moments, and S6 then silences it whatever it did at start. Now the nodes that return during the stall are cut off at first,
+and the two of those four that have an old disk fail the step that demands silence. Even so the checker saw no double vote from them.
