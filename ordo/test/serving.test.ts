@@ -280,6 +280,14 @@ test("peers that never end their messages share one budget", async () => {
 test("bad calls get their errors", async () => {
   const code = async (...call: [string, ...unknown[]]) => (await node.answer(...call)).error?.code;
   assert.equal(await code("no_such"), -32601);
+  for (const envelope of [
+    { jsonrpc: "1.0", id: 1 },
+    { jsonrpc: "2.0", id: {} },
+  ]) {
+    const body = JSON.stringify({ ...envelope, method: "system_chain" });
+    const answer = await fetch(`http://${node.rpcAddress}`, { method: "POST", body });
+    assert.equal((await answer.json()).error.code, -32600);
+  }
   assert.equal(await code("state_getStorage", "0xz"), -32602);
   assert.equal(await code("state_getStorage", "0x", ZERO_HASH), 4003);
   assert.equal(await node.call("chain_getHeader", ZERO_HASH), null);

@@ -1,17 +1,31 @@
-/** The file that docs/configuration.md describes. Tables that Ordo does not use are ignored. */
+/** The file that docs/configuration.md describes. Settings that Ordo does not use are ignored. */
 
 import { readFileSync } from "node:fs";
 import { homedir } from "node:os";
-import { dirname, resolve } from "node:path";
-import { parse } from "smol-toml";
+import { dirname, resolve, sep } from "node:path";
+import { parse, TomlError } from "smol-toml";
 import { fromHex } from "../codec/scale.js";
 import { KeyPair } from "../crypto.js";
 import { parseAddress } from "../network/addresses.js";
 
 export type Config = ReturnType<typeof readConfig>;
 
+/** A misspelt one would silently turn off a protection. The last two are Kestrel's. */
+const VALIDATOR_SETTINGS = ["seed_file", "mirror", "auto_resume", "keys", "password_file"];
+
+function readToml(file: string): Record<string, any> {
+  try {
+    return parse(readFileSync(file, "utf8"));
+  } catch (error) {
+    // The parser quotes the line, which is a secret if this is the seed file by mistake.
+    throw error instanceof TomlError ? new Error(`${file}: line ${error.line} is not TOML`) : error;
+  }
+}
+
 export function readConfig(file: string) {
-  const toml = parse(readFileSync(file, "utf8")) as Record<string, any>;
+  const toml = readToml(file);
+  const unknown = Object.keys(toml.validator ?? {}).find((it) => !VALIDATOR_SETTINGS.includes(it));
+  if (unknown) throw new Error(`${file}: validator.${unknown} is not a setting`);
 
   /** The default also gives the type. */
   function setting<T>(name: string, fallback: T): T {
@@ -19,6 +33,11 @@ export function readConfig(file: string) {
     const sameType = Object.getPrototypeOf(value) === Object.getPrototypeOf(fallback);
     if (!sameType) throw new Error(`${file}: ${name} must be like ${JSON.stringify(fallback)}`);
     return value as T;
+  }
+  function count(name: string, fallback: number): number {
+    const value = setting(name, fallback);
+    if (Number.isInteger(value) && value >= 0) return value;
+    throw new Error(`${file}: ${name} must be a whole number, 0 or more`);
   }
   function path(name: string, fallback = ""): string {
     const value = setting(name, fallback);
@@ -31,19 +50,24 @@ export function readConfig(file: string) {
     return parsed;
   }
 
+  const data = path("data");
+  const mirror = path("validator.mirror", "~/.local/state/ordo/mirror");
+  if (toml.validator && (mirror + sep).startsWith(data + sep)) {
+    throw new Error(`${file}: validator.mirror must be outside data, or it is restored with it`);
+  }
   return {
     name: setting("name", "node"),
     genesis: path("genesis"),
-    data: path("data"),
+    data,
     listen: address("network.listen", "0.0.0.0:30333"),
     advertise: setting("network.advertise", ""),
     bootNodes: setting<string[]>("network.boot_nodes", []),
-    maxPeers: setting("network.max_peers", 25),
-    validatorPeers: setting("network.validator_peers", 10),
+    maxPeers: count("network.max_peers", 25),
+    validatorPeers: count("network.validator_peers", 10),
     discovery: setting("network.discovery", true),
     rpc: address("rpc.listen", "127.0.0.1:9944"),
     pairs: toml.validator ? readSeeds(path("validator.seed_file", "seeds.txt")) : [],
-    mirror: path("validator.mirror", "~/.local/state/ordo/mirror"),
+    mirror,
     autoResume: setting("validator.auto_resume", true),
     clockOffsetMillis: setting("test.clock_offset_millis", 0),
     plant: setting("test.plant", ""),

@@ -149,8 +149,12 @@ export class RpcServer {
 
   /** A call with no id is a notification, which gets no answer. */
   private call(request: unknown, session?: Session): string | undefined {
-    const { id, method, params } = (request ?? {}) as Record<string, unknown>;
-    if (typeof method !== "string") return failure(id, new RpcError("request"));
+    const { jsonrpc, id, method, params } = (request ?? {}) as Record<string, unknown>;
+    if (id != null && typeof id !== "string" && typeof id !== "number") {
+      return failure(null, new RpcError("request"));
+    }
+    if (jsonrpc !== "2.0" || typeof method !== "string")
+      return failure(id, new RpcError("request"));
     let answer;
     try {
       const handler = this.handlers.get(method);

@@ -1,0 +1,27 @@
+import assert from "node:assert/strict";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { readConfig } from "../src/node/config.js";
+
+const folder = mkdtempSync(join(tmpdir(), "ordo-config-"));
+after(() => rmSync(folder, { recursive: true }));
+writeFileSync(join(folder, "seeds.txt"), "");
+
+function read(more: string) {
+  const file = join(folder, "node.toml");
+  writeFileSync(file, `genesis = "genesis.bin"\ndata = "data"\n${more}`);
+  return readConfig(file);
+}
+
+test("a setting that would defeat a protection is refused by name", () => {
+  assert.throws(() => read("validator.auto_resum = false"), /validator.auto_resum is not/);
+  assert.throws(() => read('validator.mirror = "data/mirror"'), /mirror must be outside/);
+  assert.throws(() => read("network.max_peers = -1"), /max_peers must be/);
+  assert.ok(read('validator = { mirror = "data-mirror", keys = "keys" }\npool.mib = 1'));
+});
+
+test("a line that is not TOML is not quoted", () => {
+  assert.throws(() => read("0x" + "5e".repeat(32)), /node.toml: line 3 is not TOML$/);
+});
