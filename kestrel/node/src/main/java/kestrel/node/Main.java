@@ -1,5 +1,7 @@
 package kestrel.node;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
 import kestrel.node.conform.ConformCommand;
 import kestrel.node.db.DbCommand;
 import kestrel.node.explain.ExplainCommand;
@@ -40,7 +42,19 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    if (hasCompactObjectHeaders()) {
+      System.err.println(
+          "kestrel: with compact object headers the JVM can corrupt bytes as it copies them"
+              + " (JDK-8380060). Run it with -XX:-UseCompactObjectHeaders; see KESTREL_OPTS.");
+      System.exit(1);
+    }
     System.exit(
         new CommandLine(new Main()).setExecutionExceptionHandler(new PlainErrors()).execute(args));
+  }
+
+  /** One wrong byte is a fork, and an operator or a later JDK may turn the flag on. */
+  private static boolean hasCompactObjectHeaders() {
+    HotSpotDiagnosticMXBean vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    return vm != null && vm.getVMOption("UseCompactObjectHeaders").getValue().equals("true");
   }
 }
