@@ -93,3 +93,9 @@ and the attacker's keys vote in rounds that have not begun. The clock now starts
 It passed at once, so we gave four of its nodes Ordo's `no-silence` bug, and still none was caught. Peers hand a returning node its own
 votes within moments, and S6 then silences it whatever it did at start. Now the nodes that return during the stall are cut off at first,
 and the two of those four that have an old disk fail the step that demands silence. Even so the checker saw no double vote from them.
+
+## One short block costs a minute (the margin's fault; open)
+
+`local-600-keys` missed 9 s by far, with a p99 of 16.4 s, on a machine whose load from all jobs was 70 to 190. Three blocks, all Ordo's, took 1.2 to 2.3 s
+to build and held 76, 992 and 709 of some 1,800 waiting transactions. At 300 a second a block has only 200 places to spare, so 11 and
+then 10 full blocks followed, and the wait for a block reached 11.7 s at p99. No block after the 17th was short. The run has not been made on a quiet machine.
