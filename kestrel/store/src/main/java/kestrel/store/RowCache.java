@@ -1,12 +1,15 @@
 package kestrel.store;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,7 @@ final class RowCache {
   private static final int CACHED_BYTES_PER_SLOT = 256;
   private static final int SLOTS_PER_BUCKET = 8;
   private static final int MAX_SLABS_PER_TIDYING = 24;
+  private static final int SLABS_PER_SPARE = 64;
 
   /** An entry is an id, a length and the row. No id is zero, so a zero ends the slab. */
   private static final int HEAD_BYTES = Long.BYTES + Integer.BYTES;
@@ -58,6 +62,9 @@ final class RowCache {
   private final int maxSlabs;
   private final AtomicLongArray slots;
   private final int buckets;
+
+  /** Clearing a slab takes milliseconds, which no reader should wait for. */
+  private final Queue<byte[]> spares = new ConcurrentLinkedQueue<>();
 
   // Guarded by this. Slabs are numbered as they are made, and lie at that number modulo the ring.
   private long oldestSlab;
@@ -111,6 +118,13 @@ final class RowCache {
     while (dropped < MAX_SLABS_PER_TIDYING && dropIfCrowded()) {
       dropped++;
     }
+    while (spares.size() < maxSlabs / SLABS_PER_SPARE) {
+      spares.add(newSlab());
+    }
+  }
+
+  private byte[] newSlab() {
+    return new byte[slabBytes];
   }
 
   synchronized long heldBytes() {
@@ -155,7 +169,7 @@ final class RowCache {
         dropOldest(false);
       }
       int fresh = (int) nextSlab++ & NUMBER_MASK;
-      slabs.set(place(fresh), new Slab(fresh, new byte[slabBytes]));
+      slabs.set(place(fresh), new Slab(fresh, requireNonNullElseGet(spares.poll(), this::newSlab)));
       filled = 0;
     }
     int number = (int) (nextSlab - 1) & NUMBER_MASK;
