@@ -80,6 +80,10 @@ public final class ChainView {
     if (!now.caughtUp()) {
       throw Errors.catchingUp();
     }
+    if (header == null && store.blocks().joinedAt() > 0) {
+      // It may be a finalized block that this node skipped, and null would deny it.
+      throw Errors.pruned();
+    }
     return store.hasState(at) ? header : null;
   }
 

@@ -30,6 +30,7 @@ public final class Blocks {
   private static final char FINALIZED = 'f';
   private static final char HEADER = 'h';
   private static final char JUSTIFICATION = 'j';
+  private static final char SKIPPED_TO = 'k';
   private static final char HASH_BY_NUMBER = 'n';
   private static final char CHANGE_BY_SET = 's';
 
@@ -110,6 +111,12 @@ public final class Blocks {
     return database.read(RECORDS, Keys.of(HASH_BY_NUMBER, number), Reader::hash);
   }
 
+  /** The number of the block at which this node last joined (N11), or 0. It has all later ones. */
+  public long joinedAt() {
+    Long number = database.read(RECORDS, Keys.of(SKIPPED_TO), Reader::u64);
+    return number == null ? 0 : number;
+  }
+
   public boolean isFinalized(BlockId block) {
     return block.hash().equals(finalizedHash(block.number()));
   }
@@ -181,7 +188,16 @@ public final class Blocks {
   }
 
   /** In one durable write, the last of these ascending blocks becomes F, and their rivals go. */
-  synchronized void finalizeAll(List<FinalHeader> chain) {
+  void finalizeAll(List<FinalHeader> chain) {
+    moveTo(chain, false);
+  }
+
+  /** The same, for blocks that have others between them. */
+  void skipTo(List<FinalHeader> proven) {
+    moveTo(proven, true);
+  }
+
+  private synchronized void moveTo(List<FinalHeader> chain, boolean skips) {
     FinalHeader last = chain.getLast();
     Set<Hash> kept = new HashSet<>();
     chain.forEach(block -> kept.add(block.header().hash()));
@@ -197,6 +213,9 @@ public final class Blocks {
       chain.forEach(block -> putFinal(batch, block));
       byte[] record = new Writer().put(last.header()).u64(last.setId()).toBytes();
       batch.put(RECORDS, Keys.of(FINALIZED), record);
+      if (skips) {
+        batch.put(RECORDS, Keys.of(SKIPPED_TO), new Writer().u64(last.header().number()).toBytes());
+      }
     });
     tip = new Tip(last.header(), last.setId());
   }

@@ -226,7 +226,7 @@ public final class Store implements AutoCloseable {
       if (target.number() <= finalized().number() || !load.root().equals(target.stateRoot())) {
         throw new IllegalArgumentException(target + " is not above F with the loaded state's root");
       }
-      states.join(target, load, () -> blocks.finalizeAll(proven));
+      states.join(target, load, () -> blocks.skipTo(proven));
     }
   }
 

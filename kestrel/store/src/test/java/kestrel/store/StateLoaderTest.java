@@ -44,6 +44,7 @@ class StateLoaderTest {
       }
       Header before = chain.growBy(chain.genesis, 3);
       chain.reopen();
+      assertThat(chain.store.blocks().joinedAt()).isZero();
       Header change = chain.child(before, Hash.ZERO, TestChain.set(1)).header();
       Header skipped = chain.child(change, Hash.ZERO, null).header();
       Header target = chain.child(skipped, model.root(), null).header();
@@ -60,6 +61,7 @@ class StateLoaderTest {
       chain.store.awaitIdle();
       chain.assertState(target);
       assertThat(chain.store.blocks().setId()).isEqualTo(9);
+      assertThat(chain.store.blocks().joinedAt()).isEqualTo(target.number());
       assertThat(chain.store.authorsAfter(child.hash())).isEqualTo(TestChain.set(1));
       assertThatThrownBy(() -> chain.store.state(chain.genesis.hash()))
           .isInstanceOf(PrunedState.class);

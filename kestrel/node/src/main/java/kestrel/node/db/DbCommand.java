@@ -149,17 +149,8 @@ public final class DbCommand {
 
   /** A node that joined without history (N11) has whole blocks only from there on. */
   private static long oldestBlockNumber(Store store) {
-    long low = 1;
-    long high = store.finalized().number() + 1;
-    while (low < high) {
-      long middle = (low + high) / 2;
-      if (finalizedBlock(store, middle) == null) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low == 1 ? 0 : low;
+    long joinedAt = store.blocks().joinedAt();
+    return joinedAt == 0 ? 0 : joinedAt + 1;
   }
 
   private static @Nullable Block finalizedBlock(Store store, long number) {
