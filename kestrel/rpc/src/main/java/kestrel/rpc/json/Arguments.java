@@ -50,11 +50,16 @@ public final class Arguments {
     long number =
         value.isIntegralNumber() && value.canConvertToLong()
             ? value.longValue()
-            : parsed(place, Long::decode);
+            : parsed(place, Arguments::digits);
     if (number < 0 || number > max) {
       throw wrong(place, "expected a number from 0 to " + max);
     }
     return number;
+  }
+
+  /** Not {@link Long#decode}, which would read "010" as 8. */
+  private static long digits(String text) {
+    return text.startsWith("0x") ? Long.parseLong(text.substring(2), 16) : Long.parseLong(text);
   }
 
   private static <T> T parse(int place, JsonNode value, Function<String, T> parser) {

@@ -106,6 +106,9 @@ final class Session {
     if (!name.isString() || !request.path("jsonrpc").equals(JSON.stringNode("2.0"))) {
       return failure(id, RpcError.invalidRequest("expected jsonrpc \"2.0\" and a method"));
     }
+    if (id.isNull() && request.hasNonNull("id")) {
+      return failure(id, RpcError.invalidRequest("an id is a string or a number"));
+    }
     byte[] answer;
     try {
       answer = envelope(id, "result", call(name.stringValue(), request.path("params"), started));

@@ -30,6 +30,7 @@ class RpcServerTest {
   RpcServerTest() throws IOException {
     Methods methods = new Methods();
     methods.add("length", arguments -> arguments.bytes(0).length);
+    methods.add("number", arguments -> arguments.number(0, 99));
     methods.addFeed(
         "sub",
         "unsub",
@@ -56,6 +57,19 @@ class RpcServerTest {
     assertThat(post(call("nothing", "")).at("/error/code").intValue()).isEqualTo(-32601);
     assertThat(post(SUBSCRIBE).at("/error/code").intValue()).isEqualTo(-32601);
     assertThat(post(call("length", "\"0x1\"")).at("/error/code").intValue()).isEqualTo(-32602);
+  }
+
+  @Test
+  void aRequestWhoseIdCannotBeEchoedIsNotCarriedOut() throws Exception {
+    String request = call("number", "1").replace("\"id\":2", "\"id\":{}");
+    assertThat(post(request).at("/error/code").intValue()).isEqualTo(-32600);
+  }
+
+  @Test
+  void aNumberInAStringIsHexOrDecimal() throws Exception {
+    assertThat(post(call("number", "\"0x10\"")).at("/result").intValue()).isEqualTo(16);
+    assertThat(post(call("number", "\"010\"")).at("/result").intValue()).isEqualTo(10);
+    assertThat(post(call("number", "\"#10\"")).at("/error/code").intValue()).isEqualTo(-32602);
   }
 
   @Test
