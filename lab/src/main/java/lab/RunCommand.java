@@ -38,7 +38,10 @@ final class RunCommand implements Callable<Integer> {
   @Parameters(paramLabel = "SCENARIO", description = "A TOML file, such as those in lab/scenarios.")
   private Path file;
 
-  @Option(names = "--seed", description = "Decides the keys, the traffic and the faults.")
+  @Option(
+      names = "--seed",
+      converter = AnySeed.class,
+      description = "Decides the keys, the traffic and the faults.")
   private long seed = 1;
 
   @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Overrides a key of the file.")

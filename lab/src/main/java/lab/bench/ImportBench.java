@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import kestrel.node.compare.Json;
 import kestrel.store.StoreOptions;
+import lab.AnySeed;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -44,7 +45,7 @@ final class ImportBench implements Callable<Integer> {
   @Option(names = "--cores", description = "The node is held to this many.")
   private int cores = 4;
 
-  @Option(names = "--seed")
+  @Option(names = "--seed", converter = AnySeed.class)
   private long seed = 1;
 
   @Option(names = "--client", description = "kestrel or ordo.")

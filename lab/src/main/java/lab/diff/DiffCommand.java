@@ -15,6 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import kestrel.node.compare.Json;
 import kestrel.node.compare.Target;
+import lab.AnySeed;
 import lab.Folders;
 import lab.network.Client;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ public final class DiffCommand implements Callable<Integer> {
 
   @Spec private CommandSpec command;
 
-  @Option(names = "--seed", description = "Decides the whole chain.")
+  @Option(names = "--seed", converter = AnySeed.class, description = "Decides the whole chain.")
   private long seed = 1;
 
   @Option(
@@ -99,6 +100,10 @@ public final class DiffCommand implements Callable<Integer> {
     if (accounts < 1 || blockSize < 1) {
       throw new ParameterException(
           command.commandLine(), "--accounts and --block-size must be at least 1.");
+    }
+    if (transactions < 0 || blocks < 0 || rounds < 0) {
+      throw new ParameterException(
+          command.commandLine(), "--transactions, --blocks and --rounds cannot be negative.");
     }
     if (transactions == 0 && blocks == 0 && rounds == 0) {
       transactions = DEFAULT_TRANSACTIONS;

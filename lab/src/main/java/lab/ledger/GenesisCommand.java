@@ -8,6 +8,7 @@ import kestrel.codec.Header;
 import kestrel.codec.Params;
 import kestrel.crypto.Hex;
 import kestrel.node.compare.Json;
+import lab.AnySeed;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,7 +28,7 @@ public final class GenesisCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "Where to write it.")
   private Path file;
 
-  @Option(names = "--seed", description = "Decides every key and value.")
+  @Option(names = "--seed", converter = AnySeed.class, description = "Decides every key and value.")
   private long seed = 1;
 
   @Option(names = "--validators", description = "Members of the first set.")

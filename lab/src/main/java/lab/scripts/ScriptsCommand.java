@@ -1,11 +1,11 @@
 package lab.scripts;
 
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import kestrel.node.compare.Json;
+import lab.AnySeed;
 import lab.network.Client;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
@@ -20,8 +20,8 @@ import picocli.CommandLine.Option;
     description = "Runs generated consensus scripts on two conformance targets, and compares them.",
     showDefaultValues = true)
 public final class ScriptsCommand implements Callable<Integer> {
-  @Option(names = "--seed", description = "Any integer.")
-  private BigInteger seed = BigInteger.ONE;
+  @Option(names = "--seed", converter = AnySeed.class, description = "Any integer.")
+  private long seed = 1;
 
   @Option(names = "--scripts", description = "How many to run.")
   private long scripts = 1000;
@@ -52,7 +52,7 @@ public final class ScriptsCommand implements Callable<Integer> {
     }
     Campaign.Report report;
     try (ProgressBar bar = progressBar()) {
-      Campaign campaign = new Campaign(seed.longValue(), scripts, maxMismatches);
+      Campaign campaign = new Campaign(seed, scripts, maxMismatches);
       report = campaign.run(() -> new Pair(first, second), pairs, bar::step);
     } catch (IllegalStateException e) {
       System.err.println("lab scripts: " + e.getMessage());

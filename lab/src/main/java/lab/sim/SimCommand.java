@@ -1,7 +1,6 @@
 package lab.sim;
 
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import kestrel.node.compare.Json;
+import lab.AnySeed;
 import lab.sim.scale.ScaleCommand;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
@@ -30,8 +30,8 @@ import picocli.CommandLine.Option;
 public final class SimCommand implements Callable<Integer> {
   private static final int FAILURES_SHOWN = 5;
 
-  @Option(names = "--seed", description = "Any integer.")
-  private BigInteger seed = BigInteger.ONE;
+  @Option(names = "--seed", converter = AnySeed.class, description = "Any integer.")
+  private long seed = 1;
 
   @Option(names = "--runs", description = "How many networks to simulate.")
   private int runs = 1000;
@@ -73,8 +73,8 @@ public final class SimCommand implements Callable<Integer> {
 
   private LongFunction<Outcome> simulator(@Nullable Consumer<String> trace) {
     return realSignatures
-        ? new Simulator(seed.longValue(), trace)
-        : CheapSignatures.<LongFunction<Outcome>>create(Simulator.class, seed.longValue(), trace);
+        ? new Simulator(seed, trace)
+        : CheapSignatures.<LongFunction<Outcome>>create(Simulator.class, seed, trace);
   }
 
   private void playAll(Summary summary) {

@@ -16,6 +16,7 @@ import kestrel.codec.wire.Address;
 import kestrel.crypto.Hex;
 import kestrel.node.OperatorError;
 import kestrel.node.compare.Json;
+import lab.AnySeed;
 import lab.ledger.Accounts;
 import lab.ledger.Genesis;
 import lab.ledger.TrafficMix;
@@ -56,7 +57,10 @@ public final class UpCommand implements Callable<Integer> {
       description = "For the nodes' files and network.json.")
   private Path folder = Path.of(System.getProperty("repository.root"), "runs", "up");
 
-  @Option(names = "--seed", description = "Decides the keys and the traffic.")
+  @Option(
+      names = "--seed",
+      converter = AnySeed.class,
+      description = "Decides the keys and the traffic.")
   private long seed = 1;
 
   @Option(names = "--rpc-port", description = "The first node's RPC port; the others follow.")

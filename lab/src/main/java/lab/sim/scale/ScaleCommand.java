@@ -1,13 +1,13 @@
 package lab.sim.scale;
 
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import kestrel.codec.ValidatorSet;
 import kestrel.node.compare.Json;
+import lab.AnySeed;
 import lab.sim.CheapSignatures;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,8 +22,8 @@ import picocli.CommandLine.Option;
     },
     showDefaultValues = true)
 public final class ScaleCommand implements Callable<Integer> {
-  @Option(names = "--seed", description = "Any integer.")
-  private BigInteger seed = BigInteger.ONE;
+  @Option(names = "--seed", converter = AnySeed.class, description = "Any integer.")
+  private long seed = 1;
 
   @Option(names = "--validators", description = "From 3 to 1,000, with one key each.")
   private int validators = 100;
@@ -61,15 +61,7 @@ public final class ScaleCommand implements Callable<Integer> {
     }
     Supplier<Map<String, Object>> cluster =
         CheapSignatures.create(
-            Cluster.class,
-            seed.longValue(),
-            validators,
-            fullNodes,
-            offline,
-            rate,
-            slots,
-            megabits,
-            slowness);
+            Cluster.class, seed, validators, fullNodes, offline, rate, slots, megabits, slowness);
     Map<String, Object> report = cluster.get();
     if (reportFile != null) {
       Json.write(reportFile, report);

@@ -60,6 +60,7 @@ public final class Json {
   /** Writes a tree, record or map for people to read. */
   public static void write(Path file, Object value) {
     try {
+      Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
       Files.writeString(
           file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
     } catch (IOException e) {

@@ -1,0 +1,27 @@
+package lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class MainTest {
+  private static final String HUGE = "-123456789012345678901234567890";
+
+  @Test
+  void aSeedIsAnyInteger() {
+    for (String command : "up,diff,sim,scripts,run any.toml,bench import".split(",", -1)) {
+      String[] words = (command + " --seed " + HUGE).split(" ", -1);
+      assertThat(new CommandLine(new Main()).parseArgs(words).errors()).isEmpty();
+    }
+  }
+
+  @Test
+  void aReportMakesItsFolder(@TempDir Path folder) {
+    Path report = folder.resolve("new/report.json");
+    new CommandLine(new Main()).execute("sim", "--runs", "1", "--report", report.toString());
+    assertThat(report).isNotEmptyFile();
+  }
+}
