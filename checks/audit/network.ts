@@ -1,0 +1,182 @@
+// Real processes on loopback. Every link runs through a relay here, so that it can be cut.
+
+import { type ChildProcess, spawn } from "node:child_process";
+import { once } from "node:events";
+import { closeSync, cpSync, mkdirSync, openSync, rmSync, writeFileSync } from "node:fs";
+import { connect, createServer, type Server, type Socket } from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
+import { type Client, type Hex, launcher } from "../clients/repository.js";
+import { Connection } from "./connection.js";
+import type { History } from "./record.js";
+
+const RECONNECT_MILLIS = 20;
+
+export interface Plan {
+  name: string;
+  client: Client;
+  seeds: Hex[];
+}
+
+export class Node {
+  readonly name: string;
+  readonly client: Client;
+  readonly url: string;
+  readonly config: string;
+  connection?: Connection;
+  joinedAt = 0;
+  private process?: ChildProcess;
+  private life = 0;
+  private intact = true;
+
+  constructor(
+    readonly plan: Plan,
+    readonly folder: string,
+    /** For peers. RPC and the status page take the next two. */
+    readonly port: number,
+    private readonly history: History,
+  ) {
+    this.name = plan.name;
+    this.client = plan.client;
+    this.url = `ws://127.0.0.1:${port + 1}`;
+    this.config = `${folder}/node.toml`;
+  }
+
+  get running(): boolean {
+    return this.process !== undefined;
+  }
+
+  configure(bootPorts: number[]): void {
+    const address = (port: number) => `"127.0.0.1:${port}"`;
+    const validator = [`[validator]`, `seed_file = "seeds.txt"`, `mirror = "mirror"`];
+    const lines = [
+      `name = "${this.name}"`,
+      `genesis = "../genesis.bin"`,
+      `data = "data"`,
+      `[network]`,
+      `listen = ${address(this.port)}`,
+      // Nobody may learn a way round the relays.
+      `advertise = ${address(1)}`,
+      `discovery = false`,
+      `boot_nodes = [${bootPorts.map(address).join(", ")}]`,
+      `[rpc]`,
+      `listen = ${address(this.port + 1)}`,
+      `[http]`,
+      `listen = ${address(this.port + 2)}`,
+      ...(this.plan.seeds.length ? validator : []),
+    ];
+    mkdirSync(this.folder, { recursive: true });
+    writeFileSync(`${this.folder}/seeds.txt`, `${this.plan.seeds.join("\n")}\n`, { mode: 0o600 });
+    writeFileSync(this.config, `${lines.join("\n")}\n`);
+  }
+
+  start(): void {
+    const { name: node, intact, joinedAt } = this;
+    this.history.add({ kind: "start", node, life: ++this.life, at: Date.now(), intact, joinedAt });
+    const log = openSync(`${this.folder}/node.log`, "a");
+    const child = spawn(launcher(this.client), ["run", "--config", this.config], {
+      stdio: ["ignore", log, log],
+    });
+    closeSync(log);
+    this.process = child;
+    child.on("exit", (code) => {
+      const asked = this.process !== child;
+      this.history.probe("stays-up", asked, `${node} exited by itself, with ${code}`);
+      if (!asked) this.process = undefined;
+    });
+  }
+
+  async stop(signal: NodeJS.Signals = "SIGKILL"): Promise<void> {
+    const child = this.process;
+    this.process = undefined;
+    if (child?.kill(signal)) await once(child, "exit");
+  }
+
+  async pause(millis: number): Promise<void> {
+    this.process?.kill("SIGSTOP");
+    await sleep(millis);
+    this.process?.kill("SIGCONT");
+  }
+
+  wipe(part: string): void {
+    this.intact = false;
+    rmSync(`${this.folder}/${part}`, { recursive: true, force: true });
+  }
+
+  backUp(): void {
+    cpSync(`${this.folder}/data`, `${this.folder}/backup`, { recursive: true });
+  }
+
+  restore(): void {
+    this.wipe("data");
+    cpSync(`${this.folder}/backup`, `${this.folder}/data`, { recursive: true });
+  }
+
+  /** Reconnects at once, so that the very first answers of each life are recorded. */
+  async attend(stop: AbortSignal, greet: (connection: Connection) => void): Promise<void> {
+    const source = () => ({ node: this.name, life: this.life });
+    while (!stop.aborted) {
+      this.connection = this.running
+        ? await Connection.open(this.url, this.history, source)
+        : undefined;
+      if (this.connection) greet(this.connection);
+      await this.connection?.closed;
+      await sleep(RECONNECT_MILLIS);
+    }
+  }
+
+  async ask(method: string, ...params: unknown[]): Promise<any> {
+    return (await this.connection?.call(method, ...params))?.result;
+  }
+}
+
+export class Network {
+  readonly nodes: Node[];
+  private readonly relays: Server[] = [];
+  private readonly sockets = new Map<Socket, [Node, Node]>();
+  private side: Node[] = [];
+
+  constructor(plans: Plan[], folder: string, port: number, history: History) {
+    this.nodes = plans.map((plan, index) => {
+      return new Node(plan, `${folder}/${plan.name}`, port + 3 * index, history);
+    });
+    let next = port + 3 * plans.length;
+    for (const from of this.nodes) {
+      const others = this.nodes.filter((to) => to !== from);
+      from.configure(others.map((to) => this.relay(from, to, next++)));
+    }
+  }
+
+  /** Cuts these nodes off from the rest. With none, it heals. */
+  isolate(...side: Node[]): void {
+    this.side = side;
+    this.sockets.forEach((ends, socket) => this.isCut(...ends) && socket.destroy());
+  }
+
+  async stop(): Promise<void> {
+    await Promise.all(this.nodes.map((node) => node.stop()));
+    this.relays.forEach((relay) => relay.close());
+  }
+
+  private isCut(from: Node, to: Node): boolean {
+    return this.side.includes(from) !== this.side.includes(to);
+  }
+
+  private relay(from: Node, to: Node, port: number): number {
+    const server = createServer({ noDelay: true }, (near) => {
+      if (this.isCut(from, to)) return near.destroy();
+      const far = connect({ host: "127.0.0.1", port: to.port, noDelay: true });
+      this.sockets.set(near, [from, to]);
+      for (const socket of [near, far]) {
+        socket.on("error", () => socket.destroy());
+        socket.on("close", () => {
+          this.sockets.delete(near);
+          near.destroy();
+          far.destroy();
+        });
+      }
+      return near.pipe(far).pipe(near);
+    });
+    this.relays.push(server.listen(port, "127.0.0.1"));
+    return port;
+  }
+}
