@@ -14,14 +14,14 @@ class MainTest {
   void aSeedIsAnyInteger() {
     for (String command : "up,diff,sim,scripts,run any.toml,bench import".split(",", -1)) {
       String[] words = (command + " --seed " + HUGE).split(" ", -1);
-      assertThat(new CommandLine(new Main()).parseArgs(words).errors()).isEmpty();
+      assertThat(new CommandLine(Main.class).parseArgs(words).errors()).isEmpty();
     }
   }
 
   @Test
   void aReportMakesItsFolder(@TempDir Path folder) {
     Path report = folder.resolve("new/report.json");
-    new CommandLine(new Main()).execute("sim", "--runs", "1", "--report", report.toString());
+    new CommandLine(Main.class).execute("sim", "--runs", "1", "--report", report.toString());
     assertThat(report).isNotEmptyFile();
   }
 }
