@@ -5,11 +5,12 @@ import { tmpdir } from "node:os";
 import { resolve } from "node:path";
 import { parseArgs } from "node:util";
 import { auditCommands } from "./commands.js";
+import { auditDivergence } from "./divergence.js";
 import { auditFaults } from "./faults.js";
 import { History } from "./record.js";
 import { judge, print } from "./verdict.js";
 
-const PARTS = { faults: auditFaults, commands: auditCommands };
+const PARTS = { faults: auditFaults, divergence: auditDivergence, commands: auditCommands };
 
 /** Joins each flag to its value, since `parseArgs` would take a negative seed for a flag. */
 function readOptions() {
@@ -23,7 +24,8 @@ function readOptions() {
   const { seed = "1", port = "15000", only } = values;
   if (!/^-?\d+$/.test(seed) || !/^\d+$/.test(port))
     throw new Error("--seed and --port take integers");
-  if (only && !Object.hasOwn(PARTS, only)) throw new Error("--only takes faults or commands");
+  if (only && !Object.hasOwn(PARTS, only))
+    throw new Error("--only takes faults, divergence or commands");
   return { ...values, seed, port: Number(port) };
 }
 
@@ -41,6 +43,9 @@ async function record({ seed, port, only, dir }: ReturnType<typeof readOptions>)
   history.write(`${folder}/record.jsonl`);
   return history;
 }
+
+// Exiting, unlike dying of the signal, stops the nodes.
+for (const signal of ["SIGINT", "SIGTERM"]) process.once(signal, () => process.exit(2));
 
 try {
   const options = readOptions();

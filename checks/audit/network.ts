@@ -5,10 +5,15 @@ import { once } from "node:events";
 import { closeSync, cpSync, mkdirSync, openSync, rmSync, writeFileSync } from "node:fs";
 import { connect, createServer, type Server, type Socket } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
+import { hexToU8a } from "@polkadot/util";
 import { type Client, type Hex, launcher } from "../clients/repository.js";
+import type { Cast } from "./cast.js";
 import { Connection } from "./connection.js";
 import type { History } from "./record.js";
 
+const SLOT_MILLIS = 500;
+/** Nodes with new logs vote only if they were up before slot 0 (spec S2). */
+const LEAD_MILLIS = 25_000;
 const RECONNECT_MILLIS = 20;
 
 export interface Plan {
@@ -179,4 +184,22 @@ export class Network {
     this.relays.push(server.listen(port, "127.0.0.1"));
     return port;
   }
+}
+
+/** Writes a genesis whose first slot is soon, and a folder for each node. It starts none of them. */
+export async function found(
+  cast: Cast,
+  plans: Plan[],
+  folder: string,
+  port: number,
+  history: History,
+) {
+  const clock = { genesisMillis: Date.now() + LEAD_MILLIS, slotMillis: SLOT_MILLIS };
+  const { file, hash: genesisHash } = await cast.genesis(clock);
+  mkdirSync(folder);
+  writeFileSync(`${folder}/genesis.bin`, hexToU8a(file));
+  history.add({ kind: "setup", genesisHash, ...clock, users: cast.users.map(({ id }) => id) });
+  const network = new Network(plans, folder, port, history);
+  process.once("exit", () => network.stop());
+  return { network, genesisHash };
 }

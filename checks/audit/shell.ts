@@ -20,7 +20,12 @@ export function launch(folder: string, [program, ...args]: string[], limitMillis
   child.stdout.on("data", (text) => (output += text));
   child.stderr.on("data", (text) => (output += text));
   child.stdin.on("error", () => child.stdin.destroy());
-  const exit = once(child, "close").then(([code]): Exit => ({ code, output }));
+  const stop = () => child.kill();
+  process.once("exit", stop).setMaxListeners(0);
+  const exit = once(child, "close").then(([code]): Exit => {
+    process.off("exit", stop);
+    return { code, output };
+  });
   return { child, exit };
 }
 
