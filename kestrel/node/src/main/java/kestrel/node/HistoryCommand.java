@@ -15,7 +15,9 @@ import picocli.CommandLine.Option;
 @Command(name = "history", description = "Moves or trusts the signing history of a stopped node.")
 final class HistoryCommand {
   @Command(name = "export", description = "Retires this node's keys and writes their history.")
-  void export(@Mixin ConfigOptions config, @Option(names = "--file", required = true) Path file)
+  void export(
+      @Mixin ConfigOptions config,
+      @Option(names = "--file", required = true, paramLabel = "FILE") Path file)
       throws IOException, SignerException {
     try (SigningLogs logs = ValidatorKeys.openLogs(config.read())) {
       History history = logs.export();
@@ -26,7 +28,9 @@ final class HistoryCommand {
   }
 
   @Command(name = "import", description = "Takes over the history that another node exported.")
-  void takeOver(@Mixin ConfigOptions config, @Option(names = "--file", required = true) Path file)
+  void takeOver(
+      @Mixin ConfigOptions config,
+      @Option(names = "--file", required = true, paramLabel = "FILE") Path file)
       throws IOException, SignerException {
     History history = History.fromJson(Files.readString(file));
     try (SigningLogs logs = ValidatorKeys.openLogs(config.read())) {
