@@ -36,3 +36,16 @@ finality unsafe.
 - **Nodes could disagree on who the author was**, because the draw used the set that each had
   finalized. It now uses the set last announced among the parent's ancestors. Found by argument.
 - **A header with no body could silence a backup.** Only a whole block does now. Also found by argument.
+
+## Measured on a real network
+
+Both designs are in the tree, as `ranks = 1` and `ranks = 3`. They ran side by side at `12849f2` with one seed: 54 validators, 35% Kestrel, in
+three regions, at 300 tx/s (`three-regions-small`, [details](../docs/network.md)).
+
+| p99 from submit to finalized | One author | Three |
+|---|---|---|
+| All online, 20 slots | 7.03 s | 7.06 s |
+| 4 of 54 offline, 32 slots | **31.8 s** | **8.55 s** |
+
+Backups cost nothing while unused. The draws differed, as they depend on the genesis hash: the single-author chain lost six slots, and the other
+needed three backups. What hurts is not the empty slot but the queue behind it: blocks are 90% full, so each missed one takes nine more to make up.
