@@ -3,6 +3,7 @@ package kestrel.consensus.net;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import kestrel.codec.Position;
 import kestrel.codec.ValidatorSet;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ final class Room {
   private final Context context;
   private final NetworkSettings settings;
   private long madeRoomInSlot = -1;
+  private Position position = Position.ZERO;
+  private long movedInSlot;
 
   Room(Context context) {
     this.context = context;
@@ -30,9 +33,20 @@ final class Room {
         .toList();
   }
 
+  /**
+   * Whether F is old (N5), or this member's round is. Peers that withhold votes and pass on
+   * justifications would otherwise keep it out of every round, with no sign of trouble.
+   */
   boolean isStalled() {
+    long slot = context.params.slotAt(context.now());
+    if (!position.equals(context.consensus.position())) {
+      position = context.consensus.position();
+      movedInSlot = Math.max(slot, 0);
+    }
     long finalizedSlot = context.consensus.checkpoint().header().slot();
-    return context.params.slotAt(context.now()) >= finalizedSlot + Context.RETRY_SLOTS;
+    boolean isMember = ownSets().contains(context.currentSet());
+    return slot - Context.RETRY_SLOTS >= finalizedSlot
+        || (isMember && slot - Context.RETRY_SLOTS >= movedInSlot);
   }
 
   /** The place that there is for a newcomer, which is {@code LEAVING} if there is none. */
