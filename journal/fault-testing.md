@@ -59,9 +59,12 @@ Each client was dropped at 16 MB of unread answers, but nothing bounded them tog
 512 MB of direct memory in 20 s. Its peer connections draw on the same memory, so it missed 22% of its votes. Ordo grew from 80 to 1,416 MB.
 Both now have one bound for all clients, unfinished requests included, and drop whoever holds the most.
 
-Our first attack asked for 1.6 MB a client, and showed nothing: the kernel's buffers took it all. After the fix Kestrel still peaks near
-1,050 MB under this attack with a heap of 512 MB. Of that, 500 MB had been freed and was kept by the C library's allocator; `jcmd PID
-System.trim_native_heap` gave it back. It levels off, so we left it.
+Our first attack asked for 1.6 MB a client, and showed nothing: the kernel's buffers took it all.
+
+That fix was half of it: Kestrel still peaked at 1,300 to 1,350 MB on two seeds, with a heap of 512 MB. We blamed the C library's
+allocator, since a trim gave 500 MB back afterwards. That was a wrong guess. With the buffers moved to the heap, 476 MB survived full collections,
+and a histogram showed 51 connections alive after 48 had been "dropped". Netty closes a WebSocket by sending a farewell frame, which waited behind the
+unread answers for ever. The unit test had passed because its client was the JDK's; it now uses a bare socket. Without the farewell, the two attacks on RPC peak at 705 MB.
 
 ## Damage that nobody mentioned (both clients' fault)
 

@@ -103,6 +103,8 @@ public final class RpcServer implements AutoCloseable {
             WebSocketServerProtocolConfig.newBuilder()
                 .websocketPath(request.uri())
                 .maxFramePayloadLength(MAX_REQUEST_BYTES)
+                // A farewell would wait behind the unread answers, and keep them all in memory.
+                .sendCloseFrame(null)
                 .build();
         context
             .pipeline()

@@ -1,9 +1,13 @@
 package kestrel.rpc.json;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -20,6 +24,15 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 class RpcServerTest {
+  private static final String UPGRADE =
+      """
+      GET / HTTP/1.1\r
+      Upgrade: websocket\r
+      Connection: Upgrade\r
+      Sec-WebSocket-Version: 13\r
+      Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
+      \r
+      """;
   private static final String SUBSCRIBE = "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"sub\"}";
 
   private final CompletableFuture<Subscription> subscribed = new CompletableFuture<>();
@@ -102,19 +115,19 @@ class RpcServerTest {
 
   @Test
   void aSubscriberThatDoesNotReadIsDropped() throws Exception {
-    WebSocket.Listener deaf =
-        new WebSocket.Listener() {
-          @Override
-          public void onOpen(WebSocket socket) {}
-        };
-    WebSocket socket = connect(deaf);
-    socket.sendText(SUBSCRIBE, true).join();
-    Subscription subscription = subscribed.get(60, SECONDS);
-    for (int megabytes = 0; megabytes < 100; megabytes++) {
-      subscription.send("x".repeat(1 << 20));
+    // A bare socket, since the JDK's client may read more than it is asked to.
+    try (Socket deaf = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      OutputStream out = deaf.getOutputStream();
+      out.write(UPGRADE.getBytes(US_ASCII));
+      assertThat(deaf.getInputStream().read()).isEqualTo('H');
+      out.write(new byte[] {(byte) 0x81, (byte) (0x80 | SUBSCRIBE.length()), 0, 0, 0, 0});
+      out.write(SUBSCRIBE.getBytes(US_ASCII));
+      Subscription subscription = subscribed.get(60, SECONDS);
+      for (int megabytes = 0; megabytes < 100; megabytes++) {
+        subscription.send("x".repeat(1 << 20));
+      }
+      assertThat(stopped.get(60, SECONDS)).isTrue();
     }
-    assertThat(stopped.get(60, SECONDS)).isTrue();
-    socket.abort();
   }
 
   private static String call(String method, String params) {
