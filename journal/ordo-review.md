@@ -14,6 +14,21 @@ that D1 was silent on the first, and F10 on the last in the table.
 | `hostile-peers` | 100 RPC clients that never read took 1,416 MB | Each had a bound, but not all together. Now clients share one budget and peers another, and the greediest go first |
 | A test of moving a key | A node that started some rounds behind its own log dropped those votes as too far ahead. Nobody else had the last one, so two validators stalled for good | A round with a logged vote is never dropped |
 
+## Late votes under every attack at once
+
+Each attack of `hostile-peers` alone did no harm, but together they made Ordo's votes late. The guess
+was a saturated thread. One run each, 1 s slots, on a machine with three times more work than cores:
+
+| Change, each on top of the last | Votes on time, at two Ordo victims | At two Kestrel victims |
+|---|---|---|
+| RPC, the pool, answers and costly strangers share half of the thread | 50%, 49% | 87%, 92% |
+| State ranges are proved in slices, and clients take turns | 23%, 23%; again 50%, 56% | 70%, 80%; again 85%, 86% |
+| Only the syncs of the signing log are awaited | 95%, 85% | 88%, 92% |
+
+With the thread half idle the votes were still late. Saving a vote awaited 13 file operations, each
+of which cost a whole turn of a busy event loop: 100 to 550 ms in all. Three waits take a median of 33 ms.
+The last change was not measured alone, and none of these runs reached the scenario's bound of 95%.
+
 ## By reading
 
 The order of S3's syncs, S9 and F11 held. What did not was mostly the cost of a hostile peer. ZIP-215

@@ -1,7 +1,9 @@
 /** Small files that must survive a power cut, and noticing when a disk fails or lies. */
 
-import { mkdir, open, readFile, rename } from "node:fs/promises";
+import { closeSync, fsync, openSync, renameSync, writeFileSync } from "node:fs";
+import { mkdir, readFile } from "node:fs/promises";
 import { dirname } from "node:path";
+import { promisify } from "node:util";
 import { blake2b } from "./crypto.js";
 
 const CHECKSUM_BYTES = 8;
@@ -30,15 +32,18 @@ export function readIfPresent(path: string): Promise<Buffer | undefined> {
   });
 }
 
-/** Opens a file or a folder, writes the contents if there are any, and syncs it. */
+/**
+ * Opens a file or a folder, writes the contents if there are any, and syncs it. Only the sync is
+ * awaited: each wait costs a turn of the event loop, and under attack a turn is long.
+ */
 async function sync(path: string, flags: string, contents?: string | Buffer) {
   try {
-    const file = await open(path, flags, 0o600);
+    const file = openSync(path, flags, 0o600);
     try {
-      if (contents) await file.writeFile(contents);
-      await file.sync();
+      if (contents) writeFileSync(file, contents);
+      await promisify(fsync)(file);
     } finally {
-      await file.close();
+      closeSync(file);
     }
   } catch (error) {
     throw new DiskFault(`cannot write ${path}: ${(error as Error).message}`);
@@ -56,9 +61,11 @@ export async function makeFolder(path: string): Promise<void> {
 /** A crash leaves either the old contents or the new. */
 export async function replaceFile(path: string, contents: string | Buffer): Promise<void> {
   await sync(`${path}.new`, "w", contents);
-  await rename(`${path}.new`, path).catch((error: Error) => {
-    throw new DiskFault(`cannot write ${path}: ${error.message}`);
-  });
+  try {
+    renameSync(`${path}.new`, path);
+  } catch (error) {
+    throw new DiskFault(`cannot write ${path}: ${(error as Error).message}`);
+  }
   await sync(dirname(path), "r");
 }
 

@@ -68,18 +68,20 @@ export const MISBEHAVIOURS: Record<string, Plant> = {
       patch(Announces.prototype, "compact", (_, __, header) => {
         return frame({ type: "announce", header, entries: null });
       });
-      patch(Answerer.prototype, "answer", (honest, _, request) => {
-        return honest(request.type === "getBlocks" ? { ...request, bodies: false } : request);
+      patch(Answerer.prototype, "answer", function* (honest, _, request) {
+        if (request.type === "getWitness") return {};
+        return yield* honest(
+          request.type === "getBlocks" ? { ...request, bodies: false } : request,
+        );
       });
       patch(Answerer.prototype, "missing", () => ({}));
-      patch(Answerer.prototype, "witness", async () => ({}));
     },
   },
   "lie-state": {
     about: "flips a bit in one entry of every state range that it serves",
     apply: () =>
-      patch(Answerer.prototype, "state", (honest, _, request) => {
-        const nodes = honest(request).map((entry) => Buffer.from(entry));
+      patch(Answerer.prototype, "state", function* (honest, _, request) {
+        const nodes = (yield* honest(request)).map((entry) => Buffer.from(entry));
         const victim = nodes.at(nodes.length >> 1);
         if (victim) victim[victim.length - 1] ^= 1;
         return nodes;

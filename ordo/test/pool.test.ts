@@ -1,9 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { setImmediate as turn } from "node:timers/promises";
 import type { Header } from "../src/codec/block.js";
 import { hashOf } from "../src/crypto.js";
 import { Pool } from "../src/pool/pool.js";
+import { inSpareTime } from "../src/steps.js";
 
 /** A transaction is text: its sender, its nonce and its priority. A head is each sender's nonce. */
 const transaction = (text: string) => Buffer.from(text);
@@ -34,7 +34,7 @@ function newPool(count = 100) {
     statusOf: (text: string) => statuses.get(hashOf(transaction(text))),
     async move(nonces: Record<string, number>, retracted: string[], enacted: string[]) {
       pool.moveHead(head(nonces), [retracted.map(transaction)], [enacted.map(transaction)]);
-      for (let turns = 0; turns < 20; turns++) await turn();
+      for (let turns = 0; turns < 20; turns++) await inSpareTime(() => {});
     },
   };
 }

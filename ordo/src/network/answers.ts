@@ -1,12 +1,11 @@
 /** Answering peers' requests (N10). */
 
-import { setTimeout as sleep } from "node:timers/promises";
 import type { Body, Hash, Header } from "../codec/block.js";
 import { byteLength, encode } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import type { Node } from "../node/node.js";
-import { inSlices } from "../steps.js";
-import { proveRange } from "../trie/proof.js";
+import { inSlices, inSpareTime, type Steps } from "../steps.js";
+import { provingRange } from "../trie/proof.js";
 import { answerType, MAX_JUSTIFICATIONS, MAX_MESSAGE_BYTES, Message } from "./messages.js";
 import type { Answers } from "./messages.js";
 import { MAX_OUTSTANDING, type Peer } from "./peer.js";
@@ -47,7 +46,7 @@ export class Answerer {
     if (request.type === "getMissing") return this.reply(peer, request, this.missing(request));
     peer.unanswered++;
     const earlier = this.queues.get(request.type) ?? Promise.resolve();
-    const served = earlier.then(() => this.serve(peer, request));
+    const served = earlier.then(() => inSlices(this.serving(peer, request), inSpareTime));
     this.queues.set(request.type, served);
   }
 
@@ -56,21 +55,18 @@ export class Answerer {
     await Promise.all(this.queues.values());
   }
 
-  /** Rests for as long as the answer took, so that a queue gets at most half of the node's time. */
-  private async serve(peer: Peer, request: Request): Promise<void> {
+  private *serving(peer: Peer, request: Request): Steps<void> {
     if (peer.closedBy) return;
-    const startMillis = performance.now();
-    const fields = peer.backlogBytes > MAX_BACKLOG_BYTES ? {} : await this.answer(request);
+    const fields = peer.backlogBytes > MAX_BACKLOG_BYTES ? {} : yield* this.answer(request);
     peer.unanswered--;
     this.reply(peer, request, fields);
-    await sleep(performance.now() - startMillis);
   }
 
   private reply(peer: Peer, { type, id }: Request, fields: object): void {
     peer.send({ type: answerType(type), id, ...NOTHING, ...fields } as Message);
   }
 
-  async answer(request: Request): Promise<object> {
+  *answer(request: Request): Steps<object> {
     switch (request.type) {
       case "getBlocks":
         return { blocks: fitting(this.blocks(request), sizeOf) };
@@ -79,9 +75,9 @@ export class Answerer {
       case "getJustifications":
         return { justified: fitting(this.justifications(request.setId), sizeOf) };
       case "getState":
-        return { nodes: this.state(request) };
+        return { nodes: yield* this.state(request) };
       case "getWitness":
-        return this.witness(request.block);
+        return yield* this.witness(request.block);
     }
   }
 
@@ -119,18 +115,18 @@ export class Answerer {
     }
   }
 
-  state({ block, from, until, maxBytes }: Message<"getState">): Buffer[] {
+  *state({ block, from, until, maxBytes }: Message<"getState">): Steps<Buffer[]> {
     const { store } = this.node;
     if (!store.isValid(block)) return [];
     const trie = store.state(store.header(block)!);
-    return proveRange(trie, from, until, Math.min(maxBytes, MAX_STATE_BYTES));
+    return yield* provingRange(trie, from, until, Math.min(maxBytes, MAX_STATE_BYTES));
   }
 
-  async witness(hash: Hash): Promise<object> {
+  private *witness(hash: Hash): Steps<object> {
     const { store, chain } = this.node;
     const [header, body] = [store.header(hash), store.body(hash)];
     if (!header || !body || !store.isValid(header.parentHash)) return {};
-    const witness = await inSlices(chain.witnessing({ header, body }, chain.authorOf(header)));
+    const witness = yield* chain.witnessing({ header, body }, chain.authorOf(header));
     const { length } = encode(Message, { type: "witness", id: 0, witness });
     return length <= MAX_MESSAGE_BYTES[1] ? { witness } : {};
   }

@@ -2,6 +2,7 @@
 
 import type { Duplex } from "node:stream";
 import { byteLength, decode, encode, ensure, DecodeError, EMPTY } from "../codec/scale.js";
+import { inSpareTime, oweRest, soon } from "../steps.js";
 import { laneOf, MAX_MESSAGE_BYTES, Message } from "./messages.js";
 
 const HEADER_BYTES = 3;
@@ -11,7 +12,7 @@ const END = 2;
 const FRAME_BYTES = 16_384 - HEADER_BYTES;
 const MAX_BACKLOG_BYTES = 2 ** 26;
 /** A peer whose messages have taken this long waits for the others, and for the node's own work. */
-const TURN_MILLIS = 20;
+const TURN_MILLIS = { member: 20, stranger: 2 };
 
 /** A message, ready to be sent to any number of peers. */
 export interface Frames {
@@ -34,6 +35,8 @@ export function frame(message: Message): Frames {
 export class Link {
   /** Why the link closed, once it has. */
   closedBy?: string;
+  /** Unless it has proved a validator's key, it is read only in spare time once it is costly. */
+  isStranger = true;
   private unread: Buffer = EMPTY;
   /** For each lane, the message so far, in a buffer that doubles. */
   private readonly partial = [0, 1].map(() => ({ bytes: EMPTY as Buffer, length: 0 }));
@@ -97,7 +100,7 @@ export class Link {
   private read(chunk: Buffer): void {
     let bytes = this.unread.length > 0 ? Buffer.concat([this.unread, chunk]) : chunk;
     try {
-      while (bytes.length >= HEADER_BYTES && !this.closedBy && this.spentMillis < TURN_MILLIS) {
+      while (bytes.length >= HEADER_BYTES && !this.closedBy && this.hasTurn) {
         const end = HEADER_BYTES + bytes.readUInt16LE(1);
         ensure(bytes[0] <= (LANE | END) && end > HEADER_BYTES, "a bad frame");
         if (bytes.length < end) break;
@@ -111,15 +114,21 @@ export class Link {
       this.close(`it broke the protocol: ${error.message}`);
     }
     this.unread = bytes;
-    if (this.spentMillis >= TURN_MILLIS) this.giveWay();
+    if (!this.hasTurn && !this.closedBy) this.giveWay();
+  }
+
+  private get hasTurn(): boolean {
+    return this.spentMillis < TURN_MILLIS[this.isStranger ? "stranger" : "member"];
   }
 
   private giveWay(): void {
     this.socket.pause();
-    setImmediate(() => {
+    // What was read from the socket took no spare time, so it is paid for now.
+    void (this.isStranger ? inSpareTime : soon)(() => {
+      if (this.isStranger) oweRest(this.spentMillis);
       this.spentMillis = 0;
       this.socket.resume();
-      this.read(EMPTY);
+      queueMicrotask(() => this.read(EMPTY));
     });
   }
 

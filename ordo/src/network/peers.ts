@@ -6,6 +6,8 @@ import { overBudget } from "../budget.js";
 import type { Key } from "../codec/block.js";
 import { ensure, fromHex } from "../codec/scale.js";
 import { peerMessage } from "../codec/votes.js";
+import { comparePositions } from "../consensus/set.js";
+import { STALL_SLOTS } from "../consensus/slots.js";
 import { verify, verifyQuickly } from "../crypto.js";
 import { CLIENT, type Node } from "../node/node.js";
 import { report } from "../node/report.js";
@@ -40,6 +42,7 @@ export class Peers {
   private readonly proofs;
   private madeRoomInSlot = -1;
   private askedMillis = 0;
+  private lastPosition = { setId: 0, round: 0, slot: 0 };
 
   constructor(
     private readonly node: Node,
@@ -96,6 +99,7 @@ export class Peers {
     const { config, consensus } = this.node;
     const now = performance.now();
     for (const peer of this.all) {
+      peer.isStranger = !peer.greeting?.keys.some((key) => consensus.set.has(key));
       const limit = peer.status ? 5 * consensus.slots.millis + 10_000 : 2 * HANDSHAKE_MILLIS;
       if (now - peer.heardMillis > limit) peer.close("it fell silent");
     }
@@ -127,7 +131,17 @@ export class Peers {
 
   /** Both sides of a partition may be full of their own peers, so a stalled node looks further. */
   onSlot(): void {
-    if (this.node.consensus.isStalled) sample(this.unconnected(), 1).map((one) => this.dial(one));
+    const { position, slot } = this.node.consensus;
+    if (comparePositions(position, this.lastPosition) !== 0)
+      this.lastPosition = { ...position, slot };
+    if (this.isCutOff) sample(this.unconnected(), 1).map((one) => this.dial(one));
+  }
+
+  /** A member may be finalizing by justifications alone, with no peer that sends it votes. */
+  private get isCutOff(): boolean {
+    const { isStalled, slot, signers, set } = this.node.consensus;
+    const isStuck = slot >= Math.max(this.lastPosition.slot, 0) + STALL_SLOTS;
+    return isStalled || (isStuck && signers.some(({ key }) => set.has(key)));
   }
 
   private unconnected(): Contact[] {
@@ -259,7 +273,7 @@ export class Peers {
     const { consensus, config } = this.node;
     if (this.overflow([...this.connected, peer]) <= 0) return true;
     if (peer.dialled && !config.discovery) return true;
-    if (!consensus.isStalled || this.madeRoomInSlot === consensus.slot) return false;
+    if (!this.isCutOff || this.madeRoomInSlot === consensus.slot) return false;
     this.madeRoomInSlot = consensus.slot;
     sample(this.connected, 1)[0]?.close("making room");
     return true;

@@ -10,10 +10,10 @@ import { MAX_TRANSACTION_BYTES } from "../chain/execution.js";
 import type { Body, Hash, Header, Key, Transaction } from "../codec/block.js";
 import { hashOf } from "../crypto.js";
 import { shortId } from "../network/messages.js";
+import { inSlices, inSpareTime, type Steps } from "../steps.js";
 
 const LIMITS = { count: 32_768, bytes: 2 ** 25, perSender: 4096 };
 const RECHECKS_PER_HEAD = 256;
-const SLICE_MILLIS = 5;
 
 interface Entry {
   readonly hash: Hash;
@@ -37,6 +37,7 @@ interface Account {
 /** A peer. Refusing a bad signature is slow, so only so many of its transactions are refused. */
 export interface Source {
   refusalsLeft: number;
+  isStranger?: boolean;
 }
 
 interface Arrival {
@@ -59,9 +60,11 @@ export class Pool extends EventEmitter<{
   private heads = 0;
   /** From peers and from abandoned blocks, by short id, until there is time to validate them. */
   private readonly arrivals = new Map<string, Arrival>();
+  /** The arrivals that no stranger sent, which go first. */
+  private readonly preferred = new Set<Arrival>();
   private arrivalBytes = 0;
   private readonly doubted = new Set<Entry>();
-  private worker?: NodeJS.Immediate;
+  private state: "idle" | "working" | "stopped" = "idle";
 
   constructor(
     private readonly chain: Pick<Chain, "validate" | "nonce">,
@@ -172,14 +175,19 @@ export class Pool extends EventEmitter<{
     if (this.find(id)) return true;
     const { count, bytes } = this.limits;
     if (this.arrivals.size >= count || this.arrivalBytes >= bytes) return false;
-    this.arrivals.set(id, { hash, transaction: Buffer.from(transaction), source });
+    const arrival = { hash, transaction: Buffer.from(transaction), source };
+    this.arrivals.set(id, arrival);
+    if (!source?.isStranger) this.preferred.add(arrival);
     this.arrivalBytes += transaction.length;
     this.workSoon();
     return true;
   }
 
   private dequeue(id: string): void {
-    this.arrivalBytes -= this.arrivals.get(id)?.transaction.length ?? 0;
+    const arrival = this.arrivals.get(id);
+    if (!arrival) return;
+    this.arrivalBytes -= arrival.transaction.length;
+    this.preferred.delete(arrival);
     this.arrivals.delete(id);
   }
 
@@ -229,20 +237,20 @@ export class Pool extends EventEmitter<{
   }
 
   private workSoon(): void {
-    this.worker ??= setImmediate(() => {
-      this.worker = undefined;
-      const end = performance.now() + SLICE_MILLIS;
-      while (this.validateNext()) if (performance.now() > end) return this.workSoon();
-    });
+    if (this.state !== "idle") return;
+    this.state = "working";
+    void inSlices(this.validating(), inSpareTime);
   }
 
-  /** Returns false if there is nothing to do. */
-  private validateNext(): boolean {
-    const [entry] = this.doubted;
-    const [arrival] = this.arrivals.values();
-    if (entry) this.recheck(entry);
-    else if (arrival) this.admit(arrival);
-    return !!(entry ?? arrival);
+  private *validating(): Steps<void> {
+    while (this.state === "working") {
+      const [entry] = this.doubted;
+      const [arrival] = this.preferred.size > 0 ? this.preferred : this.arrivals.values();
+      if (entry) this.recheck(entry);
+      else if (arrival) this.admit(arrival);
+      else return void (this.state = "idle");
+      yield;
+    }
   }
 
   private recheck(entry: Entry): void {
@@ -283,8 +291,6 @@ export class Pool extends EventEmitter<{
   }
 
   stop(): void {
-    // Leaving `worker` set keeps it from being started again.
-    this.workSoon();
-    clearImmediate(this.worker);
+    this.state = "stopped";
   }
 }

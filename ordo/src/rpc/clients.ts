@@ -1,8 +1,8 @@
-/** The connections of RPC clients. Together they get one budget of memory, and one slice of time. */
+/** The connections of RPC clients. Together they get one budget of memory, and only spare time. */
 
 import type { Socket } from "node:net";
 import { overBudget } from "../budget.js";
-import { inSlices, type Steps } from "../steps.js";
+import { inSlices, inSpareTime, type Steps } from "../steps.js";
 
 const BUDGET_BYTES = 2 ** 27;
 const CHECK_EVERY_BYTES = 2 ** 22;
@@ -14,6 +14,7 @@ class Client {
   /** How much had been read when its last whole request came. */
   wholeBytes = 0;
   waitingBytes = 0;
+  readonly requests = new Set<{ bytes: number; answer(): void }>();
 
   constructor(readonly socket: Socket) {}
 
@@ -26,8 +27,9 @@ class Client {
 
 export class Clients {
   private readonly all = new Map<Socket, Client>();
-  /** In the order of arrival. */
-  private readonly waiting = new Set<{ client: Client; bytes: number; answer(): void }>();
+  /** Those with a request. They take turns, so that one's long queue delays no other. */
+  private readonly waiting = new Set<Client>();
+  private isAnswering = false;
   private readonly timer = setInterval(() => this.check(), CHECK_EVERY_MILLIS);
   private uncheckedBytes = 0;
 
@@ -43,17 +45,25 @@ export class Clients {
     const bytes = length + REQUEST_BYTES;
     client.wholeBytes = socket.bytesRead;
     client.waitingBytes += bytes;
-    if (this.waiting.add({ client, bytes, answer }).size === 1) void inSlices(this.answering());
+    client.requests.add({ bytes, answer });
+    this.waiting.add(client);
+    if (!this.isAnswering) void inSlices(this.answering(), inSpareTime);
+    this.isAnswering = true;
     this.spend(bytes);
   }
 
   private *answering(): Steps<void> {
-    for (const request of this.waiting) {
-      request.client.waitingBytes -= request.bytes;
-      if (!request.client.socket.destroyed) request.answer();
-      this.waiting.delete(request);
-      if (this.waiting.size > 0) yield;
+    for (const client of this.waiting) {
+      const [request] = client.requests;
+      this.waiting.delete(client);
+      if (client.socket.destroyed) continue;
+      client.requests.delete(request);
+      client.waitingBytes -= request.bytes;
+      if (client.requests.size > 0) this.waiting.add(client);
+      request.answer();
+      yield;
     }
+    this.isAnswering = false;
   }
 
   /** Much can be queued between two timers. */

@@ -40,13 +40,14 @@ export function prove(trie: Trie, keys: Buffer[]): Buffer[] {
 }
 
 /** The answer to GetState (N10). */
-export function proveRange(trie: Trie, from: Buffer, until: Buffer | null, maxBytes: number) {
+export function* provingRange(trie: Trie, from: Buffer, until: Buffer | null, maxBytes: number) {
   const recording = new Recording(trie);
   recording.trie.get(from);
   for (const key of recording.trie.keys(from)) {
     if (until && key.compare(until) >= 0) break;
     recording.trie.get(key);
     if (recording.bytes > maxBytes) break;
+    yield;
   }
   // Also when the range was cut short, since the cut may have come at its very last key.
   if (until) recording.trie.find(until.toString("hex"));
