@@ -137,7 +137,7 @@ export class Peers {
     if (this.isCutOff) sample(this.unconnected(), 1).map((one) => this.dial(one));
   }
 
-  /** A member may be finalizing by justifications alone, with no peer that sends it votes. */
+  /** N5: F is old, or this node is a member whose position has stood still. */
   private get isCutOff(): boolean {
     const { isStalled, slot, signers, set } = this.node.consensus;
     const isStuck = slot >= Math.max(this.lastPosition.slot, 0) + STALL_SLOTS;
