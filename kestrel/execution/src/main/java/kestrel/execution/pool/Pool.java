@@ -1,9 +1,11 @@
 package kestrel.execution.pool;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import kestrel.codec.Block;
@@ -33,6 +35,7 @@ public final class Pool {
 
   private static final int CHECKS_PER_HEAD = 8_192;
   private static final int HEADS_BETWEEN_CHECKS = 3;
+  private static final int CHECKS_OF_PATIENCE = 5;
   private static final int HEADS_BEHIND_A_GAP = 256;
 
   private final Judge judge;
@@ -44,10 +47,14 @@ public final class Pool {
 
   /**
    * Transactions that a reorg has put in doubt. One that the new chain refuses may only be waiting
-   * for the transfer that funds it, so it is tried again until {@link #patientUntil}.
+   * for the transfer that funds it, so it is tried again while {@link #isPatient}.
    */
   private final SequencedMap<Hash, Transaction> doubtful = new LinkedHashMap<>();
 
+  /** Those of them that are back in the pool, and so may yet fund the others. */
+  private final Set<Hash> returned = new HashSet<>();
+
+  private int patientChecks;
   private long doubtfulBytes;
   private Header head;
   private long finalizedNumber;
@@ -124,6 +131,7 @@ public final class Pool {
     // One count for this step back, one for the block that replaces it, one to include it all
     // again.
     patientUntil = Math.max(patientUntil, now + HEADS_BETWEEN_CHECKS) + 3;
+    patientChecks = CHECKS_OF_PATIENCE;
     suspectAll();
     recent.pop();
     watchers.settle(block.hash(), new Fate.Retracted(block.hash()));
@@ -155,6 +163,7 @@ public final class Pool {
 
   /** Asks again about the transactions most likely to have changed. Call it after each new head. */
   public void check() {
+    spendPatience();
     for (Transaction transaction : nextDoubtful()) {
       retry(transaction);
     }
@@ -232,7 +241,9 @@ public final class Pool {
         Entry entry = new Entry(transaction, sender, nonce, priority, arrivals++, now);
         Admission admission = queues.add(entry, accountNonce);
         if (admission instanceof Admission.Added) {
-          undoubt(transaction);
+          if (undoubt(transaction)) {
+            returned.add(transaction.hash());
+          }
           listener.added(transaction, local);
         }
         yield admission;
@@ -253,6 +264,16 @@ public final class Pool {
     }
   }
 
+  private synchronized void spendPatience() {
+    patientChecks = returned.isEmpty() ? Math.max(0, patientChecks - 1) : CHECKS_OF_PATIENCE;
+    returned.removeIf(transaction -> queues.get(transaction) == null);
+  }
+
+  /** However deep the reorg, the wait ends soon after nothing is left to come back. */
+  private boolean isPatient() {
+    return patientChecks > 0 && now < patientUntil;
+  }
+
   private synchronized List<Transaction> nextDoubtful() {
     return doubtful.values().stream().limit(CHECKS_PER_HEAD).toList();
   }
@@ -264,7 +285,10 @@ public final class Pool {
       if (knows(transaction.hash())) {
         return;
       }
-      if (admission instanceof Admission.Full || now < patientUntil) {
+      if (admission instanceof Admission.Full) {
+        patientChecks = CHECKS_OF_PATIENCE;
+        doubt(transaction);
+      } else if (isPatient()) {
         doubt(transaction);
       } else {
         tell(transaction, new Fate.Invalid());
@@ -300,7 +324,7 @@ public final class Pool {
     queues.remove(entry);
     if (finding.valid()) {
       tell(entry.transaction, new Fate.Dropped());
-    } else if (now < patientUntil) {
+    } else if (isPatient()) {
       listener.gone(entry.transaction);
       doubt(entry.transaction);
     } else {
@@ -317,10 +341,12 @@ public final class Pool {
     }
   }
 
-  private void undoubt(Transaction transaction) {
-    if (doubtful.remove(transaction.hash()) != null) {
+  private boolean undoubt(Transaction transaction) {
+    boolean wasDoubtful = doubtful.remove(transaction.hash()) != null;
+    if (wasDoubtful) {
       doubtfulBytes -= transaction.encodedLength();
     }
+    return wasDoubtful;
   }
 
   private void tell(Transaction transaction, Fate fate) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import kestrel.codec.Block;
 import kestrel.codec.Transaction;
 import org.junit.jupiter.api.Test;
@@ -131,6 +132,25 @@ class PoolTest {
     chain.broke.clear();
     extend();
     assertThat(pool.best(9)).containsExactly(sentBy(1, 0, 0));
+  }
+
+  @Test
+  void afterADeepReorgARefusedTransactionWaitsOnlyWhileOthersAreComingBack() {
+    List<Fate> fates = watch(sentBy(2, 0, 0));
+    List<Block> lost = new ArrayList<>(List.of(extend(sentBy(1, 0, 0), sentBy(2, 0, 0))));
+    while (lost.size() < 50) {
+      lost.add(extend());
+    }
+    while (!lost.isEmpty()) {
+      pool.retract(lost.removeLast(), lost.isEmpty() ? chain.genesis : lost.getLast().header());
+    }
+    chain.broke.add(2);
+    IntStream.range(0, 20).forEach(_ -> extend());
+    assertThat(fates).last().isInstanceOf(Fate.Retracted.class);
+
+    extend(sentBy(1, 0, 0));
+    IntStream.range(0, 6).forEach(_ -> extend());
+    assertThat(fates).endsWith(new Fate.Invalid());
   }
 
   @Test
