@@ -43,7 +43,10 @@ async function reports(operator: Operator, seed: string, port: number): Promise<
     const written = JSON.parse(operator.read(file) || "{}");
     for (const field of fields.split(" ")) {
       const type = typeof written[field];
-      operator.expect(["number", "boolean"].includes(type), `${command}: ${field} is ${type}`);
+      // Ordo is timed with no pool, so that figure must be null and not a guess.
+      const isUnmeasured = command.endsWith("ordo") && field === "pooled_p99_ms";
+      const isRight = isUnmeasured ? written[field] === null : ["number", "boolean"].includes(type);
+      operator.expect(isRight, `${command}: ${field} is ${written[field]}`);
     }
   };
   for (const odd of [`-${seed.replace("-", "")}`, HUGE]) {

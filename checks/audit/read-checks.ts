@@ -124,9 +124,11 @@ const noFalseAbsence: Check = {
       const { intact, joinedAt } = chain.startOf(call);
       const isState = STATE_METHODS.includes(call.method);
       const oldest = isState ? chain.floor(call.node, call.got + UNTOLD_MILLIS) - STATES_KEPT : -1;
+      // Joining brings the header and the state of one block, but not its body (spec N11).
+      const firstHeld = call.method === "chain_getBlock" && joinedAt ? joinedAt + 1 : joinedAt;
       if (call.error?.code === 4001) {
         expect(!intact || block.number < joinedAt, call, "refuses a block that it holds as final");
-      } else if (block.number > 0 && block.number < joinedAt) {
+      } else if (block.number > 0 && block.number < firstHeld) {
         expect(isState || call.result !== null, call, "denies a final block from before it joined");
       } else if (call.error?.code === 4002) {
         expect(

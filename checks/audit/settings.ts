@@ -83,7 +83,9 @@ export async function auditSettings(operator: Operator, seed: string, port: numb
       !output.includes(secret.slice(2, 14)),
       `${client} shows a seed file: ${output}`,
     );
-    await operator.succeeds(`${client} init ${configure(client, "used", {})}`);
+    const used = configure(client, "used", {});
+    await operator.succeeds(`${client} init ${used}`);
+    await operator.isRefused(`${client} history import ${used} --file genesis.bin`, /text|history/);
     await isRefused(client, ["used", { genesis: `"../other.bin"` }, /chain|genesis/]);
   }
   for (const [client, other] of [CLIENTS, CLIENTS.toReversed()]) {

@@ -48,7 +48,7 @@ final class ImportBench implements Callable<Integer> {
   @Option(names = "--seed", converter = AnySeed.class)
   private long seed = 1;
 
-  @Option(names = "--client", description = "kestrel or ordo.")
+  @Option(names = "--client", description = "kestrel, or ordo, whose pooled_p99_ms is null.")
   private String client = "kestrel";
 
   @Option(names = "--memory-mb", description = "What Kestrel is told that the machine has.")

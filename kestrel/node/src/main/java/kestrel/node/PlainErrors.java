@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.FileSystemException;
 import kestrel.node.run.NodeFailure;
 import kestrel.signer.SignerException;
@@ -36,6 +37,8 @@ public final class PlainErrors implements CommandLine.IExecutionExceptionHandler
       case NodeFailure _, UncheckedIOException _ -> adviceFor(requireNonNull(failure.getCause()));
       case FileSystemException _ ->
           failure.getMessage() + " (" + failure.getClass().getSimpleName() + ")";
+      case CharacterCodingException _ ->
+          "a file that should be text is not. Check the paths given.";
       case IOException _ -> failure.getMessage();
       default -> null;
     };
