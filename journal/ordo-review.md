@@ -28,6 +28,7 @@ was a saturated thread. One run each, 1 s slots, on a machine with three times m
 With the thread half idle the votes were still late. Saving a vote awaited 13 file operations, each
 of which cost a whole turn of a busy event loop: 100 to 550 ms in all. Three waits take a median of 33 ms.
 The last change was not measured alone, and none of these runs reached the scenario's bound of 95%.
+The whole scenario then passed with seeds 301 to 303.
 
 ## By reading
 
