@@ -64,7 +64,7 @@ Our first attack asked for 1.6 MB a client, and showed nothing: the kernel's buf
 That fix was half of it: Kestrel still peaked at 1,300 to 1,350 MB on two seeds, with a heap of 512 MB. We blamed the C library's
 allocator, since a trim gave 500 MB back afterwards. That was a wrong guess. With the buffers moved to the heap, 476 MB survived full collections,
 and a histogram showed 51 connections alive after 48 had been "dropped". Netty closes a WebSocket by sending a farewell frame, which waited behind the
-unread answers for ever. The unit test had passed because its client was the JDK's; it now uses a bare socket. Without the farewell, the two attacks on RPC peak at 705 MB.
+unread answers, for about 10 s. No unit test is timed, so only the scenario shows this. Without the farewell, the two attacks on RPC peak at 705 MB.
 
 ## Damage that nobody mentioned (both clients' fault)
 
