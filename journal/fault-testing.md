@@ -66,6 +66,12 @@ allocator, since a trim gave 500 MB back afterwards. That was a wrong guess. Wit
 and a histogram showed 51 connections alive after 48 had been "dropped". Netty closes a WebSocket by sending a farewell frame, which waited behind the
 unread answers, for about 10 s. No unit test is timed, so only the scenario shows this. Without the farewell, the two attacks on RPC peak at 705 MB.
 
+## Every attack at once made Ordo's votes late (Ordo's fault; eased, not cured)
+
+Each attack alone left its votes on time, but all together filled its one thread: on one seed only 89% of a victim's votes were on time over
+the whole run. Strangers, RPC and the pool now share half of the thread, and the worst of three seeds is 96.4%. That is an average over 200 slots.
+In a run of little but that step, with 1 s slots on a shared machine, a quarter of its votes were still late (Kestrel's: 4%), and some transactions waited 13 s.
+
 ## Damage that nobody mentioned (both clients' fault)
 
 `bad-disk` flips three bits in a file of recent writes, or 200 in a table.
