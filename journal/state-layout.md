@@ -38,6 +38,10 @@ too few to reach pruning or steady compaction.
 Subtree rows halve the reads and write 75% more row bytes. We take that trade because a block waits
 for its reads, which a profile put at about 45 µs of CPU each, and its writes go behind.
 
+**Measured again** (f34089c), on a quiet VM with memory scaled down, the gap is smaller: 4.9 to 5.2 blocks a second
+against 4.2 to 4.4. See [the table](../docs/import.md#two-layouts). By then rows had moved to [files](row-files.md),
+and the cache below had been replaced.
+
 **Costs.**
 - History keeps whole rows: 256 full blocks hold about 2.7 GB, and an archive grows by every row made.
 - A read walks from the top. Where the level above the subtree rows is not cached, it takes two
