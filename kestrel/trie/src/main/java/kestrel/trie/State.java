@@ -75,11 +75,6 @@ public interface State {
     return value == null ? null : value.hash();
   }
 
-  /** Brings into the cache all that reading or writing this key will need. It blocks. */
-  default void warm(byte[] key) {
-    get(key);
-  }
-
   /** The least key above this one. It needs only the paths to the two. */
   default byte @Nullable [] nextKey(byte[] key) {
     Cursor cursor = new Cursor(this, key, false, null, Lookup.UNWATCHED);
