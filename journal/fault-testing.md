@@ -97,6 +97,10 @@ taken watched for ever. It now ends each watch with `dropped`, so that a wallet 
 In the first `hostile-peers` a quarter of all votes were late, the bystanders' as much as the victims'. A vote was due 4T after its round's first,
 and the attacker's keys vote in rounds that have not begun. The clock now starts at the first honest vote. The bounds stayed as they were.
 
+A second reader checked that change, by reading it. With no `byzantine` group it drops no vote, so the measure is exactly what it was. With one,
+a deadline can only move later, and a round counts only once an honest key has voted in the next. That is the honest run's measure, applied to the
+honest keys. In both it is relative: a delay that hits every honest voter alike shows in latency, not here.
+
 ## An `old-disk` that a careless node could pass (the scenario's fault)
 
 It passed at once, so we gave four of its nodes Ordo's `no-silence` bug, and still none was caught. Peers hand a returning node its own
