@@ -31,7 +31,8 @@ Importing them wrote 26 MB a block, for 12.7 MB of new rows, and the database st
 
 **Costs.** The state takes 26.5 GB, not 22, because only words of zeros are left out, where RocksDB used LZ4. Up to a fifth of
 the files is dead. And it is some 750 lines of our own that must never lose a row: the store's model test runs with every update
-in a file, and with a mixture. Power cuts are reasoned about, and tested only as leftover and missing files.
+in a file, and with a mixture. The first 150 power cuts said little about them, since that load's updates were too small to get files. So the scenario
+was run again with eight times the load on a million accounts, where files are written and rewritten throughout: 130 cuts, and no violation (`1fb2378`).
 
 **A wrong guess.** We expected most of a read's 45 µs to be RocksDB's. A read now takes 24 to 36 µs of processor time, nearly all in the kernel:
 switching threads, and ringing the virtual disk. That is the largest cost left, about a quarter of catching up. Submitting reads in batches
