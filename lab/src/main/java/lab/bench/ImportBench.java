@@ -145,7 +145,7 @@ final class ImportBench implements Callable<Integer> {
     new MeasuredKestrel(workspace, workload, plan, cores, flags).measure(report, !pageCache);
   }
 
-  private static void print(ObjectNode report) {
+  static void print(ObjectNode report) {
     for (Map.Entry<String, JsonNode> field : report.properties()) {
       JsonNode value = field.getValue();
       if (value.isFloatingPointNumber()) {

@@ -18,8 +18,12 @@ final class Timings {
     return Math.round((System.nanoTime() - startNanos) / 1e4) / 100.0;
   }
 
-  synchronized void addSince(long startNanos) {
-    millis.add(millisSince(startNanos));
+  void addSince(long startNanos) {
+    add(millisSince(startNanos));
+  }
+
+  synchronized void add(double durationMillis) {
+    millis.add(durationMillis);
   }
 
   /** Percentiles are by nearest rank, so with under 100 samples p99 is the worst. */

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import kestrel.codec.Header;
 import kestrel.codec.Writer;
 import kestrel.node.compare.Json;
 import kestrel.store.GenesisFile;
@@ -129,6 +130,14 @@ record Workspace(Path path) {
       }
     }
     return file;
+  }
+
+  /** A genesis file with no pairs. It does for a node that joins, or has its database already. */
+  Header writeGenesisHeader(Path file) throws IOException {
+    try (Store store = openExisting(base(), StoreOptions.defaults())) {
+      Files.write(file, GenesisFile.opening(store.genesis()));
+      return store.genesis();
+    }
   }
 
   /** Files may come and go meanwhile. */

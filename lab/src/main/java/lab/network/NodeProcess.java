@@ -47,7 +47,26 @@ public final class NodeProcess {
   /** Runs a command of the client, such as {@code run}, on the configuration in this folder. */
   public static NodeProcess start(
       Client client, Path folder, Map<String, String> environment, String... command) {
-    List<String> line = new ArrayList<>();
+    return startUnder(List.of(), client, folder, environment, command);
+  }
+
+  /** The same, held to some cores, which are listed as {@code taskset} takes them. */
+  public static NodeProcess startOn(
+      String cores,
+      Client client,
+      Path folder,
+      Map<String, String> environment,
+      String... command) {
+    return startUnder(List.of("taskset", "-c", cores), client, folder, environment, command);
+  }
+
+  private static NodeProcess startUnder(
+      List<String> launcher,
+      Client client,
+      Path folder,
+      Map<String, String> environment,
+      String... command) {
+    List<String> line = new ArrayList<>(launcher);
     if (Files.isExecutable(SETPRIV)) {
       line.addAll(List.of(SETPRIV.toString(), "--pdeathsig", "KILL"));
     }

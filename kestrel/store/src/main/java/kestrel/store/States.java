@@ -70,6 +70,13 @@ final class States implements AutoCloseable {
     history.advanceTo(finalized.number());
   }
 
+  /** Whether {@link #recover} would find this block's state, if the block were F. */
+  boolean isOnDisk(Header header) {
+    Load load = Load.read(database);
+    return records.topRow(header.id()) >= 0
+        || (load != null && load.adopted().equals(header.hash()));
+  }
+
   /** Drops every state above F, unless this same program made them. */
   synchronized void keepOnlyIfMadeBy(byte[] program) {
     if (Arrays.equals(program, database.get(Database.Table.RECORDS, Keys.of(MADE_BY)))) {

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import kestrel.codec.Header;
@@ -51,7 +52,7 @@ public final class Store implements AutoCloseable {
   /** What has been opened, so that a failure half way closes it again. */
   private final List<Runnable> closers = new ArrayList<>();
 
-  private Store(Folder folder, StoreOptions options, Function<StateLoader, Header> firstState) {
+  private Store(Folder folder, StoreOptions options, Consumer<Store> ifStateless) {
     folder.claim();
     try {
       chain = new Database(folder.chain(), options.withDirectReads(false));
@@ -66,10 +67,13 @@ public final class Store implements AutoCloseable {
       closers.add(rows::close);
       states = new States(stateDatabase, rows, blocks);
       closers.add(states::close);
-      if (!blocks.isCreated()) {
-        loadGenesis(folder, firstState);
+      if (isStateless()) {
+        folder.claim();
+        ifStateless.accept(this);
       }
-      states.recover();
+      if (!isStateless()) {
+        states.recover();
+      }
       genesis = requireNonNull(blocks.header(requireNonNull(blocks.finalizedHash(0))));
     } catch (RuntimeException | Error e) {
       close();
@@ -84,6 +88,20 @@ public final class Store implements AutoCloseable {
   public static Store open(Path folder, Path genesisFile, StoreOptions options) {
     Header expected = GenesisFile.header(genesisFile);
     Store store = open(folder, options, loader -> GenesisFile.read(genesisFile, loader::add));
+    return ifOf(expected, store, folder, genesisFile);
+  }
+
+  /**
+   * Opens the file's chain in order to {@link #join} it, reading only the file's header. Until the
+   * join ends, a new folder's store has no state at all.
+   */
+  public static Store openToJoin(Path folder, Path genesisFile, StoreOptions options) {
+    Header expected = GenesisFile.header(genesisFile);
+    Store store = new Store(new Folder(folder), options, opened -> opened.beginChain(expected));
+    return ifOf(expected, store, folder, genesisFile);
+  }
+
+  private static Store ifOf(Header expected, Store store, Path folder, Path genesisFile) {
     if (!store.genesis.equals(expected)) {
       store.close();
       throw new StoreRefused(
@@ -98,7 +116,7 @@ public final class Store implements AutoCloseable {
    */
   public static Store open(
       Path folder, StoreOptions options, Function<StateLoader, Header> firstState) {
-    return new Store(new Folder(folder), options, firstState);
+    return new Store(new Folder(folder), options, store -> store.loadGenesis(folder, firstState));
   }
 
   /** Deletes a closed store's files, and nothing else in the folder. */
@@ -106,8 +124,17 @@ public final class Store implements AutoCloseable {
     new Folder(folder).delete();
   }
 
-  private void loadGenesis(Folder folder, Function<StateLoader, Header> firstState) {
-    folder.claim();
+  private boolean isStateless() {
+    return !blocks.isCreated() || (finalized().number() == 0 && !states.isOnDisk(finalized()));
+  }
+
+  private void loadGenesis(Path folder, Function<StateLoader, Header> firstState) {
+    Load unfinished = Load.read(stateDatabase);
+    if (unfinished != null && unfinished.progress().length > 0) {
+      throw new StoreRefused(
+          "%s holds part of a join. Run kestrel join again, or delete it to sync from genesis."
+              .formatted(folder));
+    }
     try (StateLoader loader = loader(false)) {
       Header header = firstState.apply(loader);
       Hash root = loader.state().root();
@@ -117,8 +144,14 @@ public final class Store implements AutoCloseable {
                 .formatted(root, header.stateRoot()));
       }
       states.propose(header, loader.finish());
-      long setId = Position.first(header.hash()).setId();
-      blocks.finalizeAll(List.of(new FinalHeader(header, null, setId)));
+      beginChain(header);
+    }
+  }
+
+  private void beginChain(Header first) {
+    if (!blocks.isCreated()) {
+      long setId = Position.first(first.hash()).setId();
+      blocks.finalizeAll(List.of(new FinalHeader(first, null, setId)));
     }
   }
 

@@ -3,6 +3,7 @@ package kestrel.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -70,6 +71,41 @@ class StateLoaderTest {
       StoreModelTest.collectRows(chain.store.state(child.hash()).top(), reachable);
       chain.close();
       assertThat(StoreModelTest.storedRows(chain.folder)).isEqualTo(reachable);
+    }
+  }
+
+  @Test
+  void aJoinNeedsOnlyTheGenesisHeaderAndIsNotUndoneByAnOrdinaryStart() throws Exception {
+    try (TestChain chain = new TestChain(temp, 1, TestChain.SMALL)) {
+      Path header = Files.write(temp.resolve("header"), GenesisFile.opening(chain.genesis));
+      Path folder = temp.resolve("joining");
+      Model model = Model.empty().apply(Model.empty().randomChanges(chain.random, 300));
+      Header target = chain.child(chain.genesis, model.root(), null).header();
+      try (Store store = Store.openToJoin(folder, header, TestChain.SMALL);
+          StateLoader loader = store.loader(true)) {
+        loader.add(Changes.setting(model.pairs()));
+        loader.checkpoint(new byte[] {1});
+      }
+      assertThatThrownBy(() -> Store.open(folder, chain.genesisFile, TestChain.SMALL))
+          .hasMessageContaining("holds part of a join");
+      try (Store store = Store.openToJoin(folder, header, TestChain.SMALL);
+          StateLoader loader = store.loader(true)) {
+        store.join(loader, List.of(new FinalHeader(target, null, 0)));
+      }
+      try (Store store = Store.open(folder, header, TestChain.SMALL)) {
+        model.assertMatches(store.state(target.hash()), chain.random);
+      }
+    }
+  }
+
+  @Test
+  void aJoinThatNeverBeganLeavesGenesisToBeLoaded() {
+    try (TestChain chain = new TestChain(temp, 1, TestChain.SMALL)) {
+      Path folder = temp.resolve("joining");
+      Store.openToJoin(folder, chain.genesisFile, TestChain.SMALL).close();
+      try (Store store = Store.open(folder, chain.genesisFile, TestChain.SMALL)) {
+        chain.model(chain.genesis).assertMatches(store.state(chain.genesis.hash()), chain.random);
+      }
     }
   }
 

@@ -34,14 +34,14 @@ public final class JoinCommand implements Callable<Integer> {
     if (config.network().bootNodes().isEmpty()) {
       throw new OperatorError("joining needs network.boot_nodes");
     }
-    try (Chain chain = Chain.open(config);
-        PeerSource peers = new PeerSource(chain.store().genesis(), config.network())) {
-      Store store = chain.store();
+    try (Store store =
+            Store.openToJoin(config.chainFolder(), config.genesis(), Chain.options(config));
+        PeerSource peers = new PeerSource(store.genesis(), config.network())) {
       if (store.divergence() != null) {
         throw new OperatorError(
             "this node has diverged, and joining would hide that. See docs/operating.md.");
       }
-      SetTrail trail = new SetTrail(peers, chain.checkpoint());
+      SetTrail trail = new SetTrail(peers, Chain.checkpointOf(store));
       if (checkpoint != null) {
         trust(trail, checkpoint);
       }

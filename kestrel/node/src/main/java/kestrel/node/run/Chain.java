@@ -23,6 +23,10 @@ public record Chain(Store store, Importer importer, Shelf shelf, BlockTimes time
 
   /** F, with the set that is current there. */
   public Checkpoint checkpoint() {
+    return checkpointOf(store);
+  }
+
+  public static Checkpoint checkpointOf(Store store) {
     Header finalized = store.finalized();
     return new Checkpoint(finalized, store.blocks().setId(), store.authorsAfter(finalized.hash()));
   }

@@ -1,0 +1,211 @@
+package lab.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import kestrel.codec.Header;
+import kestrel.codec.Params;
+import kestrel.codec.wire.Address;
+import kestrel.node.compare.Json;
+import kestrel.store.Store;
+import kestrel.store.StoreOptions;
+import lab.AnySeed;
+import lab.Folders;
+import lab.ledger.Accounts;
+import lab.network.Client;
+import lab.network.NodePlan;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code lab bench join}: how quickly a new node fetches a large state from a moving chain. */
+@Command(
+    name = "join",
+    description = {
+      "Times kestrel join, from validators that share a state made from a seed, and are under load.",
+      "The join is killed a third of the way and run again. The node then runs until it has caught"
+          + " up, and must agree with the validators."
+    },
+    showDefaultValues = true,
+    sortOptions = false)
+final class JoinBench implements Callable<Integer> {
+  private static final int MIN_ACCOUNTS = 100;
+  private static final int PORTS_PER_NODE = 3;
+
+  @Option(names = "--accounts", description = "145000000 make about 40 GB, and need 57 of disk.")
+  private int accounts = 1_000_000;
+
+  @Option(names = "--seed", converter = AnySeed.class)
+  private long seed = 1;
+
+  @Option(names = "--servers", description = "They share the four validators' keys.")
+  private int servers = 2;
+
+  @Option(names = "--client", description = "What the servers run: KESTREL or ORDO.")
+  private Client client = Client.KESTREL;
+
+  @Option(names = "--rate", description = "Transactions a second. 333 fill every block.")
+  private double rate = 300;
+
+  @Option(names = "--cores", description = "Each node is held to this many of its own.")
+  private int cores = 4;
+
+  @Option(names = "--heap-mb", description = "The joining node's heap.")
+  private int heapMb = 2048;
+
+  @Option(names = "--page-cache", description = "Let Kestrel read through the page cache.")
+  private boolean pageCache;
+
+  @Option(names = "--line-mb-s", description = "Narrow the joining node's line to this; 0 not to.")
+  private double lineMbPerSecond;
+
+  @Option(names = "--slot-millis", description = "A state expires after 256 slots.")
+  private long slotMillis = 6000;
+
+  @Option(names = "--pause-seconds", description = "Between the kill and the second run.")
+  private long pauseSeconds;
+
+  @Option(names = "--verify", description = "At the end, hash the whole joined state again.")
+  private boolean verify;
+
+  @Option(names = "--java-options", description = "More JVM flags for the join, as for a profiler.")
+  private String javaOptions = "";
+
+  @Option(names = "--server-java-options", description = "The same for the servers.")
+  private String serverJavaOptions = "";
+
+  @Option(names = "--port", description = "The first of the ports to use, three for each node.")
+  private int firstPort = 21_000;
+
+  @Option(
+      names = "--dir",
+      description = "Keep the state and logs here. An import's folder will do.")
+  private @Nullable Path dir;
+
+  @Option(names = "--report", description = "Write the figures here, as JSON.")
+  private @Nullable Path reportFile;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path folder =
+        dir == null ? Files.createTempDirectory("tessera-bench") : Files.createDirectories(dir);
+    try {
+      ObjectNode report = run(folder.toAbsolutePath());
+      ImportBench.print(report);
+      if (reportFile != null) {
+        Json.write(reportFile, report);
+      }
+      return 0;
+    } catch (IllegalArgumentException | IllegalStateException | IOException e) {
+      System.err.println("lab: the benchmark failed: " + e.getMessage());
+      return 1;
+    } finally {
+      if (dir == null) {
+        Folders.delete(folder);
+      }
+    }
+  }
+
+  private ObjectNode run(Path folder) throws IOException, InterruptedException {
+    Workload workload = new Workload(seed, accounts);
+    if (accounts < MIN_ACCOUNTS || servers < 1 || servers > 4 || cores < 1 || rate <= 0) {
+      throw new IllegalArgumentException(
+          "it needs %d accounts, 1 to 4 servers, a core and some load".formatted(MIN_ACCOUNTS));
+    }
+    Workspace workspace = makeState(folder, workload);
+    Path homes = folder.resolve("join");
+    Folders.delete(homes);
+    Path genesisFile = Files.createDirectories(homes).resolve("genesis.bin");
+    Header genesis = workspace.writeGenesisHeader(genesisFile);
+    ObjectNode report = Json.object().put("client", client.toString()).put("seed", seed);
+    report.put("accounts", accounts).put("servers", servers).put("cores", cores);
+    List<BenchNode> validators = validators(workspace, workload, homes, genesisFile);
+    List<Address> peers = validators.stream().map(node -> node.plan().listen()).toList();
+    try (ServingChain chain = new ServingChain(validators, genesis, workload, rate);
+        NarrowLine line = new NarrowLine(peers, lineMbPerSecond)) {
+      chain.start();
+      NodePlan plan = plan("joiner", Client.KESTREL, servers, List.of(), line.addresses());
+      String flags = "-Xmx%dm %s".formatted(heapMb, javaOptions);
+      try (BenchNode joiner = new BenchNode(plan, homes, genesisFile, coresOf(0), flags)) {
+        MeasuredJoin join = new MeasuredJoin(joiner, chain, report);
+        join.fetch(Workspace.size(workspace.base()) / 3, Duration.ofSeconds(pauseSeconds));
+        join.catchUpAndCheck(workload);
+        if (verify) {
+          joiner.complete("db", "verify");
+        }
+      }
+    }
+    return report;
+  }
+
+  /** The genesis header fixes the slots' length, so another length needs a state of its own. */
+  private Workspace makeState(Path folder, Workload workload) throws IOException {
+    if (slotMillis == workload.genesis().params().slotMillis()) {
+      Workspace workspace = new Workspace(folder);
+      workspace.makeState(workload, StoreOptions.defaults());
+      return workspace;
+    }
+    Workspace retimed =
+        new Workspace(folder.resolve("%d-%d-%dms".formatted(seed, accounts, slotMillis)));
+    Store.open(retimed.base(), StoreOptions.defaults(), loader -> retime(workload.load(loader)))
+        .close();
+    return retimed;
+  }
+
+  private Header retime(Header genesis) {
+    return Header.genesis(
+        Params.preset(0, slotMillis),
+        Objects.requireNonNull(genesis.announcement()),
+        genesis.stateRoot());
+  }
+
+  private List<BenchNode> validators(
+      Workspace workspace, Workload workload, Path homes, Path headerFile) throws IOException {
+    Accounts keys = workload.genesis().validators();
+    Path genesisFile = client == Client.ORDO ? workspace.writeGenesisFile() : headerFile;
+    BenchNode[] nodes = new BenchNode[servers];
+    for (int i = 0; i < servers; i++) {
+      List<byte[]> seeds =
+          IntStream.iterate(i, key -> key < keys.count(), key -> key + servers)
+              .mapToObj(keys::secret)
+              .toList();
+      List<Address> earlier = IntStream.range(0, i).mapToObj(node -> address(node, 0)).toList();
+      NodePlan plan = plan("server-" + i, client, i, seeds, earlier);
+      String flags = "-XX:MaxRAM=8g " + serverJavaOptions;
+      nodes[i] = new BenchNode(plan, homes, genesisFile, coresOf(i + 1), flags);
+      if (client == Client.KESTREL) {
+        Files.createDirectories(nodes[i].data());
+        Workspace.copyStore(workspace.base(), nodes[i].data().resolve("chain"));
+      }
+    }
+    return List.of(nodes);
+  }
+
+  /** With no discovery, the joining node cannot find a way round its narrow line. */
+  private NodePlan plan(String name, Client of, int node, List<byte[]> seeds, List<Address> peers) {
+    Map<String, Object> settings =
+        of == Client.KESTREL
+            ? Map.of("storage.direct_reads", !pageCache, "network.discovery", false)
+            : Map.of();
+    return new NodePlan(
+        name, of, address(node, 0), address(node, 1), address(node, 2), seeds, peers, settings);
+  }
+
+  private Address address(int node, int offset) {
+    return new Address("127.0.0.1", firstPort + PORTS_PER_NODE * node + offset);
+  }
+
+  /** Counts from the last core down, and starts again there if the machine has too few. */
+  private String coresOf(int place) throws IOException {
+    int groups = Math.max(1, Runtime.getRuntime().availableProcessors() / cores);
+    String[] last = Proc.self().lastCores(cores * (place % groups + 1)).split(",", -1);
+    return String.join(",", List.of(last).subList(0, cores));
+  }
+}

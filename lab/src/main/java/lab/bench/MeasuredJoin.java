@@ -1,0 +1,139 @@
+package lab.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
+import lab.ledger.Accounts;
+import lab.ledger.Storage;
+import lab.network.NodeProcess;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * One node's way from an empty folder to the head. Rates are over the whole life of both processes,
+ * and count only the bytes that each reported at a checkpoint, so the kill's loss lowers them.
+ */
+final class MeasuredJoin {
+  private static final Pattern FETCHED =
+      Pattern.compile("Fetched [\\d,]+ pairs, ([\\d,]+) MB \\(([\\d,]+) MB with proofs\\)");
+  private static final Pattern PIVOT = Pattern.compile("(?:Fetching|Resuming) the state of (.*)");
+  private static final long POLL_MILLIS = 50;
+  private static final int POLLS_PER_LOOK = 10;
+  private static final int READS = 1000;
+
+  private final BenchNode node;
+  private final ServingChain chain;
+  private final ObjectNode report;
+  private double seconds;
+  private long bareMb;
+  private long receivedMb;
+  private long peakBytes;
+  private String log = "";
+
+  MeasuredJoin(BenchNode node, ServingChain chain, ObjectNode report) {
+    this.node = node;
+    this.chain = chain;
+    this.report = report;
+  }
+
+  void fetch(long killAtBytes, Duration pause) throws IOException, InterruptedException {
+    chain.timeFinality("finality_before", report);
+    System.err.println("Joining...");
+    boolean killed = join(() -> Workspace.size(node.data()) >= killAtBytes);
+    report.put("kills", killed ? 1 : 0);
+    Thread.sleep(pause);
+    join(() -> false);
+    chain.timeFinality("finality_while_serving", report);
+    report.put(
+        "pivots", PIVOT.matcher(log).results().map(each -> each.group(1)).distinct().count());
+    report.put("join_seconds", seconds).put("bare_mb", bareMb).put("received_mb", receivedMb);
+    report.put("bare_mb_per_s", bareMb / seconds).put("received_mb_per_s", receivedMb / seconds);
+    report.put("peak_resident_bytes", peakBytes).put("disk_bytes", Workspace.size(node.data()));
+  }
+
+  /**
+   * Runs the command to its end, or until it is time to kill it, and says whether it was killed.
+   */
+  private boolean join(BooleanSupplier killNow) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    NodeProcess process = node.start("join");
+    boolean killed = false;
+    for (int polls = 1; process.isAlive(); polls++) {
+      notePeakMemory(process);
+      killed = polls % POLLS_PER_LOOK == 0 && killNow.getAsBoolean();
+      if (killed) {
+        process.kill();
+      } else {
+        Thread.sleep(POLL_MILLIS);
+      }
+    }
+    seconds += Timings.millisSince(startNanos) / 1000;
+    if (!killed) {
+      node.requireSuccess(process);
+    }
+    int earlier = log.length();
+    log = Files.readString(process.log());
+    List<MatchResult> lines = FETCHED.matcher(log.substring(earlier)).results().toList();
+    if (!lines.isEmpty()) {
+      bareMb += Long.parseLong(lines.getLast().group(1).replace(",", ""));
+      receivedMb += Long.parseLong(lines.getLast().group(2).replace(",", ""));
+    }
+    return killed;
+  }
+
+  private void notePeakMemory(NodeProcess process) {
+    try {
+      peakBytes = Math.max(peakBytes, new Proc(process.pid()).peakResidentBytes());
+    } catch (IOException ended) {
+      // The last look, a moment ago, stands.
+    }
+  }
+
+  /** The node must finalize a block that did not exist when it started, and read as others do. */
+  void catchUpAndCheck(Workload workload) throws InterruptedException {
+    System.err.println("Catching up...");
+    long startNanos = System.nanoTime();
+    long known = chain.finalizedNumber();
+    node.start("run");
+    JsonNode status =
+        node.awaitStatus(
+            "catch up",
+            each -> each.get("caughtUp").asBoolean() && ServingChain.finalizedNumber(each) > known);
+    double catchUpSeconds = Timings.millisSince(startNanos) / 1000;
+    report.put("catch_up_seconds", catchUpSeconds).put("total_seconds", seconds + catchUpSeconds);
+    long number = ServingChain.finalizedNumber(status);
+    chain
+        .first()
+        .awaitStatus("finalize as much", each -> ServingChain.finalizedNumber(each) >= number);
+    String hash = status.at("/finalized/hash").asString();
+    requireSame("chain_getBlockHash", number);
+    requireSame("chain_getHeader", hash);
+    checkReads(workload, hash);
+  }
+
+  private void checkReads(Workload workload, String hash) {
+    SplittableRandom random = new SplittableRandom(workload.seed());
+    Accounts users = workload.genesis().users();
+    for (int i = 0; i < READS; i++) {
+      Key account =
+          i % 2 == 0
+              ? users.key(random.nextInt(users.count()))
+              : Accounts.filler(workload.seed(), random.nextInt(workload.fillers()));
+      requireSame("state_getStorage", Hex.encode(Storage.account(account)), hash);
+    }
+    report.put("reads_checked", READS);
+  }
+
+  private void requireSame(String method, Object... params) {
+    if (!node.call(method, params).equals(chain.first().call(method, params))) {
+      throw node.failure("disagrees on " + method + List.of(params));
+    }
+  }
+}
