@@ -1,18 +1,12 @@
 package lab.bench;
 
-import static java.util.stream.Collectors.toMap;
-
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.codec.Header;
 import kestrel.codec.Transaction;
-import kestrel.crypto.Hash;
-import kestrel.store.Store;
 import lab.ledger.Accounts;
 import lab.ledger.Call;
 import lab.ledger.Draft;
@@ -20,81 +14,132 @@ import lab.ledger.Program;
 import lab.ledger.TrafficMix;
 
 /**
- * The full blocks that a node gets after it was killed: one on F, three that upgrade the program,
- * and then two forks with no transaction in common, of which the first is a block longer.
+ * The blocks that a node gets after it was killed: one for each of two restarts, some to warm it up
+ * again, the {@link CostlyBlocks}, three that upgrade the program, and last two forks with no
+ * transaction in common, which empty blocks put ahead in turn.
  */
 final class Aftermath {
-  static final List<String> UPGRADE_BLOCKS =
-      List.of("upgrade_scheduled", "upgrade_enacted", "first_block_after_upgrade");
+  /** {@code costly} is the number of blocks of each kind. */
+  record Shape(int forkDepth, int costly, int deepKeys) {
+    int warmUpBlocks() {
+      return forkDepth;
+    }
 
-  /** Clear of the slots of the blocks that were above F. */
-  private static final int SLOTS_MISSED = 10;
-
-  private final Workload workload;
-  private final Hash genesis;
-  private final int blockSize;
-  private final BlockMaker maker;
-  private final Accounts users;
-  private final TrafficMix traffic;
-  private final Map<Integer, Long> nonces = new HashMap<>();
-  private Header tip;
-  private long slot;
-
-  private Aftermath(Store store, Workload workload, BlockMaker maker) {
-    this.workload = workload;
-    this.genesis = store.genesis().hash();
-    this.blockSize = store.genesis().params().maxTransactions();
-    this.maker = maker;
-    this.users = workload.genesis().users();
-    this.tip = store.finalized();
-    this.slot = tip.slot() + SLOTS_MISSED;
-    this.traffic = workload.traffic(users, genesis, workload.seed() + 1);
-  }
-
-  /** Gives the number of roots that Ordo did not confirm. */
-  static int write(Path file, Store store, Workload workload, int forkDepth) throws IOException {
-    int count = 1 + UPGRADE_BLOCKS.size() + 2 * forkDepth + 1;
-    try (BlockMaker maker = new BlockMaker(store, workload, file, count)) {
-      new Aftermath(store, workload, maker).make(forkDepth);
-      return maker.wrongRoots();
+    int blocks() {
+      int costlyBlocks = costly == 0 ? 0 : CostlyBlocks.count(costly, deepKeys);
+      return 2 + warmUpBlocks() + costlyBlocks + 3 + 2 * forkDepth + SWITCHES;
     }
   }
 
-  private void make(int forkDepth) throws IOException {
-    grow(1);
+  enum Role {
+    PREPARES,
+    TIMED,
+    FORKS,
+    SWITCHES
+  }
+
+  /** What a block is for, and under which name it is timed. */
+  record Part(Role role, String name) {}
+
+  private static final int SWITCHES = 5;
+  private static final Part PREPARATION = new Part(Role.PREPARES, "");
+
+  private final Workload workload;
+  private final BlockMaker maker;
+  private final Committee committee;
+  private final int blockSize;
+  private final Accounts users;
+  private final TrafficMix traffic;
+  private final List<Part> parts = new ArrayList<>();
+  private Header tip;
+
+  Aftermath(Workload workload, BlockMaker maker, Header tip) {
+    this.workload = workload;
+    this.maker = maker;
+    this.committee = maker.committee();
+    this.blockSize = committee.genesis().params().maxTransactions();
+    this.users = workload.genesis().users();
+    this.traffic = workload.traffic(users, committee.genesis().hash(), workload.seed() + 1);
+    this.tip = tip;
+  }
+
+  List<Part> make(Shape shape) throws IOException {
+    for (int i = 0; i < 2 + shape.warmUpBlocks(); i++) {
+      add(PREPARATION, nextSlot(), take(blockSize));
+    }
+    if (shape.costly > 0) {
+      addCostly(shape);
+    }
+    upgrade();
+    fork(shape.forkDepth);
+    return parts;
+  }
+
+  private void addCostly(Shape shape) throws IOException {
+    CostlyBlocks costly = new CostlyBlocks(workload, users, maker, shape.deepKeys);
+    for (CostlyBlocks.Recipe recipe : costly.setUp()) {
+      add(PREPARATION, nextSlot(), recipe.after(tip));
+    }
+    for (int i = 0; i < shape.costly; i++) {
+      for (CostlyBlocks.Kind kind : CostlyBlocks.Kind.values()) {
+        tip = maker.fill(tip, nextSlot(), costly.candidates(kind, tip));
+        parts.add(new Part(Role.TIMED, "costly_" + kind));
+      }
+    }
+  }
+
+  private void upgrade() throws IOException {
     Call upgrade = new Call.Upgrade(Program.V2.code(), tip.number() + 2);
     List<Transaction> body = new ArrayList<>(take(blockSize - 1));
-    body.addFirst(new Draft(genesis, 0, upgrade).sign(Accounts.authority(workload.seed())));
-    tip = maker.add(tip, ++slot, body);
-    grow(2);
+    body.addFirst(
+        new Draft(committee.genesis().hash(), 0, upgrade)
+            .sign(Accounts.authority(workload.seed())));
+    add(new Part(Role.TIMED, "upgrade_scheduled"), nextSlot(), body);
+    add(new Part(Role.TIMED, "upgrade_enacted"), nextSlot(), take(blockSize));
+    add(new Part(Role.TIMED, "first_block_after_upgrade"), nextSlot(), take(blockSize));
     if (!maker.runs(tip, Program.V2)) {
       throw new IllegalStateException("the upgrade did not take place");
     }
-    Header root = tip;
-    grow(forkDepth + 1);
-    tip = root;
-    nonces.clear();
-    grow(forkDepth);
   }
 
-  private void grow(int blocks) throws IOException {
-    for (int i = 0; i < blocks; i++) {
-      tip = maker.add(tip, ++slot, take(blockSize));
+  /** At each height the first fork has the earlier slot, so it wins whenever it is level (B6). */
+  private void fork(int depth) throws IOException {
+    long[] slots =
+        LongStream.iterate(nextSlot(), committee::slotAfter)
+            .limit(2L * (depth + SWITCHES))
+            .toArray();
+    Header root = tip;
+    Header[] tips = new Header[2];
+    for (int side = 0; side < 2; side++) {
+      tip = root;
+      for (int height = 0; height < depth; height++) {
+        add(new Part(Role.FORKS, ""), slots[2 * height + side], take(blockSize));
+      }
+      tips[side] = tip;
     }
+    for (int i = 0; i < SWITCHES; i++) {
+      int side = 1 - i % 2;
+      tip = tips[side];
+      add(new Part(Role.SWITCHES, "fork_switch"), slots[2 * (depth + i / 2) + side], List.of());
+      tips[side] = tip;
+    }
+  }
+
+  private long nextSlot() {
+    return committee.slotAfter(tip.slot());
+  }
+
+  private void add(Part part, long slot, List<Transaction> body) throws IOException {
+    tip = maker.add(tip, slot, body);
+    parts.add(part);
   }
 
   private List<Transaction> take(int count) {
-    List<Integer> senders = Stream.generate(traffic::nextSender).limit(count).toList();
-    nonces.putAll(
-        senders.parallelStream()
-            .distinct()
-            .filter(sender -> !nonces.containsKey(sender))
-            .collect(toMap(sender -> sender, sender -> maker.nonce(tip, users.key(sender)))));
-    List<TrafficMix.Order> orders = new ArrayList<>();
-    for (int sender : senders) {
-      long nonce = nonces.merge(sender, 1L, Long::sum) - 1;
-      orders.add(new TrafficMix.Order(sender, new Draft(genesis, nonce, traffic.nextCall())));
-    }
-    return orders.parallelStream().map(traffic::sign).toList();
+    List<BlockMaker.Order> orders =
+        Stream.generate(
+                () -> new BlockMaker.Order(users.signer(traffic.nextSender()), traffic.nextCall()))
+            .limit(count)
+            .toList();
+    return maker.sign(tip, orders);
   }
 }

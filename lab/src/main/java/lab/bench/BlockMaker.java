@@ -1,26 +1,32 @@
 package lab.bench;
 
+import static java.util.stream.Collectors.toConcurrentMap;
+
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import kestrel.codec.Block;
 import kestrel.codec.Header;
-import kestrel.codec.Schedule;
 import kestrel.codec.Transaction;
-import kestrel.codec.ValidatorSet;
 import kestrel.codec.Witness;
 import kestrel.crypto.Key;
+import kestrel.crypto.SigningKey;
 import kestrel.execution.Build;
 import kestrel.execution.Importer;
+import kestrel.execution.Receipt;
 import kestrel.store.Store;
-import lab.ledger.Accounts;
+import lab.ledger.Call;
+import lab.ledger.Draft;
 import lab.ledger.Program;
 import lab.ledger.Storage;
 import lab.ledger.TrafficMix;
@@ -28,12 +34,13 @@ import me.tongfei.progressbar.ProgressBar;
 
 /** Builds full blocks on a store, writes them to a file, and has Ordo check each one's root. */
 final class BlockMaker implements AutoCloseable {
+  record Order(SigningKey sender, Call call) {}
+
   private static final int WITNESSES_AT_ONCE = 4;
 
   private final Store store;
   private final Importer importer;
-  private final Accounts validators;
-  private final ValidatorSet set;
+  private final Committee committee;
   private final DataOutputStream out;
   private final WitnessCheck ordo;
   private final ProgressBar bar;
@@ -42,8 +49,7 @@ final class BlockMaker implements AutoCloseable {
   BlockMaker(Store store, Workload workload, Path file, int count) throws IOException {
     this.store = store;
     this.importer = new Importer(store, Importer.Options.defaults());
-    this.validators = workload.genesis().validators();
-    this.set = store.authorsAfter(store.finalized().hash());
+    this.committee = new Committee(workload, store.genesis());
     this.out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)));
     this.ordo = new WitnessCheck(Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 8));
     this.bar = Progress.of("Making blocks", count);
@@ -60,21 +66,54 @@ final class BlockMaker implements AutoCloseable {
         List<Transaction> body = next.join();
         next = CompletableFuture.supplyAsync(() -> traffic.take(size));
         Header parent = tip;
-        tip = maker.add(parent, parent.slot() + 1, body);
+        tip = maker.add(parent, maker.committee.slotAfter(parent.slot()), body);
         store.finalize(parent.hash(), null);
       }
       return maker.wrongRoots();
     }
   }
 
-  Header add(Header parent, long slot, List<Transaction> body) throws IOException {
-    Key author = Schedule.authors(store.genesis(), set, slot).getFirst();
-    Build build = importer.build(parent, slot, 0, author, body);
-    if (!(build instanceof Build.Draft draft) || !draft.leftOut().isEmpty()) {
-      throw new IllegalStateException("the traffic did not fill the block after " + parent);
+  Committee committee() {
+    return committee;
+  }
+
+  /** Imports a block that was made earlier, unless the store has it. */
+  void take(Block block) {
+    if (!store.hasState(block.hash())) {
+      importer.importBlock(block, committee.author(block.header().slot()));
     }
-    var seal = validators.signer(set.indexOf(author)).sign(draft.header().sealMessage());
-    Block block = importer.adopt(draft, draft.header().seal(seal));
+  }
+
+  Header add(Header parent, long slot, List<Transaction> body) throws IOException {
+    Build.Draft draft = draft(parent, slot, body);
+    if (!draft.leftOut().isEmpty()) {
+      throw new IllegalStateException("the traffic did not fit the block after " + parent);
+    }
+    return keep(draft);
+  }
+
+  /** A block of as many of these as fit. If one failed, it would not cost what was meant. */
+  Header fill(Header parent, long slot, List<Transaction> candidates) throws IOException {
+    Build.Draft draft = draft(parent, slot, candidates);
+    List<Receipt> receipts = draft.verdict().receipts();
+    if (receipts.isEmpty()
+        || receipts.stream().anyMatch(each -> each.outcome() != Receipt.Outcome.SUCCEEDED)) {
+      throw new IllegalStateException("a call failed in the block after " + parent);
+    }
+    return keep(draft);
+  }
+
+  private Build.Draft draft(Header parent, long slot, List<Transaction> candidates) {
+    if (importer.build(parent, slot, 0, committee.author(slot), candidates)
+        instanceof Build.Draft draft) {
+      return draft;
+    }
+    throw new IllegalStateException("no block can follow " + parent);
+  }
+
+  private Header keep(Build.Draft draft) throws IOException {
+    Key author = committee.author(draft.header().slot());
+    Block block = importer.adopt(draft, committee.seal(draft.header()));
     BlockFile.append(out, block);
     witnesses.add(CompletableFuture.supplyAsync(() -> importer.witness(block, author)));
     if (witnesses.size() == WITNESSES_AT_ONCE) {
@@ -82,6 +121,24 @@ final class BlockMaker implements AutoCloseable {
     }
     bar.step();
     return block.header();
+  }
+
+  /** Signs calls for a child of this block, each with its sender's next nonce. */
+  List<Transaction> sign(Header parent, List<Order> orders) {
+    Map<Key, Long> nonces =
+        orders.parallelStream()
+            .map(order -> order.sender.key())
+            .distinct()
+            .collect(toConcurrentMap(sender -> sender, sender -> nonce(parent, sender)));
+    List<Draft> drafts = new ArrayList<>();
+    for (Order order : orders) {
+      long nonce = nonces.merge(order.sender.key(), 1L, Long::sum) - 1;
+      drafts.add(new Draft(store.genesis().hash(), nonce, order.call));
+    }
+    return IntStream.range(0, orders.size())
+        .parallel()
+        .mapToObj(i -> drafts.get(i).sign(orders.get(i).sender))
+        .toList();
   }
 
   long nonce(Header at, Key account) {

@@ -25,29 +25,29 @@ final class FinalizedReads {
   /** A check asks for a proof, so checking all would be a load of its own. */
   private static final int READS_PER_CHECK = 10;
 
-  private record Final(String hash, long number, Hash root) {}
+  private record Final(String hash, Hash root) {}
 
   private final RpcClient rpc;
-  private final int catchUpBlocks;
   private final Timings catchingUp = new Timings("catch_up_read");
   private final Timings paced = new Timings("read");
   private final Phaser asked = new Phaser(1);
   private final CompletableFuture<Void> reader;
+  private volatile Timings current = catchingUp;
   private volatile Final finalized;
   private volatile boolean stopped;
   private volatile @Nullable Throwable failure;
 
-  FinalizedReads(int port, Workload workload, int catchUpBlocks) {
-    this.rpc = new RpcClient(URI.create("ws://127.0.0.1:" + port));
-    this.catchUpBlocks = catchUpBlocks;
+  FinalizedReads(URI node, Workload workload) {
+    this.rpc = new RpcClient(node);
     this.finalized = askFinalized().join();
     reader =
         CompletableFuture.runAsync(
             () -> read(workload), Thread.ofPlatform().name("reads").daemon()::start);
   }
 
-  long finalizedNumber() {
-    return finalized.number;
+  /** Later reads are counted apart from those made while the node was catching up. */
+  void caughtUp() {
+    current = paced;
   }
 
   private void read(Workload workload) {
@@ -59,9 +59,10 @@ final class FinalizedReads {
       long due = pace.await();
       Final at = finalized;
       CompletableFuture<JsonNode> value = rpc.call("state_getStorage", Hex.encode(key), at.hash);
-      track(value.thenRun(() -> (at.number < catchUpBlocks ? catchingUp : paced).addSince(due)));
+      Timings timings = current;
+      track(value.thenRun(() -> timings.addSince(due)));
       if (count % READS_PER_CHECK == 0) {
-        track(value.thenCompose(answer -> check(at, key, answer)));
+        track(value.thenCompose(answer -> check(rpc, at.hash, at.root, key, answer)));
       }
       if (count % READS_PER_LOOK_AT_FINALITY == 0) {
         track(askFinalized().thenAccept(latest -> finalized = latest));
@@ -69,23 +70,23 @@ final class FinalizedReads {
     }
   }
 
+  /** Unlike {@code chain_getFinalizedHead}, this is answered while the node catches up (S9). */
   private CompletableFuture<Final> askFinalized() {
-    return rpc.call("chain_getFinalizedHead")
-        .thenCompose(hash ->
-            rpc.call("chain_getHeader", hash.asString())
-                .thenApply(header ->
-                    new Final(
-                        hash.asString(),
-                        Long.decode(header.get("number").asString()),
-                        Hash.fromBytes(Hex.decode(header.get("stateRoot").asString())))));
+    return rpc.call("tessera_status")
+        .thenApply(status -> status.get("finalized"))
+        .thenApply(block ->
+            new Final(
+                block.get("hash").asString(), Hash.fromHex(block.get("stateRoot").asString())));
   }
 
-  private CompletableFuture<Void> check(Final at, byte[] key, JsonNode answer) {
-    return rpc.call("state_getReadProof", List.of(Hex.encode(key)), at.hash)
+  /** Fails unless a proof of the key against the root shows the answer. */
+  static CompletableFuture<Void> check(
+      RpcClient rpc, String block, Hash root, byte[] key, JsonNode answer) {
+    return rpc.call("state_getReadProof", List.of(Hex.encode(key)), block)
         .thenAcceptAsync(proof -> {
           List<byte[]> entries =
               proof.get("proof").valueStream().map(entry -> Hex.decode(entry.asString())).toList();
-          byte[] proven = State.ofProof(at.root, entries).get(key);
+          byte[] proven = State.ofProof(root, entries).get(key);
           if (proven == null ? !answer.isNull() : !Hex.encode(proven).equals(answer.asString(""))) {
             throw new IllegalStateException(Hex.encode(key) + " disagrees with the root");
           }

@@ -3,12 +3,13 @@ package lab.bench;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import kestrel.node.compare.Json;
 import kestrel.store.StoreOptions;
 import lab.AnySeed;
+import lab.Folders;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -20,9 +21,10 @@ import tools.jackson.databind.node.ObjectNode;
     name = "import",
     description = {
       "Times one node importing full blocks of mixed calls, on a state made from a seed.",
-      "The first blocks come back to back from a cold start. The rest are paced, and are in turn"
-          + " already pooled, never seen, and built by the node. It is then killed and restarted,"
-          + " upgrades its program, and switches forks. Ordo checks every root."
+      "The node is `kestrel run`, and the lab is its peer and its client. It catches up from a cold"
+          + " start. Then come paced blocks: already pooled, never seen, or built by the node. It"
+          + " is then killed and restarted, gets the costliest blocks, upgrades its program, and"
+          + " switches forks. Ordo checks every root."
     },
     showDefaultValues = true,
     sortOptions = false)
@@ -42,7 +44,17 @@ final class ImportBench implements Callable<Integer> {
   @Option(names = "--fork-depth", description = "Blocks undone by a switch of forks.")
   private int forkDepth = 64;
 
-  @Option(names = "--cores", description = "The node is held to this many.")
+  @Option(names = "--costly", description = "Blocks of each of the costliest kinds.")
+  private int costly = 2;
+
+  @Option(
+      names = "--deep-keys",
+      description = "In the block of deep puts. 4400 fill it, after 220 blocks of set-up.")
+  private int deepKeys = 64;
+
+  @Option(
+      names = "--cores",
+      description = "The node gets the first so many of the lab's, and the lab the rest.")
   private int cores = 4;
 
   @Option(names = "--seed", converter = AnySeed.class)
@@ -51,10 +63,13 @@ final class ImportBench implements Callable<Integer> {
   @Option(names = "--client", description = "kestrel, or ordo, whose pooled_p99_ms is null.")
   private String client = "kestrel";
 
-  @Option(names = "--memory-mb", description = "What Kestrel is told that the machine has.")
+  @Option(
+      names = "--memory-mb",
+      description =
+          "What Kestrel is told that the machine has. It fails if it uses more, page cache included.")
   private long memoryMb = 8192;
 
-  @Option(names = "--interval-millis", description = "Between paced blocks.")
+  @Option(names = "--interval-millis", description = "Between paced blocks; at most 2000.")
   private long intervalMillis = 1000;
 
   @Option(names = "--page-cache", description = "Let Kestrel read through the page cache.")
@@ -66,7 +81,7 @@ final class ImportBench implements Callable<Integer> {
   @Option(
       names = "--java-options",
       description =
-          "More flags for Kestrel's JVM, as for a profiler. %%STAGE tells its two runs apart.")
+          "More flags for Kestrel's JVM, as for a profiler. %%STAGE tells its three runs apart.")
   private String javaOptions = "";
 
   @Option(names = "--dir", description = "Keep the state and blocks here, for later runs.")
@@ -88,33 +103,42 @@ final class ImportBench implements Callable<Integer> {
       if (reportFile != null) {
         Json.write(reportFile, report);
       }
+      if (report.path("peak_memory_bytes").asLong(0) > memoryMb << 20) {
+        throw new IllegalStateException("the node used more than " + memoryMb + " MB");
+      }
       return report.get("wrong_roots").intValue() == 0 ? 0 : 1;
-    } catch (IllegalArgumentException | IllegalStateException | IOException e) {
+    } catch (IllegalArgumentException
+        | IllegalStateException
+        | CompletionException
+        | IOException e) {
       System.err.println("lab: the benchmark failed: " + e.getMessage());
       return 1;
     } finally {
       if (dir == null) {
-        Workspace.deleteTree(folder);
+        Folders.delete(folder);
       }
     }
   }
 
   private ObjectNode run(Workspace workspace) throws IOException, InterruptedException {
     checkOptions();
-    String coreList = Proc.self().lastCores(cores);
+    Cores shares = Cores.setAside(cores);
+    Plan plan = plan();
     Workload workload = new Workload(seed, accounts);
     StoreOptions making = StoreOptions.defaults().withRowBytes(rowBytes);
     ObjectNode report = Json.object().put("client", client).put("seed", seed);
     report.put("accounts", accounts).put("blocks", blocks).put("cores", cores);
     report.put("state_bytes", workspace.makeState(workload, making).stateBytes());
-    report.put("wrong_roots", workspace.makeBlocks(workload, blocks, making).wrongRoots());
+    report.put(
+        "wrong_roots", workspace.makeBlocks(workload, plan.chainBlocks(), making).wrongRoots());
     if (client.equals("ordo")) {
-      report.setAll(MeasuredOrdo.measure(workspace, blocks, coreList));
+      shares.confineLab();
+      report.setAll(MeasuredOrdo.measure(workspace, blocks, shares));
       report.put("disk_bytes_at_end", Workspace.size(workspace.node()));
     } else {
-      measureKestrel(workspace, workload, coreList, report);
+      new MeasuredKestrel(workspace, workload, plan, shares, report).measure(useUpState);
     }
-    Workspace.deleteTree(workspace.node());
+    Folders.delete(workspace.node());
     return report;
   }
 
@@ -124,34 +148,36 @@ final class ImportBench implements Callable<Integer> {
           "it needs %d accounts, %d blocks and a core at least"
               .formatted(MIN_ACCOUNTS, MIN_BLOCKS));
     }
-    if (paced >= blocks || forkDepth < 0) {
-      throw new IllegalArgumentException("some blocks must not be paced, and no depth is negative");
+    if (paced >= blocks || forkDepth < 0 || costly < 0 || deepKeys < 1) {
+      throw new IllegalArgumentException("some blocks must not be paced, and no count is negative");
+    }
+    if (intervalMillis < 1 || intervalMillis > Plan.MAX_INTERVAL_MILLIS) {
+      throw new IllegalArgumentException(
+          "the interval is from 1 to " + Plan.MAX_INTERVAL_MILLIS + " ms");
     }
     if (!client.equals("kestrel") && !client.equals("ordo")) {
       throw new IllegalArgumentException("the client must be kestrel or ordo");
     }
   }
 
-  private void measureKestrel(
-      Workspace workspace, Workload workload, String cores, ObjectNode report)
-      throws IOException, InterruptedException {
-    workspace.copyBaseToNode();
-    if (useUpState) {
-      workspace.dropBase();
-    }
-    int pacedBlocks = paced < 0 ? blocks * 3 / 4 : paced;
-    Plan plan = new Plan(blocks, pacedBlocks, intervalMillis, forkDepth, rowBytes);
-    List<String> flags = List.of("-XX:MaxRAM=%dm %s".formatted(memoryMb, javaOptions).split(" +"));
-    new MeasuredKestrel(workspace, workload, plan, cores, flags).measure(report, !pageCache);
+  private Plan plan() {
+    return new Plan(
+        blocks,
+        paced < 0 ? blocks * 3 / 4 : paced,
+        intervalMillis,
+        new Aftermath.Shape(forkDepth, costly, deepKeys),
+        rowBytes,
+        !pageCache,
+        "-XX:MaxRAM=%dm %s".formatted(memoryMb, javaOptions));
   }
 
   static void print(ObjectNode report) {
     for (Map.Entry<String, JsonNode> field : report.properties()) {
       JsonNode value = field.getValue();
       if (value.isFloatingPointNumber()) {
-        System.out.printf("%-30s %,16.1f%n", field.getKey(), value.doubleValue());
+        System.out.printf("%-44s %,16.1f%n", field.getKey(), value.doubleValue());
       } else if (value.isNumber()) {
-        System.out.printf("%-30s %,14d%n", field.getKey(), value.longValue());
+        System.out.printf("%-44s %,14d%n", field.getKey(), value.longValue());
       }
     }
   }

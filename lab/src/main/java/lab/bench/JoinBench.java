@@ -205,7 +205,7 @@ final class JoinBench implements Callable<Integer> {
   /** Counts from the last core down, and starts again there if the machine has too few. */
   private String coresOf(int place) throws IOException {
     int groups = Math.max(1, Runtime.getRuntime().availableProcessors() / cores);
-    String[] last = Proc.self().lastCores(cores * (place % groups + 1)).split(",", -1);
-    return String.join(",", List.of(last).subList(0, cores));
+    int first = cores * (place % groups);
+    return Cores.list(Proc.self().cores().reversed().stream().skip(first).limit(cores).toList());
   }
 }

@@ -1,119 +1,147 @@
 package lab.bench;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import kestrel.node.compare.Json;
-import kestrel.store.Store;
+import kestrel.codec.Header;
 import kestrel.store.StoreOptions;
-import lab.bench.MeasuredNode.Stage;
 import me.tongfei.progressbar.ProgressBar;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/**
- * Starts a {@link MeasuredNode}, reads from it and watches its disk, kills it, and starts it again.
- *
- * @param javaOptions flags after Kestrel's own
- */
-record MeasuredKestrel(
-    Workspace workspace, Workload workload, Plan plan, String cores, List<String> javaOptions) {
-  private static final int POLL_MILLIS = 10;
+/** Runs Kestrel three times on one data folder, with kill -9 between, and fills in the report. */
+final class MeasuredKestrel {
   private static final int BLOCKS_PER_SAMPLE = 100;
 
-  /** Adds its figures to the report, and any wrong roots to those that are there. */
-  void measure(ObjectNode report, boolean directReads) throws IOException, InterruptedException {
-    Json.write(workspace.file(MeasuredNode.PLAN_FILE), plan);
-    Files.writeString(
-        workspace.file(MeasuredNode.CONFIG_FILE),
-        "genesis = 'unused'\ndata = 'node'\n[storage]\ndirect_reads = %s\n".formatted(directReads));
-    report.put("disk_bytes_at_start", Workspace.size(workspace.node()));
-    importChain(report);
-    report.put("disk_bytes_at_end", Workspace.size(workspace.node()));
-    report.put("wrong_roots", report.get("wrong_roots").intValue() + makeAftermath());
-    long startedMillis = System.currentTimeMillis();
-    Process node = start(Stage.RESTART);
-    try {
-      long readyMillis = await(node, MeasuredNode.READY_FILE).get("at_millis").longValue();
-      report.put("restart_ms", readyMillis - startedMillis);
-      report.setAll(await(node, MeasuredNode.RESULT_FILE));
-    } finally {
-      node.destroyForcibly().waitFor();
-    }
+  private final Workspace workspace;
+  private final Workload workload;
+  private final Plan plan;
+  private final Cores cores;
+  private final ObjectNode report;
+  private final Footprint footprint = new Footprint();
+
+  MeasuredKestrel(
+      Workspace workspace, Workload workload, Plan plan, Cores cores, ObjectNode report) {
+    this.workspace = workspace;
+    this.workload = workload;
+    this.plan = plan;
+    this.cores = cores;
+    this.report = report;
   }
 
-  private void importChain(ObjectNode report) throws IOException, InterruptedException {
-    Process node = start(Stage.CHAIN);
-    try (ProgressBar bar = Progress.of("Importing", plan.blocks())) {
-      int port = await(node, MeasuredNode.READY_FILE).get("rpc_port").intValue();
-      FinalizedReads reads = new FinalizedReads(port, workload, plan.catchUpBlocks());
-      ArrayNode samples = report.putArray("samples");
-      while (!Files.exists(workspace.file(MeasuredNode.RESULT_FILE))) {
-        pause(node);
-        bar.stepTo(reads.finalizedNumber());
-        if (reads.finalizedNumber() >= (long) samples.size() * BLOCKS_PER_SAMPLE) {
-          samples
-              .addObject()
-              .put("block", reads.finalizedNumber())
-              .put("disk_bytes", Workspace.size(workspace.node()))
-              .put("load", ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage());
-        }
+  void measure(boolean useUpState) throws IOException, InterruptedException {
+    Committee committee = new Committee(workload, workspace.install(workspace.node()));
+    if (useUpState) {
+      workspace.dropBase();
+    }
+    try (BlockFile chain = new BlockFile(workspace.blocks(), plan.chainBlocks())) {
+      report.put("disk_bytes_at_start", Workspace.size(data()));
+      importChain(committee, chain);
+      report.put("disk_bytes_at_end", Workspace.size(data()));
+      cores.releaseLab();
+      StoreOptions making = StoreOptions.defaults().withRowBytes(plan.rowBytes());
+      Workspace.MadeAftermath made =
+          workspace.makeAftermath(workload, chain, plan.aftermath(), making);
+      report.put("wrong_roots", report.get("wrong_roots").intValue() + made.wrongRoots());
+      try (BlockFile blocks = new BlockFile(workspace.aftermath(), made.parts().size())) {
+        importAftermath(
+            committee,
+            new Library(committee, List.of(chain, blocks)),
+            blocks.headers(),
+            made.parts());
       }
+    }
+    footprint.report(report);
+  }
+
+  /** The node's clock starts in the slot of the last block that it has to catch up on. */
+  private void importChain(Committee committee, BlockFile chain)
+      throws IOException, InterruptedException {
+    List<Header> old = chain.headers().subList(0, plan.catchUpBlocks());
+    List<Header> fresh = chain.headers().subList(old.size(), plan.chainBlocks());
+    Library library = new Library(committee, List.of(chain));
+    ArrayNode samples = report.putArray("samples");
+    try (Stage stage =
+            start("CHAIN", committee, library, old.getLast(), old.getLast().slot(), true);
+        ProgressBar bar = Progress.of("Importing", plan.chainBlocks())) {
+      ChainRun run = new ChainRun(stage, number -> note(number, bar, samples));
+      stage.node().awaitRpc();
+      FinalizedReads reads = new FinalizedReads(stage.node().rpcUri(), workload);
+      run.catchUp(old);
+      run.collectCatchUp(old);
+      run.rejoin(fresh.subList(0, plan.rejoinBlocks()));
+      reads.caughtUp();
+      run.keepPace(fresh.subList(plan.rejoinBlocks(), fresh.size()), plan.intervalMillis());
+      run.report(report);
       reads.stop(report);
-    } finally {
-      node.destroyForcibly().waitFor();
-    }
-    report.setAll(Json.read(workspace.file(MeasuredNode.RESULT_FILE), ObjectNode.class));
-  }
-
-  /** On a copy, so that the node itself must recover from being killed. */
-  private int makeAftermath() throws IOException {
-    Path copy = workspace.file("copy");
-    Workspace.copyStore(workspace.node(), copy);
-    StoreOptions options = StoreOptions.defaults().withRowBytes(plan.rowBytes()).unsynced();
-    try (Store store = Workspace.openExisting(copy, options)) {
-      return Aftermath.write(workspace.aftermath(), store, workload, plan.forkDepth());
-    } finally {
-      Workspace.deleteTree(copy);
+      reportCosts(stage.node());
     }
   }
 
-  private Process start(Stage stage) throws IOException {
-    Files.deleteIfExists(workspace.file(MeasuredNode.READY_FILE));
-    Files.deleteIfExists(workspace.file(MeasuredNode.RESULT_FILE));
-    Path flags = Path.of(System.getProperty("repository.root", "."), "kestrel", "jvm.options");
-    Path java = Path.of(System.getProperty("java.home"), "bin", "java");
-    List<String> command = new ArrayList<>(List.of("taskset", "-c", cores, java.toString()));
-    command.addAll(List.of("@" + flags, "-cp", System.getProperty("java.class.path")));
-    javaOptions.forEach(option -> command.add(option.replace("%STAGE", stage.name())));
-    command.addAll(
-        List.of(MeasuredNode.class.getName(), workspace.path().toString(), stage.name()));
-    return new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log()).start();
-  }
-
-  private ObjectNode await(Process node, String name) throws IOException, InterruptedException {
-    while (!Files.exists(workspace.file(name))) {
-      pause(node);
+  /** The last run has no key, or the node's own blocks would decide between the forks. */
+  private void importAftermath(
+      Committee committee, Library library, List<Header> blocks, List<Aftermath.Part> parts)
+      throws IOException, InterruptedException {
+    Header first = blocks.getFirst();
+    try (Stage stage =
+        start("RESTART", committee, library, library.ancestor(first, 1), first.slot(), true)) {
+      new AftermathRun(stage, plan.intervalMillis(), report).firstBlockAtOnce(first);
     }
-    return Json.read(workspace.file(name), ObjectNode.class);
-  }
-
-  /** Waits a moment, and throws if the node has ended. */
-  private void pause(Process node) throws IOException, InterruptedException {
-    if (node.waitFor(POLL_MILLIS, MILLISECONDS)) {
-      List<String> lines = Files.readAllLines(log().toPath());
-      List<String> last = lines.subList(Math.max(0, lines.size() - 30), lines.size());
-      throw new IllegalStateException("the node ended:\n" + String.join("\n", last));
+    try (Stage stage = start("AFTERMATH", committee, library, first, first.slot(), false);
+        ProgressBar bar = Progress.of("After the kill", blocks.size())) {
+      AftermathRun run = new AftermathRun(stage, plan.intervalMillis(), report);
+      run.firstBlockAfterAWait(blocks.get(1));
+      for (int i = 2; i < blocks.size(); bar.stepTo(++i)) {
+        run.play(parts.get(i), blocks.get(i));
+      }
+      run.finish();
     }
   }
 
-  private File log() {
-    return workspace.file("node.log").toFile();
+  private Stage start(
+      String name,
+      Committee committee,
+      Library library,
+      Header labsHead,
+      long slot,
+      boolean validator)
+      throws IOException, InterruptedException {
+    PageCache.evict(data());
+    cores.confineLab();
+    var params = committee.genesis().params();
+    LabPeer peer = new LabPeer(committee, library, labsHead);
+    List<byte[]> seeds = validator ? List.of(committee.nodeSecret()) : List.of();
+    var launch = new MeasuredNode.Launch(name, peer.address(), seeds, params.slotStartMillis(slot));
+    MeasuredNode node = new MeasuredNode(workspace.node(), plan, cores, launch);
+    Courier courier = new Courier(node, peer, library, params);
+    return new Stage(committee, library, peer, node, courier, footprint.watch(node.proc(), data()));
+  }
+
+  private void note(long number, ProgressBar bar, ArrayNode samples) {
+    bar.stepTo(number);
+    if (number >= (long) samples.size() * BLOCKS_PER_SAMPLE) {
+      samples
+          .addObject()
+          .put("block", number)
+          .put("disk_bytes", Workspace.size(data()))
+          .put("load", ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage());
+    }
+  }
+
+  private void reportCosts(MeasuredNode node) throws IOException {
+    int blocks = plan.chainBlocks();
+    JsonNode storage = node.overview().get("storage");
+    report.put("cpu_ms_per_block", node.proc().cpuMillis() / blocks);
+    report.put("gc_ms_per_block", 1000 * node.metric("jvm_gc_collection_seconds_sum") / blocks);
+    report.put("rows_read_per_block", storage.get("rowsRead").asLong() / blocks);
+    report.put("row_bytes_written_per_block", storage.get("rowBytesWritten").asLong() / blocks);
+    report.put("disk_bytes_read_per_block", node.proc().diskBytesRead() / blocks);
+    report.put("disk_bytes_written_per_block", node.proc().diskBytesWritten() / blocks);
+  }
+
+  private Path data() {
+    return workspace.node().resolve("data");
   }
 }

@@ -1,218 +1,188 @@
 package lab.bench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.io.IOException;
-import java.lang.management.GarbageCollectorMXBean;
-import java.lang.management.ManagementFactory;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import kestrel.codec.Block;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import kestrel.codec.Header;
-import kestrel.codec.Reader;
+import kestrel.codec.wire.Address;
 import kestrel.node.compare.Json;
-import kestrel.node.config.Config;
-import kestrel.node.run.Chain;
-import kestrel.node.run.Replay;
-import kestrel.store.Store;
-import lab.ledger.Storage;
-import tools.jackson.databind.node.ObjectNode;
+import lab.network.Client;
+import lab.network.NodePlan;
+import lab.network.NodeProcess;
+import lab.network.RpcClient;
+import tools.jackson.databind.JsonNode;
 
 /**
- * The process that is measured: a {@link Replay}, fed from a file and not from peers. A block's
- * time runs from its bytes to a state that clients can read, with every check on the way. It is
- * started twice, and each time reports and then waits to be killed.
+ * One run of {@code bin/kestrel run}, on its own cores, seen from outside. Its clock starts at the
+ * time of prepared blocks. The lab then skips the idle part of each slot, so that blocks can come
+ * every second while all that the node times within a slot keeps its true length.
  */
-final class MeasuredNode {
-  enum Stage {
-    CHAIN,
-    RESTART
+final class MeasuredNode implements AutoCloseable {
+  /**
+   * @param stage names the run in the JVM's flags
+   * @param seeds its validator keys
+   * @param clockMillis what its clock shows as the process starts
+   */
+  record Launch(String stage, Address peer, List<byte[]> seeds, long clockMillis) {}
+
+  private static final long PATIENCE_NANOS = MINUTES.toNanos(3);
+  private static final int LOG_LINES_SHOWN = 30;
+
+  private final NodePlan plan;
+  private final NodeProcess process;
+  private final RpcClient rpc;
+  private final long startedNanos;
+  private long clockOffsetMillis;
+
+  MeasuredNode(Path home, Plan run, Cores cores, Launch launch) throws IOException {
+    clockOffsetMillis = launch.clockMillis - System.currentTimeMillis();
+    Map<String, Object> settings =
+        Map.of(
+            "storage.direct_reads",
+            run.directReads(),
+            "test.row_bytes",
+            run.rowBytes(),
+            "test.clock_offset_millis",
+            clockOffsetMillis,
+            "test.clock_skips",
+            true);
+    List<Address> ports = freeAddresses();
+    plan =
+        new NodePlan(
+            "measured",
+            Client.KESTREL,
+            ports.get(0),
+            ports.get(1),
+            ports.get(2),
+            launch.seeds,
+            List.of(launch.peer),
+            settings);
+    plan.writeTo(home, home.resolve("genesis.bin"));
+    rpc = new RpcClient(plan.rpcUri());
+    startedNanos = System.nanoTime();
+    process =
+        NodeProcess.startOn(
+            cores.measured(),
+            Client.KESTREL,
+            home,
+            Map.of("KESTREL_OPTS", run.javaOptions().replace("%STAGE", launch.stage)),
+            "run");
   }
 
-  static final String PLAN_FILE = "plan.json";
-  static final String CONFIG_FILE = "node.toml";
-  static final String READY_FILE = "ready.json";
-  static final String RESULT_FILE = "result.json";
-
-  /** While it catches up, a node has fetched blocks beyond the one that it executes. */
-  private static final int FETCHED_AHEAD = 3;
-
-  private static final int FORK_SWITCHES = 5;
-
-  private final Plan plan;
-  private final Store store;
-  private final Replay node;
-  private final Follower follower;
-  private final ObjectNode report = Json.object();
-
-  private MeasuredNode(Workspace workspace) throws IOException {
-    plan = Json.read(workspace.file(PLAN_FILE), Plan.class);
-    Config config = Config.read(workspace.file(CONFIG_FILE), Map.of());
-    store =
-        Workspace.openExisting(
-            workspace.node(), Chain.options(config).withRowBytes(plan.rowBytes()));
-    node = new Replay(config, Chain.on(store, config));
-    follower = new Follower(store, node);
+  long startedNanos() {
+    return startedNanos;
   }
 
-  @SuppressWarnings({"CatchAndPrintStackTrace", "SystemExitOutsideMain"})
-  public static void main(String[] arguments) {
+  Proc proc() {
+    return new Proc(process.pid());
+  }
+
+  URI rpcUri() {
+    return plan.rpcUri();
+  }
+
+  RpcClient rpc() {
+    return rpc;
+  }
+
+  void awaitRpc() {
+    await("answer", () -> rpc.call("system_name").handle((_, thrown) -> thrown == null).join());
+  }
+
+  long clockMillis() {
+    return System.currentTimeMillis() + clockOffsetMillis;
+  }
+
+  /** The lab's {@link System#nanoTime} when the node's clock shows this. */
+  long nanosAt(long millis) {
+    Instant then = Instant.ofEpochMilli(millis - clockOffsetMillis);
+    return System.nanoTime() + Duration.between(Instant.now(), then).toNanos();
+  }
+
+  /** Does nothing if the clock is already past that time. */
+  void skipTo(long millis) {
+    long skipped = millis - clockMillis();
+    if (skipped > 0) {
+      rpc.call("test_skipClock", skipped).join();
+      clockOffsetMillis += skipped;
+    }
+  }
+
+  /** When the block passed each stage, by the node's own account (R1). */
+  JsonNode timesOf(Header block) {
+    return rpc.call("tessera_blockTimes", block.hash().toString()).join();
+  }
+
+  JsonNode overview() {
+    return Json.parse(fetch("/status.json"));
+  }
+
+  /** The sum of all series of a metric. */
+  double metric(String name) {
+    return fetch("/metrics")
+        .lines()
+        .filter(line -> line.startsWith(name + "{") || line.startsWith(name + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .sum();
+  }
+
+  /** Throws, with the end of the log, if the node ends or hangs first. */
+  void await(String what, BooleanSupplier done) {
+    for (long start = System.nanoTime();
+        !done.getAsBoolean();
+        LockSupport.parkNanos(MILLISECONDS.toNanos(1))) {
+      if (!process.isAlive() || System.nanoTime() - start > PATIENCE_NANOS) {
+        throw new IllegalStateException("the node did not " + what + ":\n" + endOfLog());
+      }
+    }
+  }
+
+  /** kill -9. */
+  @Override
+  public void close() {
+    process.kill();
+    rpc.close();
+  }
+
+  private String fetch(String path) {
+    try (InputStream in = URI.create("http://" + plan.http() + path).toURL().openStream()) {
+      return new String(in.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new IllegalStateException("the node did not serve " + path + ":\n" + endOfLog(), e);
+    }
+  }
+
+  private String endOfLog() {
     try {
-      Workspace workspace = new Workspace(Path.of(arguments[0]));
-      MeasuredNode measured = new MeasuredNode(workspace);
-      ObjectNode ready = Json.object().put("rpc_port", measured.node.rpcPort());
-      publish(workspace.file(READY_FILE), ready.put("at_millis", System.currentTimeMillis()));
-      switch (Stage.valueOf(arguments[1])) {
-        case CHAIN -> measured.importChain(new BlockFile(workspace.blocks()));
-        case RESTART -> measured.importAftermath(new BlockFile(workspace.aftermath()));
-      }
-      publish(workspace.file(RESULT_FILE), measured.report);
-      // The lab holds the other end, so this process cannot outlive it.
-      System.in.readAllBytes();
-    } catch (Exception e) {
-      e.printStackTrace();
+      List<String> lines = Files.readAllLines(process.log());
+      return String.join(
+          "\n", lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    Runtime.getRuntime().halt(1);
   }
 
-  private static void publish(Path file, ObjectNode content) throws IOException {
-    Path partial = file.resolveSibling("partial.json");
-    Json.write(partial, content);
-    Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  private void importChain(BlockFile blocks) throws IOException, InterruptedException {
-    Timings catchUp = new Timings("catch_up");
-    Timings pooled = new Timings("pooled");
-    Timings unseen = new Timings("unseen");
-    Timings built = new Timings("build");
-    catchUp(blocks, catchUp);
-    // The three kinds take turns, so that they meet the same sweeps and collections.
-    Pace pace = new Pace(MILLISECONDS.toNanos(plan.intervalMillis()));
-    for (int i = 0; i < plan.pacedBlocks(); i++) {
-      byte[] bytes = blocks.next();
-      switch (i % 3) {
-        case 0 -> {
-          follower.fillPool(Block.decode(bytes));
-          timeImport(bytes, pace.await(), pooled);
-        }
-        case 1 -> timeImport(bytes, pace.await(), unseen);
-        default -> timeBuild(bytes, pace, built);
-      }
-      follower.finalizeBehind();
+  private static List<Address> freeAddresses() throws IOException {
+    try (ServerSocket peers = new ServerSocket(0);
+        ServerSocket rpc = new ServerSocket(0);
+        ServerSocket http = new ServerSocket(0)) {
+      return List.of(peers, rpc, http).stream()
+          .map(each -> new Address("127.0.0.1", each.getLocalPort()))
+          .toList();
     }
-    List<Timings> all = List.of(catchUp, pooled, unseen, built, follower.finalized);
-    all.forEach(timings -> timings.summarize(report));
-    reportCosts();
-    all.forEach(timings -> timings.list(report));
-  }
-
-  /** From a cold start, and counting the writes and sweeps that are still behind at the end. */
-  private void catchUp(BlockFile blocks, Timings timings) throws IOException, InterruptedException {
-    long start = System.nanoTime();
-    Queue<Header> fetched = new ArrayDeque<>();
-    Header last = follower.head();
-    for (int done = 0; done < plan.catchUpBlocks(); done++) {
-      long turn = System.nanoTime();
-      while (fetched.size() < Math.min(FETCHED_AHEAD, plan.catchUpBlocks() - done)) {
-        last = follower.receive(blocks.next(), last);
-        fetched.add(last);
-      }
-      follower.execute(fetched.remove());
-      follower.finalizeBehind();
-      timings.addSince(turn);
-    }
-    follower.awaitFinality();
-    store.awaitIdle();
-    report.put("catch_up_blocks_per_s", 1000.0 * plan.catchUpBlocks() / Timings.millisSince(start));
-  }
-
-  private void timeImport(byte[] bytes, long arrivalNanos, Timings timings)
-      throws IOException, InterruptedException {
-    follower.importBlock(bytes);
-    timings.addSince(arrivalNanos);
-  }
-
-  /** The prepared block then wins the slot, and is not timed, since building has warmed it. */
-  private void timeBuild(byte[] bytes, Pace pace, Timings timings)
-      throws IOException, InterruptedException {
-    Block block = Block.decode(bytes);
-    follower.fillPool(block);
-    long due = pace.await();
-    follower.buildLike(block);
-    timings.addSince(due);
-    follower.importBlock(bytes);
-  }
-
-  /** Takes the blocks of an {@link Aftermath}, none of which it has seen. */
-  private void importAftermath(BlockFile blocks) throws IOException, InterruptedException {
-    long start = System.nanoTime();
-    follower.importBlock(blocks.next());
-    report.put("first_block_after_restart_ms", Timings.millisSince(start));
-    Pace pace = new Pace(MILLISECONDS.toNanos(plan.intervalMillis()));
-    for (String name : Aftermath.UPGRADE_BLOCKS) {
-      byte[] bytes = blocks.next();
-      long due = pace.await();
-      follower.importBlock(bytes);
-      report.put(name + "_ms", Timings.millisSince(due));
-    }
-    Header root = follower.head();
-    Header longer = importFork(blocks, root, plan.forkDepth() + 1);
-    switchBetween(List.of(longer, importFork(blocks, root, plan.forkDepth())));
-  }
-
-  private Header importFork(BlockFile blocks, Header root, int length)
-      throws IOException, InterruptedException {
-    Header tip = root;
-    for (int i = 0; i < length; i++) {
-      tip = follower.receive(blocks.next(), tip);
-      follower.execute(tip);
-    }
-    return tip;
-  }
-
-  /** A block can be built on the new head only once the pool has followed, so that is timed too. */
-  private void switchBetween(List<Header> tips) {
-    Timings readable = new Timings("fork_read");
-    Timings followed = new Timings("fork_switch");
-    node.awaitPool();
-    Pace pace = new Pace(MILLISECONDS.toNanos(2 * plan.intervalMillis()));
-    for (int i = 0; i < FORK_SWITCHES; i++) {
-      Header tip = tips.get(i % 2);
-      pace.await();
-      long start = System.nanoTime();
-      node.moveHead(tip);
-      byte[] number = store.state(tip.hash()).get(Storage.NUMBER.key());
-      readable.addSince(start);
-      node.awaitPool();
-      followed.addSince(start);
-      if (number == null || new Reader(number).u32() != tip.number()) {
-        throw new IllegalStateException("the state of " + tip + " is another block's");
-      }
-    }
-    readable.summarize(report);
-    followed.summarize(report);
-  }
-
-  private void reportCosts() throws IOException {
-    Proc process = Proc.self();
-    Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElseThrow();
-    long collectingMillis =
-        ManagementFactory.getGarbageCollectorMXBeans().stream()
-            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-            .sum();
-    report.put("peak_rss_bytes", process.peakResidentBytes());
-    report.put("cpu_ms_per_block", cpu.toMillis() / plan.blocks());
-    report.put("gc_ms_per_block", (double) collectingMillis / plan.blocks());
-    report.put("rows_read_per_block", store.stats().rowsRead() / plan.blocks());
-    report.put("row_bytes_written_per_block", store.stats().rowBytesWritten() / plan.blocks());
-    report.put("disk_bytes_read_per_block", process.diskBytesRead() / plan.blocks());
-    report.put("disk_bytes_written_per_block", process.diskBytesWritten() / plan.blocks());
   }
 }

@@ -5,11 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import kestrel.codec.Block;
 import kestrel.codec.Header;
 import kestrel.crypto.Hex;
 import kestrel.node.compare.Json;
 import kestrel.node.compare.Target;
+import lab.Folders;
 import lab.network.Client;
 import me.tongfei.progressbar.ProgressBar;
 import tools.jackson.databind.JsonNode;
@@ -22,9 +22,9 @@ import tools.jackson.databind.node.ObjectNode;
 final class MeasuredOrdo {
   private MeasuredOrdo() {}
 
-  static ObjectNode measure(Workspace workspace, int blockCount, String cores) throws IOException {
+  static ObjectNode measure(Workspace workspace, int blockCount, Cores cores) throws IOException {
     Path genesis = workspace.writeGenesisFile();
-    Workspace.deleteTree(workspace.node());
+    Folders.delete(workspace.node());
     ObjectNode init = Json.request("init").put("genesis_file", genesis.toString());
     init.put("dir", workspace.node().toString()).putArray("seeds");
     System.err.println("Ordo is loading the state...");
@@ -34,7 +34,7 @@ final class MeasuredOrdo {
     Path pidFile = workspace.path().resolve("ordo.pid");
     String command =
         "echo $$ >'%s'; exec taskset -c %s %s"
-            .formatted(pidFile, cores, Client.ORDO.conformCommand());
+            .formatted(pidFile, cores.measured(), Client.ORDO.conformCommand());
     try (Target ordo = Target.start("ordo", command)) {
       succeed(ordo.ask(init));
       ObjectNode report = importAll(ordo, workspace, blockCount);
@@ -50,11 +50,10 @@ final class MeasuredOrdo {
     Timings unseen = new Timings("unseen");
     Queue<Header> unfinalized = new ArrayDeque<>();
     long start = System.nanoTime();
-    try (BlockFile blocks = new BlockFile(workspace.blocks());
+    try (BlockFile blocks = new BlockFile(workspace.blocks(), count);
         ProgressBar bar = Progress.of("Importing", count)) {
-      for (int i = 0; i < count; i++) {
-        byte[] bytes = blocks.next();
-        Header header = Block.decode(bytes).header();
+      for (Header header : blocks.headers()) {
+        byte[] bytes = blocks.bytes(header.hash());
         JsonNode request = Json.request("import").put("block", Hex.encode(bytes));
         long arrival = System.nanoTime();
         JsonNode result = ordo.ask(request);

@@ -11,6 +11,10 @@ final class Pace {
     this.intervalNanos = intervalNanos;
   }
 
+  long nextDueNanos() {
+    return dueNanos + intervalNanos;
+  }
+
   /** Waits for the next turn, and gives the time at which it was due. */
   long await() {
     dueNanos += intervalNanos;

@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** What Linux tells of a process. */
@@ -26,18 +25,17 @@ record Proc(long pid) {
     return Long.parseLong(field("io", "write_bytes"));
   }
 
-  /** The last so many of the cores that it may use, as a list for {@code taskset}. */
-  String lastCores(int count) throws IOException {
-    List<String> allowed =
-        Arrays.stream(field("status", "Cpus_allowed_list").split(","))
-            .map(range -> Arrays.stream(range.split("-")).mapToInt(Integer::parseInt).toArray())
-            .flatMapToInt(ends -> IntStream.rangeClosed(ends[0], ends[ends.length - 1]))
-            .mapToObj(Integer::toString)
-            .toList();
-    if (count > allowed.size()) {
-      throw new IllegalArgumentException("only " + allowed.size() + " cores are available");
-    }
-    return allowed.stream().skip(allowed.size() - count).collect(Collectors.joining(","));
+  /** The cores that it may use. */
+  List<Integer> cores() throws IOException {
+    return Arrays.stream(field("status", "Cpus_allowed_list").split(","))
+        .map(range -> Arrays.stream(range.split("-")).mapToInt(Integer::parseInt).toArray())
+        .flatMapToInt(ends -> IntStream.rangeClosed(ends[0], ends[ends.length - 1]))
+        .boxed()
+        .toList();
+  }
+
+  long cpuMillis() {
+    return ProcessHandle.of(pid).orElseThrow().info().totalCpuDuration().orElseThrow().toMillis();
   }
 
   private String field(String file, String name) throws IOException {

@@ -1,6 +1,7 @@
 package lab.bench;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -15,7 +16,11 @@ final class Timings {
   }
 
   static double millisSince(long startNanos) {
-    return Math.round((System.nanoTime() - startNanos) / 1e4) / 100.0;
+    return millisBetween(startNanos, System.nanoTime());
+  }
+
+  static double millisBetween(long startNanos, long endNanos) {
+    return Math.round((endNanos - startNanos) / 1e4) / 100.0;
   }
 
   void addSince(long startNanos) {
@@ -32,7 +37,11 @@ final class Timings {
     report.put(name + "_count", sorted.size());
     report.put(name + "_p50_ms", sorted.isEmpty() ? null : percentile(sorted, 50));
     report.put(name + "_p99_ms", sorted.isEmpty() ? null : percentile(sorted, 99));
-    report.put(name + "_max_ms", sorted.isEmpty() ? null : sorted.getLast());
+    worst(report);
+  }
+
+  synchronized void worst(ObjectNode report) {
+    report.put(name + "_max_ms", millis.isEmpty() ? null : Collections.max(millis));
   }
 
   synchronized void list(ObjectNode report) {

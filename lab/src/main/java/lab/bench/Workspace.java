@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.codec.Header;
@@ -16,6 +15,7 @@ import kestrel.store.GenesisFile;
 import kestrel.store.Store;
 import kestrel.store.StoreOptions;
 import kestrel.trie.Cursor;
+import lab.Folders;
 
 /**
  * A benchmark's folder. The state and the blocks in it serve again for a run that wants the same.
@@ -25,12 +25,22 @@ record Workspace(Path path) {
 
   record MadeBlocks(Workload workload, int count, int wrongRoots) {}
 
+  /** {@code parts} has one entry for each block. */
+  record MadeAftermath(
+      String tip, Aftermath.Shape shape, List<Aftermath.Part> parts, int wrongRoots) {}
+
   Path base() {
     return path.resolve("base");
   }
 
+  /** The measured node's home: its configuration, log and data. */
   Path node() {
     return path.resolve("node");
+  }
+
+  /** The store of a Kestrel node whose home this is. */
+  static Path storeIn(Path home) {
+    return home.resolve("data/chain");
   }
 
   Path blocks() {
@@ -63,7 +73,7 @@ record Workspace(Path path) {
       }
       Files.delete(note);
     }
-    deleteTree(base());
+    Folders.delete(base());
     long stateBytes;
     try (Store store = Store.open(base(), options, workload::load)) {
       store.awaitIdle();
@@ -78,7 +88,7 @@ record Workspace(Path path) {
   }
 
   MadeBlocks makeBlocks(Workload workload, int count, StoreOptions options) throws IOException {
-    Path note = path.resolve("blocks.json");
+    Path note = path.resolve("chain.json");
     if (Files.exists(note)) {
       MadeBlocks made = Json.read(note, MadeBlocks.class);
       if (made.workload.equals(workload) && made.count >= count) {
@@ -86,29 +96,70 @@ record Workspace(Path path) {
       }
       Files.delete(note);
     }
-    copyBaseToNode();
-    try (Store store = openExisting(node(), options.unsynced())) {
+    try (Store store = openCopy(base(), options)) {
       int wrongRoots = BlockMaker.writeChain(blocks(), store, workload, count);
       MadeBlocks made = new MadeBlocks(workload, count, wrongRoots);
       Json.write(note, made);
       return made;
+    } finally {
+      Folders.delete(scratch());
     }
   }
 
-  void copyBaseToNode() throws IOException {
-    copyStore(base(), node());
+  /** Works on a copy of the dead node's store, so that the node itself must recover. */
+  MadeAftermath makeAftermath(
+      Workload workload, BlockFile chain, Aftermath.Shape shape, StoreOptions options)
+      throws IOException {
+    Path note = path.resolve("aftermath.json");
+    String tip = chain.headers().getLast().hash().toString();
+    if (Files.exists(note)) {
+      MadeAftermath made = Json.read(note, MadeAftermath.class);
+      if (made.tip.equals(tip) && made.shape.equals(shape)) {
+        return made;
+      }
+      Files.delete(note);
+    }
+    try (Store store = openCopy(storeIn(node()), options);
+        BlockMaker maker = new BlockMaker(store, workload, aftermath(), shape.blocks())) {
+      chain.headers().stream()
+          .skip(store.finalized().number())
+          .forEach(header -> maker.take(chain.block(header.hash())));
+      Aftermath aftermath = new Aftermath(workload, maker, chain.headers().getLast());
+      MadeAftermath made = new MadeAftermath(tip, shape, aftermath.make(shape), maker.wrongRoots());
+      Json.write(note, made);
+      return made;
+    } finally {
+      Folders.delete(scratch());
+    }
+  }
+
+  private Store openCopy(Path source, StoreOptions options) throws IOException {
+    copyStore(source, scratch());
+    return openExisting(scratch(), options.unsynced());
+  }
+
+  private Path scratch() {
+    return path.resolve("copy");
+  }
+
+  /** Makes a folder the home of a new Kestrel node that has the state, and gives its genesis. */
+  Header install(Path home) throws IOException {
+    Folders.delete(home);
+    Files.createDirectories(storeIn(home));
+    copyStore(base(), storeIn(home));
+    return writeGenesisHeader(home.resolve("genesis.bin"));
   }
 
   /** Gives up the state, so that the files that the node rewrites do not take room twice. */
   void dropBase() throws IOException {
     Files.delete(path.resolve("state.json"));
-    deleteTree(base());
+    Folders.delete(base());
   }
 
   /** A file of tables or rows never changes, so a copy shares it until one of them rewrites it. */
   static void copyStore(Path source, Path target) throws IOException {
-    deleteTree(target);
-    for (Path from : tree(source)) {
+    Folders.delete(target);
+    for (Path from : Folders.tree(source)) {
       Path to = target.resolve(source.relativize(from));
       if (from.toString().matches(".*[.](sst|rows)")) {
         Files.createLink(to, from);
@@ -146,19 +197,5 @@ record Workspace(Path path) {
     return inside == null
         ? path.toFile().length()
         : Stream.of(inside).mapToLong(file -> size(file.toPath())).sum();
-  }
-
-  static void deleteTree(Path folder) throws IOException {
-    if (Files.exists(folder)) {
-      for (Path entry : tree(folder).reversed()) {
-        Files.delete(entry);
-      }
-    }
-  }
-
-  private static List<Path> tree(Path folder) throws IOException {
-    try (Stream<Path> walk = Files.walk(folder)) {
-      return walk.sorted(Comparator.naturalOrder()).toList();
-    }
   }
 }

@@ -4,5 +4,9 @@
  * <p>Whatever is slow and not being measured happens first, in the lab's own process: making the
  * state, signing and building the blocks, and having Ordo check them. The measured process then
  * starts cold, on its own cores, from a copy of the state that has seen none of those blocks.
+ *
+ * <p>That process is the node that operators run. The lab plays the other validators ({@link
+ * lab.bench.Committee}) over the wire ({@link lab.bench.LabPeer}), and a client over RPC, and takes
+ * every time from outside ({@link lab.bench.Courier}). Figures named {@code own} are the node's.
  */
 package lab.bench;

@@ -22,9 +22,10 @@ class WorkspaceTest {
     StoreOptions options = StoreOptions.defaults();
     Workspace workspace = new Workspace(temp);
     workspace.makeState(new Workload(1, 2000), options);
-    workspace.copyBaseToNode();
+    workspace.install(workspace.node());
+    Path header = workspace.node().resolve("genesis.bin");
 
-    try (Store copy = Workspace.openExisting(workspace.node(), options);
+    try (Store copy = Store.open(Workspace.storeIn(workspace.node()), header, options);
         Store loaded = Store.open(temp.resolve("loaded"), workspace.writeGenesisFile(), options)) {
       assertThat(loaded.genesis()).isEqualTo(copy.genesis());
     }

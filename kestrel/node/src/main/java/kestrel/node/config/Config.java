@@ -29,7 +29,7 @@ public record Config(
     Storage storage,
     Limits pool,
     int threads,
-    long clockOffsetMillis) {
+    Test test) {
 
   private static final TomlMapper TOML = new TomlMapper();
 
@@ -97,6 +97,19 @@ public record Config(
     }
   }
 
+  /** For fault tests and benchmarks only. */
+  public record Test(long clockOffsetMillis, boolean clockSkips, int rowBytes) {
+    static Test from(Table table) {
+      if (!table.text("plant", "").isEmpty()) {
+        throw table.wrong("plant", "is for Ordo only: Kestrel ships with no planted bugs");
+      }
+      return new Test(
+          table.wideNumber("clock_offset_millis", 0),
+          table.flag("clock_skips", false),
+          table.number("row_bytes", StoreOptions.defaults().rowBytes(), 0, 1 << 20));
+    }
+  }
+
   /**
    * @param overrides values from the command line, by dotted name, such as {@code rpc.listen}
    */
@@ -124,10 +137,6 @@ public record Config(
 
   private static Config from(Table root) {
     Path data = root.path("data");
-    Table test = root.table("test");
-    if (!test.text("plant", "").isEmpty()) {
-      throw test.wrong("plant", "is for Ordo only: Kestrel ships with no planted bugs");
-    }
     return new Config(
         root.text("name", "node"),
         root.path("genesis"),
@@ -140,7 +149,7 @@ public record Config(
         Storage.from(root.table("storage")),
         poolLimits(root.table("pool")),
         root.number("threads", Runtime.getRuntime().availableProcessors(), 1, 1_024),
-        test.number("clock_offset_millis", 0, Integer.MIN_VALUE, Integer.MAX_VALUE));
+        Test.from(root.table("test")));
   }
 
   private static Limits poolLimits(Table table) {

@@ -46,6 +46,11 @@ final class Table {
     return get(name, inRange, "a whole number from " + least + " to " + most).intValue(fallback);
   }
 
+  long wideNumber(String name, long fallback) {
+    return get(name, value -> value.isInt() || value.isLong(), "a whole number")
+        .longValue(fallback);
+  }
+
   Path path(String name) {
     Path path = optionalPath(name);
     if (path == null) {

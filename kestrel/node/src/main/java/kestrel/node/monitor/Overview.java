@@ -2,6 +2,7 @@ package kestrel.node.monitor;
 
 import java.util.List;
 import java.util.Map;
+import kestrel.store.StoreStats;
 import org.jspecify.annotations.Nullable;
 
 /** A node at one moment, in the form that the status page reads. */
@@ -17,6 +18,7 @@ public record Overview(
     long memberPeers,
     long bestPeerNumber,
     int pooled,
+    StoreStats storage,
     List<Activity.Timing> recent,
     @Nullable Object divergence) {
 

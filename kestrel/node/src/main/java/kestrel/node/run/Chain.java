@@ -13,10 +13,7 @@ public record Chain(Store store, Importer importer, Shelf shelf, BlockTimes time
 
   /** Loads the genesis state if the folder is new. */
   public static Chain open(Config config) {
-    return on(Store.open(config.chainFolder(), config.genesis(), options(config)), config);
-  }
-
-  public static Chain on(Store store, Config config) {
+    Store store = Store.open(config.chainFolder(), config.genesis(), options(config));
     Importer importer = new Importer(store, new Importer.Options(config.threads(), true));
     return new Chain(store, importer, new Shelf(store, importer), new BlockTimes());
   }
@@ -36,6 +33,7 @@ public record Chain(Store store, Importer importer, Shelf shelf, BlockTimes time
     return StoreOptions.defaults()
         .withCacheBytes(storage.cacheBytes())
         .withDirectReads(storage.directReads())
+        .withRowBytes(config.test().rowBytes())
         .withThreads(config.threads())
         .withHistoryBlocks(storage.archive() ? StoreOptions.ARCHIVE : storage.keptBlocks());
   }

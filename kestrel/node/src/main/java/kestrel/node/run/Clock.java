@@ -4,14 +4,20 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Unix milliseconds that stand still, rather than go back, when the system's clock is set back. */
 final class Clock {
-  private final long offsetMillis;
+  private final AtomicLong offsetMillis;
   private final AtomicLong latestMillis = new AtomicLong();
 
   Clock(long offsetMillis) {
-    this.offsetMillis = offsetMillis;
+    this.offsetMillis = new AtomicLong(offsetMillis);
   }
 
   long nowMillis() {
-    return latestMillis.accumulateAndGet(System.currentTimeMillis() + offsetMillis, Math::max);
+    return latestMillis.accumulateAndGet(
+        System.currentTimeMillis() + offsetMillis.get(), Math::max);
+  }
+
+  /** Lets a benchmark leave out the idle part of each slot. */
+  void skip(long millis) {
+    offsetMillis.addAndGet(millis);
   }
 }

@@ -48,7 +48,7 @@ public final class Node {
 
   public Node(Config config) {
     this.config = config;
-    this.clock = new Clock(config.clockOffsetMillis());
+    this.clock = new Clock(config.test().clockOffsetMillis());
   }
 
   /** Runs until {@link #stop} or a failure, which is thrown once everything has been closed. */
@@ -104,6 +104,9 @@ public final class Node {
         new OperatorMethods(loop, writes, disagreements, chain.times(), overviews, shadow);
     ChainApi api = new ChainApi(view, chain.importer(), pool, Main.VERSION, operator::peers);
     operator.addTo(api.methods());
+    if (config.test().clockSkips()) {
+      operator.addClockSkipping(api.methods(), clock);
+    }
 
     Executor consensusThread = workers.pool("consensus", 1);
     Traffic traffic = new Traffic();

@@ -3,6 +3,7 @@ package kestrel.node.run;
 import java.util.List;
 import kestrel.codec.Header;
 import kestrel.consensus.ConsensusStatus;
+import kestrel.consensus.Event;
 import kestrel.crypto.Hash;
 import kestrel.rpc.json.Methods;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,16 @@ record OperatorMethods(
     methods.add(
         "tessera_signingHistory", _ -> JsonMapper.shared().readTree(writes.history().toJson()));
     methods.add("tessera_blockTimes", arguments -> times.of(arguments.parsed(0, Hash::fromHex)));
+  }
+
+  void addClockSkipping(Methods methods, Clock clock) {
+    methods.add(
+        "test_skipClock",
+        arguments -> {
+          clock.skip(arguments.number(0, Integer.MAX_VALUE));
+          loop.post(new Event.Tick());
+          return null;
+        });
   }
 
   int peers() {

@@ -91,6 +91,7 @@ record Overviews(
         peers.stream().filter(PeerSummary::member).count(),
         peers.stream().mapToLong(peer -> peer.status().head().number()).max().orElse(0),
         pool.size(),
+        chain.store().stats(),
         activity.recent(),
         disagreements.summary());
   }

@@ -1,0 +1,161 @@
+package lab.bench;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.List;
+import java.util.function.LongConsumer;
+import kestrel.codec.Block;
+import kestrel.codec.Header;
+import kestrel.codec.Params;
+import kestrel.codec.wire.Announce;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Takes a node through the prepared chain: it catches up, rejoins, and then keeps pace. */
+final class ChainRun {
+  private static final long POOL_POLL_MILLIS = 40;
+  private static final long POOL_PATIENCE_MILLIS = 1500;
+
+  private final Stage stage;
+  private final MeasuredNode node;
+  private final LabPeer peer;
+  private final Courier courier;
+  private final Params params;
+  private final LongConsumer progress;
+  private final Timings catchUp = new Timings("catch_up");
+  private final Timings pooled = new Timings("pooled");
+  private final Timings unseen = new Timings("unseen");
+  private final Timings built = new Timings("build");
+  private final Timings pooledOwn = new Timings("pooled_own");
+  private final Timings unseenOwn = new Timings("unseen_own");
+  private final Timings builtOwn = new Timings("build_own");
+  private double catchUpBlocksPerSecond;
+  private int shortBuilds;
+
+  /** {@code progress} hears the number of the node's head. */
+  ChainRun(Stage stage, LongConsumer progress) {
+    this.stage = stage;
+    this.node = stage.node();
+    this.peer = stage.peer();
+    this.courier = stage.courier();
+    this.params = stage.committee().genesis().params();
+    this.progress = progress;
+  }
+
+  /** The node fetches these by itself. The time runs from its greeting until all are imported. */
+  void catchUp(List<Header> blocks) {
+    long startNanos = courier.awaitGreeting();
+    Header last = blocks.getLast();
+    for (long seen = 0;
+        peer.headNanos(last) == null && seen <= last.number();
+        progress.accept(seen)) {
+      var before = peer.heard().head();
+      node.await(
+          "catch up", () -> !peer.heard().head().equals(before) || peer.headNanos(last) != null);
+      seen = peer.heard().head().number();
+    }
+    long finalized = last.number() - Plan.FINALITY_LAG_BLOCKS;
+    node.await("finalize", () -> peer.heard().finalized().number() >= finalized);
+    catchUpBlocksPerSecond = 1000.0 * blocks.size() / Timings.millisSince(startNanos);
+  }
+
+  /** The gaps between imports, as far back as the node remembers them. */
+  void collectCatchUp(List<Header> blocks) {
+    long previous = 0;
+    for (Header block : blocks) {
+      long imported = node.timesOf(block).get("imported").asLong(0);
+      if (previous != 0) {
+        catchUp.add((double) (imported - previous));
+      }
+      previous = imported;
+    }
+  }
+
+  void rejoin(List<Header> blocks) {
+    for (Header block : blocks) {
+      courier.deliver(courier.prepare(block));
+      peer.finalizeBehind(block);
+      progress.accept(block.number());
+    }
+    courier.followHeads();
+  }
+
+  /** The three kinds are mixed, so that they meet the same sweeps and collections. */
+  void keepPace(List<Header> blocks, long intervalMillis) throws InterruptedException {
+    Pace pace = new Pace(MILLISECONDS.toNanos(intervalMillis));
+    boolean poolsNext = true;
+    for (Header block : blocks) {
+      Announce announcement = courier.prepare(block);
+      peer.finalizeBehind(stage.library().ancestor(block, 1));
+      if (canBuildInPlaceOf(block)) {
+        fillPool(block);
+        timeBuild(block, pace);
+        courier.deliver(announcement);
+      } else if (poolsNext) {
+        fillPool(block);
+        timeImport(announcement, pace, pooled, pooledOwn);
+        poolsNext = false;
+      } else {
+        timeImport(announcement, pace, unseen, unseenOwn);
+        poolsNext = true;
+      }
+      progress.accept(block.number());
+    }
+  }
+
+  void report(ObjectNode report) {
+    List<Timings> all = List.of(catchUp, pooled, pooledOwn, unseen, unseenOwn, built, builtOwn);
+    report.put("catch_up_blocks_per_s", catchUpBlocksPerSecond);
+    all.forEach(timings -> timings.summarize(report));
+    report.put("builds_not_full", shortBuilds);
+    report.put("votes_signed", peer.votesHeard());
+    report.put("connections", peer.connections());
+    all.forEach(timings -> timings.list(report));
+  }
+
+  private boolean canBuildInPlaceOf(Header block) {
+    return stage.committee().isNodeFirstBackup(block.slot())
+        && node.clockMillis() < backupMillis(block);
+  }
+
+  private long backupMillis(Header block) {
+    return params.windowMillis(block.slot(), 1);
+  }
+
+  /** A pool that is still not full after that makes the block slow or short, and shows there. */
+  private void fillPool(Header header) throws InterruptedException {
+    Block block = stage.library().prepare(header);
+    peer.gossip(block);
+    long startNanos = System.nanoTime();
+    do {
+      Thread.sleep(POOL_POLL_MILLIS);
+    } while (node.overview().get("pooled").intValue() < block.body().size()
+        && Timings.millisSince(startNanos) < POOL_PATIENCE_MILLIS);
+  }
+
+  private void timeImport(Announce announcement, Pace pace, Timings outside, Timings own) {
+    long dueNanos = pace.await();
+    outside.add(Timings.millisBetween(dueNanos, courier.deliverAndRead(announcement)));
+    own.add((double) courier.ownMillis(announcement.header()));
+  }
+
+  /**
+   * The lab holds its block back until the node, as first backup, has announced one. The time runs
+   * from the opening of the node's window. The lab's block then wins by its rank (B6).
+   */
+  private void timeBuild(Header held, Pace pace) {
+    long untilDueMillis =
+        Math.max(0, NANOSECONDS.toMillis(pace.nextDueNanos() - System.nanoTime()));
+    node.skipTo(backupMillis(held) - untilDueMillis);
+    long openedNanos = Math.min(node.nanosAt(backupMillis(held)), pace.await());
+    node.await("author in slot " + held.slot(), () -> peer.authored(held.slot()) != null);
+    LabPeer.Authored own = requireNonNull(peer.authored(held.slot()));
+    built.add(Timings.millisBetween(openedNanos, own.heardNanos()));
+    shortBuilds += own.transactions() < params.maxTransactions() ? 1 : 0;
+    node.await("adopt " + own.header(), () -> peer.headNanos(own.header()) != null);
+    JsonNode times = node.timesOf(own.header());
+    builtOwn.add((double) (times.get("built").asLong() - times.get("buildStarted").asLong()));
+  }
+}

@@ -1,0 +1,106 @@
+package lab.bench;
+
+import java.util.BitSet;
+import java.util.List;
+import kestrel.codec.Ballot;
+import kestrel.codec.BlockId;
+import kestrel.codec.Header;
+import kestrel.codec.Justification;
+import kestrel.codec.Position;
+import kestrel.codec.Schedule;
+import kestrel.codec.UnsealedHeader;
+import kestrel.codec.ValidatorSet;
+import kestrel.codec.Vote;
+import kestrel.codec.VoteKind;
+import kestrel.codec.wire.Votes;
+import kestrel.crypto.Key;
+import lab.ledger.Accounts;
+
+/**
+ * The validators. The measured node has the first one's key. The lab signs for the others, which
+ * are a quorum, and never for that one. They finalize block n in round n.
+ */
+final class Committee {
+  private static final int NODE = 0;
+
+  private final Header genesis;
+  private final Accounts validators;
+  private final ValidatorSet set;
+
+  Committee(Workload workload, Header genesis) {
+    this.genesis = genesis;
+    this.validators = workload.genesis().validators();
+    this.set = new ValidatorSet(validators.keys());
+  }
+
+  Header genesis() {
+    return genesis;
+  }
+
+  byte[] nodeSecret() {
+    return validators.secret(NODE);
+  }
+
+  Key author(long slot) {
+    return Schedule.authors(genesis, set, slot).getFirst();
+  }
+
+  boolean isNodeFirstBackup(long slot) {
+    return Schedule.authors(genesis, set, slot).get(1).equals(set.member(NODE));
+  }
+
+  /** The next slot that is not the node's own. */
+  long slotAfter(long slot) {
+    long next = slot + 1;
+    while (author(next).equals(set.member(NODE))) {
+      next++;
+    }
+    return next;
+  }
+
+  Header seal(UnsealedHeader header) {
+    return header.seal(
+        validators.signer(set.indexOf(author(header.slot()))).sign(header.sealMessage()));
+  }
+
+  Position positionOf(BlockId finalized) {
+    return new Position(Position.first(genesis.hash()).setId(), Math.max(1, finalized.number()));
+  }
+
+  Votes votes(VoteKind kind, BlockId target) {
+    List<Vote> votes = cast(kind, target);
+    BitSet voters = new BitSet();
+    voters.set(NODE + 1, set.size());
+    return Votes.of(
+        votes.getFirst().ballot(),
+        set.size(),
+        voters,
+        voters,
+        votes.stream().map(Vote::signature).toList());
+  }
+
+  Justification justify(BlockId target) {
+    List<Justification.Precommit> precommits =
+        cast(VoteKind.PRECOMMIT, target).stream().map(Justification.Precommit::of).toList();
+    return new Justification(positionOf(target).round(), target, precommits, List.of());
+  }
+
+  boolean isNodes(Header header) {
+    return Schedule.authors(genesis, set, header.slot())
+        .get(header.rank())
+        .equals(set.member(NODE));
+  }
+
+  boolean hasNodesVote(Votes votes) {
+    return BitSet.valueOf(votes.included()).get(NODE);
+  }
+
+  private List<Vote> cast(VoteKind kind, BlockId target) {
+    Ballot ballot = new Ballot(positionOf(target), kind, target);
+    return set.members().stream()
+        .skip(NODE + 1)
+        .map(
+            key -> new Vote(ballot, key, validators.signer(set.indexOf(key)).sign(ballot.encode())))
+        .toList();
+  }
+}

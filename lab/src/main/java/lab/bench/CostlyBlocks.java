@@ -1,0 +1,221 @@
+package lab.bench;
+
+import cafe.cryptography.curve25519.CompressedEdwardsY;
+import cafe.cryptography.curve25519.Constants;
+import cafe.cryptography.curve25519.EdwardsPoint;
+import cafe.cryptography.curve25519.InvalidEncodingException;
+import cafe.cryptography.curve25519.Scalar;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import kestrel.codec.Header;
+import kestrel.codec.Transaction;
+import kestrel.codec.Writer;
+import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
+import kestrel.crypto.SigningKey;
+import lab.bench.BlockMaker.Order;
+import lab.ledger.Accounts;
+import lab.ledger.Amounts;
+import lab.ledger.Call;
+import lab.ledger.Draft;
+
+/**
+ * The valid blocks that an attacker would make for a large, cold state. Senders and recipients are
+ * drawn evenly, so few are in a cache. Each kind offers more than fits, and the block takes what
+ * does.
+ */
+final class CostlyBlocks {
+  enum Kind {
+    TRANSFER_BATCHES,
+    /** All but the first have a nonce that is wrong on the parent's state. */
+    ONE_SENDERS_BATCHES,
+    /**
+     * Each sender gets its account from the batch before, so none can be tried ahead of its turn.
+     */
+    RELAYED_BATCHES,
+    PUT_BATCHES,
+    CLEAR_BATCHES,
+    LARGE_PUTS,
+    LOOPS,
+    MEMORY,
+    /** Transfers with signatures that only ZIP-215 accepts, so each is checked twice. */
+    ODD_SIGNATURES,
+    /** Each put is under a comb: 448 keys that each extend the last, and so as many branches. */
+    DEEP_PUTS;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** The transactions of a block, which depend on the nonces in its parent. */
+  interface Recipe {
+    List<Transaction> after(Header parent);
+  }
+
+  private static final int FULL = 2000;
+  private static final int TRANSFER_BATCHES = 400;
+  private static final int COMBS_PER_BLOCK = 19;
+
+  /** Enough for any batch's fee and payments. */
+  private static final long BATCH_COST = 100_000_000_000L;
+
+  /** The neutral point. Under it, [S]B plus any point of small order signs every message. */
+  private static final Key ODD_SENDER = Key.fromHex("0x01" + "00".repeat(31));
+
+  private final Workload workload;
+  private final Accounts users;
+  private final BlockMaker maker;
+  private final int combs;
+  private final SplittableRandom random;
+
+  CostlyBlocks(Workload workload, Accounts users, BlockMaker maker, int combs) {
+    this.workload = workload;
+    this.users = users;
+    this.maker = maker;
+    this.combs = combs;
+    this.random = new SplittableRandom(workload.seed() + 2);
+  }
+
+  /** With those of the set-up. */
+  static int count(int ofEachKind, int combs) {
+    return 1 + Math.ceilDiv(combs, COMBS_PER_BLOCK) + ofEachKind * Kind.values().length;
+  }
+
+  /** Funds the odd sender, and grows the combs. */
+  List<Recipe> setUp() {
+    List<Recipe> blocks = new ArrayList<>();
+    Call funding = new Call.Transfer(ODD_SENDER, 1_000_000 * BATCH_COST);
+    blocks.add(parent -> maker.sign(parent, List.of(new Order(anyUser(), funding))));
+    for (int first = 0; first < combs; first += COMBS_PER_BLOCK) {
+      int[] own = IntStream.range(first, Math.min(first + COMBS_PER_BLOCK, combs)).toArray();
+      blocks.add(parent ->
+          maker.sign(
+              parent, IntStream.of(own).mapToObj(this::growComb).flatMap(List::stream).toList()));
+    }
+    return blocks;
+  }
+
+  List<Transaction> candidates(Kind kind, Header parent) {
+    return switch (kind) {
+      case TRANSFER_BATCHES -> fromAnyUsers(parent, TRANSFER_BATCHES, () -> batch(this::transfer));
+      case ONE_SENDERS_BATCHES -> {
+        SigningKey sender = anyUser();
+        yield maker.sign(
+            parent, times(TRANSFER_BATCHES, _ -> new Order(sender, batch(this::transfer))));
+      }
+      case RELAYED_BATCHES -> maker.sign(parent, relay());
+      case PUT_BATCHES ->
+          fromAnyUsers(parent, 900, () -> batch(() -> new Call.Put(bytes(8), bytes(33))));
+      case CLEAR_BATCHES ->
+          fromAnyUsers(parent, 600, () -> batch(() -> new Call.ClearPrefix(bytes(8), 1)));
+      case LARGE_PUTS ->
+          fromAnyUsers(parent, 32, () -> new Call.Put(bytes(8), bytes(Call.MAX_VALUE_BYTES)));
+      case LOOPS -> fromAnyUsers(parent, FULL, () -> new Call.Compute(36_000, 0, 0, 0, 1_000_000));
+      case MEMORY ->
+          fromAnyUsers(parent, 250, () -> new Call.Compute(0, 0, 0, 1 << 24, 10_000_000));
+      case ODD_SIGNATURES -> oddlySigned(parent);
+      case DEEP_PUTS ->
+          maker.sign(parent, times(Math.ceilDiv(combs, Call.MAX_BATCH), this::deepPuts));
+    };
+  }
+
+  private List<Order> relay() {
+    List<Order> orders = new ArrayList<>();
+    SigningKey sender = anyUser();
+    for (int left = TRANSFER_BATCHES; left > 0; left--) {
+      SigningKey next = SigningKey.fromSeed(bytes(32));
+      List<Call> calls = new ArrayList<>(times(Call.MAX_BATCH - 1, _ -> transfer()));
+      calls.add(new Call.Transfer(next.key(), left * BATCH_COST));
+      orders.add(new Order(sender, new Call.Batch(calls)));
+      sender = next;
+    }
+    return orders;
+  }
+
+  private List<Transaction> oddlySigned(Header parent) {
+    long nonce = maker.nonce(parent, ODD_SENDER);
+    var genesis = maker.committee().genesis().hash();
+    return times(
+        FULL,
+        i -> new Draft(genesis, nonce + i, transfer()).withSignature(ODD_SENDER, oddSignature()));
+  }
+
+  private Signature oddSignature() {
+    Scalar s = Scalar.fromBytesModOrderWide(bytes(64));
+    try {
+      EdwardsPoint ofOrderFour = new CompressedEdwardsY(new byte[32]).decompress();
+      EdwardsPoint r = Constants.ED25519_BASEPOINT_TABLE.multiply(s).add(ofOrderFour);
+      return Signature.fromBytes(
+          new Writer().raw(r.compress().toByteArray()).raw(s.toByteArray()).toBytes());
+    } catch (InvalidEncodingException e) {
+      throw new IllegalStateException("zero is the encoding of a point", e);
+    }
+  }
+
+  private List<Order> growComb(int comb) {
+    return times(
+        Call.MAX_KEY_BYTES / Call.MAX_BATCH,
+        part -> {
+          List<Call> puts =
+              times(
+                  Call.MAX_BATCH,
+                  i -> new Call.Put(tooth(comb, part * Call.MAX_BATCH + i + 1), new byte[0]));
+          return new Order(ownerOf(comb), new Call.Batch(puts));
+        });
+  }
+
+  /** One batch, to the tips of the combs that share an owner. */
+  private Order deepPuts(int batch) {
+    int first = batch * Call.MAX_BATCH;
+    List<Call> puts =
+        times(
+            Math.min(Call.MAX_BATCH, combs - first),
+            i -> new Call.Put(tooth(first + i, Call.MAX_KEY_BYTES), bytes(4)));
+    return new Order(ownerOf(first), new Call.Batch(puts));
+  }
+
+  private SigningKey ownerOf(int comb) {
+    return users.signer(comb / Call.MAX_BATCH % users.count());
+  }
+
+  private static byte[] tooth(int comb, int length) {
+    byte[] key = new byte[length];
+    key[0] = (byte) (comb % Call.MAX_BATCH);
+    return key;
+  }
+
+  private List<Transaction> fromAnyUsers(Header parent, int count, Supplier<Call> call) {
+    return maker.sign(parent, times(count, _ -> new Order(anyUser(), call.get())));
+  }
+
+  private SigningKey anyUser() {
+    return users.signer(random.nextInt(users.count()));
+  }
+
+  private Call transfer() {
+    return new Call.Transfer(
+        Accounts.filler(workload.seed(), random.nextInt(workload.fillers())),
+        Amounts.MINIMUM_BALANCE);
+  }
+
+  private static Call batch(Supplier<Call> call) {
+    return new Call.Batch(times(Call.MAX_BATCH, _ -> call.get()));
+  }
+
+  private static <T> List<T> times(int count, IntFunction<T> make) {
+    return IntStream.range(0, count).mapToObj(make).toList();
+  }
+
+  private byte[] bytes(int length) {
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+}

@@ -1,0 +1,111 @@
+package lab.bench;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.codec.Block;
+import kestrel.codec.Header;
+import kestrel.codec.wire.Blocks;
+import kestrel.codec.wire.GetBlocks;
+import kestrel.codec.wire.GetJustifications;
+import kestrel.codec.wire.GetMissing;
+import kestrel.codec.wire.Justifications;
+import kestrel.codec.wire.Message;
+import kestrel.codec.wire.Missing;
+import kestrel.codec.wire.Request;
+import kestrel.codec.wire.Status;
+import kestrel.crypto.Hash;
+import org.jspecify.annotations.Nullable;
+
+/** Answers requests (N10) from prepared blocks, as an archive node would. */
+final class Library {
+  private static final long MAX_ANSWER_BYTES = 6 << 20;
+
+  private final Committee committee;
+  private final List<BlockFile> files;
+
+  /** Kept decoded, so that the lab's disk is no part of a block's time. */
+  private volatile @Nullable Block latest;
+
+  Library(Committee committee, List<BlockFile> files) {
+    this.committee = committee;
+    this.files = files;
+  }
+
+  /** Reads the block that is about to be announced. */
+  Block prepare(Header header) {
+    Block block = block(header.hash());
+    latest = block;
+    return block;
+  }
+
+  /** It stops at genesis. */
+  Header ancestor(Header block, int generations) {
+    Header header = block;
+    for (int i = 0; i < generations && header != null; i++) {
+      header = header(header.parentHash());
+    }
+    return header == null ? committee.genesis() : header;
+  }
+
+  Message answer(Request request, Status own) {
+    return switch (request) {
+      case GetBlocks get -> blocks(get, own);
+      case GetMissing get when header(get.block()) != null -> {
+        var body = block(get.block()).body().transactions();
+        yield new Missing(get.id(), get.indices().stream().map(body::get).toList());
+      }
+      case GetJustifications get when own.finalized().number() > 0 -> {
+        Header target = requireNonNull(header(own.finalized().hash()));
+        yield new Justifications(
+            get.id(), List.of(new Justifications.Item(target, committee.justify(target.id()))));
+      }
+      default -> request.emptyAnswer();
+    };
+  }
+
+  private Blocks blocks(GetBlocks get, Status own) {
+    List<Header> run =
+        switch (get.start()) {
+          case GetBlocks.DownFrom(Hash top) -> downFrom(top, 0);
+          case GetBlocks.UpFrom(long number) -> downFrom(own.head().hash(), number).reversed();
+        };
+    List<Blocks.Item> items = new ArrayList<>();
+    long bytes = 0;
+    for (int i = 0; i < Math.min(run.size(), get.count()) && bytes < MAX_ANSWER_BYTES; i++) {
+      Header header = run.get(i);
+      var body = get.bodies() ? block(header.hash()).body() : null;
+      boolean isFinal = header.number() <= own.finalized().number();
+      items.add(new Blocks.Item(header, body, isFinal ? committee.justify(header.id()) : null));
+      bytes += body == null ? 0 : body.encodedLength();
+    }
+    return new Blocks(get.id(), items);
+  }
+
+  private List<Header> downFrom(Hash top, long lowest) {
+    List<Header> run = new ArrayList<>();
+    for (Header next = header(top);
+        next != null && next.number() >= lowest;
+        next = header(next.parentHash())) {
+      run.add(next);
+    }
+    return run;
+  }
+
+  private @Nullable Header header(Hash hash) {
+    BlockFile file = fileOf(hash);
+    return file == null ? null : file.header(hash);
+  }
+
+  private Block block(Hash hash) {
+    Block ready = latest;
+    return ready != null && ready.hash().equals(hash)
+        ? ready
+        : requireNonNull(fileOf(hash)).block(hash);
+  }
+
+  private @Nullable BlockFile fileOf(Hash hash) {
+    return files.stream().filter(file -> file.header(hash) != null).findAny().orElse(null);
+  }
+}
