@@ -40,10 +40,11 @@ export async function run(code: Hex, calls: Call[], state: State): Promise<Resul
     runtimeLogLevel: 0,
     storageProofSize: 0,
   };
+  let keys: Hex[] | undefined;
   const storage = {
     getStorage: async (key: Hex) => state.get(key),
     getNextKey: async (prefix: Hex, after: Hex) =>
-      [...state.keys()].sort().find((key) => key > after && key.startsWith(prefix)),
+      (keys ??= [...state.keys()].sort()).find((key) => key > after && key.startsWith(prefix)),
   };
   const answer = await executor.run_task(task, storage as executor.JsCallback);
   if (!answer.Call)

@@ -3,6 +3,7 @@ package lab.bench;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
@@ -29,6 +30,17 @@ import tools.jackson.databind.node.ObjectNode;
     showDefaultValues = true,
     sortOptions = false)
 final class ImportBench implements Callable<Integer> {
+  enum Host {
+    KESTREL,
+    ORDO,
+    SMOLDOT;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
   private static final int MIN_ACCOUNTS = 100;
   private static final int MIN_BLOCKS = 4;
 
@@ -60,8 +72,10 @@ final class ImportBench implements Callable<Integer> {
   @Option(names = "--seed", converter = AnySeed.class)
   private long seed = 1;
 
-  @Option(names = "--client", description = "kestrel, or ordo, whose pooled_p99_ms is null.")
-  private String client = "kestrel";
+  @Option(
+      names = "--client",
+      description = "kestrel; or ordo or smoldot, whose pooled_p99_ms is null.")
+  private Host client = Host.KESTREL;
 
   @Option(
       names = "--memory-mb",
@@ -84,7 +98,9 @@ final class ImportBench implements Callable<Integer> {
           "More flags for Kestrel's JVM, as for a profiler. %%STAGE tells its three runs apart.")
   private String javaOptions = "";
 
-  @Option(names = "--dir", description = "Keep the state and blocks here, for later runs.")
+  @Option(
+      names = "--dir",
+      description = "Keep the state and blocks here, for later runs, and the node's log.")
   private @Nullable Path dir;
 
   @Option(names = "--use-up-state", description = "Needs less disk, but keeps only the blocks.")
@@ -126,19 +142,18 @@ final class ImportBench implements Callable<Integer> {
     Plan plan = plan();
     Workload workload = new Workload(seed, accounts);
     StoreOptions making = StoreOptions.defaults().withRowBytes(rowBytes);
-    ObjectNode report = Json.object().put("client", client).put("seed", seed);
+    ObjectNode report = Json.object().put("client", client.toString()).put("seed", seed);
     report.put("accounts", accounts).put("blocks", blocks).put("cores", cores);
     report.put("state_bytes", workspace.makeState(workload, making).stateBytes());
     report.put(
         "wrong_roots", workspace.makeBlocks(workload, plan.chainBlocks(), making).wrongRoots());
-    if (client.equals("ordo")) {
-      shares.confineLab();
-      report.setAll(MeasuredOrdo.measure(workspace, blocks, shares));
-      report.put("disk_bytes_at_end", Workspace.size(workspace.node()));
-    } else {
-      new MeasuredKestrel(workspace, workload, plan, shares, report).measure(useUpState);
+    switch (client) {
+      case KESTREL ->
+          new MeasuredKestrel(workspace, workload, plan, shares, report).measure(useUpState);
+      case ORDO -> report.setAll(MeasuredOrdo.measure(workspace, blocks, shares));
+      case SMOLDOT -> report.setAll(MeasuredSmoldot.measure(workspace, workload, blocks, shares));
     }
-    Folders.delete(workspace.node());
+    Folders.delete(workspace.node().resolve("data"));
     return report;
   }
 
@@ -154,9 +169,6 @@ final class ImportBench implements Callable<Integer> {
     if (intervalMillis < 1 || intervalMillis > Plan.MAX_INTERVAL_MILLIS) {
       throw new IllegalArgumentException(
           "the interval is from 1 to " + Plan.MAX_INTERVAL_MILLIS + " ms");
-    }
-    if (!client.equals("kestrel") && !client.equals("ordo")) {
-      throw new IllegalArgumentException("the client must be kestrel or ordo");
     }
   }
 

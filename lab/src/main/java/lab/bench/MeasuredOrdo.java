@@ -22,24 +22,22 @@ import tools.jackson.databind.node.ObjectNode;
 final class MeasuredOrdo {
   private MeasuredOrdo() {}
 
-  static ObjectNode measure(Workspace workspace, int blockCount, Cores cores) throws IOException {
+  static ObjectNode measure(Workspace workspace, int blockCount, Cores cores)
+      throws IOException, InterruptedException {
     Path genesis = workspace.writeGenesisFile();
     Folders.delete(workspace.node());
     ObjectNode init = Json.request("init").put("genesis_file", genesis.toString());
-    init.put("dir", workspace.node().toString()).putArray("seeds");
+    Path data = Files.createDirectories(workspace.node()).resolve("data");
+    init.put("dir", data.toString()).putArray("seeds");
     System.err.println("Ordo is loading the state...");
     try (Target loader = Target.start("ordo", Client.ORDO.conformCommand())) {
       succeed(loader.ask(init));
     }
-    Path pidFile = workspace.path().resolve("ordo.pid");
-    String command =
-        "echo $$ >'%s'; exec taskset -c %s %s"
-            .formatted(pidFile, cores.measured(), Client.ORDO.conformCommand());
-    try (Target ordo = Target.start("ordo", command)) {
-      succeed(ordo.ask(init));
-      ObjectNode report = importAll(ordo, workspace, blockCount);
-      Proc process = new Proc(Long.parseLong(Files.readString(pidFile).strip()));
-      return report.put("peak_rss_bytes", process.peakResidentBytes());
+    try (Pinned ordo = Pinned.start("ordo", Client.ORDO.conformCommand(), cores)) {
+      succeed(ordo.target().ask(init));
+      ObjectNode report = importAll(ordo.target(), workspace, blockCount);
+      report.put("peak_rss_bytes", ordo.proc().peakResidentBytes());
+      return report.put("disk_bytes_at_end", Workspace.size(data));
     } finally {
       Files.delete(genesis);
     }

@@ -40,6 +40,10 @@ final class Timings {
     worst(report);
   }
 
+  synchronized double meanMillis() {
+    return millis.stream().mapToDouble(Double::doubleValue).average().orElseThrow();
+  }
+
   synchronized void worst(ObjectNode report) {
     report.put(name + "_max_ms", millis.isEmpty() ? null : Collections.max(millis));
   }

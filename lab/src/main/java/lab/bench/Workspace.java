@@ -133,12 +133,13 @@ record Workspace(Path path) {
     }
   }
 
-  private Store openCopy(Path source, StoreOptions options) throws IOException {
+  /** One at a time. The caller deletes {@link #scratch}. */
+  Store openCopy(Path source, StoreOptions options) throws IOException {
     copyStore(source, scratch());
     return openExisting(scratch(), options.unsynced());
   }
 
-  private Path scratch() {
+  Path scratch() {
     return path.resolve("copy");
   }
 
