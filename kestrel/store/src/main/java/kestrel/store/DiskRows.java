@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -105,6 +106,20 @@ final class DiskRows implements AutoCloseable {
       throw new LocalFault("the store is closed");
     }
     return database.get(BULK, Keys.number(id));
+  }
+
+  /** Reads ahead from a row in a file. It may find nothing, even if the row exists. */
+  void readFrom(long id, BiConsumer<Long, byte[]> found) {
+    RowFile file = files.get(NewRows.serialOf(id));
+    try {
+      if (file != null) {
+        file.readFrom(id, found);
+      }
+    } catch (ClosedChannelException _) {
+      // The file was being rewritten.
+    } catch (IOException e) {
+      throw fault(e);
+    }
   }
 
   void put(Batch batch, NewRows added) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The durable record of a state that is being loaded.
  *
  * @param firstSerial the load's rows have the serial numbers from here on, far above any block's
- * @param replaced rows that later parts of the load replaced, to be deleted at its end
+ * @param replaced rows that later parts of the load replaced, and that are still to be deleted
  * @param adopted the block whose state this is about to become, or zero
  */
 record Load(
@@ -48,6 +48,10 @@ record Load(
 
   static void erase(Batch batch) {
     batch.delete(RECORDS, KEY);
+  }
+
+  Load withNoneReplaced() {
+    return new Load(firstSerial, nextSerial, topRow, root, new long[0], progress, adopted);
   }
 
   Load adoptedBy(Hash block) {

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import kestrel.codec.Reader;
 import kestrel.codec.Writer;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class RowFile {
   /** A rewrite reads this much at a time. */
   private static final int WINDOW_BYTES = 1 << 20;
+
+  /** About as much as a branch's children take. */
+  private static final int READ_AHEAD_BYTES = 32 << 10;
 
   /**
    * What the database says of a file. A file of which it says nothing is rubbish from a crash.
@@ -96,6 +100,29 @@ final class RowFile {
     return order < 0 ? null : read(id, start(order), length(order));
   }
 
+  /** This row and those after it that fit one read, leaving out any that are damaged. */
+  void readFrom(long id, BiConsumer<Long, byte[]> found) throws IOException {
+    int from = orderOf(id);
+    if (from < 0) {
+      return;
+    }
+    int until = endOfWindow(from, READ_AHEAD_BYTES);
+    file.read(
+        start(from),
+        ends[until - 1] - start(from),
+        window -> {
+          for (int order = from; order < until; order++) {
+            long each = NewRows.id(entry.serial, places[order]);
+            byte[] row =
+                StoredRow.read(each, window.slice(start(order) - start(from), length(order)));
+            if (row != null) {
+              found.accept(each, row);
+            }
+          }
+          return this;
+        });
+  }
+
   void markDead(long id) {
     int order = orderOf(id);
     if (order >= 0 && !entry.dead.get(order)) {
@@ -118,13 +145,18 @@ final class RowFile {
 
   void forEachLive(RowVisitor visitor) throws IOException {
     for (int from = entry.dead.nextClearBit(0); from < ends.length; ) {
-      int until = from + 1;
-      while (until < ends.length && ends[until] - start(from) <= WINDOW_BYTES) {
-        until++;
-      }
+      int until = endOfWindow(from, WINDOW_BYTES);
       visitLive(from, until, visitor);
       from = entry.dead.nextClearBit(until);
     }
+  }
+
+  private int endOfWindow(int from, int bytes) {
+    int until = from + 1;
+    while (until < ends.length && ends[until] - start(from) <= bytes) {
+      until++;
+    }
+    return until;
   }
 
   private void visitLive(int from, int until, RowVisitor visitor) throws IOException {

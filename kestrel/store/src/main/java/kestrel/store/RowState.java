@@ -44,6 +44,12 @@ record RowState(Rows rows, RowReader reader, long topRow, Hash root, @Nullable O
   }
 
   @Override
+  public State scanned() {
+    RowReader scan = new RowReader(new RowScan(rows, reader.source()), reader.checked());
+    return new RowState(rows, scan, topRow, root, origin);
+  }
+
+  @Override
   public State checked() {
     return new RowState(rows, new RowReader(reader.source(), true), topRow, root, origin);
   }

@@ -8,6 +8,7 @@ import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import kestrel.crypto.Hash;
@@ -76,6 +77,17 @@ final class Rows implements AutoCloseable {
       cache.put(id, row);
     }
     return Row.of(row);
+  }
+
+  /** Gives this row and some that lie after it, if it is in a file. The cache plays no part. */
+  void readFrom(long id, BiConsumer<Long, byte[]> found) {
+    disk.readFrom(
+        id,
+        (each, row) -> {
+          rowsRead.increment();
+          bytesRead.add(row.length);
+          found.accept(each, row);
+        });
   }
 
   long nextSerial() {

@@ -5,16 +5,20 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Function;
 import kestrel.crypto.Hash;
 import kestrel.trie.Changes;
 import kestrel.trie.State;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a large state beside the store's own, in bounded memory: for genesis, or to join (N11).
  *
  * <p>Each part is an ordinary update, hashed on all threads and written as a finished file while
  * the next is hashed. Parts may come in any order, but each should be a run of neighbouring keys,
- * or it rewrites what earlier parts made. For one thread.
+ * or it rewrites what earlier parts made. For one thread, but for {@link #read}.
  */
 public final class StateLoader implements AutoCloseable {
   /** Blocks may be imported meanwhile; they would need years to use this many serial numbers. */
@@ -27,8 +31,12 @@ public final class StateLoader implements AutoCloseable {
   private final Background writers;
   private final long firstSerial;
   private final List<long[]> replaced = new ArrayList<>();
+
+  /** Readers share it; deleting rows that they might still be on needs it alone. */
+  private final ReadWriteLock reading = new ReentrantReadWriteLock();
+
   private long nextSerial;
-  private RowState state;
+  private volatile RowState state;
   private byte[] progress;
   private Changes.Builder buffered = Changes.builder();
   private long bufferedBytes;
@@ -38,7 +46,7 @@ public final class StateLoader implements AutoCloseable {
     this.database = database;
     this.rows = rows;
     Load saved = Load.read(database);
-    Load load = saved != null && resume ? saved : begin(saved == null ? 0 : saved.firstSerial());
+    Load load = saved != null && resume ? saved : begin(saved);
     firstSerial = load.firstSerial();
     // Rows past the checkpoint are deleted, but their ids may be cached, so none is used again.
     nextSerial = Math.max(load.nextSerial(), rows.highestStagedSerial() + 1);
@@ -54,16 +62,18 @@ public final class StateLoader implements AutoCloseable {
     checkpoint(progress);
   }
 
-  private Load begin(long reusedSerial) {
-    long serial = reusedSerial > 0 ? reusedSerial : rows.nextSerial() + SERIAL_GAP;
+  /** A dropped load's deleted rows may still be noted as dead, so their ids are passed over. */
+  private Load begin(@Nullable Load dropped) {
+    long first = dropped != null ? dropped.firstSerial() : rows.nextSerial() + SERIAL_GAP;
+    long next = dropped != null ? dropped.nextSerial() : first;
     return new Load(
-        serial, serial, NewRows.NO_ROW, State.EMPTY_ROOT, new long[0], new byte[0], Hash.ZERO);
+        first, next, NewRows.NO_ROW, State.EMPTY_ROOT, new long[0], new byte[0], Hash.ZERO);
   }
 
-  /** Adds a pair to the part that is being gathered. */
-  public void add(byte[] key, byte[] value) {
+  /** Adds a pair to the part that is being gathered. A null value clears the key. */
+  public void add(byte[] key, byte @Nullable [] value) {
     buffered.put(key, value);
-    bufferedBytes += (long) key.length + value.length + PAIR_OVERHEAD_BYTES;
+    bufferedBytes += (long) key.length + (value == null ? 0 : value.length) + PAIR_OVERHEAD_BYTES;
     if (bufferedBytes >= rows.options().bufferBytes()) {
       flush();
     }
@@ -98,17 +108,35 @@ public final class StateLoader implements AutoCloseable {
     return rows.state(topRow, root, () -> database.corrupt("part of a loading state is missing"));
   }
 
-  /** All that has been added so far. It can be read until the loader is used up or restarted. */
+  /** All that has been added so far. It can be read until the next checkpoint. */
   public State state() {
     flush();
     return state;
+  }
+
+  /** Lets any thread read what was added up to the last checkpoint, and perhaps some more. */
+  public <T extends @Nullable Object> T read(Function<State, T> reader) {
+    reading.readLock().lock();
+    try {
+      return reader.apply(state);
+    } finally {
+      reading.readLock().unlock();
+    }
   }
 
   /** Makes what has been added durable, with the caller's own note of how far it has come. */
   public void checkpoint(byte[] note) {
     progress = note;
     Load load = finish();
-    database.writeDurably(load::write);
+    // Readers of earlier states finish first. Later ones cannot reach a replaced row.
+    reading.writeLock().lock();
+    reading.writeLock().unlock();
+    database.writeDurably(batch -> {
+      load.withNoneReplaced().write(batch);
+      rows.delete(batch, load.replaced());
+    });
+    replaced.clear();
+    rows.sweepIfDue();
   }
 
   /** The last checkpoint's note, from this run or an earlier one; empty at first. */

@@ -54,6 +54,11 @@ public interface State {
     return this;
   }
 
+  /** The same state, for one thread's walk over many keys that nobody is likely to want again. */
+  default State scanned() {
+    return this;
+  }
+
   default Hash root() {
     Subtree top = top();
     return top == null ? EMPTY_ROOT : top.hash();

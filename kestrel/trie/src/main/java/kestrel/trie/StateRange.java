@@ -36,7 +36,11 @@ public record StateRange(List<Pair> pairs, byte @Nullable [] rest) {
   /** Walks the trie under a trusted root until an entry is missing, so it cannot be lied to. */
   public static StateRange read(
       Hash root, byte[] from, byte @Nullable [] until, Collection<byte[]> proof) {
-    Cursor cursor = new Cursor(State.ofProof(root, proof), from, until);
+    return read(State.ofProof(root, proof), from, until);
+  }
+
+  static StateRange read(State proven, byte[] from, byte @Nullable [] until) {
+    Cursor cursor = new Cursor(proven, from, until);
     List<Pair> pairs = new ArrayList<>();
     try {
       while (pairs.size() < MAX_PAIRS) {

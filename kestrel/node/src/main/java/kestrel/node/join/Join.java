@@ -7,30 +7,33 @@ import kestrel.codec.Header;
 import kestrel.codec.Justification;
 import kestrel.codec.Reader;
 import kestrel.codec.Writer;
+import kestrel.node.OperatorError;
 import kestrel.store.FinalHeader;
 import kestrel.store.StateLoader;
 import kestrel.store.Store;
-import org.jspecify.annotations.Nullable;
+import kestrel.trie.Gap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Brings a store to a recent finalized block, carrying on from any attempt that was cut short. */
-record Join(Store store, Source source, SetTrail trail) {
+record Join(Store store, Source source, SetTrail trail, Pacing pacing) {
   private static final Logger log = LoggerFactory.getLogger(Join.class);
   private static final long PAUSE_MILLIS = 2_000;
+  private static final List<Gap> NEW_SWEEP = List.of(Gap.ALL);
 
-  /** What a checkpoint notes: the block being fetched, and the ranges that it still lacks. */
-  private record Plan(FinalHeader pivot, List<Range> pending) implements Encodable {
+  /** What a checkpoint notes: the block being fetched, and what is left of the sweep. */
+  private record Plan(FinalHeader pivot, List<Gap> pending) implements Encodable {
     static Plan read(Reader in) {
       FinalHeader pivot =
           new FinalHeader(Header.read(in), in.option(Justification::read), in.u64());
-      return new Plan(pivot, in.list(Range::read));
+      return new Plan(
+          pivot, in.list(gap -> new Gap(gap.bytes(), gap.option(Reader::bytes), Gap.Held.MANY)));
     }
 
     @Override
     public void write(Writer out) {
       out.put(pivot.header()).option(pivot.justification(), Writer::put).u64(pivot.setId());
-      out.list(pending, Writer::put);
+      out.list(pending, (to, gap) -> to.bytes(gap.from()).option(gap.until(), Writer::bytes));
     }
   }
 
@@ -41,54 +44,77 @@ record Join(Store store, Source source, SetTrail trail) {
 
   /** Returns once the store is at a proven block, or at once if peers know of no later one. */
   void run() throws InterruptedException {
-    for (boolean resume = true; ; resume = false) {
-      trail.extend();
-      if (trail.proven().isEmpty()) {
-        return;
+    trail.extend();
+    if (trail.proven().isEmpty()) {
+      return;
+    }
+    try (StateLoader loader = store.loader(true)) {
+      FinalHeader pivot = fetch(loader, firstPlan(loader));
+      List<FinalHeader> proven = provenBelow(pivot);
+      proven.add(pivot);
+      store.join(loader, proven);
+    }
+  }
+
+  private Plan firstPlan(StateLoader loader) {
+    if (loader.progress().length == 0) {
+      return atLatest(NEW_SWEEP);
+    }
+    Plan saved = Reader.decode(loader.progress(), Plan::read);
+    if (!isUsable(saved.pivot())) {
+      return atLatest(saved.pending());
+    }
+    log.info("Resuming the state of {}", saved.pivot().header());
+    return saved;
+  }
+
+  private Plan atLatest(List<Gap> pending) {
+    FinalHeader latest = trail.proven().getLast();
+    log.info("Fetching the state of {}", latest.header());
+    return new Plan(latest, pending);
+  }
+
+  /** Sweeps until the loader holds some proven block's state, and gives that block. */
+  private FinalHeader fetch(StateLoader loader, Plan first) throws InterruptedException {
+    Progress progress = new Progress();
+    for (Plan plan = first; ; ) {
+      FinalHeader pivot = plan.pivot();
+      Sweep.Checkpoints checkpoints = gaps -> loader.checkpoint(new Plan(pivot, gaps).encode());
+      List<Gap> left =
+          new Sweep(source, pivot.header(), loader, checkpoints, progress, pacing)
+              .run(plan.pending());
+      if (!left.isEmpty()) {
+        plan = afterExpiry(pivot, left);
+      } else if (loader.state().root().equals(pivot.header().stateRoot())) {
+        return pivot;
+      } else if (plan.pending().equals(NEW_SWEEP)) {
+        throw new OperatorError(
+            "the fetched state is damaged. Delete the chain folder, and join again.");
+      } else {
+        log.info("Bringing what came from earlier blocks up to {}", pivot.header());
+        plan = new Plan(pivot, NEW_SWEEP);
       }
-      try (StateLoader loader = store.loader(resume)) {
-        if (attempt(loader)) {
-          return;
-        }
-      }
-      pauseBecause("no peer serves that block's state any more, so a later block's is next");
     }
   }
 
-  private boolean attempt(StateLoader loader) throws InterruptedException {
-    Plan saved = saved(loader);
-    Plan plan = saved != null ? saved : new Plan(trail.proven().getLast(), List.of(Range.ALL));
-    Header pivot = plan.pivot().header();
-    List<FinalHeader> proven = provenUpTo(plan.pivot());
-    if (proven == null) {
-      return false;
-    }
-    log.info("{} the state of {}", saved != null ? "Resuming" : "Fetching", pivot);
-    StateFetch fetch =
-        new StateFetch(
-            source,
-            pivot,
-            plan.pending(),
-            loader,
-            pending -> loader.checkpoint(new Plan(plan.pivot(), pending).encode()));
-    if (!fetch.run()) {
-      return false;
-    }
-    store.join(loader, proven);
-    return true;
+  /** The sweep goes on from where it is, or its last keys might never have a turn. */
+  private Plan afterExpiry(FinalHeader pivot, List<Gap> left) throws InterruptedException {
+    log.warn("No peer serves the state of {} now. What has been fetched is kept.", pivot.header());
+    trail.extend();
+    return atLatest(left);
   }
 
-  private static @Nullable Plan saved(StateLoader loader) {
-    return loader.progress().length == 0 ? null : Reader.decode(loader.progress(), Plan::read);
+  /** A saved pivot is of no use if the store has passed it, or its set is not proven. */
+  private boolean isUsable(FinalHeader pivot) {
+    List<FinalHeader> below = provenBelow(pivot);
+    long knownSetId = below.isEmpty() ? store.blocks().setId() : below.getLast().setId();
+    boolean setIsKnown = pivot.header().announcement() != null || pivot.setId() == knownSetId;
+    return setIsKnown && pivot.header().number() > store.finalized().number();
   }
 
-  /** Null if a saved pivot is of no use now: the store has passed it, or its set is not proven. */
-  private @Nullable List<FinalHeader> provenUpTo(FinalHeader pivot) {
+  private List<FinalHeader> provenBelow(FinalHeader pivot) {
     List<FinalHeader> proven = new ArrayList<>(trail.proven());
     proven.removeIf(block -> block.header().number() >= pivot.header().number());
-    long knownSetId = proven.isEmpty() ? store.blocks().setId() : proven.getLast().setId();
-    boolean setIsKnown = pivot.header().announcement() != null || pivot.setId() == knownSetId;
-    proven.add(pivot);
-    return setIsKnown && pivot.header().number() > store.finalized().number() ? proven : null;
+    return proven;
   }
 }

@@ -8,6 +8,7 @@ import kestrel.node.OperatorError;
 import kestrel.node.config.Config;
 import kestrel.node.run.Chain;
 import kestrel.store.Store;
+import kestrel.store.StoreOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,6 +21,9 @@ import picocli.CommandLine.Option;
       "If it is interrupted, run it again and it carries on."
     })
 public final class JoinCommand implements Callable<Integer> {
+  /** A join reads little twice, and a small cache makes the store's buffers small too. */
+  private static final long CACHE_BYTES = 128 << 20;
+
   @Mixin private ConfigOptions options;
 
   @Option(
@@ -34,8 +38,9 @@ public final class JoinCommand implements Callable<Integer> {
     if (config.network().bootNodes().isEmpty()) {
       throw new OperatorError("joining needs network.boot_nodes");
     }
-    try (Store store =
-            Store.openToJoin(config.chainFolder(), config.genesis(), Chain.options(config));
+    StoreOptions storage =
+        Chain.options(config).withCacheBytes(Math.min(config.storage().cacheBytes(), CACHE_BYTES));
+    try (Store store = Store.openToJoin(config.chainFolder(), config.genesis(), storage);
         PeerSource peers = new PeerSource(store.genesis(), config.network())) {
       if (store.divergence() != null) {
         throw new OperatorError(
@@ -45,7 +50,7 @@ public final class JoinCommand implements Callable<Integer> {
       if (checkpoint != null) {
         trust(trail, checkpoint);
       }
-      new Join(store, peers, trail).run();
+      new Join(store, peers, trail, Pacing.USUAL).run();
       System.out.println("Ready to run from " + store.finalized());
     }
     return 0;

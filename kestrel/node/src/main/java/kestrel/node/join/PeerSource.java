@@ -12,21 +12,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeoutException;
 import java.util.function.LongFunction;
 import kestrel.codec.Header;
 import kestrel.codec.Position;
 import kestrel.codec.wire.Address;
 import kestrel.codec.wire.Answer;
 import kestrel.codec.wire.GetPeers;
+import kestrel.codec.wire.GetState;
 import kestrel.codec.wire.Hello;
 import kestrel.codec.wire.Message;
 import kestrel.codec.wire.Peers;
 import kestrel.codec.wire.Request;
+import kestrel.codec.wire.StateNodes;
 import kestrel.codec.wire.Status;
 import kestrel.consensus.Event;
 import kestrel.consensus.PeerId;
+import kestrel.crypto.Hash;
 import kestrel.network.Identity;
 import kestrel.network.Transport;
 import kestrel.node.Main;
@@ -40,8 +45,12 @@ final class PeerSource implements Source, AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(PeerSource.class);
   private static final int MAX_PEERS = 8;
   private static final int MAX_ADDRESSES = 1_024;
-  private static final int REQUESTS_PER_PEER = 4;
+
+  /** Below N10's 16, since a server may count an answer as open until it has been read. */
+  private static final int REQUESTS_PER_PEER = 12;
+
   private static final int ANSWER_SECONDS = 20;
+  private static final int SECONDS_PASSED_OVER = 30;
   private static final int QUIET_ROUNDS_BEFORE_WARNING = 10;
 
   private static final class Link {
@@ -59,6 +68,9 @@ final class PeerSource implements Source, AutoCloseable {
 
   private record Asked(Request request, CompletableFuture<Answer> answer) {}
 
+  /** A peer gave nothing of this block's state, by refusing or by silence. */
+  private record Failure(Hash block, long atNanos) {}
+
   private final Header genesis;
   private final boolean discovery;
   private final Transport transport;
@@ -67,6 +79,7 @@ final class PeerSource implements Source, AutoCloseable {
   private final Set<Address> addresses;
   private final Set<Address> inUse = new HashSet<>();
   private final Set<Address> blamed = new HashSet<>();
+  private final Map<Address, Failure> failures = new HashMap<>();
   private long requestId;
   private int quietRounds;
 
@@ -81,25 +94,38 @@ final class PeerSource implements Source, AutoCloseable {
 
   @Override
   public Reply ask(LongFunction<Request> withId) throws InterruptedException {
+    CompletableFuture<Answer> answer = new CompletableFuture<>();
+    Request request;
     Link link;
-    Asked asked;
     synchronized (this) {
-      while ((link = leastBusy()) == null) {
+      request = withId.apply(++requestId);
+      while ((link = leastBusy(request)) == null) {
         wait();
       }
-      link.lastRequestId = ++requestId;
-      asked = new Asked(withId.apply(requestId), new CompletableFuture<>());
-      link.asked.put(requestId, asked);
-      transport.send(link.id, asked.request());
+      link.lastRequestId = request.id();
+      link.asked.put(request.id(), new Asked(request, answer));
+      transport.send(link.id, request);
     }
-    Link chosen = link;
-    Answer answer =
-        asked.answer().orTimeout(ANSWER_SECONDS, SECONDS).exceptionally(_ -> null).join();
-    if (answer == null) {
+    return await(link, request, answer);
+  }
+
+  private Reply await(Link link, Request request, CompletableFuture<Answer> promised)
+      throws InterruptedException {
+    Answer answer = request.emptyAnswer();
+    try {
+      answer = promised.get(ANSWER_SECONDS, SECONDS);
+    } catch (ExecutionException | TimeoutException _) {
       transport.disconnect(link.id, "it did not answer");
     }
-    return new Reply(
-        answer != null ? answer : asked.request().emptyAnswer(), why -> blame(chosen, why));
+    if (request instanceof GetState get && ((StateNodes) answer).nodes().isEmpty()) {
+      noteFailure(link, get.block());
+    }
+    return new Reply(answer, why -> blame(link, why));
+  }
+
+  private synchronized void noteFailure(Link link, Hash block) {
+    failures.put(link.address, new Failure(block, System.nanoTime()));
+    notifyAll();
   }
 
   @Override
@@ -108,14 +134,29 @@ final class PeerSource implements Source, AutoCloseable {
     transport.close();
   }
 
-  /** Among equals, the one asked longest ago, so that a retry goes to somebody else. */
-  private @Nullable Link leastBusy() {
-    return links.values().stream()
-        .filter(link -> link.ready && link.asked.size() < REQUESTS_PER_PEER)
-        .min(
-            Comparator.<Link>comparingInt(link -> link.asked.size())
-                .thenComparingLong(link -> link.lastRequestId))
-        .orElse(null);
+  /**
+   * Among equals, the one asked longest ago, so that a retry goes to somebody else. A peer that
+   * refuses is never busy, and would get every request, so it is passed over while others may
+   * serve.
+   */
+  private @Nullable Link leastBusy(Request request) {
+    List<Link> ready = links.values().stream().filter(link -> link.ready).toList();
+    List<Link> willing = ready.stream().filter(link -> !failedLately(link, request)).toList();
+    return (willing.isEmpty() ? ready : willing)
+        .stream()
+            .filter(link -> link.asked.size() < REQUESTS_PER_PEER)
+            .min(
+                Comparator.<Link>comparingInt(link -> link.asked.size())
+                    .thenComparingLong(link -> link.lastRequestId))
+            .orElse(null);
+  }
+
+  private boolean failedLately(Link link, Request request) {
+    Failure failure = failures.get(link.address);
+    return failure != null
+        && request instanceof GetState get
+        && get.block().equals(failure.block())
+        && System.nanoTime() - failure.atNanos() < SECONDS.toNanos(SECONDS_PASSED_OVER);
   }
 
   private synchronized void blame(Link link, String why) {
@@ -155,7 +196,11 @@ final class PeerSource implements Source, AutoCloseable {
       }
       default -> {}
     }
-    notifyAll();
+    if (event instanceof Event.Received received && received.message() instanceof Answer) {
+      notify();
+    } else {
+      notifyAll();
+    }
   }
 
   private void greet(PeerId peer, @Nullable Address dialled) {

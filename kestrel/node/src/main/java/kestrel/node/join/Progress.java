@@ -5,7 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import kestrel.crypto.Hash;
-import kestrel.trie.Pair;
+import kestrel.trie.Changes.Change;
+import kestrel.trie.Gap;
 
 /**
  * Guesses how much is left, for the operator only. No header says how large a state is, but
@@ -16,6 +17,7 @@ final class Progress {
   private static final int PREFIX_BYTES = Hash.BYTES;
   private static final int POSITION_BYTES = 6;
   private static final int MAX_MAPS = 256;
+  private static final int MIN_SAMPLE_PAIRS = 16;
 
   private static final class Seen {
     double bytes;
@@ -28,13 +30,13 @@ final class Progress {
   private long bytes;
   private long wireBytes;
 
-  void add(List<Pair> part, long proofBytes) {
-    long partBytes =
-        part.stream().mapToLong(pair -> (long) pair.key().length + pair.value().length).sum();
+  void add(Gap gap, List<Change> part, long proofBytes) {
+    long partBytes = part.stream().mapToLong(Progress::bytesOf).sum();
     pairs += part.size();
     bytes += partBytes;
     wireBytes += proofBytes;
-    if (part.size() > 1
+    if (gap.held() == Gap.Held.NONE
+        && part.size() >= MIN_SAMPLE_PAIRS
         && maps.size() < MAX_MAPS
         && mapOf(part.getFirst()).equals(mapOf(part.getLast()))) {
       Seen seen = maps.computeIfAbsent(mapOf(part.getFirst()), _ -> new Seen());
@@ -43,34 +45,42 @@ final class Progress {
     }
   }
 
+  private static long bytesOf(Change change) {
+    byte[] value = change.value();
+    return (long) change.key().length + (value == null ? 0 : value.length);
+  }
+
   /**
-   * @param pending the ranges not yet fetched
+   * @param pending what is left of the sweep
    */
-  String describe(List<Range> pending) {
+  String describe(List<Gap> pending) {
     double seconds = (System.nanoTime() - startedNanos) / 1e9;
     String done =
         "%,d pairs, %,.0f MB (%,.0f MB with proofs) in %.0f s, %.0f MB/s"
             .formatted(pairs, bytes / 1e6, wireBytes / 1e6, seconds, wireBytes / 1e6 / seconds);
-    double leftBytes = pending.stream().mapToDouble(this::bytesIn).sum();
+    double leftBytes =
+        pending.stream()
+            .filter(gap -> gap.held() == Gap.Held.NONE)
+            .mapToDouble(this::bytesIn)
+            .sum();
     return leftBytes < 1
         ? done
         : done + "; at least %.0f s left".formatted(seconds * leftBytes / bytes);
   }
 
   /** Maps that have not been reached yet count for nothing. */
-  private double bytesIn(Range range) {
-    Hash map = prefix(range.from());
+  private double bytesIn(Gap gap) {
+    Hash map = prefix(gap.from());
     Seen seen = maps.get(map);
     if (seen == null || seen.share <= 0) {
       return 0;
     }
-    double end =
-        range.until() != null && prefix(range.until()).equals(map) ? position(range.until()) : 1;
-    return (end - position(range.from())) * seen.bytes / seen.share;
+    double end = gap.until() != null && prefix(gap.until()).equals(map) ? position(gap.until()) : 1;
+    return (end - position(gap.from())) * seen.bytes / seen.share;
   }
 
-  private static Hash mapOf(Pair pair) {
-    return prefix(pair.key());
+  private static Hash mapOf(Change change) {
+    return prefix(change.key());
   }
 
   private static Hash prefix(byte[] key) {

@@ -18,6 +18,7 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.execution.Importer;
 import kestrel.store.Store;
+import kestrel.trie.State;
 import kestrel.trie.StateRange;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class Shelf implements StoredChain {
   private static final long RECENT_BYTES = 2 << 20;
   private static final int REMEMBERED_CHILDREN = 1024;
+
+  /** A shorter answer is mostly the upper branches, which are in the cache. */
+  private static final int MIN_SCAN_BYTES = 256 << 10;
 
   private final Store store;
   private final Importer importer;
@@ -106,7 +110,9 @@ final class Shelf implements StoredChain {
 
   @Override
   public List<byte[]> proveRange(Hash hash, byte[] from, byte @Nullable [] until, int maxBytes) {
-    return StateRange.prove(store.state(hash), from, until, maxBytes);
+    State state = store.state(hash);
+    return StateRange.prove(
+        maxBytes < MIN_SCAN_BYTES ? state : state.scanned(), from, until, maxBytes);
   }
 
   @Override

@@ -1,0 +1,189 @@
+package kestrel.node.join;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import kestrel.codec.Header;
+import kestrel.codec.wire.GetState;
+import kestrel.codec.wire.StateNodes;
+import kestrel.store.StateLoader;
+import kestrel.trie.Gap;
+import kestrel.trie.LocalFault;
+import kestrel.trie.Repair;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the loader's state the same as a pivot's in some gaps. Workers each ask for a gap and check
+ * the answer; the calling thread loads what they bring. Gaps never overlap, so no worker cares what
+ * the others have changed.
+ *
+ * <p>Memory is bounded by one answer for each worker, and by taking the newest gap first: those
+ * that wait are then the siblings of a few paths.
+ */
+final class Sweep {
+  private static final Logger log = LoggerFactory.getLogger(Sweep.class);
+
+  /** Repairs are small and many, so they need the width to hide round trips. */
+  private static final int WORKERS = 64;
+
+  private static final int BULK_WORKERS = 16;
+  private static final int MAX_BULK_BYTES = 2 << 20;
+  private static final int MIN_BULK_BYTES = 64 << 10;
+  private static final int FEW_KEYS_BYTES = 128 << 10;
+
+  /** Well within a peer's time to answer, so that a slow line is not taken for a dead peer. */
+  private static final long SLOW_NANOS = SECONDS.toNanos(5);
+
+  private static final int TRIES_BEFORE_EXPIRY = 16;
+
+  interface Checkpoints {
+    /** Makes the loader durable, along with the gaps that it still has. */
+    void save(List<Gap> pending);
+  }
+
+  /** {@code repair} is null if the peer could not, or would not, prove anything. */
+  private record Part(Gap gap, @Nullable Repair repair, long proofBytes, long nanos) {}
+
+  private final Source source;
+  private final Header pivot;
+  private final StateLoader loader;
+  private final Checkpoints checkpoints;
+  private final Progress progress;
+  private final Pacing pacing;
+  private final Deque<Gap> waiting = new ArrayDeque<>();
+  private final Set<Gap> asked = new HashSet<>();
+  private int askedInBulk;
+  private int bulkBytes = MAX_BULK_BYTES;
+  private int refusals;
+  private long firstRefusalNanos;
+
+  Sweep(
+      Source source,
+      Header pivot,
+      StateLoader loader,
+      Checkpoints checkpoints,
+      Progress progress,
+      Pacing pacing) {
+    this.source = source;
+    this.pivot = pivot;
+    this.loader = loader;
+    this.checkpoints = checkpoints;
+    this.progress = progress;
+    this.pacing = pacing;
+  }
+
+  /** Gives the gaps that are left: none, unless no peer serves the pivot's state any more. */
+  List<Gap> run(List<Gap> gaps) throws InterruptedException {
+    waiting.addAll(gaps);
+    ExecutorService workers =
+        Executors.newFixedThreadPool(WORKERS, Thread.ofPlatform().name("join").daemon().factory());
+    try {
+      sweep(new ExecutorCompletionService<>(workers));
+      return checkpoint();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof LocalFault fault
+          ? fault
+          : new IllegalStateException("fetching a range failed", e);
+    } finally {
+      workers.shutdownNow();
+      workers.close();
+    }
+  }
+
+  private void sweep(CompletionService<Part> parts)
+      throws InterruptedException, ExecutionException {
+    long checkpointNanos = System.nanoTime();
+    while (!(waiting.isEmpty() && asked.isEmpty()) && !hasExpired()) {
+      while (!waiting.isEmpty() && asked.size() < WORKERS && askedInBulk < BULK_WORKERS) {
+        Gap gap = waiting.removeFirst();
+        int maxBytes = bytesToAskFor(gap);
+        asked.add(gap);
+        askedInBulk += isBulk(gap) ? 1 : 0;
+        parts.submit(() -> fetch(gap, maxBytes));
+      }
+      take(parts.take().get());
+      if (System.nanoTime() - checkpointNanos > pacing.checkpoint().toNanos()) {
+        checkpoint();
+        checkpointNanos = System.nanoTime();
+      }
+    }
+  }
+
+  private boolean hasExpired() {
+    return refusals > 0 && System.nanoTime() - firstRefusalNanos > pacing.refusals().toNanos();
+  }
+
+  private int bytesToAskFor(Gap gap) {
+    return switch (gap.held()) {
+      case NONE -> bulkBytes;
+      case FEW -> Math.min(FEW_KEYS_BYTES, bulkBytes);
+      case MANY -> 0;
+    };
+  }
+
+  private static boolean isBulk(Gap gap) {
+    return gap.held() == Gap.Held.NONE;
+  }
+
+  private List<Gap> checkpoint() {
+    List<Gap> pending = new ArrayList<>(asked);
+    pending.addAll(waiting);
+    checkpoints.save(pending);
+    log.info("Fetched {}", progress.describe(pending));
+    return pending;
+  }
+
+  private void take(Part part) {
+    asked.remove(part.gap());
+    if (isBulk(part.gap())) {
+      askedInBulk--;
+      int fitting = part.nanos() > SLOW_NANOS ? bulkBytes / 2 : bulkBytes + bulkBytes / 16;
+      bulkBytes = Math.clamp(fitting, MIN_BULK_BYTES, MAX_BULK_BYTES);
+    }
+    Repair repair = part.repair();
+    if (repair == null) {
+      waiting.addFirst(part.gap());
+      if (part.nanos() < SLOW_NANOS && refusals++ == 0) {
+        firstRefusalNanos = System.nanoTime();
+      }
+      return;
+    }
+    refusals = 0;
+    repair.changes().forEach(change -> loader.add(change.key(), change.value()));
+    progress.add(part.gap(), repair.changes(), part.proofBytes());
+    for (Gap gap : repair.left().reversed()) {
+      boolean isShort = asked.size() + waiting.size() < BULK_WORKERS;
+      boolean cut = isShort && isBulk(part.gap()) && isBulk(gap) && !repair.changes().isEmpty();
+      (cut ? Cuts.of(gap, repair.changes()) : List.of(gap)).reversed().forEach(waiting::addFirst);
+    }
+  }
+
+  private Part fetch(Gap gap, int maxBytes) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    Source.Reply reply =
+        source.ask(id -> new GetState(id, pivot.hash(), gap.from(), gap.until(), maxBytes));
+    long nanos = System.nanoTime() - startNanos;
+    List<byte[]> nodes = ((StateNodes) reply.answer()).nodes();
+    if (nodes.isEmpty()) {
+      Thread.sleep(pacing.refusals().dividedBy(TRIES_BEFORE_EXPIRY));
+      return new Part(gap, null, 0, nanos);
+    }
+    Repair repair = loader.read(held -> Repair.of(held, gap, pivot.stateRoot(), nodes));
+    if (repair == null) {
+      reply.blame().accept("its proof does not match the state root");
+    }
+    return new Part(gap, repair, nodes.stream().mapToLong(node -> node.length).sum(), nanos);
+  }
+}

@@ -1,0 +1,36 @@
+package kestrel.store;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The rows of one walk over many keys in order. They stay out of the cache, where they would push
+ * out what blocks need. Siblings that were written together lie together, so once the walk has gone
+ * from one row to the next, a single read brings those that follow. For one thread.
+ */
+final class RowScan implements RowSource {
+  private static final int MAX_HELD_ROWS = 4096;
+
+  private final Rows rows;
+  private final RowSource oneByOne;
+  private final Map<Long, byte[]> held = new HashMap<>();
+
+  RowScan(Rows rows, RowSource oneByOne) {
+    this.rows = rows;
+    this.oneByOne = oneByOne;
+  }
+
+  @Override
+  public Row row(long id, boolean checked) {
+    if (!held.containsKey(id)) {
+      boolean follows = held.containsKey(id - 1);
+      if (held.size() > MAX_HELD_ROWS) {
+        held.clear();
+      }
+      if (follows) {
+        rows.readFrom(id, held::put);
+      }
+    }
+    return Row.of(held.computeIfAbsent(id, _ -> oneByOne.row(id, true).toBytes()));
+  }
+}

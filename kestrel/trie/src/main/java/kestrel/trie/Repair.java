@@ -1,0 +1,75 @@
+package kestrel.trie;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import kestrel.crypto.Hash;
+import kestrel.trie.Changes.Change;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one answer to GetState does for a gap. After the changes, the held state is the same as the
+ * wanted one in all of that gap but those that are left. Both lists ascend.
+ */
+public record Repair(List<Change> changes, List<Gap> left) {
+  /** A short proof can show that any number of held keys are gone. */
+  private static final int MAX_CHANGED_BYTES = 8 << 20;
+
+  private static final int CHANGE_OVERHEAD_BYTES = 32;
+
+  /**
+   * Null if the proof neither finishes the gap nor gives a key of it, as an honest one does (N10).
+   *
+   * @throws LocalFault only if the held state cannot be read
+   */
+  public static @Nullable Repair of(State held, Gap gap, Hash root, Collection<byte[]> proof) {
+    State wanted = State.ofProof(root, proof);
+    StateRange proved;
+    try {
+      proved = StateRange.read(wanted, gap.from(), gap.until());
+    } catch (LocalFault malformed) {
+      return null;
+    }
+    byte[] rest = proved.rest();
+    if (rest != null && proved.pairs().isEmpty()) {
+      return null;
+    }
+    List<Change> changes = new ArrayList<>();
+    Cursor old = new Cursor(held, gap.from(), rest == null ? gap.until() : rest);
+    if (!merge(old, proved.pairs(), changes)) {
+      return new Repair(
+          changes, List.of(gap.startingAt(Cursor.successor(changes.getLast().key()))));
+    }
+    return new Repair(
+        changes, rest == null ? List.of() : Comparison.gaps(held, wanted, gap.startingAt(rest)));
+  }
+
+  /** Adds what turns the old pairs into the new, and says whether there was room for it all. */
+  private static boolean merge(Cursor old, List<Pair> pairs, List<Change> changes) {
+    byte[] oldKey = old.advance() ? old.key() : null;
+    long bytes = 0;
+    for (int next = 0; oldKey != null || next < pairs.size(); ) {
+      if (bytes > MAX_CHANGED_BYTES) {
+        return false;
+      }
+      Pair pair = next < pairs.size() ? pairs.get(next) : null;
+      if (oldKey != null && (pair == null || State.KEY_ORDER.compare(oldKey, pair.key()) < 0)) {
+        changes.add(new Change(oldKey, null));
+        bytes += CHANGE_OVERHEAD_BYTES + oldKey.length;
+        oldKey = old.advance() ? old.key() : null;
+      } else if (pair != null) {
+        boolean isHeld = Arrays.equals(oldKey, pair.key());
+        if (!isHeld || !Arrays.equals(old.value(), pair.value())) {
+          changes.add(new Change(pair.key(), pair.value()));
+          bytes += CHANGE_OVERHEAD_BYTES + pair.key().length + pair.value().length;
+        }
+        if (isHeld) {
+          oldKey = old.advance() ? old.key() : null;
+        }
+        next++;
+      }
+    }
+    return true;
+  }
+}
