@@ -130,12 +130,15 @@ public final class StateLoader implements AutoCloseable {
     Load load = finish();
     // Readers of earlier states finish first. Later ones cannot reach a replaced row.
     reading.writeLock().lock();
-    reading.writeLock().unlock();
+    try {
+      replaced.clear();
+    } finally {
+      reading.writeLock().unlock();
+    }
     database.writeDurably(batch -> {
       load.withNoneReplaced().write(batch);
       rows.delete(batch, load.replaced());
     });
-    replaced.clear();
     rows.sweepIfDue();
   }
 

@@ -75,6 +75,33 @@ class StateLoaderTest {
   }
 
   @Test
+  void rowsThatALoadReplacesGoAtItsNextCheckpoint() throws Exception {
+    try (TestChain chain = new TestChain(temp, 1, TestChain.SMALL.withFileBytes(4096))) {
+      Model model = Model.empty();
+      Set<Long> reachable = new HashSet<>();
+      for (int run = 0; run < 8; run++) {
+        try (StateLoader loader = chain.store.loader(run != 4)) {
+          Changes part = model.randomChanges(chain.random, 200);
+          model = (run == 4 ? Model.empty() : model).apply(part);
+          loader.add(part);
+          loader.checkpoint(new byte[] {1});
+          loader.add(model.randomChanges(chain.random, 200));
+        }
+        chain.reopen();
+      }
+      try (StateLoader loader = chain.store.loader(true)) {
+        chain.store.awaitIdle();
+        model.assertMatches(loader.state().checked(), chain.random);
+        model.assertMatches(loader.state().scanned(), chain.random);
+        StoreModelTest.collectRows(loader.state().top(), reachable);
+      }
+      StoreModelTest.collectRows(chain.store.state(chain.genesis.hash()).top(), reachable);
+      chain.close();
+      assertThat(StoreModelTest.storedRows(chain.folder)).isEqualTo(reachable);
+    }
+  }
+
+  @Test
   void aJoinNeedsOnlyTheGenesisHeaderAndIsNotUndoneByAnOrdinaryStart() throws Exception {
     try (TestChain chain = new TestChain(temp, 1, TestChain.SMALL)) {
       Path header = Files.write(temp.resolve("header"), GenesisFile.opening(chain.genesis));

@@ -2,6 +2,7 @@ package kestrel.node.run;
 
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import kestrel.codec.wire.GetState;
 import kestrel.codec.wire.Message;
 import kestrel.consensus.Effect;
 import kestrel.consensus.Event;
@@ -19,6 +20,7 @@ record Links(
     StoredChain chain,
     Executor verifiers,
     Executor servers,
+    Executor stateServers,
     Consumer<Event> events) {
   private static final Logger log = LoggerFactory.getLogger(Links.class);
 
@@ -49,7 +51,9 @@ record Links(
 
   void serve(Effect.Serve serve) {
     Runnable served = () -> events.accept(new Event.Served(serve.peer()));
-    servers.execute(() -> transport.send(serve.peer(), answer(serve.query()), served));
+    // A validator that lacks part of a block must not queue behind nodes that are joining.
+    Executor pool = serve.query().request() instanceof GetState ? stateServers : servers;
+    pool.execute(() -> transport.send(serve.peer(), answer(serve.query()), served));
   }
 
   private Message answer(Query query) {

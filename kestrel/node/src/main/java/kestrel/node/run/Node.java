@@ -180,7 +180,12 @@ public final class Node {
     Transport transport = new Transport(identity, config.network().listen(), loop::post);
     listeners.push(transport);
     return new Links(
-        transport, chain.shelf(), sharedPool("verify"), workers.pool("serve", 2), loop::post);
+        transport,
+        chain.shelf(),
+        sharedPool("verify"),
+        workers.pool("serve", 2),
+        workers.pool("serve-state", Math.clamp(config.threads() / 2, 1, 4)),
+        loop::post);
   }
 
   private Executor sharedPool(String name) {

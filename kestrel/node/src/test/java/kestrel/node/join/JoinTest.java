@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -29,6 +30,8 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.SigningKey;
 import kestrel.store.Store;
 import kestrel.store.StoreOptions;
+import kestrel.trie.Changes;
+import kestrel.trie.Cursor;
 import kestrel.trie.Pair;
 import kestrel.trie.State;
 import kestrel.trie.StateRange;
@@ -43,12 +46,13 @@ class JoinTest {
       Header.genesis(Params.preset(0, 6000), setOf(FIRST), State.EMPTY_ROOT);
   private static final long FIRST_SET = Position.first(GENESIS.hash()).setId();
 
+  private static final Pacing HASTY = new Pacing(Duration.ZERO, Duration.ofMillis(30));
+
   private final List<Pair> pairs = somePairs();
   private final State state = State.of(pairs);
   private final Header change = header(10, setOf(SECOND));
   private final Header pivot = header(20, null);
   private final List<String> blames = new CopyOnWriteArrayList<>();
-  private final AtomicInteger rangesServed = new AtomicInteger();
 
   @TempDir Path folder;
 
@@ -73,7 +77,7 @@ class JoinTest {
     try (Store store = open()) {
       SetTrail trail = new SetTrail(this::honest, Checkpoint.genesis(GENESIS));
       trail.trust(FIRST_SET + 1, change.hash());
-      new Join(store, this::honest, trail).run();
+      new Join(store, this::honest, trail, HASTY).run();
       assertThat(store.blocks().justification(change.hash())).isNull();
     }
     assertJoined();
@@ -81,7 +85,7 @@ class JoinTest {
 
   @Test
   void anInterruptedJoinDoesNotStartOver() throws InterruptedException {
-    assertThatThrownBy(() -> join(this::slowThenBroken)).hasRootCauseMessage("broken");
+    assertThatThrownBy(() -> join(this::brokenAfterOneRange)).hasRootCauseMessage("broken");
     List<byte[]> starts = new CopyOnWriteArrayList<>();
     join(withId -> {
       if (withId.apply(0) instanceof GetState get) {
@@ -93,20 +97,146 @@ class JoinTest {
     assertThat(starts).noneMatch(start -> start.length == 0);
   }
 
-  /** The first answer takes long enough for a checkpoint to follow it. */
-  private Source.Reply slowThenBroken(LongFunction<Request> withId) throws InterruptedException {
-    if (withId.apply(0) instanceof GetState) {
-      if (rangesServed.get() > 0) {
-        throw new IllegalStateException("broken");
+  @Test
+  void whatWasFetchedOutlivesItsPivot() throws InterruptedException {
+    MovingChain chain = new MovingChain(1, 100, 30);
+    join(chain);
+    chain.assertJoined();
+    assertThat(chain.bytesServed).isLessThan(bytesOfOneFetch() * 3 / 2);
+  }
+
+  @Test
+  void aJoinThatNoPivotOutlastsStillEnds() throws InterruptedException {
+    MovingChain chain = new MovingChain(5, 30, 30);
+    join(chain);
+    chain.assertJoined();
+    assertThat(blames).isEmpty();
+  }
+
+  @Test
+  void expiriesCrashesAndLiesTogetherCostOnlyTime() throws InterruptedException {
+    // So much changes that no repair fits in a pivot's life, until the chain stops.
+    MovingChain chain = new MovingChain(6, 60, 1000);
+    AtomicInteger turn = new AtomicInteger();
+    Source troubled =
+        withId -> {
+          int now = withId.apply(0) instanceof GetState ? turn.incrementAndGet() : -1;
+          if (now % 97 == 0 && now < 1000) {
+            throw new IllegalStateException("broken");
+          }
+          return now % 7 == 0 ? chain.fromAnOlderState(withId) : chain.ask(withId);
+        };
+    int crashes = 0;
+    while (!joinsWithoutCrashing(troubled)) {
+      crashes++;
+    }
+    chain.assertJoined();
+    assertThat(crashes).isGreaterThan(2);
+    assertThat(blames).containsOnly("its proof does not match the state root");
+  }
+
+  /** Serves only its newest state, and makes another after so many answers, so many times. */
+  private final class MovingChain implements Source {
+    private final SplittableRandom random = new SplittableRandom(2);
+    private final int answersEach;
+    private final int changesEach;
+    private int movesLeft;
+    private int answers;
+    private long bytesServed;
+    private State older = State.of(pairs.subList(1, pairs.size()));
+    private State newest = state;
+    private Header finalized = header(1, null, state);
+
+    MovingChain(int moves, int answersEach, int changesEach) {
+      this.changesEach = changesEach;
+      this.movesLeft = moves;
+      this.answersEach = answersEach;
+    }
+
+    @Override
+    public synchronized Reply ask(LongFunction<Request> withId) {
+      if (!(withId.apply(1) instanceof GetState get)) {
+        return new Reply(
+            new Justifications(1, List.of(justified(finalized, FIRST, FIRST_SET))), blames::add);
       }
-      Thread.sleep(2_100);
+      if (!get.block().equals(finalized.hash())) {
+        return new Reply(get.emptyAnswer(), blames::add);
+      }
+      StateNodes answer = proof(newest, get);
+      bytesServed += answer.encode().length;
+      if (++answers % answersEach == 0 && movesLeft > 0) {
+        movesLeft--;
+        move();
+      }
+      return new Reply(answer, blames::add);
+    }
+
+    synchronized Reply fromAnOlderState(LongFunction<Request> withId) {
+      return new Reply(proof(older, (GetState) withId.apply(1)), blames::add);
+    }
+
+    /** Rewrites, deletes and adds. */
+    private void move() {
+      Changes.Builder changes = Changes.builder();
+      for (int i = 0; i < changesEach; i++) {
+        byte[] key = pairs.get(random.nextInt(pairs.size())).key().clone();
+        key[key.length - 1] += (byte) (i % 3 / 2);
+        changes.put(key, i % 3 == 0 ? null : Hash.of(key).toBytes());
+      }
+      older = newest;
+      newest = newest.apply(changes.build());
+      finalized = header(finalized.number() + 300, null, newest);
+    }
+
+    void assertJoined() {
+      assertThat(movesLeft).isZero();
+      try (Store store = open()) {
+        assertThat(store.finalized()).isEqualTo(finalized);
+        assertThat(pairsOf(store.state(finalized.hash()).checked())).isEqualTo(pairsOf(newest));
+      }
+    }
+  }
+
+  private static StateNodes proof(State of, GetState get) {
+    long maxBytes = Math.min(get.maxBytes(), 10_000);
+    return new StateNodes(get.id(), StateRange.prove(of, get.from(), get.until(), maxBytes));
+  }
+
+  private long bytesOfOneFetch() throws InterruptedException {
+    Store.delete(folder);
+    MovingChain still = new MovingChain(0, 1, 0);
+    join(still);
+    return still.bytesServed;
+  }
+
+  private static List<Pair> pairsOf(State state) {
+    List<Pair> found = new ArrayList<>();
+    for (Cursor cursor = new Cursor(state, new byte[0], null); cursor.advance(); ) {
+      found.add(new Pair(cursor.key(), cursor.value()));
+    }
+    return found;
+  }
+
+  private boolean joinsWithoutCrashing(Source source) throws InterruptedException {
+    try {
+      join(source);
+      return true;
+    } catch (IllegalStateException crash) {
+      assertThat(crash).hasRootCauseMessage("broken");
+      return false;
+    }
+  }
+
+  private Source.Reply brokenAfterOneRange(LongFunction<Request> withId) {
+    if (withId.apply(0) instanceof GetState get && get.from().length > 0) {
+      throw new IllegalStateException("broken");
     }
     return honest(withId);
   }
 
   private void join(Source source) throws InterruptedException {
     try (Store store = open()) {
-      new Join(store, source, new SetTrail(source, Checkpoint.genesis(GENESIS))).run();
+      new Join(store, source, new SetTrail(source, Checkpoint.genesis(GENESIS)), HASTY).run();
     }
   }
 
@@ -133,11 +263,7 @@ class JoinTest {
                     justified(change, FIRST, FIRST_SET), justified(pivot, SECOND, FIRST_SET + 1));
             yield new Justifications(id, all.subList((int) (setId - FIRST_SET), 2));
           }
-          case GetState get -> {
-            rangesServed.incrementAndGet();
-            yield new StateNodes(
-                get.id(), StateRange.prove(state, get.from(), get.until(), 20_000));
-          }
+          case GetState get -> proof(state, get);
           case Request other -> other.emptyAnswer();
         };
     return new Source.Reply(answer, blames::add);
@@ -162,6 +288,10 @@ class JoinTest {
   }
 
   private Header header(long number, @Nullable ValidatorSet announcement) {
+    return header(number, announcement, state);
+  }
+
+  private static Header header(long number, @Nullable ValidatorSet announcement, State state) {
     return new UnsealedHeader(Hash.ZERO, number, state.root(), Hash.ZERO, number, 0, announcement)
         .seal(FIRST.sign(new byte[0]));
   }
