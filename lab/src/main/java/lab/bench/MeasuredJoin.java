@@ -32,6 +32,7 @@ final class MeasuredJoin {
   private final ServingChain chain;
   private final ObjectNode report;
   private double seconds;
+  private Duration processorTime = Duration.ZERO;
   private long bareMb;
   private long receivedMb;
   private long peakBytes;
@@ -55,6 +56,7 @@ final class MeasuredJoin {
         "pivots", PIVOT.matcher(log).results().map(each -> each.group(1)).distinct().count());
     report.put("join_seconds", seconds).put("bare_mb", bareMb).put("received_mb", receivedMb);
     report.put("bare_mb_per_s", bareMb / seconds).put("received_mb_per_s", receivedMb / seconds);
+    report.put("processor_seconds", processorTime.toMillis() / 1e3);
     report.put("peak_resident_bytes", peakBytes).put("disk_bytes", Workspace.size(node.data()));
   }
 
@@ -65,8 +67,13 @@ final class MeasuredJoin {
     long startNanos = System.nanoTime();
     NodeProcess process = node.start("join");
     boolean killed = false;
+    Duration used = Duration.ZERO;
     for (int polls = 1; process.isAlive(); polls++) {
       notePeakMemory(process);
+      used =
+          ProcessHandle.of(process.pid())
+              .flatMap(own -> own.info().totalCpuDuration())
+              .orElse(used);
       killed = polls % POLLS_PER_LOOK == 0 && killNow.getAsBoolean();
       if (killed) {
         process.kill();
@@ -75,6 +82,7 @@ final class MeasuredJoin {
       }
     }
     seconds += Timings.millisSince(startNanos) / 1000;
+    processorTime = processorTime.plus(used);
     if (!killed) {
       node.requireSuccess(process);
     }

@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** T5: a proof's entries, found by their hashes and decoded only when they are visited. */
 final class ProofEntries {
-  private final Map<Hash, byte[]> entries = new HashMap<>();
+  private final Map<Hash, byte[]> entries;
 
   ProofEntries(Collection<byte[]> proof) {
+    entries = HashMap.newHashMap(proof.size());
     for (byte[] entry : proof) {
       entries.put(Hash.of(entry), entry);
     }

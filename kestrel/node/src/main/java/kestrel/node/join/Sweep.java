@@ -38,9 +38,12 @@ final class Sweep {
   /** Repairs are small and many, so they need the width to hide round trips. */
   private static final int WORKERS = 64;
 
-  private static final int BULK_WORKERS = 16;
-  private static final int MAX_BULK_BYTES = 2 << 20;
-  private static final int MIN_BULK_BYTES = 64 << 10;
+  private static final int BULK_WORKERS = 24;
+
+  /** What is made of a longer answer no longer fits a processor's cache, at either end. */
+  private static final int MAX_BULK_BYTES = 512 << 10;
+
+  private static final int MIN_BULK_BYTES = 32 << 10;
   private static final int FEW_KEYS_BYTES = 128 << 10;
 
   /** Well within a peer's time to answer, so that a slow line is not taken for a dead peer. */
