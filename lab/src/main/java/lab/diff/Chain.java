@@ -12,6 +12,7 @@ import kestrel.node.compare.Answers;
 import kestrel.node.compare.Claim;
 import kestrel.node.compare.Json;
 import kestrel.node.compare.Target;
+import lab.Dice;
 import lab.ledger.AccountState;
 import lab.ledger.Storage;
 import tools.jackson.databind.JsonNode;
@@ -48,7 +49,7 @@ final class Chain {
     this.tally = new Tally(coverage);
     this.dice = dice;
     this.roles = roles;
-    this.builder = roles.anyOf(targets.both());
+    this.builder = roles.oneOf(targets.both());
   }
 
   Header genesis() {

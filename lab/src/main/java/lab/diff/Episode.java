@@ -3,6 +3,7 @@ package lab.diff;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import lab.Dice;
 
 /** The things that a run does, over and over in a shuffled order. */
 enum Episode {

@@ -14,6 +14,7 @@ import kestrel.codec.ValidatorSet;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Signature;
 import kestrel.node.compare.Answers;
+import lab.Dice;
 import lab.wasm.Mutations;
 import tools.jackson.databind.JsonNode;
 
@@ -83,7 +84,7 @@ record Forgeries(Stage stage) {
     int tooMany = stage.chain.genesis().params().maxTransactions() + 1;
     offer("another body", turn, new Block(block.header(), Body.EMPTY));
     change("transaction dropped", turn, block, body -> body.remove(dice.nextInt(size)));
-    change("transaction repeated", turn, block, body -> body.add(dice.anyOf(body)));
+    change("transaction repeated", turn, block, body -> body.add(dice.oneOf(body)));
     change("transactions shuffled", turn, block, body -> Collections.shuffle(body, dice));
     change(
         "junk added", turn, block, body -> body.add(dice.nextInt(size), junk(dice.nextInt(100))));

@@ -15,7 +15,7 @@ record Forks(Stage stage) {
   Branch shallow(Branch start) {
     List<Branch> branches = new ArrayList<>(List.of(start, start.fork()));
     for (int step = 0; step < SHALLOW_STEPS; step++) {
-      Branch branch = stage.dice.anyOf(branches);
+      Branch branch = stage.dice.oneOf(branches);
       if (branches.size() < MAX_BRANCHES && stage.dice.oneIn(4)) {
         branches.add(branch.fork());
       }
@@ -23,7 +23,7 @@ record Forks(Stage stage) {
     }
     branches.forEach(branch -> stage.probes.anyOf(branch.blocks()));
     stage.coverage.add("forks: shallow branches abandoned", branches.size() - 1L);
-    return stage.dice.anyOf(branches);
+    return stage.dice.oneOf(branches);
   }
 
   /** One branch goes far, a rival overtakes it from the same block, and at times it wins back. */

@@ -5,6 +5,7 @@ import java.util.function.LongFunction;
 import kestrel.codec.Params;
 import kestrel.codec.Transaction;
 import kestrel.codec.Writer;
+import lab.Dice;
 import lab.ledger.Call;
 import tools.jackson.databind.JsonNode;
 
@@ -22,7 +23,7 @@ record Limits(Stage stage) {
   Branch exactFuel(Branch branch) {
     Dice dice = stage.dice;
     for (int i = 0; i < CALLS_TRIED; i++) {
-      Sender sender = dice.anyOf(stage.cast.hoarders);
+      Sender sender = dice.oneOf(stage.cast.hoarders);
       Call.Compute call =
           new Call.Compute(
               dice.nextInt(2000),
@@ -50,7 +51,7 @@ record Limits(Stage stage) {
 
   /** A call that overflows the stack aborts at once, and so burns any limit in no time. */
   private void fillFuel(Branch branch) {
-    Sender sender = stage.dice.anyOf(stage.cast.hoarders);
+    Sender sender = stage.dice.oneOf(stage.cast.hoarders);
     Call.Compute burn = new Call.Compute(0, BEYOND_THE_STACK, 0, 0, MAX_CALL_FUEL);
     Built trial =
         stage.extend(
@@ -73,7 +74,7 @@ record Limits(Stage stage) {
   }
 
   private void fillBytes(Branch branch) {
-    Sender sender = stage.dice.anyOf(stage.cast.hoarders);
+    Sender sender = stage.dice.oneOf(stage.cast.hoarders);
     int count = params().maxBodyBytes() / Call.MAX_VALUE_BYTES;
     LongFunction<Offer> endingWith =
         lastBytes -> {

@@ -8,6 +8,7 @@ import kestrel.codec.Reader;
 import kestrel.codec.Transaction;
 import kestrel.crypto.Hash;
 import kestrel.crypto.SigningKey;
+import lab.Dice;
 import lab.ledger.Call;
 import lab.ledger.Draft;
 import lab.wasm.Mutations;
@@ -53,7 +54,7 @@ final class Noise {
 
   private Call outOfBounds() {
     Call small = new Call.Delete(new byte[0]);
-    return dice.anyOf(
+    return dice.oneOf(
         List.of(
             new Call.Delete(new byte[Call.MAX_KEY_BYTES + 1]),
             new Call.ClearPrefix(new byte[0], Call.MAX_CLEARED + 1),

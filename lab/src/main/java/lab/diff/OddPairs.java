@@ -1,6 +1,7 @@
 package lab.diff;
 
 import java.util.Arrays;
+import lab.Dice;
 
 /** Keys and values that make a trie take its rarer shapes (T1 to T3). */
 final class OddPairs {

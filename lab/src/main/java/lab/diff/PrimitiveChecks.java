@@ -13,6 +13,7 @@ import kestrel.crypto.Hex;
 import kestrel.crypto.Signature;
 import kestrel.node.compare.Json;
 import kestrel.trie.Pair;
+import lab.Dice;
 import lab.ledger.Storage;
 import lab.wasm.Mutations;
 import tools.jackson.databind.JsonNode;
@@ -61,7 +62,7 @@ record PrimitiveChecks(Stage stage) {
 
   private void signature() {
     Dice dice = stage.dice;
-    Sender sender = dice.anyOf(dice.oneIn(4) ? stage.cast.hoarders : stage.cast.oddSigners);
+    Sender sender = dice.oneOf(dice.oneIn(4) ? stage.cast.hoarders : stage.cast.oddSigners);
     byte[] message = dice.bytes(dice.nextInt(200));
     Signature signature = sender.signer().apply(message);
     byte[] signed = (dice.oneIn(6) ? OddSigners.unreduced(signature) : signature).toBytes();

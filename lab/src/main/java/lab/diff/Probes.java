@@ -11,6 +11,7 @@ import kestrel.crypto.Key;
 import kestrel.node.compare.Claim;
 import kestrel.node.compare.Json;
 import kestrel.node.compare.Target;
+import lab.Dice;
 import lab.ledger.Call;
 import lab.ledger.Storage;
 import tools.jackson.databind.JsonNode;
@@ -51,7 +52,7 @@ final class Probes {
   /** Looks at any of these blocks, which must all be known. */
   void anyOf(List<Block> blocks) {
     if (!blocks.isEmpty()) {
-      state(dice.anyOf(blocks).header(), dice.anyOf(blocks));
+      state(dice.oneOf(blocks).header(), dice.oneOf(blocks));
     }
   }
 
@@ -78,7 +79,7 @@ final class Probes {
   void witness(Turn turn, Block block) {
     Subject subject = new Subject.Imported(turn, block);
     ObjectNode importing = Requests.importing(block.encode()).put("trace", true);
-    Target writer = dice.anyOf(targets.both());
+    Target writer = dice.oneOf(targets.both());
     Claim result = new Claim(writer.name(), targets.agree(importing, subject));
     String witness =
         targets.ask(writer, Requests.witness(block.encode()), subject).path("witness").asString();
@@ -100,7 +101,7 @@ final class Probes {
   }
 
   private void page(Header at, List<byte[]> keys) {
-    byte[] near = dice.anyOf(keys);
+    byte[] near = dice.oneOf(keys);
     String after =
         dice.oneIn(20)
             ? null
@@ -121,10 +122,10 @@ final class Probes {
   private List<byte[]> keysNear(Block block) {
     List<byte[]> keys = new ArrayList<>();
     for (int i = 0; i < 4; i++) {
-      Key mayfly = dice.anyOf(cast.mayflies).key();
+      Key mayfly = dice.oneOf(cast.mayflies).key();
       keys.add(dice.nextBoolean() ? Storage.account(mayfly) : Storage.reapedNonce(mayfly));
-      keys.add(Storage.userData(dice.anyOf(cast.hoarders).key(), pairs.key()));
-      keys.add(dice.anyOf(List.of(Storage.values())).key());
+      keys.add(Storage.userData(dice.oneOf(cast.hoarders).key(), pairs.key()));
+      keys.add(dice.oneOf(List.of(Storage.values())).key());
       keys.add(Storage.account(anySender(block)));
     }
     keys.add(Storage.blockHash(Math.max(0, block.header().number() - 1)));
@@ -133,7 +134,7 @@ final class Probes {
 
   private Key anySender(Block block) {
     List<Transaction> transactions = block.body().transactions();
-    byte[] bytes = transactions.isEmpty() ? new byte[0] : dice.anyOf(transactions).encode();
+    byte[] bytes = transactions.isEmpty() ? new byte[0] : dice.oneOf(transactions).encode();
     int end = SENDER_OFFSET + Key.BYTES;
     return Key.fromBytes(Arrays.copyOfRange(Arrays.copyOf(bytes, end), SENDER_OFFSET, end));
   }

@@ -32,7 +32,7 @@ record ProgramChecks(Stage stage) {
     }
     for (int i = 0; i < programs; i++) {
       if (programs < Boundaries.ALL.size()) {
-        boundary(stage.dice.anyOf(Boundaries.ALL));
+        boundary(stage.dice.oneOf(Boundaries.ALL));
       }
       RandomProgram program = new RandomProgram(stage.dice);
       check("random", program);

@@ -19,6 +19,7 @@ import kestrel.crypto.Key;
 import kestrel.node.compare.Claim;
 import kestrel.node.compare.Json;
 import kestrel.node.compare.Target;
+import lab.Dice;
 import lab.ledger.AccountState;
 import lab.ledger.Storage;
 import org.jspecify.annotations.Nullable;

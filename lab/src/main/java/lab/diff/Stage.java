@@ -1,6 +1,7 @@
 package lab.diff;
 
 import kestrel.codec.Header;
+import lab.Dice;
 
 /** All that one episode works with. Nothing in it outlives the episode but the coverage. */
 final class Stage {

@@ -10,6 +10,7 @@ import kestrel.codec.BlockId;
 import kestrel.codec.Header;
 import kestrel.codec.Transaction;
 import kestrel.crypto.Key;
+import lab.Dice;
 import lab.ledger.AccountState;
 import lab.ledger.Amounts;
 import lab.ledger.Call;
@@ -84,7 +85,7 @@ final class Traffic {
   }
 
   private void hoard(Offer offer) {
-    offer.add("odd keys and values", dice.anyOf(cast.hoarders), storageCall());
+    offer.add("odd keys and values", dice.oneOf(cast.hoarders), storageCall());
   }
 
   private Call storageCall() {
@@ -98,15 +99,15 @@ final class Traffic {
   private void fundMayfly(Offer offer) {
     long value = dice.oneOf(1, 1, 2, 3, 50) * Amounts.MINIMUM_BALANCE + dice.nextInt(-1, 2);
     offer.add(
-        "creating an account", user(), new Call.Transfer(dice.anyOf(cast.mayflies).key(), value));
+        "creating an account", user(), new Call.Transfer(dice.oneOf(cast.mayflies).key(), value));
   }
 
   /** Leaves a balance near nothing or near the minimum. The fee is a guess that is often exact. */
   private void drainMayfly(Offer offer) {
-    Sender mayfly = dice.anyOf(cast.mayflies);
-    Key to = dice.oneIn(3) ? dice.anyOf(cast.mayflies).key() : user().key();
+    Sender mayfly = dice.oneOf(cast.mayflies);
+    Key to = dice.oneIn(3) ? dice.oneOf(cast.mayflies).key() : user().key();
     long fee =
-        dice.anyOf(List.of(Program.values())).fee(TRANSFER_BYTES + dice.nextInt(2), 800_000, 0);
+        dice.oneOf(List.of(Program.values())).fee(TRANSFER_BYTES + dice.nextInt(2), 800_000, 0);
     long left = dice.nextInt(2) * Amounts.MINIMUM_BALANCE + dice.nextInt(-1, 2);
     BigInteger free = chain.account(offer.branch(), mayfly.key()).free();
     BigInteger value = free.subtract(BigInteger.valueOf(fee + left)).max(BigInteger.ZERO);
@@ -130,11 +131,11 @@ final class Traffic {
   }
 
   private void stake(Offer offer) {
-    Sender staker = dice.anyOf(cast.stakers);
+    Sender staker = dice.oneOf(cast.stakers);
     AccountState account = chain.account(offer.branch(), staker.key());
     BigInteger value =
         BigInteger.valueOf(
-            dice.anyOf(
+            dice.oneOf(
                 List.of(0L, Amounts.MINIMUM_STAKE - 1, Amounts.MINIMUM_STAKE, Genesis.STAKE)));
     Call call =
         dice.nextBoolean()
@@ -173,17 +174,17 @@ final class Traffic {
       case 1 -> calls.add(dice.nextInt(size + 1), new Call.Compute(0, 0, 0, MAX_MEMORY + 1L, 1));
       default -> {}
     }
-    offer.add("batch of odd keys", dice.anyOf(cast.hoarders), new Call.Batch(calls));
+    offer.add("batch of odd keys", dice.oneOf(cast.hoarders), new Call.Batch(calls));
   }
 
   private void signOddly(Offer offer) {
-    offer.add("signature valid only by ZIP-215", dice.anyOf(cast.oddSigners), mix.nextCall());
+    offer.add("signature valid only by ZIP-215", dice.oneOf(cast.oddSigners), mix.nextCall());
   }
 
   /** Born in this episode, so some have expired, and with a tip of any size. */
   private void mortal(Offer offer) {
     Branch branch = offer.branch();
-    Header birth = branch.blocks().isEmpty() ? branch.head() : dice.anyOf(branch.blocks()).header();
+    Header birth = branch.blocks().isEmpty() ? branch.head() : dice.oneOf(branch.blocks()).header();
     int period = 4 << dice.nextInt(dice.nextBoolean() ? 3 : 11);
     Era era = Era.mortal(new BlockId(birth.hash(), birth.number()), period);
     long tip = dice.nextLong(1L << dice.nextInt(40));

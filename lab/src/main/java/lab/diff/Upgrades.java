@@ -33,7 +33,7 @@ record Upgrades(Stage stage) {
             .add(
                 "upgrade to invalid code",
                 authority,
-                new Call.Upgrade(stage.dice.anyOf(INVALID).code(), now + 1))
+                new Call.Upgrade(stage.dice.oneOf(INVALID).code(), now + 1))
             .add("upgrade too early", authority, new Call.Upgrade(next.code(), now))
             .add(
                 "upgrade without authority",

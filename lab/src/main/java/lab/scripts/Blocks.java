@@ -12,6 +12,7 @@ import kestrel.codec.ValidatorSet;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.node.compare.Json;
+import lab.Dice;
 import lab.scripts.Chain.Link;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -47,7 +48,7 @@ final class Blocks {
 
   /** A late or early block on any recent parent, dead ones included. */
   void fork() {
-    Link parent = dice.percent(50) ? stage.head().down(dice.below(3)) : recent();
+    Link parent = dice.percent(50) ? stage.head().down(dice.nextInt(3)) : recent();
     long first = parent.header().slot() + 1;
     long slot =
         dice.percent(50) ? stage.slot() : dice.between(first, Math.max(first, stage.slot() + 1));
@@ -60,14 +61,14 @@ final class Blocks {
     if (head.number() > 0) {
       Link parent = stage.head().down(1);
       long slot = Math.max(parent.header().slot() + 1, head.slot() + dice.oneOf(0, 0, 0, -1, 1));
-      deliver(make(parent, slot, dice.percent(50) ? head.rank() : dice.below(ranks(parent))));
+      deliver(make(parent, slot, dice.percent(50) ? head.rank() : dice.nextInt(ranks(parent))));
     }
   }
 
   /** Several blocks at once, of which the first may come last. */
   void branch() {
-    Link tip = dice.percent(50) ? stage.finalized().down(dice.below(2)) : recent();
-    for (int i = 0, length = 2 + dice.below(4); i < length; i++) {
+    Link tip = dice.percent(50) ? stage.finalized().down(dice.nextInt(2)) : recent();
+    for (int i = 0, length = 2 + dice.nextInt(4); i < length; i++) {
       tip = make(tip, tip.header().slot() + 1, rank(tip));
       if (i == 0 && dice.percent(40)) {
         stage.holdBack(step(tip.header(), status()));
@@ -84,7 +85,7 @@ final class Blocks {
     long number = good.number();
     long slot = good.slot();
     int rank = 0;
-    switch (dice.below(4)) {
+    switch (dice.nextInt(4)) {
       case 0 -> number = Math.max(1, number + dice.oneOf(-1, 1));
       case 1 -> slot = parent.header().slot();
       case 2 -> rank = dice.oneOf(1, ranks(parent), 255);
@@ -109,7 +110,7 @@ final class Blocks {
     } else {
       stage.send(step(tip.header(), "rejected"));
     }
-    for (int more = dice.below(3); more > 0; more--) {
+    for (int more = dice.nextInt(3); more > 0; more--) {
       tip = make(tip, tip.header().slot() + 1, 0);
       deliver(tip);
     }
@@ -123,7 +124,7 @@ final class Blocks {
     Link block = make(stage.head(), slot, 0);
     stage.tick(stage.params.slotStartMillis(slot));
     stage.send(step(block.header(), "whole"));
-    for (int times = 1 + dice.below(3); times > 0; times--) {
+    for (int times = 1 + dice.nextInt(3); times > 0; times--) {
       meanwhile.accept(block);
     }
     stage.send(step(block.header(), "valid"));
@@ -185,7 +186,7 @@ final class Blocks {
   }
 
   private int rank(Link parent) {
-    return dice.percent(65) ? 0 : dice.below(ranks(parent));
+    return dice.percent(65) ? 0 : dice.nextInt(ranks(parent));
   }
 
   private int ranks(Link parent) {

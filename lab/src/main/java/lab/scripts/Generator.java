@@ -14,6 +14,7 @@ import kestrel.crypto.Key;
 import kestrel.node.compare.Json;
 import kestrel.signer.History;
 import kestrel.signer.SignerException;
+import lab.Dice;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -30,10 +31,10 @@ final class Generator {
   static ObjectNode script(long seed, long index) {
     Dice dice = new Dice(seed, index);
     int size =
-        dice.below(500) == 0
+        dice.nextInt(500) == 0
             ? dice.oneOf(100, 599, 600)
             : dice.oneOf(1, 2, 3, 4, 4, 4, 4, 5, 5, 6, 6, 7, 7, 7, 10, 13);
-    int firstKey = dice.below(200);
+    int firstKey = dice.nextInt(200);
     List<Key> cast = IntStream.range(firstKey, firstKey + size + 3).mapToObj(Keyring::key).toList();
     ValidatorSet set = new ValidatorSet(cast.subList(0, size));
     List<Key> eligible = dice.shuffled(dice.percent(85) ? set.members() : cast);

@@ -12,6 +12,7 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.node.compare.Json;
 import kestrel.signer.History;
+import lab.Dice;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -34,9 +35,9 @@ final class Outages {
   void tick() {
     long timer = params.gossipMillis();
     long moment =
-        switch (dice.below(6)) {
+        switch (dice.nextInt(6)) {
           case 0 -> stage.nowMillis() + dice.between(1, timer);
-          case 1 -> params.windowMillis(stage.slot(), 1 + dice.below(2));
+          case 1 -> params.windowMillis(stage.slot(), 1 + dice.nextInt(2));
           case 2 -> params.slotStartMillis(stage.slot() + dice.oneOf(1, 1, 1, 2, 5));
           case 3 -> params.slotStartMillis(stage.slot()) + 2 * timer;
           default -> dice.recent(stage.times, 3) + dice.oneOf(2, 4) * timer;
@@ -54,7 +55,7 @@ final class Outages {
     long millis = stage.nowMillis() + dice.between(0, params.slotMillis());
     if (dice.percent(30)) {
       long slot = params.slotAt(stage.nowMillis() + FRESH_AFTER_MILLIS) + 2;
-      millis = params.slotStartMillis(slot) - FRESH_AFTER_MILLIS - dice.below(2);
+      millis = params.slotStartMillis(slot) - FRESH_AFTER_MILLIS - dice.nextInt(2);
     }
     ObjectNode step = Json.object().put("restart", millis);
     boolean empty = dice.percent(25);
@@ -88,10 +89,11 @@ final class Outages {
       Position position = stage.position();
       long slot = stage.slot();
       Hash chain = stage.genesis.hash();
-      switch (dice.percent(oddPercent) ? dice.below(5) : -1) {
-        case 0 -> slot += dice.oneOf(-3, -1, 1, 2) + dice.below(2) * (1000 / params.slotMillis());
+      switch (dice.percent(oddPercent) ? dice.nextInt(5) : -1) {
+        case 0 -> slot += dice.oneOf(-3, -1, 1, 2) + dice.nextInt(2) * (1000 / params.slotMillis());
         case 1 -> position = new Position(position.setId(), position.round() + dice.oneOf(-1, 1));
-        case 2 -> position = new Position(position.setId() + dice.oneOf(-1, 1), 1 + dice.below(9));
+        case 2 ->
+            position = new Position(position.setId() + dice.oneOf(-1, 1), 1 + dice.nextInt(9));
         case 3 -> chain = dice.hash();
         case 4 -> {
           continue;
@@ -118,7 +120,7 @@ final class Outages {
     int kept = Math.max(0, stage.ownVotes.size() - dice.oneOf(0, 1, 2, 5));
     long lastSlot = stage.ownBlocks.isEmpty() ? 0 : dice.recent(stage.ownBlocks, 2).slot();
     for (Key key : stage.ownKeys) {
-      long slot = dice.percent(15) ? Math.max(0, stage.slot() + dice.below(5)) : lastSlot;
+      long slot = dice.percent(15) ? Math.max(0, stage.slot() + dice.nextInt(5)) : lastSlot;
       KeyLog log = new KeyLog(key, dice.percent(75), slot, Position.ZERO, List.of());
       for (Vote vote : stage.ownVotes.subList(0, kept)) {
         if (vote.voter().equals(key)) {

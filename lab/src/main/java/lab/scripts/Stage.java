@@ -13,6 +13,7 @@ import kestrel.crypto.Key;
 import kestrel.node.compare.Json;
 import kestrel.node.conform.Script;
 import kestrel.signer.SignerException;
+import lab.Dice;
 import lab.scripts.Chain.Link;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -140,7 +141,7 @@ final class Stage {
 
   void deliverDelayed() {
     for (int left = dice.oneOf(1, 2, 100); left > 0 && !delayed.isEmpty(); left--) {
-      take(delayed.remove(dice.below(delayed.size())));
+      take(delayed.remove(dice.nextInt(delayed.size())));
     }
   }
 

@@ -17,6 +17,7 @@ import kestrel.codec.VoteKind;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.node.compare.Json;
+import lab.Dice;
 import lab.scripts.Chain.Link;
 
 /** The moves that make votes and justifications. */
@@ -69,7 +70,7 @@ final class Votes {
     Position position = stage.position();
     Link target = plausible();
     send(votes(stage.others(), new Ballot(position, VoteKind.PREVOTE, target.header().id())));
-    int backers = 1 + dice.below(stage.set().threshold());
+    int backers = 1 + dice.nextInt(stage.set().threshold());
     List<Vote> precommits = new ArrayList<>();
     for (Key member : stage.others()) {
       Link named = precommits.size() < backers ? target : target.down(dice.oneOf(1, 1, 2, 9));
@@ -100,11 +101,11 @@ final class Votes {
   /** Votes that F2 ignores, each of which would otherwise count. */
   void spoil() {
     Position position = stage.position();
-    VoteKind kind = VoteKind.fromTag(dice.below(3));
+    VoteKind kind = VoteKind.fromTag(dice.nextInt(3));
     Ballot ballot = new Ballot(position, kind, expected().header().id());
     Position otherSet = new Position(position.setId() + dice.oneOf(-1, 1), position.round());
     List<Key> strangers = stage.cast.stream().filter(key -> !stage.set().contains(key)).toList();
-    switch (dice.below(4)) {
+    switch (dice.nextInt(4)) {
       case 0 -> send(votes(strangers, ballot));
       case 1 -> send(votes(stage.others(), new Ballot(otherSet, kind, ballot.target())));
       case 2 -> send(stage.others().stream().map(key -> forged(key, ballot)).toList());
@@ -118,7 +119,7 @@ final class Votes {
       send(List.of(dice.recent(stage.ownVotes, 5)));
     } else if (!stage.ownKeys.isEmpty()) {
       Position position = round(dice.oneOf(-1, 0, 0, 1, 3));
-      Ballot ballot = new Ballot(position, VoteKind.fromTag(dice.below(3)), anyTarget());
+      Ballot ballot = new Ballot(position, VoteKind.fromTag(dice.nextInt(3)), anyTarget());
       send(votes(List.of(dice.oneOf(stage.ownKeys)), ballot));
     }
   }
@@ -155,7 +156,7 @@ final class Votes {
     Precommit last = precommits.getLast();
     BlockId misnumbered = new BlockId(last.target().hash(), last.target().number() + 1);
     Consumer<Vote> replaceLast = vote -> precommits.set(precommits.size() - 1, Precommit.of(vote));
-    switch (dice.below(9)) {
+    switch (dice.nextInt(9)) {
       case 0 -> precommits.removeLast();
       case 1 -> precommits.add(precommits.getFirst());
       case 2 -> replaceLast.accept(forged(last.voter(), last.toVote(at).ballot()));
@@ -223,9 +224,9 @@ final class Votes {
   }
 
   private Link plausible() {
-    return switch (dice.below(5)) {
+    return switch (dice.nextInt(5)) {
       case 0 -> expected();
-      case 1 -> stage.head().down(dice.below(3));
+      case 1 -> stage.head().down(dice.nextInt(3));
       case 2 -> dice.recent(stage.chain.links(), 6);
       default -> dice.recent(stage.chain.atOrAbove(stage.finalized()), 5);
     };
@@ -233,8 +234,8 @@ final class Votes {
 
   private BlockId anyTarget() {
     BlockId target = plausible().header().id();
-    return switch (dice.below(12)) {
-      case 0 -> new BlockId(dice.hash(), stage.finalized().header().number() + dice.below(2));
+    return switch (dice.nextInt(12)) {
+      case 0 -> new BlockId(dice.hash(), stage.finalized().header().number() + dice.nextInt(2));
       case 1 -> new BlockId(target.hash(), Math.max(0, target.number() + dice.oneOf(-1, 1)));
       case 2 -> dice.oneOf(stage.chain.links()).header().id();
       default -> target;

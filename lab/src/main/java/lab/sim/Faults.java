@@ -6,7 +6,7 @@ import kestrel.codec.wire.Message;
 import kestrel.codec.wire.Votes;
 import kestrel.consensus.Effect;
 import kestrel.signer.MemoryDisk;
-import lab.scripts.Dice;
+import lab.Dice;
 
 /** Strikes at random, until the world is healed. */
 final class Faults {
@@ -119,7 +119,7 @@ final class Faults {
     world.note("all", bothWays ? "partitions" : "one-way partitions");
     world.wires.mend();
     int sides = dice.oneOf(2, 2, 3);
-    int[] side = world.machines.stream().mapToInt(_ -> dice.below(sides)).toArray();
+    int[] side = world.machines.stream().mapToInt(_ -> dice.nextInt(sides)).toArray();
     for (Machine from : world.machines) {
       for (Machine to : world.machines) {
         // A traitor can reach both sides, and tell each what it likes.
@@ -166,7 +166,7 @@ final class Faults {
   private void crashAndForget(Machine machine) {
     crash(machine);
     Machine.Backup backup = dice.percent(60) ? machine.backup : null;
-    int depth = dice.below(3);
+    int depth = dice.nextInt(3);
     world.note(
         machine,
         (backup == null ? "empty " : "old ")

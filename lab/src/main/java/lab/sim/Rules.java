@@ -8,7 +8,7 @@ import kestrel.codec.ValidatorSet;
 import kestrel.codec.Writer;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
-import lab.scripts.Dice;
+import lab.Dice;
 
 /** Stands in for execution: a state root is a hash, and the next set is drawn from it. */
 final class Rules {

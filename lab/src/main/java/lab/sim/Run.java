@@ -41,7 +41,7 @@ final class Run {
       boot();
       faults.begin();
       world.agenda.runUntil(
-          world.params.slotStartMillis(world.scenario.faultySlots()) + world.dice.below(6000));
+          world.params.slotStartMillis(world.scenario.faultySlots()) + world.dice.nextInt(6000));
       faults.heal();
       demandProgress();
       return outcome(null, "");
@@ -61,7 +61,7 @@ final class Run {
       if (machine.role == Scenario.Role.TWIN || machine.role == Scenario.Role.TRAITOR) {
         world.promises.excuse(machine);
       }
-      world.agenda.after(world.dice.below(1000), () -> world.start(machine));
+      world.agenda.after(world.dice.nextInt(1000), () -> world.start(machine));
     }
     submitTransactions();
   }

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import kestrel.codec.Params;
-import lab.scripts.Dice;
+import lab.Dice;
 
 /**
  * The shape of one run. Each turns on only some kinds of fault, since some bugs need a quiet spell.
@@ -50,7 +50,7 @@ record Scenario(
   static Scenario draw(Dice dice) {
     int smallestSet = dice.oneOf(1, 2, 3, 4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 6, 7, 7);
     int changeEvery = dice.oneOf(0, 0, 0, 1, 2, 3, 5, 8);
-    int validators = smallestSet + (changeEvery == 0 ? 0 : dice.below(3));
+    int validators = smallestSet + (changeEvery == 0 ? 0 : dice.nextInt(3));
     long slotMillis = dice.oneOf(600, 1200, 3000, 6000);
     // Machines start within a second of time 0. If slot 0 is not fresh, all keys start silent (S2).
     long genesisMillis = dice.percent(70) ? 4000 : 0;
@@ -62,7 +62,7 @@ record Scenario(
         validators,
         smallestSet,
         changeEvery,
-        dice.below(200) == 0 ? 700 : (int) dice.between(8, 36),
+        dice.nextInt(200) == 0 ? 700 : (int) dice.between(8, 36),
         Arrays.stream(Faults.Kind.values()).filter(_ -> dice.percent(50)).toList(),
         isCramped ? 4 : 25,
         isCramped ? 1 : 10,

@@ -118,8 +118,8 @@ final class SimulatedNode {
 
   void cutPower() {
     machine.chain.cutPower();
-    machine.log.cutPower(world.dice.below(200));
-    machine.mirror.cutPower(world.dice.below(100));
+    machine.log.cutPower(world.dice.nextInt(200));
+    machine.mirror.cutPower(world.dice.nextInt(100));
     machine.process = null;
     world.note(machine, "power cuts");
   }
@@ -131,7 +131,7 @@ final class SimulatedNode {
 
   /** One of the signer's next few writes fails, and then this happens. */
   void breakDisk(Runnable then) {
-    (world.dice.percent(50) ? machine.log : machine.mirror).failAfter(world.dice.below(4));
+    (world.dice.percent(50) ? machine.log : machine.mirror).failAfter(world.dice.nextInt(4));
     hasBadDisk = true;
     afterFailedWrite = then;
   }

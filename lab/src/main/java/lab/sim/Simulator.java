@@ -2,7 +2,7 @@ package lab.sim;
 
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import lab.scripts.Dice;
+import lab.Dice;
 import org.jspecify.annotations.Nullable;
 
 /** Plays the runs of one seed, each by its number. */

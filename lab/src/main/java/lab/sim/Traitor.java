@@ -31,7 +31,7 @@ import kestrel.consensus.Event;
 import kestrel.consensus.PeerId;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
-import lab.scripts.Dice;
+import lab.Dice;
 import org.jspecify.annotations.Nullable;
 
 /**

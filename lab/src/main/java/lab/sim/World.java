@@ -11,7 +11,7 @@ import kestrel.codec.Params;
 import kestrel.codec.wire.Address;
 import kestrel.crypto.Key;
 import kestrel.signer.Signer;
-import lab.scripts.Dice;
+import lab.Dice;
 import org.jspecify.annotations.Nullable;
 
 /** Everything in one run. */

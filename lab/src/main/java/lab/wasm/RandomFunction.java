@@ -6,8 +6,8 @@ import static lab.wasm.Op.VOID;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import lab.Dice;
 
 /** Writes one valid function at random: its statements and control flow. */
 final class RandomFunction {
@@ -19,22 +19,24 @@ final class RandomFunction {
   private record Label(int type, boolean loop) {}
 
   final Scope scope;
-  final RandomGenerator random;
+  private final Dice dice;
   private final Type type;
   private final List<Integer> locals;
   private final List<Label> labels = new ArrayList<>();
-  private final RandomValues values = new RandomValues(this);
-  private final HostCalls host = new HostCalls(this);
+  private final RandomValues values;
+  private final HostCalls host;
   private Code code = new Code();
   private int depth;
 
-  RandomFunction(Scope scope, Type type, RandomGenerator random) {
+  RandomFunction(Scope scope, Type type, Dice dice) {
     this.scope = scope;
     this.type = type;
-    this.random = random;
+    this.dice = dice;
+    this.values = new RandomValues(this, dice);
+    this.host = new HostCalls(this, dice);
     locals = new ArrayList<>(type.parameters());
     locals.addAll(List.of(I32, I64));
-    for (int more = random.nextInt(oneIn(10) ? 100 : 6); more > 0; more--) {
+    for (int more = dice.nextInt(dice.oneIn(10) ? 100 : 6); more > 0; more--) {
       locals.add(anyType());
     }
     labels.add(new Label(type.result(), false));
@@ -43,7 +45,7 @@ final class RandomFunction {
   Body generate() {
     List<byte[]> statements = new ArrayList<>();
     int room = MAX_STATEMENT_BYTES;
-    for (int left = 1 + random.nextInt(10); left > 0; left--) {
+    for (int left = 1 + dice.nextInt(10); left > 0; left--) {
       code = new Code();
       statement();
       if (code.size() <= room) {
@@ -71,30 +73,22 @@ final class RandomFunction {
     return code;
   }
 
-  boolean oneIn(int odds) {
-    return random.nextInt(odds) == 0;
-  }
-
   boolean risks() {
-    return oneIn(scope.calm);
+    return dice.oneIn(scope.calm);
   }
 
   int anyType() {
-    return random.nextBoolean() ? I32 : I64;
-  }
-
-  <T> T anyOf(List<T> options) {
-    return options.get(random.nextInt(options.size()));
+    return dice.nextBoolean() ? I32 : I64;
   }
 
   int local(int wanted) {
-    return anyOf(
+    return dice.oneOf(
         IntStream.range(0, locals.size()).filter(i -> locals.get(i) == wanted).boxed().toList());
   }
 
   /** An instruction with an index, which is now and then padded. */
   void indexed(int opcode, int index) {
-    if (oneIn(30)) {
+    if (dice.oneIn(30)) {
       code.op(opcode).padded(index);
     } else {
       code.with(opcode, index);
@@ -106,13 +100,13 @@ final class RandomFunction {
     if (wanted == VOID) {
       return;
     }
-    if (depth >= MAX_DEPTH || oneIn(3)) {
+    if (depth >= MAX_DEPTH || dice.oneIn(3)) {
       values.leaf(wanted);
       return;
     }
     depth++;
-    switch (random.nextInt(20)) {
-      case 0, 1 -> block(oneIn(4) ? Op.LOOP : Op.BLOCK, wanted);
+    switch (dice.nextInt(20)) {
+      case 0, 1 -> block(dice.oneIn(4) ? Op.LOOP : Op.BLOCK, wanted);
       case 2 -> conditional(wanted);
       case 3, 4 -> call(wanted);
       case 5 -> host.value(wanted);
@@ -127,7 +121,7 @@ final class RandomFunction {
       return;
     }
     depth++;
-    switch (random.nextInt(20)) {
+    switch (dice.nextInt(20)) {
       case 0, 1, 2, 3 -> observe();
       case 4, 5, 6 -> setLocal();
       case 7 -> values.setGlobal();
@@ -144,7 +138,7 @@ final class RandomFunction {
   }
 
   private void statements() {
-    for (int left = random.nextInt(3); left > 0; left--) {
+    for (int left = dice.nextInt(3); left > 0; left--) {
       statement();
     }
   }
@@ -181,7 +175,7 @@ final class RandomFunction {
     condition();
     open(Op.IF, result);
     arm(result);
-    if (result != VOID || random.nextBoolean()) {
+    if (result != VOID || dice.nextBoolean()) {
       code.op(Op.ELSE);
       arm(result);
     }
@@ -191,14 +185,14 @@ final class RandomFunction {
   /** Most values are not zero, so a bare one would nearly always take the same arm. */
   void condition() {
     value(I32);
-    if (!oneIn(3)) {
-      code.i32(1 << random.nextInt(3)).op(Op.I32_AND);
+    if (!dice.oneIn(3)) {
+      code.i32(1 << dice.nextInt(3)).op(Op.I32_AND);
     }
   }
 
   private void arm(int result) {
     statements();
-    if (oneIn(6)) {
+    if (dice.oneIn(6)) {
       leave();
       deadCode(result);
     } else {
@@ -208,16 +202,16 @@ final class RandomFunction {
 
   /** Jumps away for good, often with operands left under the one that it carries. */
   private void leave() {
-    for (int stray = random.nextInt(3); stray > 0; stray--) {
+    for (int stray = dice.nextInt(3); stray > 0; stray--) {
       values.leaf(anyType());
     }
     int target = target();
     if (risks()) {
       code.op(Op.UNREACHABLE);
-    } else if (oneIn(8)) {
+    } else if (dice.oneIn(8)) {
       value(type.result());
       code.op(Op.RETURN);
-    } else if (oneIn(3)) {
+    } else if (dice.oneIn(3)) {
       branchByTable(target);
     } else {
       value(label(target).type());
@@ -231,17 +225,17 @@ final class RandomFunction {
         IntStream.range(0, labels.size()).filter(i -> label(i).equals(like)).boxed().toList();
     value(like.type());
     values.masked(7);
-    int count = random.nextInt(6);
+    int count = dice.nextInt(6);
     code.with(Op.BR_TABLE, count);
     for (int i = 0; i < count; i++) {
-      code.number(anyOf(targets));
+      code.number(dice.oneOf(targets));
     }
     code.number(fallback);
   }
 
   /** After a jump the stack is polymorphic: code may pop what was never pushed. */
   private void deadCode(int result) {
-    switch (random.nextInt(6)) {
+    switch (dice.nextInt(6)) {
       case 0 -> code.op(Op.SELECT, Op.DROP);
       case 1 -> code.op(Op.I64_ADD, Op.I32_WRAP, Op.DROP);
       case 2 -> statement();
@@ -263,7 +257,7 @@ final class RandomFunction {
 
   /** Near labels are likelier, and a loop is rarely chosen, since it may then never end. */
   private int target() {
-    int target = random.nextInt(1 + random.nextInt(labels.size()));
+    int target = dice.nextInt(1 + dice.nextInt(labels.size()));
     while (label(target).loop() && !risks()) {
       target++;
     }
@@ -276,7 +270,7 @@ final class RandomFunction {
 
   private void countedLoop() {
     int counter = locals.size() + depth;
-    code.i32(1 + random.nextInt(5)).with(Op.LOCAL_SET, counter);
+    code.i32(1 + dice.nextInt(5)).with(Op.LOCAL_SET, counter);
     open(Op.LOOP, VOID);
     statement();
     statements();
@@ -287,14 +281,14 @@ final class RandomFunction {
 
   /** A switch whose cases fall through. */
   private void dispatchTable() {
-    int cases = 1 + random.nextInt(4);
+    int cases = 1 + dice.nextInt(4);
     for (int i = 0; i < cases; i++) {
       open(Op.BLOCK, VOID);
     }
-    values.masked(oneIn(4) ? -1 : 3);
+    values.masked(dice.oneIn(4) ? -1 : 3);
     code.with(Op.BR_TABLE, cases);
     for (int i = 0; i <= cases; i++) {
-      code.number(random.nextInt(cases));
+      code.number(dice.nextInt(cases));
     }
     for (int i = 0; i < cases; i++) {
       close();
@@ -309,7 +303,7 @@ final class RandomFunction {
       value(result);
       return;
     }
-    Scope.Callee callee = anyOf(fitting);
+    Scope.Callee callee = dice.oneOf(fitting);
     for (int parameter : callee.type().parameters()) {
       if (callee.type().parameters().size() > 3) {
         values.leaf(parameter);
@@ -317,9 +311,11 @@ final class RandomFunction {
         value(parameter);
       }
     }
-    if (oneIn(3)) {
-      code.i32(risks() ? random.nextInt(-1, 16) : scope.callees.indexOf(callee));
-      indexed(Op.CALL_INDIRECT, oneIn(2) ? callee.typeIndex() : scope.assembly.type(callee.type()));
+    if (dice.oneIn(3)) {
+      code.i32(risks() ? dice.nextInt(-1, 16) : scope.callees.indexOf(callee));
+      indexed(
+          Op.CALL_INDIRECT,
+          dice.oneIn(2) ? callee.typeIndex() : scope.assembly.type(callee.type()));
       code.op(0);
     } else {
       indexed(Op.CALL, callee.function());

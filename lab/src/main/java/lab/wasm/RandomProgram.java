@@ -8,10 +8,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import kestrel.codec.Transaction;
 import kestrel.codec.Writer;
+import lab.Dice;
 import lab.wasm.Assembly.Section;
 
 /**
@@ -29,19 +29,19 @@ public final class RandomProgram {
   private static final int ENDING_COUNT = 16;
   private static final byte[] KEY_ALPHABET = {0x00, 0x00, 0x01, 0x10, 0x11, (byte) 0xff};
 
-  private final RandomGenerator random;
+  private final Dice dice;
   private final Assembly assembly;
   private final Scope scope;
   private final byte[] keyBytes = new byte[Layout.KEY_STARTS + Layout.KEY_LENGTHS];
 
-  public RandomProgram(RandomGenerator random) {
-    this.random = random;
+  public RandomProgram(Dice dice) {
+    this.dice = dice;
     List<Host> imports = new ArrayList<>(List.of(Host.values()));
-    Collections.shuffle(imports, random);
-    int pages = random.nextInt(4) == 0 ? 1 + random.nextInt(16) : 1;
-    int heapBase = random.nextInt(6) == 0 ? pages * Assembly.PAGE_BYTES : Layout.HEAP + 9;
-    assembly = new Assembly(imports, pages, heapBase - random.nextInt(10));
-    scope = new Scope(assembly, random.nextInt(4) == 0 ? 25 : 1000);
+    Collections.shuffle(imports, dice);
+    int pages = dice.oneIn(4) ? 1 + dice.nextInt(16) : 1;
+    int heapBase = dice.oneIn(6) ? pages * Assembly.PAGE_BYTES : Layout.HEAP + 9;
+    assembly = new Assembly(imports, pages, heapBase - dice.nextInt(10));
+    scope = new Scope(assembly, dice.oneIn(4) ? 25 : 1000);
     addGlobals();
     addData();
     addEntries(addFunctions());
@@ -53,45 +53,47 @@ public final class RandomProgram {
 
   /** A key that the program is likely to use. */
   public byte[] storageKey() {
-    int start = random.nextInt(Layout.KEY_STARTS);
-    return Arrays.copyOfRange(keyBytes, start, start + random.nextInt(Layout.KEY_LENGTHS));
+    int start = dice.nextInt(Layout.KEY_STARTS);
+    return Arrays.copyOfRange(keyBytes, start, start + dice.nextInt(Layout.KEY_LENGTHS));
   }
 
   /** A transaction for the puppet, with each of X3's and X4's limits nearly met or just missed. */
   public Transaction transaction() {
-    byte[] note = new byte[oneOf(245, 246, 8, 8, 8, 12, 63, 64)];
-    random.nextBytes(note);
+    byte[] note = new byte[dice.oneOf(245, 246, 8, 8, 8, 12, 63, 64)];
+    dice.nextBytes(note);
     Writer wish =
-        new Writer().u8(oneOf(0, 0, 0, 0, 1, 255)).u16(oneOf(0, 1, 16, 16, 64, 4096, 4097));
+        new Writer()
+            .u8(dice.oneOf(0, 0, 0, 0, 1, 255))
+            .u16(dice.oneOf(0, 1, 16, 16, 64, 4096, 4097));
     System.arraycopy(wish.toBytes(), 0, note, note.length - wish.length(), wish.length());
-    long limit = random.nextInt(8) == 0 ? oneOf(0, -1, -90_000, 30_000, 400_000) : 20_000_000;
-    Writer content = new Writer().u8(random.nextInt(20) == 0 ? 1 : 0).u64(limit).bytes(note);
-    return Transaction.ofContent((random.nextInt(20) == 0 ? content.u8(0) : content).toBytes());
+    long limit = dice.oneIn(8) ? dice.oneOf(0, -1, -90_000, 30_000, 400_000) : 20_000_000;
+    Writer content = new Writer().u8(dice.oneIn(20) ? 1 : 0).u64(limit).bytes(note);
+    return Transaction.ofContent((dice.oneIn(20) ? content.u8(0) : content).toBytes());
   }
 
   private void addGlobals() {
     scope.globals.add(new Scope.Global(0, I32, false));
     addGlobal(I64, true);
     addGlobal(I32, true);
-    for (int more = random.nextInt(5); more > 0; more--) {
-      addGlobal(oneOf(I32, I64), random.nextBoolean());
+    for (int more = dice.nextInt(5); more > 0; more--) {
+      addGlobal(dice.oneOf(I32, I64), dice.nextBoolean());
     }
   }
 
   private void addGlobal(int type, boolean mutable) {
-    Code global = Code.of(type, mutable ? 1 : 0).constant(type, random.nextLong()).op(Op.END);
+    Code global = Code.of(type, mutable ? 1 : 0).constant(type, dice.nextLong()).op(Op.END);
     scope.globals.add(new Scope.Global(assembly.add(Section.GLOBAL, global), type, mutable));
   }
 
   private void addData() {
     for (int i = 0; i < keyBytes.length; i++) {
-      keyBytes[i] = KEY_ALPHABET[random.nextInt(KEY_ALPHABET.length)];
+      keyBytes[i] = KEY_ALPHABET[dice.nextInt(KEY_ALPHABET.length)];
     }
     // These may overlap, and then the later one wins.
-    for (int left = 1 + random.nextInt(3); left > 0; left--) {
-      byte[] noise = new byte[random.nextInt(Layout.SCRATCH_BYTES)];
-      random.nextBytes(noise);
-      assembly.data(random.nextInt(32), noise);
+    for (int left = 1 + dice.nextInt(3); left > 0; left--) {
+      byte[] noise = new byte[dice.nextInt(Layout.SCRATCH_BYTES)];
+      dice.nextBytes(noise);
+      assembly.data(dice.nextInt(32), noise);
     }
     assembly.data(Layout.KEYS, keyBytes);
     assembly.data(Layout.CODE_KEY, ":code:next".getBytes(US_ASCII));
@@ -109,7 +111,7 @@ public final class RandomProgram {
     endings.add(new Writer().u8(1).compact(2).raw(key).raw(key).toBytes());
     endings.add(new Writer().u8(1).compact(1).raw(key).toBytes());
     endings.addAll(Collections.nCopies(ENDING_COUNT - endings.size(), new byte[] {0}));
-    Collections.shuffle(endings, random);
+    Collections.shuffle(endings, dice);
     Writer spans = new Writer();
     Writer contents = new Writer();
     for (byte[] ending : endings) {
@@ -122,17 +124,16 @@ public final class RandomProgram {
   /** Returns a function that takes an entry's arguments and calls each of the others once. */
   private int addFunctions() {
     Body all = Body.of(0, new Code());
-    for (int left = 1 + random.nextInt(6); left > 0; left--) {
-      int count = random.nextInt(random.nextInt(8) == 0 ? 17 : 4);
-      List<Integer> parameters = Stream.generate(() -> oneOf(I32, I64)).limit(count).toList();
-      Type type = new Type(parameters, oneOf(I32, I64, Op.VOID));
+    for (int left = 1 + dice.nextInt(6); left > 0; left--) {
+      int count = dice.nextInt(dice.oneIn(8) ? 17 : 4);
+      List<Integer> parameters = Stream.generate(() -> dice.oneOf(I32, I64)).limit(count).toList();
+      Type type = new Type(parameters, dice.oneOf(I32, I64, Op.VOID));
       int typeIndex = assembly.type(type);
-      int function =
-          assembly.function(typeIndex, new RandomFunction(scope, type, random).generate());
+      int function = assembly.function(typeIndex, new RandomFunction(scope, type, dice).generate());
       scope.callees.add(new Scope.Callee(function, typeIndex, type));
       all.statements().add(callWithInput(scope.callees.getLast()).toBytes());
     }
-    assembly.table(scope.callees.size() + random.nextInt(3));
+    assembly.table(scope.callees.size() + dice.nextInt(3));
     assembly.elements(0, scope.callees.stream().map(Scope.Callee::function).toList());
     return assembly.function(assembly.type(new Type(List.of(I32, I32), Op.VOID)), all);
   }
@@ -141,7 +142,7 @@ public final class RandomProgram {
   private Code callWithInput(Scope.Callee callee) {
     Code code = new Code();
     for (int parameter : callee.type().parameters()) {
-      beforeInputEnd(code, 8 + random.nextInt(4))
+      beforeInputEnd(code, 8 + dice.nextInt(4))
           .access(parameter == I32 ? Op.I32_LOAD : Op.I64_LOAD, 0);
     }
     code.with(Op.CALL, callee.function());
@@ -194,9 +195,5 @@ public final class RandomProgram {
 
   private static Code beforeInputEnd(Code code, int bytes) {
     return code.op(Op.LOCAL_GET, 0, Op.LOCAL_GET, 1, Op.I32_ADD).i32(bytes).op(Op.I32_SUB);
-  }
-
-  private int oneOf(int... options) {
-    return options[random.nextInt(options.length)];
   }
 }

@@ -4,6 +4,7 @@ import static lab.wasm.Op.I32;
 import static lab.wasm.Op.I64;
 
 import java.util.List;
+import lab.Dice;
 
 /** The part of a random function that computes: constants, arithmetic, globals and memory. */
 final class RandomValues {
@@ -43,13 +44,15 @@ final class RandomValues {
   private static final int OR = 8;
 
   private final RandomFunction function;
+  private final Dice dice;
 
-  RandomValues(RandomFunction function) {
+  RandomValues(RandomFunction function, Dice dice) {
     this.function = function;
+    this.dice = dice;
   }
 
   void leaf(int type) {
-    switch (below(8)) {
+    switch (dice.nextInt(8)) {
       case 0, 1, 2 -> code().constant(type, edgeNumber(type));
       case 3 -> function.indexed(Op.GLOBAL_GET, global(type, false));
       default -> function.indexed(Op.LOCAL_GET, function.local(type));
@@ -57,7 +60,7 @@ final class RandomValues {
   }
 
   void computed(int type) {
-    switch (below(14)) {
+    switch (dice.nextInt(14)) {
       case 0 -> unary(type);
       case 1, 2 -> converted(type);
       case 3, 4 -> load(type);
@@ -87,10 +90,10 @@ final class RandomValues {
   }
 
   void store() {
-    Access access = function.anyOf(STORES);
+    Access access = dice.oneOf(STORES);
     long offset = address(access);
     function.value(access.type());
-    code().op(access.opcode(), below(access.logWidth() + 1)).number(offset);
+    code().op(access.opcode(), dice.nextInt(access.logWidth() + 1)).number(offset);
   }
 
   /** An {@code i32}: the memory's size in bytes, less so many. */
@@ -100,12 +103,12 @@ final class RandomValues {
 
   private long edgeNumber(int type) {
     int bits = type == I32 ? 32 : 64;
-    return switch (below(5)) {
-      case 0 -> below(5) - 2;
-      case 1 -> (1L << (bits - 1)) - below(2);
-      case 2 -> (1L << below(bits)) + below(3) - 1;
-      case 3 -> below(130);
-      default -> function.random.nextLong();
+    return switch (dice.nextInt(5)) {
+      case 0 -> dice.nextInt(5) - 2;
+      case 1 -> (1L << (bits - 1)) - dice.nextInt(2);
+      case 2 -> (1L << dice.nextInt(bits)) + dice.nextInt(3) - 1;
+      case 3 -> dice.nextInt(130);
+      default -> dice.nextLong();
     };
   }
 
@@ -114,33 +117,33 @@ final class RandomValues {
         function.scope.globals.stream()
             .filter(global -> global.type() == type && (global.mutable() || !toSet))
             .toList();
-    return function.anyOf(fitting).index();
+    return dice.oneOf(fitting).index();
   }
 
   private void unary(int type) {
     function.value(type);
-    code().op((type == I32 ? Op.I32_CLZ : Op.I64_CLZ) + below(UNARY));
+    code().op((type == I32 ? Op.I32_CLZ : Op.I64_CLZ) + dice.nextInt(UNARY));
   }
 
   private void binary(int type) {
     int add = type == I32 ? Op.I32_ADD : Op.I64_ADD;
-    int operation = below(BINARY);
+    int operation = dice.nextInt(BINARY);
     function.value(type);
     function.value(type);
     if (operation >= FIRST_DIVISION && operation <= LAST_DIVISION && !function.risks()) {
-      code().constant(type, 1L << below(4)).op(add + OR);
+      code().constant(type, 1L << dice.nextInt(4)).op(add + OR);
     }
     code().op(add + operation);
   }
 
   private void converted(int type) {
     function.value(type == I32 ? I64 : I32);
-    code().op(type == I32 ? Op.I32_WRAP : Op.I64_EXTEND_S + below(2));
+    code().op(type == I32 ? Op.I32_WRAP : Op.I64_EXTEND_S + dice.nextInt(2));
   }
 
   private void compared(int type) {
     int operands = function.anyType();
-    int comparison = below(COMPARISONS + 1);
+    int comparison = dice.nextInt(COMPARISONS + 1);
     function.value(operands);
     if (comparison > 0) {
       function.value(operands);
@@ -162,8 +165,9 @@ final class RandomValues {
   }
 
   private void memoryPages(int type) {
-    if (function.oneIn(3)) {
-      int pages = function.risks() ? function.anyOf(List.of(240, 255, 256, 65_536, -1)) : below(2);
+    if (dice.oneIn(3)) {
+      int pages =
+          function.risks() ? dice.oneOf(List.of(240, 255, 256, 65_536, -1)) : dice.nextInt(2);
       code().i32(pages).op(Op.MEMORY_GROW, 0);
     } else {
       code().op(Op.MEMORY_SIZE, 0);
@@ -172,19 +176,19 @@ final class RandomValues {
   }
 
   private void load(int type) {
-    Access access = function.anyOf(LOADS.stream().filter(load -> load.type() == type).toList());
+    Access access = dice.oneOf(LOADS.stream().filter(load -> load.type() == type).toList());
     long offset = address(access);
-    code().op(access.opcode(), below(access.logWidth() + 1)).number(offset);
+    code().op(access.opcode(), dice.nextInt(access.logWidth() + 1)).number(offset);
   }
 
   /** Pushes an address and returns the offset for it. Their sum must not wrap, and may be huge. */
   private long address(Access access) {
     if (function.risks()) {
-      code().i32(function.anyOf(List.of(-1, -8, Integer.MAX_VALUE, Integer.MIN_VALUE, 8)));
-      return function.anyOf(List.of(0L, 8L, 1L << 31, 0xffff_fff8L, 0xffff_ffffL));
+      code().i32(dice.oneOf(List.of(-1, -8, Integer.MAX_VALUE, Integer.MIN_VALUE, 8)));
+      return dice.oneOf(List.of(0L, 8L, 1L << 31, 0xffff_fff8L, 0xffff_ffffL));
     }
-    int offset = below(Layout.SCRATCH_BYTES / 2 - 8);
-    if (function.oneIn(10)) {
+    int offset = dice.nextInt(Layout.SCRATCH_BYTES / 2 - 8);
+    if (dice.oneIn(10)) {
       beforeMemoryEnd((1 << access.logWidth()) + offset - (function.risks() ? 1 : 0));
     } else {
       masked(Layout.SCRATCH_BYTES / 2 - 1);
@@ -197,10 +201,6 @@ final class RandomValues {
     if (type == I64) {
       code().op(Op.I64_EXTEND_U);
     }
-  }
-
-  private int below(int bound) {
-    return function.random.nextInt(bound);
   }
 
   private Code code() {

@@ -7,7 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import kestrel.codec.Params;
-import lab.scripts.Dice;
+import lab.Dice;
 import org.junit.jupiter.api.Test;
 
 /** What random runs are too short or too small to meet, told on the same simulator. */

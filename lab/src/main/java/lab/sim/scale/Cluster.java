@@ -16,7 +16,7 @@ import kestrel.consensus.Event;
 import kestrel.crypto.Hash;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
-import lab.scripts.Dice;
+import lab.Dice;
 
 /** A network that starts from three boot nodes, warms up for a slot, and is then measured. */
 public final class Cluster implements Supplier<Map<String, Object>> {
@@ -85,7 +85,7 @@ public final class Cluster implements Supplier<Map<String, Object>> {
   @Override
   public Map<String, Object> get() {
     for (Host host : hosts) {
-      long micros = host.index < BOOT_NODES.size() ? 0 : dice.below(START_MICROS);
+      long micros = host.index < BOOT_NODES.size() ? 0 : dice.nextInt(START_MICROS);
       host.timeline.at(micros, () -> host.handle(new Event.Tick()));
     }
     runUntilSlot(0);

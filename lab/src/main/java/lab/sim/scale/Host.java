@@ -36,7 +36,7 @@ import kestrel.crypto.Key;
 import kestrel.signer.MemoryDisk;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
-import lab.scripts.Dice;
+import lab.Dice;
 import lab.sim.ChainDisk;
 
 /** One node: the real engine and signer, with each effect taking the time that it would. */
