@@ -15,6 +15,7 @@ import kestrel.node.compare.Claim;
 import kestrel.node.compare.Json;
 import kestrel.node.compare.Parting;
 import kestrel.node.compare.Target;
+import lab.Shrinker;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import kestrel.node.compare.Json;
 import kestrel.node.compare.Target;
+import lab.Shrinker;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -72,20 +73,17 @@ final class Pair implements AutoCloseable {
     return script;
   }
 
-  /** Tries to do without each half of a list, then each quarter, and so on, last first. */
+  /** Shrinks one list of the script, in place. */
   private void thin(ObjectNode script, JsonNode value) {
-    if (!(value instanceof ArrayNode list)) {
-      return;
-    }
-    for (int run = Math.max(1, list.size() / 2); run > 0; run /= 2) {
-      for (int from = list.size() - run; from >= 0; from -= run) {
-        List<JsonNode> before = List.copyOf(list.values());
-        list.removeAll().addAll(before.subList(0, from));
-        list.addAll(before.subList(from + run, before.size()));
-        if (send(script).get().parting() < 0) {
-          list.removeAll().addAll(before);
-        }
-      }
+    if (value instanceof ArrayNode list) {
+      List<JsonNode> needed =
+          Shrinker.shrink(
+              List.copyOf(list.values()),
+              fewer -> {
+                list.removeAll().addAll(fewer);
+                return send(script).get().parting() >= 0;
+              });
+      list.removeAll().addAll(needed);
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import kestrel.node.compare.Answers;
 import kestrel.node.compare.Json;
 import kestrel.node.compare.Target;
+import lab.Shrinker;
 import lab.network.Client;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
