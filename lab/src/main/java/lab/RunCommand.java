@@ -104,12 +104,7 @@ final class RunCommand implements Callable<Integer> {
     }
     Path data =
         Files.createDirectories(
-                folder != null
-                    ? folder
-                    : Path.of(
-                        System.getProperty("repository.root"),
-                        "runs",
-                        scenario.name() + "-" + seed))
+                folder != null ? folder : Repository.path("runs", scenario.name() + "-" + seed))
             .toAbsolutePath();
     Path record = Files.createDirectories(out != null ? out : data.resolve("out")).toAbsolutePath();
     if (!hosts.isEmpty()) {

@@ -6,10 +6,12 @@ import java.nio.file.Path;
 import java.util.Map;
 import kestrel.crypto.Key;
 import kestrel.node.compare.Json;
+import lab.Repository;
 import lab.scenario.Member;
 import lab.scenario.Pass;
 import lab.scenario.Plan;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** The history checker, which is a program of its own. */
 final class Checker {
@@ -23,16 +25,12 @@ final class Checker {
     Json.write(record.resolve("manifest.json"), manifest(plan));
     Path report = record.resolveSibling("checks.json");
     Files.deleteIfExists(report);
-    Path program = Path.of(System.getProperty("repository.root"), "bin", "check-history");
-    if (Files.isExecutable(program)) {
-      new ProcessBuilder(program.toString(), record.toString(), "--report", report.toString())
-          .inheritIO()
-          .start()
-          .waitFor();
-    }
-    return Files.exists(report)
-        ? Json.parse(Files.readString(report))
-        : Json.object().path("missing");
+    Path program = Repository.path("bin", "check-history");
+    new ProcessBuilder(program.toString(), record.toString(), "--report", report.toString())
+        .inheritIO()
+        .start()
+        .waitFor();
+    return Files.exists(report) ? Json.parse(Files.readString(report)) : MissingNode.getInstance();
   }
 
   private static Map<String, Object> manifest(Plan plan) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import lab.Repository;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,7 +25,7 @@ public final class JudgeCommand implements Callable<Integer> {
       names = "--out",
       paramLabel = "DIR",
       description = "For the merged record and the reports.")
-  private Path out = Path.of(System.getProperty("repository.root"), "runs", "judged");
+  private Path out = Repository.path("runs", "judged");
 
   @Option(
       names = "--report",

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import lab.Repository;
 
 /** The two versions of the on-chain program, either of which may replace the other. */
 public enum Program {
@@ -23,7 +24,7 @@ public enum Program {
   }
 
   public byte[] code() {
-    Path path = Path.of(System.getProperty("repository.root", "."), "runtime", "build", file);
+    Path path = Repository.path("runtime", "build", file);
     try {
       return Files.readAllBytes(path);
     } catch (IOException e) {

@@ -1,7 +1,11 @@
 package lab.network;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import lab.Repository;
 
 /** Which program a node runs. */
 public enum Client {
@@ -9,7 +13,14 @@ public enum Client {
   ORDO;
 
   public Path command() {
-    return Path.of(System.getProperty("repository.root"), "bin", toString());
+    return Repository.path("bin", toString());
+  }
+
+  /** Starts one of its commands, whose output includes its errors. */
+  public Process start(List<String> arguments) throws IOException {
+    List<String> line = new ArrayList<>(arguments);
+    line.addFirst(command().toString());
+    return Repository.command(line).start();
   }
 
   /** A shell command that starts its conformance target. */

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import lab.Repository;
 
 /** One run of a node's program. None outlives the lab, however the lab ends. */
 public final class NodeProcess {
@@ -75,10 +76,8 @@ public final class NodeProcess {
     line.addAll(List.of("--config", folder.resolve("node.toml").toString()));
     Path log = folder.resolve("node.log");
     ProcessBuilder builder =
-        new ProcessBuilder(line)
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
-    builder.environment().put("TESSERA_NO_BUILD", "1");
+        Repository.command(line).redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+
     builder.environment().putAll(environment);
     NodeProcess node =
         new NodeProcess(CompletableFuture.supplyAsync(() -> launch(builder), PARENT).join(), log);

@@ -17,6 +17,7 @@ import kestrel.crypto.Hex;
 import kestrel.node.OperatorError;
 import kestrel.node.compare.Json;
 import lab.AnySeed;
+import lab.Repository;
 import lab.ledger.Accounts;
 import lab.ledger.Genesis;
 import lab.ledger.TrafficMix;
@@ -55,7 +56,7 @@ public final class UpCommand implements Callable<Integer> {
       names = "--dir",
       paramLabel = "DIR",
       description = "For the nodes' files and network.json.")
-  private Path folder = Path.of(System.getProperty("repository.root"), "runs", "up");
+  private Path folder = Repository.path("runs", "up");
 
   @Option(
       names = "--seed",

@@ -28,7 +28,6 @@ import tools.jackson.databind.JsonNode;
 /** One node's folder, and an operator at its command line. */
 final class Site implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(4);
-  private static final Path BIN = Path.of(System.getProperty("repository.root"), "bin");
 
   /** Below the ports that the system hands out, which it may give away while a node is stopped. */
   private static final AtomicInteger NEXT_PORT =
@@ -76,10 +75,6 @@ final class Site implements AutoCloseable {
   static void writeGenesis(Path root) throws IOException {
     new Genesis(1, Params.preset(System.currentTimeMillis(), 600), 2, 10)
         .write(root.resolve("genesis.bin"));
-  }
-
-  static String binary(Client client) {
-    return BIN.resolve(client.toString()).toString();
   }
 
   String config() {
@@ -137,12 +132,9 @@ final class Site implements AutoCloseable {
   }
 
   private String outputOf(int exitCode, String... arguments) throws IOException {
-    List<String> line = new ArrayList<>(List.of(binary(plan.client())));
-    line.addAll(List.of(arguments));
+    List<String> line = new ArrayList<>(List.of(arguments));
     line.addAll(List.of("--config", config()));
-    ProcessBuilder builder = new ProcessBuilder(line).redirectErrorStream(true);
-    builder.environment().put("TESSERA_NO_BUILD", "1");
-    Process command = builder.start();
+    Process command = plan.client().start(line);
     String output = new String(command.getInputStream().readAllBytes(), UTF_8);
     assertThat(command.onExit().join().exitValue()).as("%s: %s", line, output).isEqualTo(exitCode);
     assertThat(output).doesNotContain("\tat ");

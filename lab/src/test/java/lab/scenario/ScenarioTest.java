@@ -9,13 +9,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import lab.Folders;
+import lab.Repository;
 import lab.network.Client;
 import lab.run.actions.Actions;
 import org.junit.jupiter.api.Test;
 
 class ScenarioTest {
-  private static final Path SCENARIOS =
-      Path.of(System.getProperty("repository.root"), "lab", "scenarios");
+  private static final Path SCENARIOS = Repository.path("lab", "scenarios");
 
   @Test
   void everyScenarioCanBePlanned() throws IOException {

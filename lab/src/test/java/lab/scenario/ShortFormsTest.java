@@ -13,13 +13,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import lab.Repository;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs each file of lab/scenarios/short on real processes, side by side if there are the cores. */
 class ShortFormsTest {
-  private static final Path ROOT = Path.of(System.getProperty("repository.root"));
+
   private static final int CORES_EACH = 4;
 
   /**
@@ -34,7 +35,7 @@ class ShortFormsTest {
     List<DynamicTest> tests = new ArrayList<>();
     int atOnce = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_EACH);
     try (ExecutorService runs = Executors.newFixedThreadPool(atOnce);
-        Stream<Path> files = Files.list(ROOT.resolve("lab/scenarios/short"))) {
+        Stream<Path> files = Files.list(Repository.path("lab/scenarios/short"))) {
       for (Path file : files.sorted().toList()) {
         String name = file.getFileName().toString();
         Future<Outcome> run = runs.submit(() -> run(file, folder.resolve(name)));
@@ -44,13 +45,14 @@ class ShortFormsTest {
                 () -> assertThat(run.get().exitCode()).as("%s", run.get().output()).isZero()));
       }
     }
+    assertThat(tests).isNotEmpty();
     return tests;
   }
 
   private static Outcome run(Path scenario, Path folder) throws IOException, InterruptedException {
     ProcessBuilder command =
         new ProcessBuilder(
-            ROOT.resolve("bin/lab").toString(),
+            Repository.path("bin/lab").toString(),
             "run",
             scenario.toString(),
             "--dir",

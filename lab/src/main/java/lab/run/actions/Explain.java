@@ -9,6 +9,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import lab.network.Client;
 import lab.run.Action;
 import lab.run.LiveNode;
@@ -69,11 +70,7 @@ final class Explain implements Action {
   }
 
   private static String explanation(String report, String target) throws IOException {
-    ProcessBuilder command =
-        new ProcessBuilder(
-            Client.KESTREL.command().toString(), "explain", report, "--against", target);
-    command.environment().put("TESSERA_NO_BUILD", "1");
-    return new String(
-        command.redirectErrorStream(true).start().getInputStream().readAllBytes(), UTF_8);
+    Process command = Client.KESTREL.start(List.of("explain", report, "--against", target));
+    return new String(command.getInputStream().readAllBytes(), UTF_8);
   }
 }

@@ -68,17 +68,14 @@ final class Switch implements Action {
   }
 
   private static Process launch(Home home, Client from) throws IOException {
-    ProcessBuilder command =
-        new ProcessBuilder(
-            Client.KESTREL.command().toString(),
+    return Client.KESTREL.start(
+        List.of(
             "switch",
             from == Client.ORDO ? "from-ordo" : "to-ordo",
             "--config",
             home.writeConfig(Client.KESTREL).toString(),
             "--ordo-config",
-            home.writeConfig(Client.ORDO).toString());
-    command.environment().put("TESSERA_NO_BUILD", "1");
-    return command.redirectErrorStream(true).start();
+            home.writeConfig(Client.ORDO).toString()));
   }
 
   private List<String> readOutput(Process command) throws IOException {
