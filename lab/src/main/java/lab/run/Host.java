@@ -219,7 +219,7 @@ public final class Host implements AutoCloseable {
             .limit(site.scenario().recording().peers())
             .map(site.venue()::peer)
             .toList();
-    try (Listener listener = new Listener(genesis, peers, record, chain)) {
+    try (ListeningPeer listener = new ListeningPeer(genesis, peers, record, chain)) {
       listener.run();
     }
   }

@@ -37,15 +37,15 @@ public final class Assembly {
   }
 
   private final Map<Section, List<byte[]>> sections = new EnumMap<>(Section.class);
-  private final List<Host> imports;
+  private final List<HostFunction> imports;
   private final List<Body> bodies = new ArrayList<>();
   private final Code trailer = new Code();
 
   /** Starts with what P3 and P4 ask of all: the memory as import 0, the heap's base as global 0. */
-  Assembly(List<Host> imports, int pages, int heapBase) {
+  Assembly(List<HostFunction> imports, int pages, int heapBase) {
     this.imports = imports;
     add(Section.IMPORT, importOf("memory").op(2, 0).number(pages));
-    for (Host host : imports) {
+    for (HostFunction host : imports) {
       add(Section.IMPORT, importOf(host.importName).with(0, type(host.type())));
     }
     add(Section.GLOBAL, Code.of(Op.I32, 0).i32(heapBase).op(Op.END));
@@ -111,7 +111,7 @@ public final class Assembly {
     return add(Section.TYPE, type.encode());
   }
 
-  int indexOf(Host host) {
+  int indexOf(HostFunction host) {
     return imports.indexOf(host);
   }
 

@@ -53,7 +53,7 @@ public final class Boundaries {
     return running(List.of(), locals, code);
   }
 
-  private static Assembly running(List<Host> imports, int locals, Code code) {
+  private static Assembly running(List<HostFunction> imports, int locals, Code code) {
     Assembly module = new Assembly(imports, 1, 0);
     int entry = module.function(module.type(Type.ENTRY), Body.of(locals, code.i64(0)));
     Assembly.ENTRIES.forEach(name -> module.export(name, entry));
@@ -124,12 +124,12 @@ public final class Boundaries {
         "allocated bytes",
         MAX_PAGES * Assembly.PAGE_BYTES,
         Fate.ABORTS,
-        n -> running(List.of(Host.MALLOC), 0, Code.of().i32(n).op(Op.CALL, 0, Op.DROP)));
+        n -> running(List.of(HostFunction.MALLOC), 0, Code.of().i32(n).op(Op.CALL, 0, Op.DROP)));
     pair(
         "key bytes",
         512,
         Fate.ABORTS,
-        n -> running(List.of(Host.CLEAR), 0, Code.of().span(0, n).op(Op.CALL, 0)));
+        n -> running(List.of(HostFunction.CLEAR), 0, Code.of().span(0, n).op(Op.CALL, 0)));
     pair("value bytes", 4 << 20, Fate.ABORTS, Boundaries::storing);
     for (int padding : List.of(0, 7, 8, 300)) {
       pair("stack, padded by " + padding, MAX_STACK, Fate.ABORTS, n -> recursion(n, padding));
@@ -138,7 +138,7 @@ public final class Boundaries {
 
   private static Assembly storing(int bytes) {
     Code grow = Code.of().i32(bytes / Assembly.PAGE_BYTES).op(Op.MEMORY_GROW, 0, Op.DROP);
-    return running(List.of(Host.SET), 0, grow.span(0, 1).span(0, bytes).op(Op.CALL, 0));
+    return running(List.of(HostFunction.SET), 0, grow.span(0, 1).span(0, bytes).op(Op.CALL, 0));
   }
 
   /** Bodies near the greatest size, made of what a compiler expands most. All are valid. */
@@ -214,7 +214,10 @@ public final class Boundaries {
     invalid("repeated export", m -> m.export(RandomProgram.ENTRY, 0));
     invalid("exported memory", m -> m.add(Section.EXPORT, Code.of().name("memory").op(2, 0)));
     invalid("negative data offset", m -> m.data(-1, new byte[1]));
-    invalid("repeated import", running(List.of(Host.GET, Host.GET), 0, Code.of()), m -> {});
+    invalid(
+        "repeated import",
+        running(List.of(HostFunction.GET, HostFunction.GET), 0, Code.of()),
+        m -> {});
     invalid(
         "import of another type", importing(), m -> replace(m, Section.TYPE, Type.EMPTY.encode()));
     invalid("exported import", importing(), m -> m.export("get", 0));
@@ -245,7 +248,7 @@ public final class Boundaries {
   }
 
   private static Assembly importing() {
-    return running(List.of(Host.GET), 0, Code.of());
+    return running(List.of(HostFunction.GET), 0, Code.of());
   }
 
   private static Assembly withTable(Assembly module, int size) {

@@ -22,8 +22,8 @@ final class HostCalls {
     switch (dice.nextInt(8)) {
       case 0, 1, 2 -> set();
       case 3, 4 -> clear();
-      case 5 -> digestResult(Host.GET);
-      default -> digestResult(Host.NEXT_KEY);
+      case 5 -> digestResult(HostFunction.GET);
+      default -> digestResult(HostFunction.NEXT_KEY);
     }
   }
 
@@ -35,7 +35,7 @@ final class HostCalls {
       case 3 -> verify();
       default -> {
         key();
-        call(dice.oneIn(2) ? Host.GET : Host.NEXT_KEY);
+        call(dice.oneIn(2) ? HostFunction.GET : HostFunction.NEXT_KEY);
         code().op(Op.I32_WRAP);
       }
     }
@@ -50,19 +50,19 @@ final class HostCalls {
       key();
       bytes();
     }
-    call(Host.SET);
+    call(HostFunction.SET);
   }
 
   private void clear() {
     key();
-    call(Host.CLEAR);
+    call(HostFunction.CLEAR);
   }
 
   /** Hashes what the host returned, so that each byte of it counts. */
-  private void digestResult(Host lookup) {
+  private void digestResult(HostFunction lookup) {
     key();
     call(lookup);
-    call(Host.BLAKE2_128);
+    call(HostFunction.BLAKE2_128);
     code().access(Op.I64_LOAD, 0);
     Scope.digest(code(), I64);
   }
@@ -74,17 +74,17 @@ final class HostCalls {
       // Up to the end of memory, give or take a byte: the page must be added exactly when needed.
       function.values().beforeMemoryEnd(dice.nextInt(3) - 1);
       code().i32(0);
-      call(Host.MALLOC);
+      call(HostFunction.MALLOC);
       code().op(Op.I32_SUB).i32(0x1f_ffff).op(Op.I32_AND);
     } else {
       function.values().masked(dice.oneIn(6) ? 0x1_ffff : 31);
     }
-    call(Host.MALLOC);
+    call(HostFunction.MALLOC);
   }
 
   private void hash() {
     bytes();
-    call(dice.oneIn(2) ? Host.BLAKE2_128 : Host.BLAKE2_256);
+    call(dice.oneIn(2) ? HostFunction.BLAKE2_128 : HostFunction.BLAKE2_256);
     if (dice.oneIn(2)) {
       code().access(Op.I32_LOAD, dice.nextInt(13));
     }
@@ -94,7 +94,7 @@ final class HostCalls {
     pointer(Layout.SIGNATURE, 64);
     bytes();
     pointer(Layout.PUBLIC_KEY, 32);
-    call(Host.VERIFY);
+    call(HostFunction.VERIFY);
   }
 
   private void pointer(int usual, int length) {
@@ -132,7 +132,7 @@ final class HostCalls {
     }
   }
 
-  private void call(Host host) {
+  private void call(HostFunction host) {
     function.indexed(Op.CALL, function.scope.assembly.indexOf(host));
   }
 

@@ -36,7 +36,7 @@ public final class RandomProgram {
 
   public RandomProgram(Dice dice) {
     this.dice = dice;
-    List<Host> imports = new ArrayList<>(List.of(Host.values()));
+    List<HostFunction> imports = new ArrayList<>(List.of(HostFunction.values()));
     Collections.shuffle(imports, dice);
     int pages = dice.oneIn(4) ? 1 + dice.nextInt(16) : 1;
     int heapBase = dice.oneIn(6) ? pages * Assembly.PAGE_BYTES : Layout.HEAP + 9;
@@ -169,8 +169,11 @@ public final class RandomProgram {
   private Code recordInput(int keyLength) {
     Code code = new Code().span(Layout.CODE_KEY, keyLength);
     code.op(Op.LOCAL_GET, 0, Op.I64_EXTEND_U, Op.LOCAL_GET, 1, Op.I64_EXTEND_U).joinSpan();
-    code.with(Op.CALL, assembly.indexOf(Host.BLAKE2_256)).op(Op.I64_EXTEND_U).i64(32).joinSpan();
-    return code.with(Op.CALL, assembly.indexOf(Host.SET));
+    code.with(Op.CALL, assembly.indexOf(HostFunction.BLAKE2_256))
+        .op(Op.I64_EXTEND_U)
+        .i64(32)
+        .joinSpan();
+    return code.with(Op.CALL, assembly.indexOf(HostFunction.SET));
   }
 
   /** Skips the context and a length prefix of one or two bytes. */

@@ -35,7 +35,7 @@ public final class Cluster implements Supplier<Map<String, Object>> {
   private final int offline;
   private final int rate;
   private final int slots;
-  private final List<Host> hosts = new ArrayList<>();
+  private final List<TimedNode> nodes = new ArrayList<>();
   private long nowMicros;
 
   /** The last {@code offline} validators lose power as the first slot starts. */
@@ -61,7 +61,7 @@ public final class Cluster implements Supplier<Map<String, Object>> {
         Header.genesis(
             params, new ValidatorSet(seeds.stream().map(Signer::keyOf).toList()), Hash.ZERO);
     for (int i = 0; i < validators + fullNodes; i++) {
-      hosts.add(new Host(this, i, i < validators ? List.of(seeds.get(i)) : List.of(), dice));
+      nodes.add(new TimedNode(this, i, i < validators ? List.of(seeds.get(i)) : List.of(), dice));
     }
   }
 
@@ -74,8 +74,8 @@ public final class Cluster implements Supplier<Map<String, Object>> {
         .getInt(transaction.encodedLength() - Integer.BYTES);
   }
 
-  Host hostAt(Address address) {
-    return hosts.get(address.port() - 1);
+  TimedNode nodeAt(Address address) {
+    return nodes.get(address.port() - 1);
   }
 
   boolean isMeasured(long slot) {
@@ -84,23 +84,23 @@ public final class Cluster implements Supplier<Map<String, Object>> {
 
   @Override
   public Map<String, Object> get() {
-    for (Host host : hosts) {
-      long micros = host.index < BOOT_NODES.size() ? 0 : dice.nextInt(START_MICROS);
-      host.timeline.at(micros, () -> host.handle(new Event.Tick()));
+    for (TimedNode node : nodes) {
+      long micros = node.index < BOOT_NODES.size() ? 0 : dice.nextInt(START_MICROS);
+      node.timeline.at(micros, () -> node.handle(new Event.Tick()));
     }
     runUntilSlot(0);
-    hosts.subList(validators - offline, validators).forEach(Host::goOffline);
+    nodes.subList(validators - offline, validators).forEach(TimedNode::goOffline);
     scheduleLoad();
     runUntilSlot(FIRST_MEASURED_SLOT);
-    hosts.forEach(host -> host.meter.isOn = true);
+    nodes.forEach(node -> node.meter.isOn = true);
     runUntilSlot(FIRST_MEASURED_SLOT + slots);
-    hosts.forEach(host -> host.meter.isOn = false);
+    nodes.forEach(node -> node.meter.isOn = false);
     return report();
   }
 
   /** What is measured was submitted in whole slots that leave two more for it to be finalized. */
   private void scheduleLoad() {
-    List<Host> online = hosts.stream().filter(host -> !host.isOffline()).toList();
+    List<TimedNode> online = nodes.stream().filter(node -> !node.isOffline()).toList();
     long count = rate * params.slotMillis() / 1000 * (FIRST_MEASURED_SLOT + slots);
     for (int serial = 0; serial < count; serial++) {
       long micros = GENESIS_MILLIS * 1000 + serial * 1_000_000L / rate;
@@ -108,16 +108,16 @@ public final class Cluster implements Supplier<Map<String, Object>> {
       Transaction transaction =
           Transaction.ofContent(content.putInt(content.limit() - Integer.BYTES, serial).array());
       long slot = params.slotAt(micros / 1000);
-      Host host = dice.oneOf(online);
-      host.timeline.at(
-          micros, () -> host.submit(transaction, isMeasured(slot + 1) && isMeasured(slot + 2)));
+      TimedNode node = dice.oneOf(online);
+      node.timeline.at(
+          micros, () -> node.submit(transaction, isMeasured(slot + 1) && isMeasured(slot + 2)));
     }
   }
 
   private void runUntilSlot(long slot) {
     while (nowMicros < params.slotStartMillis(slot) * 1000) {
       long endMicros = nowMicros + Costs.NEAREST;
-      hosts.parallelStream().forEach(host -> host.timeline.runBefore(endMicros));
+      nodes.parallelStream().forEach(node -> node.timeline.runBefore(endMicros));
       nowMicros = endMicros;
       if (endMicros % (params.slotMillis() * 1000) == 0) {
         System.err.printf("%d s simulated%n", endMicros / 1_000_000);
@@ -127,18 +127,19 @@ public final class Cluster implements Supplier<Map<String, Object>> {
 
   private Map<String, Object> report() {
     Map<String, Object> report = new LinkedHashMap<>();
-    report.put("validators", summary(hosts.subList(0, validators - offline)));
-    report.put("full nodes", summary(hosts.subList(validators, hosts.size())));
+    report.put("validators", summary(nodes.subList(0, validators - offline)));
+    report.put("full nodes", summary(nodes.subList(validators, nodes.size())));
     report.put(
-        "transactions not finalized", hosts.stream().mapToInt(Host::unfinalizedSubmissions).sum());
+        "transactions not finalized",
+        nodes.stream().mapToInt(TimedNode::unfinalizedSubmissions).sum());
     return report;
   }
 
-  private Map<String, Object> summary(List<Host> group) {
+  private Map<String, Object> summary(List<TimedNode> group) {
     Meter all = new Meter();
-    for (Host host : group) {
-      all.addAll(host.meter);
-      all.sample("peers", host.peerCount());
+    for (TimedNode node : group) {
+      all.addAll(node.meter);
+      all.sample("peers", node.peerCount());
     }
     return all.summary((long) group.size() * slots);
   }

@@ -13,15 +13,15 @@ import org.jspecify.annotations.Nullable;
 /** One node's connections, and the one wire that all that it sends must share. */
 final class Uplink {
   private static final class Link {
-    final Host remote;
+    final TimedNode remote;
     long lastArrivalMicros;
 
-    Link(Host remote) {
+    Link(TimedNode remote) {
       this.remote = remote;
     }
   }
 
-  private final Host host;
+  private final TimedNode node;
   private final Timeline timeline;
   private final long megabits;
 
@@ -32,21 +32,21 @@ final class Uplink {
   private long urgentFreeMicros;
   private long bulkFreeMicros;
 
-  Uplink(Host host, Timeline timeline, long megabits) {
-    this.host = host;
+  Uplink(TimedNode node, Timeline timeline, long megabits) {
+    this.node = node;
     this.timeline = timeline;
     this.megabits = megabits;
   }
 
   /** TCP and TLS take two round trips, and the listener knows of the dialler half a trip later. */
-  void dial(Host remote) {
-    PeerId id = new PeerId((long) host.index << 32 | ++dials);
-    long oneWay = Costs.oneWay(host.index, remote.index);
+  void dial(TimedNode remote) {
+    PeerId id = new PeerId((long) node.index << 32 | ++dials);
+    long oneWay = Costs.oneWay(node.index, remote.index);
     timeline.at(
         timeline.now() + 4 * oneWay,
         () -> {
           Link link = new Link(remote);
-          carry(link, timeline.now(), () -> remote.uplink.open(id, new Link(host), null));
+          carry(link, timeline.now(), () -> remote.uplink.open(id, new Link(node), null));
           open(id, link, remote.address);
         });
   }
@@ -60,13 +60,13 @@ final class Uplink {
     long micros = bytes * 8L / megabits;
     long now = timeline.now();
     bulkFreeMicros = Math.max(bulkFreeMicros, now) + micros;
-    int hops = message instanceof Announce announce ? host.hopsOf(announce.header()) + 1 : 0;
+    int hops = message instanceof Announce announce ? node.hopsOf(announce.header()) + 1 : 0;
     Runnable arrival = () -> link.remote.receive(new Event.Received(id, message, bytes), hops);
     if (message.lane() == Lane.URGENT) {
       urgentFreeMicros = Math.max(urgentFreeMicros, now) + micros;
       carry(link, urgentFreeMicros, arrival);
     } else {
-      long arrivalMicros = bulkFreeMicros + Costs.oneWay(host.index, link.remote.index);
+      long arrivalMicros = bulkFreeMicros + Costs.oneWay(node.index, link.remote.index);
       timeline.post(link.remote.timeline, Math.max(arrivalMicros, link.lastArrivalMicros), arrival);
     }
     timeline.spend(Costs.MESSAGE + bytes * Costs.PER_KIB / 1024);
@@ -81,17 +81,17 @@ final class Uplink {
 
   private void open(PeerId id, Link link, @Nullable Address dialled) {
     links.put(id, link);
-    host.handle(new Event.Connected(id, link.remote.identity, dialled, host.address));
+    node.handle(new Event.Connected(id, link.remote.identity, dialled, node.address));
   }
 
   private void closed(PeerId id) {
     if (links.remove(id) != null) {
-      host.handle(new Event.Disconnected(id, "it closed the connection"));
+      node.handle(new Event.Disconnected(id, "it closed the connection"));
     }
   }
 
   private void carry(Link link, long leavesMicros, Runnable arrival) {
-    long micros = leavesMicros + Costs.oneWay(host.index, link.remote.index);
+    long micros = leavesMicros + Costs.oneWay(node.index, link.remote.index);
     link.lastArrivalMicros = Math.max(link.lastArrivalMicros, micros);
     timeline.post(link.remote.timeline, link.lastArrivalMicros, arrival);
   }

@@ -40,7 +40,7 @@ import lab.Dice;
 import lab.sim.ChainDisk;
 
 /** One node: the real engine and signer, with each effect taking the time that it would. */
-final class Host {
+final class TimedNode {
   final int index;
   final Address address;
   final Key identity;
@@ -60,7 +60,7 @@ final class Host {
   private long tickMillis = Long.MAX_VALUE;
   private boolean isOffline;
 
-  Host(Cluster cluster, int index, List<byte[]> seeds, Dice dice) throws SignerException {
+  TimedNode(Cluster cluster, int index, List<byte[]> seeds, Dice dice) throws SignerException {
     this.cluster = cluster;
     this.index = index;
     this.address = Cluster.addressOf(index);
@@ -157,7 +157,7 @@ final class Host {
   private void carryOut(Effect effect) {
     switch (effect) {
       case Effect.Send(PeerId peer, Message message) -> uplink.send(peer, message);
-      case Effect.Dial(Address to) -> uplink.dial(cluster.hostAt(to));
+      case Effect.Dial(Address to) -> uplink.dial(cluster.nodeAt(to));
       case Effect.Disconnect(PeerId peer, String reason, boolean misbehaved) -> {
         meter.count(misbehaved ? "punished: " + reason : "disconnected", 1);
         uplink.close(peer);

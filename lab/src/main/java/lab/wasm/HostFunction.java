@@ -7,7 +7,7 @@ import static lab.wasm.Op.VOID;
 import java.util.List;
 
 /** The host functions of H1. */
-enum Host {
+enum HostFunction {
   MALLOC("allocator_malloc"),
   BLAKE2_128("hashing_blake2_128"),
   BLAKE2_256("hashing_blake2_256"),
@@ -19,7 +19,7 @@ enum Host {
 
   final String importName;
 
-  Host(String name) {
+  HostFunction(String name) {
     this.importName = "ext_" + name + "_version_1";
   }
 

@@ -41,7 +41,7 @@ import lab.record.Recorder;
  * genesis, so that nodes ask it for nothing, and in round 1 of each peer's own set, so that they
  * send it all the votes they hold (N7).
  */
-final class Listener implements AutoCloseable {
+final class ListeningPeer implements AutoCloseable {
   private static final long REDIAL_MILLIS = 500;
   private static final int MAX_EARLY_MESSAGES = 10_000;
 
@@ -61,7 +61,7 @@ final class Listener implements AutoCloseable {
   /** Votes of sets whose members are not known yet. */
   private List<Heard> early = new ArrayList<>();
 
-  Listener(Header genesis, List<Address> nodes, Recorder record, ChainRecord chain)
+  ListeningPeer(Header genesis, List<Address> nodes, Recorder record, ChainRecord chain)
       throws IOException {
     this.genesis = genesis;
     this.record = record;
