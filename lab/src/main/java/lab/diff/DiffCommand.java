@@ -13,10 +13,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import kestrel.node.Scratch;
 import kestrel.node.compare.Json;
 import kestrel.node.compare.Target;
 import lab.AnySeed;
-import lab.Folders;
 import lab.network.Client;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -38,6 +38,8 @@ import tools.jackson.databind.node.ObjectNode;
 public final class DiffCommand implements Callable<Integer> {
   private static final Duration BETWEEN_PROGRESS_LINES = Duration.ofSeconds(10);
   private static final long DEFAULT_TRANSACTIONS = 20_000;
+  private static final int MISMATCH = 1;
+  private static final int FAILED = 2;
 
   @Spec private CommandSpec command;
 
@@ -86,7 +88,7 @@ public final class DiffCommand implements Callable<Integer> {
   @Option(
       names = "--dir",
       description =
-          "Keeps the chain here. Stop the run at any time; the same command resumes it. Default: a temporary folder.")
+          "Keeps the chain here. Stop the run at any time; the same command resumes it. Default: a temporary folder, kept only after a mismatch.")
   private @Nullable Path dir;
 
   @Option(
@@ -108,28 +110,35 @@ public final class DiffCommand implements Callable<Integer> {
     if (transactions == 0 && blocks == 0 && rounds == 0) {
       transactions = DEFAULT_TRANSACTIONS;
     }
-    Path folder =
-        dir == null
-            ? Files.createTempDirectory("lab-diff")
-            : Files.createDirectories(dir.toAbsolutePath());
-    int status;
+    if (dir != null) {
+      return compareIn(Files.createDirectories(dir.toAbsolutePath()));
+    }
+    try (Scratch scratch = new Scratch("lab-diff")) {
+      int status = compareIn(scratch.folder());
+      if (status == MISMATCH) {
+        scratch.keep();
+      }
+      return status;
+    }
+  }
+
+  private int compareIn(Path folder) {
     try (Targets targets = new Targets(start(first, "first"), start(second, "second"))) {
-      status = compare(targets, folder);
+      return compare(targets, folder);
     } catch (IOException failure) {
       command.commandLine().getErr().println("lab diff: " + failure.getMessage());
-      status = 2;
+      return FAILED;
     }
-    if (dir == null && status == 0) {
-      Folders.delete(folder);
-    }
-    return status;
   }
 
   private int compare(Targets targets, Path folder) throws IOException {
     say(
         "Seed %d: %s against %s, over %,d accounts.",
         seed, targets.first().name(), targets.second().name(), accounts);
-    say("If this is interrupted, the same command with --dir %s resumes it.", folder);
+    say(
+        dir == null
+            ? "Only a run with --dir can be resumed."
+            : "If this is interrupted, the same command resumes it.");
     Run run = null;
     try {
       run =
@@ -140,7 +149,7 @@ public final class DiffCommand implements Callable<Integer> {
       play(run);
     } catch (Mismatch mismatch) {
       explain(targets, mismatch, run, folder.resolve("mismatch.jsonl"));
-      return 1;
+      return MISMATCH;
     } catch (Target.Failure failure) {
       throw new IOException(failure.getMessage() + ", " + whereIn(run), failure);
     }

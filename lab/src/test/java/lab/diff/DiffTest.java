@@ -9,10 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import kestrel.node.compare.Answers;
 import kestrel.node.compare.Json;
 import kestrel.node.compare.Target;
+import lab.Repository;
 import lab.Shrinker;
 import lab.network.Client;
 import org.junit.jupiter.api.BeforeAll;
@@ -136,6 +138,18 @@ class DiffTest {
       assertThat(Answers.firstDifference(expected, sound.ask(request))).isEmpty();
       assertThat(Answers.firstDifference(expected, buggy.ask(request))).isPresent();
     }
+  }
+
+  @Test
+  void aRunWhoseTargetFailsLeavesNoTemporaryFolder(@TempDir Path temporary) throws Exception {
+    ProcessBuilder lab =
+        Repository.command(
+            List.of(Repository.path("bin", "lab").toString(), "diff", "--second=false"));
+    String options = "-Djava.io.tmpdir=" + temporary;
+    lab.environment().putAll(Map.of("LAB_OPTS", options, "KESTREL_OPTS", options));
+
+    assertThat(lab.redirectOutput(ProcessBuilder.Redirect.DISCARD).start().waitFor()).isEqualTo(2);
+    assertThat(temporary).isDirectoryNotContaining("glob:**/{lab-diff,kestrel-conform}*");
   }
 
   @Test

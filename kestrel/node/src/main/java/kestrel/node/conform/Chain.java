@@ -16,6 +16,7 @@ import kestrel.crypto.Key;
 import kestrel.crypto.SigningKey;
 import kestrel.execution.BlockExecutor;
 import kestrel.execution.Importer;
+import kestrel.node.Scratch;
 import kestrel.store.Store;
 import kestrel.store.StoreOptions;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ final class Chain implements AutoCloseable {
   private final BlockExecutor executor;
   private final StoreOptions options;
   private final Map<Key, SigningKey> keys = new HashMap<>();
-  private final Path scratch;
+  private final Scratch scratch = new Scratch("kestrel-conform");
   private final Path genesisFile;
   private final Path dir;
   private @Nullable Store store;
@@ -43,10 +44,10 @@ final class Chain implements AutoCloseable {
     Path givenFile = genesis == null ? Path.of(init.get("genesis_file").text()) : null;
     Path givenDir = init.has("dir") ? Path.of(init.get("dir").text()) : null;
     try {
-      scratch = Files.createTempDirectory("kestrel-conform");
+
       genesisFile =
-          givenFile != null ? givenFile : Files.write(scratch.resolve("genesis"), genesis);
-      dir = givenDir != null ? givenDir : scratch.resolve("chain");
+          givenFile != null ? givenFile : Files.write(scratch.folder().resolve("genesis"), genesis);
+      dir = givenDir != null ? givenDir : scratch.folder().resolve("chain");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -102,13 +103,7 @@ final class Chain implements AutoCloseable {
   @Override
   public void close() {
     closeStore();
-    try (var files = Files.walk(scratch)) {
-      for (Path file : files.toList().reversed()) {
-        Files.delete(file);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    scratch.close();
   }
 
   private void closeStore() {
