@@ -64,7 +64,7 @@ final class Latency {
             : 1e3 * sent.stream().filter(wait -> wait.notice() != null).count() / millis);
     json.set("latency_s", json(Spread.of(sent.stream().mapToDouble(Wait::seconds))));
     ObjectNode split = json.putObject("stages_s");
-    stages.splitWaits(sent).forEach((stage, spread) -> split.set(stage, json(spread)));
+    stages.split(sent).forEach((stage, spread) -> split.set(stage, json(spread)));
     return json.set("slot_to_finality_s", json(slotToFinality(within)));
   }
 

@@ -15,6 +15,12 @@ public record Spread(int count, double p50, double p99, double max) {
 
   @Override
   public String toString() {
-    return count == 0 ? "-" : "p50 %.2f s  p99 %.2f s  max %.2f s".formatted(p50, p99, max);
+    return count == 0
+        ? "-"
+        : "p50 %s  p99 %s  max %s".formatted(shown(p50), shown(p99), shown(max));
+  }
+
+  private static String shown(double seconds) {
+    return Double.isInfinite(seconds) ? "overdue" : "%.2f s".formatted(seconds);
   }
 }

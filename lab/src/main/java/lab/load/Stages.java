@@ -37,12 +37,13 @@ public final class Stages {
     }
   }
 
-  /** Covers the tickets whose block both its author and the notifying node have reported on. */
-  public Map<String, Spread> split(Collection<Ticket> tickets) {
-    return splitWaits(tickets.stream().map(Ticket::waited).toList());
+  public void forget(Hash block) {
+    atAuthor.remove(block);
+    atNode.keySet().removeIf(sighting -> sighting.block().equals(block));
   }
 
-  public Map<String, Spread> splitWaits(Collection<Wait> waits) {
+  /** Covers the waits whose block both its author and the notifying node have reported on. */
+  public Map<String, Spread> split(Collection<Wait> waits) {
     List<long[]> timelines = new ArrayList<>();
     for (Wait wait : waits) {
       Ticket.Notice notice = wait.notice();

@@ -31,10 +31,6 @@ public final class Ticket {
     return notice;
   }
 
-  public double waitSeconds() {
-    return waited().seconds();
-  }
-
   /** Where it was seen in the finalized chain, whatever its watch has said. */
   @Nullable Notice found() {
     return found;

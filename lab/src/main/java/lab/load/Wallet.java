@@ -18,20 +18,11 @@ import tools.jackson.databind.JsonNode;
  * loses one, the same bytes go to the next node.
  */
 public final class Wallet implements AutoCloseable {
-  /** Hears everything that is sent and answered, on many threads. */
-  public interface Observer {
-    default void sent(Ticket ticket, String node) {}
-
-    default void heard(Ticket ticket, String node, JsonNode status) {}
-
-    default void failed(Ticket ticket, String node, RpcFailure why) {}
-  }
-
   private static final long FIRST_RETRY_MILLIS = 50;
   private static final long LAST_RETRY_MILLIS = 5_000;
 
   private final List<Endpoint> endpoints;
-  private final Observer observer;
+
   private final Map<Hash, Ticket> open = new ConcurrentHashMap<>();
 
   /** Tickets that no node is watching just now. */
@@ -39,9 +30,8 @@ public final class Wallet implements AutoCloseable {
 
   private volatile boolean closed;
 
-  public Wallet(List<Endpoint> endpoints, Observer observer) {
+  public Wallet(List<Endpoint> endpoints) {
     this.endpoints = List.copyOf(endpoints);
-    this.observer = observer;
   }
 
   /** The same {@code route} picks the same node, so one sender's transactions stay together. */
@@ -97,7 +87,6 @@ public final class Wallet implements AutoCloseable {
 
     void start() {
       if (!closed && ticket.notice() == null) {
-        observer.sent(ticket, endpoint.name());
         String hex = Hex.encode(ticket.transaction().encode());
         endpoint.rpc().subscribe("author_submitAndWatchExtrinsic", this, hex);
       }
@@ -106,7 +95,6 @@ public final class Wallet implements AutoCloseable {
     @Override
     public boolean heard(JsonNode status) {
       long nowMillis = System.currentTimeMillis();
-      observer.heard(ticket, endpoint.name(), status);
       if (status.has("finalized")) {
         Hash block = Hash.fromHex(status.get("finalized").asString());
         settle(ticket, new Ticket.Notice(endpoint.name(), block, nowMillis));
@@ -123,7 +111,6 @@ public final class Wallet implements AutoCloseable {
 
     @Override
     public void lost(RpcFailure why) {
-      observer.failed(ticket, endpoint.name(), why);
       retry();
     }
 

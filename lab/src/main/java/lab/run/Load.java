@@ -125,8 +125,7 @@ public final class Load implements AutoCloseable {
   }
 
   private Wallet wallet(List<LiveNode> through) {
-    return wallets.computeIfAbsent(
-        through, _ -> new Wallet(endpoints(through), new Wallet.Observer() {}));
+    return wallets.computeIfAbsent(through, _ -> new Wallet(endpoints(through)));
   }
 
   private static List<Endpoint> endpoints(List<LiveNode> nodes) {

@@ -5,12 +5,14 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import kestrel.codec.Transaction;
+import kestrel.crypto.Hash;
 import lab.load.Arrivals;
 import lab.load.Endpoint;
 import lab.load.FinalizedBlocks;
 import lab.load.Spread;
 import lab.load.Stages;
 import lab.load.Ticket;
+import lab.load.Wait;
 import lab.load.Wallet;
 
 /** The built-in load, and what it has seen of the last transactions. */
@@ -20,12 +22,14 @@ final class Traffic implements AutoCloseable {
       double finalizedPerSecond, int waiting, Spread finality, Map<String, Spread> stages) {}
 
   private static final int MAX_TICKETS = 100_000;
+  private static final int MAX_BLOCKS = 1_000;
 
   private final List<Endpoint> all;
   private final Wallet wallet;
   private final FinalizedBlocks chain;
   private final Stages stages = new Stages();
   private final Deque<Ticket> tickets = new ArrayDeque<>();
+  private final Deque<Hash> blocks = new ArrayDeque<>();
   private final long overdueMillis;
   private final Thread sender;
 
@@ -37,7 +41,7 @@ final class Traffic implements AutoCloseable {
       long overdueMillis) {
     this.all = all;
     this.overdueMillis = overdueMillis;
-    this.wallet = new Wallet(entries, new Wallet.Observer() {});
+    this.wallet = new Wallet(entries);
     this.chain = new FinalizedBlocks(entries);
     this.sender = Thread.ofPlatform().name("load").daemon().start(() -> send(arrivals, fromMillis));
   }
@@ -45,21 +49,22 @@ final class Traffic implements AutoCloseable {
   Figures figures() {
     long nowMillis = System.currentTimeMillis();
     for (FinalizedBlocks.Found block : chain.poll()) {
-      stages.collect(block.hash(), all);
+      collectTimes(block.hash());
       Ticket.Notice notice = new Ticket.Notice(block.node(), block.hash(), nowMillis);
       for (Transaction transaction : block.transactions()) {
         wallet.found(transaction.hash(), notice);
       }
     }
-    List<Ticket> counted =
+    List<Wait> counted =
         recent().stream()
+            .map(Ticket::waited)
             .filter(
                 each -> each.notice() != null || nowMillis - each.intendedMillis() > overdueMillis)
             .toList();
     return new Figures(
-        perSecond(counted.stream().filter(each -> each.notice() != null).toList()),
+        finalizedPerSecond(counted),
         wallet.outstanding(),
-        Spread.of(counted.stream().mapToDouble(Ticket::waitSeconds)),
+        Spread.of(counted.stream().mapToDouble(Wait::seconds)),
         stages.split(counted));
   }
 
@@ -69,12 +74,20 @@ final class Traffic implements AutoCloseable {
     wallet.close();
   }
 
-  private static double perSecond(List<Ticket> finalized) {
+  private void collectTimes(Hash block) {
+    stages.collect(block, all);
+    blocks.addLast(block);
+    if (blocks.size() > MAX_BLOCKS) {
+      stages.forget(blocks.removeFirst());
+    }
+  }
+
+  /** The time in which overdue transactions were sent counts too, so a stall lowers it. */
+  private static double finalizedPerSecond(List<Wait> waits) {
     long millis =
-        finalized.isEmpty()
-            ? 0
-            : finalized.getLast().intendedMillis() - finalized.getFirst().intendedMillis();
-    return millis == 0 ? 0 : 1e3 * finalized.size() / millis;
+        waits.isEmpty() ? 0 : waits.getLast().intendedMillis() - waits.getFirst().intendedMillis();
+    long finalized = waits.stream().filter(each -> each.notice() != null).count();
+    return millis == 0 ? 0 : 1e3 * finalized / millis;
   }
 
   private void send(Arrivals arrivals, long fromMillis) {

@@ -60,20 +60,27 @@ public final class UpCommand implements Callable<Integer> {
 
   @Option(
       names = "--seed",
+      paramLabel = "S",
       converter = AnySeed.class,
       description = "Decides the keys and the traffic.")
   private long seed = 1;
 
-  @Option(names = "--rpc-port", description = "The first node's RPC port; the others follow.")
+  @Option(
+      names = "--rpc-port",
+      paramLabel = "PORT",
+      description = "The first node's RPC port; the others follow.")
   private int rpcPort = 9944;
 
-  @Option(names = "--http-port", description = "The first node's status page.")
+  @Option(names = "--http-port", paramLabel = "PORT", description = "The first node's status page.")
   private int httpPort = 9615;
 
-  @Option(names = "--peer-port", description = "The first node's port for peers.")
+  @Option(
+      names = "--peer-port",
+      paramLabel = "PORT",
+      description = "The first node's port for peers.")
   private int peerPort = 30_333;
 
-  @Option(names = "--seconds", description = "Stop after this long.")
+  @Option(names = "--seconds", paramLabel = "N", description = "Stop after this long.")
   private @Nullable Integer seconds;
 
   @Option(
