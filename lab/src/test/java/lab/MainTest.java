@@ -2,6 +2,7 @@ package lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigInteger;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,7 +15,10 @@ class MainTest {
   void aSeedIsAnyInteger() {
     for (String command : "up,diff,sim,scripts,run any.toml,bench import".split(",", -1)) {
       String[] words = (command + " --seed " + HUGE).split(" ", -1);
-      assertThat(new CommandLine(Main.class).parseArgs(words).errors()).isEmpty();
+      CommandLine innermost =
+          new CommandLine(Main.class).parseArgs(words).asCommandLineList().getLast();
+      Object seed = innermost.getCommandSpec().findOption("--seed").getValue();
+      assertThat(seed).as(command).isEqualTo(new BigInteger(HUGE).longValue());
     }
   }
 

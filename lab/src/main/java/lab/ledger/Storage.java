@@ -28,7 +28,6 @@ public enum Storage {
   CODE(HexFormat.of().formatHex(":code".getBytes(US_ASCII))),
   NEXT_CODE(HexFormat.of().formatHex(":code:next".getBytes(US_ASCII)));
 
-  @SuppressWarnings("ImmutableEnumChecker") // Only copies leave.
   private final byte[] prefix;
 
   Storage(String hex) {

@@ -46,7 +46,6 @@ final class Op {
   static final int I32_SUB = 0x6b;
   static final int I32_REM_U = 0x70;
   static final int I32_AND = 0x71;
-  static final int I32_OR = 0x72;
   static final int I32_SHL = 0x74;
   static final int I64_CLZ = 0x79;
   static final int I64_ADD = 0x7c;

@@ -37,6 +37,12 @@ class ScenarioTest {
   }
 
   @Test
+  void aPauseWithNoEndIsRefusedBeforeAnythingRuns() {
+    assertThatThrownBy(() -> plan("crash-loop.toml", 1, 1, "steps.nap.action=pause"))
+        .hasMessageContaining("when the pause ends");
+  }
+
+  @Test
   void aTargetThatMatchesNothingIsRefused() {
     assertThatThrownBy(() -> plan("crash-loop.toml", 1, 1, "steps.one.target.group=nobody"))
         .hasMessageContaining("asks for 1 nodes, and 0 match");

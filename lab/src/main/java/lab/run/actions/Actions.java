@@ -23,7 +23,7 @@ public final class Actions {
               Map.entry("fail-disk", FailDisk::new),
               Map.entry("kill", step -> new Outage(LiveNode::kill, step)),
               Map.entry("partition", Partition::new),
-              Map.entry("pause", _ -> new Pause()),
+              Map.entry("pause", Pause::new),
               Map.entry("power-cut", _ -> Actions::nothing),
               Map.entry("snapshot", _ -> new Snapshot()),
               Map.entry("start", Start::new),

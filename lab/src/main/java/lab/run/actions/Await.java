@@ -18,16 +18,17 @@ import tools.jackson.databind.JsonNode;
 final class Await implements Action {
   private static final long POLL_MILLIS = 250;
 
+  /** A field that is missing voids the run, or it would pass for calm, silence and the like. */
   private static final Map<String, Predicate<JsonNode>> STATES =
       new TreeMap<>(
           Map.of(
-              "alarmed", status -> status.path("alarm").asBoolean(false),
-              "calm", status -> !status.path("alarm").asBoolean(false),
-              "catching-up", status -> !status.path("caughtUp").asBoolean(),
-              "caught-up", status -> status.path("caughtUp").asBoolean(),
-              "diverged", status -> status.hasNonNull("divergence"),
-              "not-diverged", status -> !status.hasNonNull("divergence"),
-              "silent", status -> status.path("keys").valueStream().noneMatch(Await::isVoting),
+              "alarmed", status -> status.required("alarm").asBoolean(),
+              "calm", status -> !status.required("alarm").asBoolean(),
+              "catching-up", status -> !status.required("caughtUp").asBoolean(),
+              "caught-up", status -> status.required("caughtUp").asBoolean(),
+              "diverged", status -> !status.required("divergence").isNull(),
+              "not-diverged", status -> status.required("divergence").isNull(),
+              "silent", status -> status.required("keys").valueStream().noneMatch(Await::isVoting),
               "voting", Await::allKeysVote));
 
   private final List<String> states;
@@ -71,11 +72,11 @@ final class Await implements Action {
   }
 
   private static boolean allKeysVote(JsonNode status) {
-    JsonNode keys = status.path("keys");
+    JsonNode keys = status.required("keys");
     return !keys.isEmpty() && keys.valueStream().allMatch(Await::isVoting);
   }
 
   private static boolean isVoting(JsonNode key) {
-    return key.path("voting").asBoolean();
+    return key.required("voting").asBoolean();
   }
 }

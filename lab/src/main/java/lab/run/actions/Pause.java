@@ -4,10 +4,17 @@ import java.io.IOException;
 import kestrel.node.OperatorError;
 import lab.run.Action;
 import lab.run.LiveNode;
+import lab.scenario.Step;
 
 /** Freezes nodes. Their connections stay open. */
 final class Pause implements Action {
   private long sinceMillis;
+
+  Pause(Step step) {
+    if (!step.lasts()) {
+      throw step.options().wrong("for", "or until must say when the pause ends");
+    }
+  }
 
   static void signal(LiveNode node, String name) {
     if (!node.process().signal(name)) {
@@ -17,9 +24,7 @@ final class Pause implements Action {
 
   @Override
   public void begin(Turn turn) throws IOException, InterruptedException {
-    if (!turn.step().lasts()) {
-      throw turn.step().options().wrong("for", "or until must say when the pause ends");
-    }
+
     sinceMillis = System.currentTimeMillis();
     turn.onEachNode(node -> signal(node, "STOP"));
   }
