@@ -181,16 +181,14 @@ build_npm() {
   mv "$started" "$stamp"
 }
 
-has_npm_package() {
+is_npm_package() {
   [[ -f $ROOT/$1/package.json ]]
 }
 
 # ensure_npm runtime|ordo|checks
 ensure_npm() {
-  local package=${1#"$ROOT"/}
-  has_npm_package "$package" || fail "$ROOT/$package/package.json is missing."
-  if [[ ${TESSERA_NO_BUILD:-} != 1 ]] && npm_is_stale "$package"; then
-    locked "$package" build_npm "$package"
+  if [[ ${TESSERA_NO_BUILD:-} != 1 ]] && npm_is_stale "$1"; then
+    locked "$1" build_npm "$1"
   fi
 }
 
@@ -199,8 +197,6 @@ ensure_everything() {
   ensure_java kestrel
   ensure_java lab
   for package in "${NPM_PACKAGES[@]}"; do
-    if has_npm_package "$package"; then
-      ensure_npm "$package"
-    fi
+    ensure_npm "$package"
   done
 }

@@ -1,4 +1,5 @@
-# Prometheus rules for a Kestrel node. docs/operating.md says what to do about each.
+# Prometheus rules for a Kestrel node. docs/operating.md says what to do about a stall, a divergence
+# and a failed signing log. Scrape the node as the job "kestrel".
 groups:
   - name: kestrel
     rules:
