@@ -11,7 +11,7 @@ import { describe, eventually, launch, run } from "./shell.js";
 
 const RECOVERY_MILLIS = 90_000;
 /** Past the 256 finalized states that a node must keep (spec N11). */
-const PRUNING_BLOCK = 330;
+export const PRUNING_BLOCK = 330;
 
 export class Story {
   private readonly validators: Node[];

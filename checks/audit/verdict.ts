@@ -5,9 +5,18 @@ import { type Check, type Finding, findingOf } from "./check.js";
 import { FINALITY_CHECKS } from "./finality-checks.js";
 import { READ_CHECKS } from "./read-checks.js";
 import { History } from "./record.js";
+import { PRUNING_BLOCK } from "./story.js";
 import { WALLET_CHECKS } from "./wallet-checks.js";
 
 const VIOLATIONS_SHOWN = 6;
+/** Without these, the promises about forks, elections, upgrades and pruning hold for want of a case. */
+const LEAST_SEEN = {
+  finalized_blocks: PRUNING_BLOCK,
+  finalized_transactions: 1,
+  orphans: 1,
+  sets: 3,
+  last_version: 2,
+};
 
 export interface Verdict {
   passed: boolean;
@@ -18,10 +27,11 @@ export interface Verdict {
 
 export function judge(history: History): Verdict {
   const checks: Verdict["checks"] = {};
-  let seen = {};
+  let seen: Verdict["seen"] = {};
   if (history.all("setup").length > 0) {
     const chain = new Chain(history);
     seen = coverage(history, chain);
+    checks.reached = shortfalls(seen);
     for (const check of [...FINALITY_CHECKS, ...READ_CHECKS, ...WALLET_CHECKS]) {
       const finding = findingOf(check, history, chain);
       const caught = violationsOnceDoctored(check, history, chain) > finding.violations.length;
@@ -33,6 +43,7 @@ export function judge(history: History): Verdict {
     checks[check].judged++;
     if (!passed) checks[check].violations.push(what);
   }
+  if (Object.keys(checks).length === 0) throw new Error("the record holds nothing to judge");
   const passed = Object.values(checks).every(
     (check) => check.violations.length === 0 && check.catches_its_plant !== false,
   );
@@ -61,6 +72,14 @@ function violationsOnceDoctored(check: Check, history: History, chain: Chain): n
     console.log(`The record is too thin to plant a fault for ${check.name}: ${error}`);
   }
   return findingOf(check, copy, new Chain(copy)).violations.length;
+}
+
+function shortfalls(seen: Verdict["seen"]): Finding {
+  const aims = Object.entries(LEAST_SEEN);
+  const violations = aims
+    .filter(([name, least]) => seen[name] < least)
+    .map(([name, least]) => `${name} is ${seen[name]}, and the story needs ${least}`);
+  return { judged: aims.length, violations };
 }
 
 function coverage(history: History, chain: Chain): Record<string, number> {

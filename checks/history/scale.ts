@@ -2,7 +2,7 @@
 
 export type Hex = `0x${string}`;
 
-export class Malformed extends Error {}
+class Malformed extends Error {}
 
 export function hex(bytes: Buffer): Hex {
   return `0x${bytes.toString("hex")}`;
