@@ -20,6 +20,6 @@ harness, which had two faults of its own:
 | Case | Rule | Fault | Outcome |
 |---|---|---|---|
 | No node diverged in the first 500 scripts, as the coverage counts showed | D3 | The harness's. Its quorums followed the node's head, which is never a rejected block | A move now finalizes a chain that the node rejects |
-| A mutant that kept a block's last mark survived 10,000 scripts | F8 | The harness's. Blocks were seldom marked twice before their verdict | A move now does that |
+| A mutant that kept a block's last mark survived 10,000 scripts | F8 | The harness's. Blocks were seldom marked twice before their verdict | A move now does that, and catches it in 154 |
 
 [docs/conformance.md](../docs/conformance.md) has the runs.

@@ -111,4 +111,7 @@ and the two of those four that have an old disk fail the step that demands silen
 
 `local-600-keys` missed 9 s by far, with a p99 of 16.4 s, on a machine whose load from all jobs was 70 to 190. Three blocks, all Ordo's, took 1.2 to 2.3 s
 to build and held 76, 992 and 709 of some 1,800 waiting transactions. At 300 a second a block has only 200 places to spare, so 11 and
-then 10 full blocks followed, and the wait for a block reached 11.7 s at p99. No block after the 17th was short. The run has not been made on a quiet machine.
+then 10 full blocks followed, and the wait for a block reached 11.7 s at p99. No block after the 17th was short. On a quiet machine it later passed, with 6.98 s (`1fb2378`).
+
+The first `steady` run (seed 4101, commit not recorded) also shared that machine. It passed with 360,361 transactions in 201 blocks and none lost:
+p50 4.37 s, p99 8.03 s, max 9.50 s.

@@ -19,7 +19,7 @@ stops the node: after it nobody knows what was written, and a restart costs only
 
 The program never runs under the pool's lock, and an answer is used only if the head has not moved since. Without that
 check, a transaction validated just before its predecessor was included would look as if it were behind a gap, and
-miss a block: six seconds, on the very figure that we are judged by.
+miss a block: six seconds, on our main figure.
 
 **Two things nearly missed.** Finalizing deletes the rival forks, and with them the only copy of the losing side's
 transactions, so the pool is moved off those forks first, on the disk thread. And a returned transaction that the new

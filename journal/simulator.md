@@ -25,3 +25,4 @@ The second simulator bug also "caught" a planted bug, for the wrong reason. So t
 Two flaws from the design review stall finality only in rare runs: unsaved targets of others' votes showed at run 603,
 and rejoining early at run 25,344 (commit e05f52c; both runs pass unplanted). Waiting that long for a regression is no use,
 so the simulator now also checks those two rules where they apply, and catches both in the first run.
+A third plant, never asking a peer twice for a body, survived 3,000 runs. On fresh VMs of 8 cores, 30,000 runs took 83 to 119 s.
