@@ -43,6 +43,8 @@ final class HeaderSync {
   private final Map<Hash, Long> askedUntilMillis = new BoundedMap<>(256);
 
   private long climbingUntilMillis = Long.MIN_VALUE;
+
+  /** Asked next, since its last answer raised the tip by a full page, which no liar's can. */
   private @Nullable PeerId bestClimber;
 
   HeaderSync(
@@ -154,9 +156,10 @@ final class HeaderSync {
           if (climbingUntilMillis == untilMillis) {
             climbingUntilMillis = context.now();
           }
+          long tipBefore = intake.tipNumber();
           if (climbed(peer, trail, from, chainUpFrom(from, answer))) {
             trail.restUntilMillis = context.now();
-            bestClimber = answer.items().size() >= GetBlocks.MAX_COUNT ? peer.id : null;
+            bestClimber = intake.tipNumber() >= tipBefore + GetBlocks.MAX_COUNT ? peer.id : null;
           }
         });
   }
