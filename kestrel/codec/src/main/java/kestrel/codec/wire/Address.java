@@ -5,7 +5,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A place to dial: {@code host:port}, with an IPv6 host in brackets (N3). */
-public record Address(String host, int port) {
+public record Address(String host, int port) implements Comparable<Address> {
   private static final Pattern FORM =
       Pattern.compile("(?:\\[([0-9a-fA-F:.]+)]|([\\w.-]+)):([0-9]{1,5})");
 
@@ -23,6 +23,12 @@ public record Address(String host, int port) {
   /** Whether it names one machine and one port, as an address to listen at need not. */
   public boolean isDiallable() {
     return port != 0 && !host.equals("0.0.0.0") && !host.equals("::");
+  }
+
+  /** Being ordered keeps a hash table quick when a peer chooses hosts that collide. */
+  @Override
+  public int compareTo(Address other) {
+    return host.equals(other.host) ? Integer.compare(port, other.port) : host.compareTo(other.host);
   }
 
   @Override

@@ -11,16 +11,18 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.BiFunction;
+import kestrel.codec.Encodable;
 import kestrel.codec.ValidatorSet;
 import kestrel.consensus.Effect;
 import kestrel.consensus.PeerId;
+import kestrel.crypto.Hash;
 
 /**
  * Votes or heartbeats whose signatures are being checked. Each is checked once, however many peers
  * send it meanwhile. Those peers are remembered, because a check stops at a bad signature, and they
  * will not send again what came after it.
  */
-final class Unchecked<T> {
+final class Unchecked<T extends Encodable> {
   /** Twice what a peer can honestly send at once: three rounds of the largest set. */
   private static final int MAX_PER_PEER = 12 * ValidatorSet.MAX_MEMBERS;
 
@@ -31,7 +33,10 @@ final class Unchecked<T> {
 
   private final Context context;
   private final BiFunction<PeerId, List<T>, Check> newCheck;
-  private final Map<T, SequencedSet<PeerId>> senders = new HashMap<>();
+
+  /** By hash, because a forger can give any number of signatures the same {@code hashCode}. */
+  private final Map<Hash, SequencedSet<PeerId>> senders = new HashMap<>();
+
   private final Map<PeerId, Integer> counts = new HashMap<>();
 
   Unchecked(Context context, BiFunction<PeerId, List<T>, Check> newCheck) {
@@ -45,7 +50,8 @@ final class Unchecked<T> {
     }
     List<T> unseen = new ArrayList<>();
     for (T item : items) {
-      SequencedSet<PeerId> itsSenders = senders.computeIfAbsent(item, _ -> new LinkedHashSet<>());
+      SequencedSet<PeerId> itsSenders =
+          senders.computeIfAbsent(hashOf(item), _ -> new LinkedHashSet<>());
       if (itsSenders.isEmpty()) {
         unseen.add(item);
       }
@@ -57,7 +63,9 @@ final class Unchecked<T> {
   /** Returns the good ones. */
   List<T> checked(PeerId sender, List<T> items, int good) {
     counts.merge(sender, -items.size(), (held, less) -> held + less == 0 ? null : held + less);
-    items.subList(0, Math.min(good + 1, items.size())).forEach(senders::remove);
+    items
+        .subList(0, Math.min(good + 1, items.size()))
+        .forEach(item -> senders.remove(hashOf(item)));
     if (good < items.size()) {
       checkAsOthers(sender, items.subList(good + 1, items.size()));
     }
@@ -67,10 +75,10 @@ final class Unchecked<T> {
   private void checkAsOthers(PeerId forger, List<T> skipped) {
     SequencedMap<PeerId, List<T>> bySender = new LinkedHashMap<>();
     for (T item : skipped) {
-      SequencedSet<PeerId> others = requireNonNull(senders.get(item));
+      SequencedSet<PeerId> others = requireNonNull(senders.get(hashOf(item)));
       others.remove(forger);
       if (others.isEmpty()) {
-        senders.remove(item);
+        senders.remove(hashOf(item));
       } else {
         bySender.computeIfAbsent(others.getFirst(), _ -> new ArrayList<>()).add(item);
       }
@@ -83,5 +91,9 @@ final class Unchecked<T> {
       counts.merge(sender, batch.size(), Integer::sum);
       context.emit(new Effect.Verify(newCheck.apply(sender, batch)));
     }
+  }
+
+  private static Hash hashOf(Encodable item) {
+    return Hash.of(item.encode());
   }
 }

@@ -50,10 +50,13 @@ final class Bench {
   private long connections;
 
   /** Its identity is {@code identity(100)}, and it has room for four peers that dial it. */
-  Bench() {
-    NetworkSettings settings =
-        new NetworkSettings(identity(100), "test", null, List.of(), List.of(), 8, 2, true, true);
-    engine = new Engine(Start.atGenesis(genesis, List.of(), 0), settings, new SplittableRandom(1));
+  Bench(Address... bootNodes) {
+    Start start = Start.atGenesis(genesis, List.of(), 0);
+    engine = new Engine(start, settings(List.of(bootNodes)), new SplittableRandom(1));
+  }
+
+  static NetworkSettings settings(List<Address> bootNodes) {
+    return new NetworkSettings(identity(100), "test", null, List.of(), bootNodes, 8, 2, true, true);
   }
 
   static Key identity(int number) {
