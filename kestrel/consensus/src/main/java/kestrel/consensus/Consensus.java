@@ -30,6 +30,7 @@ public final class Consensus {
   private final Placement placement;
   private final HeldVotes votes;
   private final HeldHeartbeats heartbeats;
+  private final SavedHeaders savedHeaders;
   private final Writes writes;
   private final OwnKeys keys;
   private final Shadow shadow;
@@ -53,7 +54,8 @@ public final class Consensus {
     placement = new Placement(genesis, limits, tree, outbox);
     votes = new HeldVotes(checkpoint.set(), saved.position(), limits, tree, placement, outbox);
     heartbeats = new HeldHeartbeats(genesis.params(), votes, outbox);
-    writes = new Writes(checkpoint.header().number(), votes, placement, outbox);
+    savedHeaders = new SavedHeaders(limits, tree, placement);
+    writes = new Writes(votes, savedHeaders, outbox);
     keys = new OwnKeys(start, votes, heartbeats, writes);
     shadow = new Shadow(votes);
     authoring = new Authoring(genesis, tree, keys, outbox);
@@ -81,7 +83,7 @@ public final class Consensus {
     BlockStatus status = placement.statusOf(hash);
     if (status == BlockStatus.WAITING || status == BlockStatus.HEADER) {
       placement.receiveBody(hash);
-      writes.bodyArrived(hash);
+      savedHeaders.bodyArrived(hash);
     }
   }
 

@@ -3,11 +3,15 @@ package kestrel.consensus;
 /**
  * How much a node holds of what anyone can send it (F10). Whatever is dropped can be fetched again.
  *
- * @param headerBytes the encoded size of the waiting headers, and again of the dead ones
+ * @param headerBytes the encoded size of the waiting headers; again of the dead ones; and again of
+ *     those of either kind that are persisted
  * @param blocksPerAuthor how many blocks of one author and slot become live without being needed
  * @param futureRounds how many rounds above r+1 hold votes
  */
 public record Limits(long headerBytes, int blocksPerAuthor, int futureRounds) {
+  /** How far above the head headers are fetched, which bounds the tree while catching up. */
+  public static final int HEADER_LOOKAHEAD = 4096;
+
   /** About 20,000 ordinary headers, and the rounds near those of 40 peers. */
   public static final Limits NODE = new Limits(4 << 20, 4, 120);
 

@@ -224,12 +224,7 @@ final class Placement {
 
   private LiveBlock makeLive(Header header, LiveBlock parent) {
     if (!tree.inSlot(header.slot()).isEmpty()) {
-      Key author = authorOf(header, parent.nextAuthors);
-      List<Header> earlier = blocksBy(author, header.slot());
-      if (earlier.size() == 1) {
-        outbox.ask(
-            new Effect.Equivocated(new Evidence.DoubleBlock(author, earlier.getFirst(), header)));
-      }
+      reportIfSecond(header, parent);
     }
     boolean whole = waiting.isWhole(header);
     leave(header);
@@ -239,6 +234,17 @@ final class Placement {
       receiveBody(header.hash());
     }
     return block;
+  }
+
+  /** Evidence is kept for good, so it is not taken against keys that anyone could have made up. */
+  private void reportIfSecond(Header header, LiveBlock parent) {
+    Key author = authorOf(header, parent.nextAuthors);
+    List<Header> earlier = blocksBy(author, header.slot());
+    boolean isValidator = parent.isValid() || tree.finalized().nextAuthors.contains(author);
+    if (earlier.size() == 1 && isValidator) {
+      outbox.ask(
+          new Effect.Equivocated(new Evidence.DoubleBlock(author, earlier.getFirst(), header)));
+    }
   }
 
   private List<Header> blocksBy(Key author, long slot) {

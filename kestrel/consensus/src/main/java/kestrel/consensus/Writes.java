@@ -1,17 +1,12 @@
 package kestrel.consensus;
 
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import kestrel.codec.Ballot;
 import kestrel.codec.BlockId;
 import kestrel.codec.Header;
-import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 
 /**
@@ -27,24 +22,16 @@ final class Writes {
   }
 
   private final HeldVotes votes;
-  private final Placement placement;
+  private final SavedHeaders saved;
   private final Outbox outbox;
   private final List<Order> queued = new ArrayList<>();
 
-  /** The headers that have been persisted, by number, so that a long chain is written once. */
-  private final Map<Hash, Long> saved = new HashMap<>();
-
-  /** Saved blocks' parents and bodies that were not held then, or have come since. */
-  private final Set<BlockId> owed = new LinkedHashSet<>();
-
   private List<Order> batch = List.of();
   private State state = State.IDLE;
-  private long finalizedNumber;
 
-  Writes(long finalizedNumber, HeldVotes votes, Placement placement, Outbox outbox) {
-    this.finalizedNumber = finalizedNumber;
+  Writes(HeldVotes votes, SavedHeaders saved, Outbox outbox) {
     this.votes = votes;
-    this.placement = placement;
+    this.saved = saved;
     this.outbox = outbox;
   }
 
@@ -103,53 +90,21 @@ final class Writes {
 
   void finalized(long number) {
     move(State.FINALIZING, State.IDLE);
-    finalizedNumber = number;
-    saved.values().removeIf(savedNumber -> savedNumber <= number);
-    owed.removeIf(block -> block.number() <= number);
-  }
-
-  void bodyArrived(Hash hash) {
-    Long number = saved.remove(hash);
-    if (number != null) {
-      owed.add(new BlockId(hash, number));
-    }
+    saved.finalized(number);
   }
 
   /** S3, step 1: the blocks that the two rounds and the new votes name, with their ancestors. */
   private List<Header> unsavedHeaders() {
-    List<Header> headers = new ArrayList<>();
-    List<BlockId> tips = List.copyOf(owed);
-    owed.clear();
-    tips.forEach(tip -> collect(tip, true, headers));
+    List<BlockId> named = new ArrayList<>();
     for (long round : votes.rounds().headSet(votes.position().round(), true)) {
-      votes.targets(round).forEach(target -> collect(target.ballot().target(), false, headers));
+      votes.targets(round).forEach(target -> named.add(target.ballot().target()));
     }
     for (Order order : batch) {
       if (order instanceof Order.Cast(_, Ballot ballot)) {
-        collect(ballot.target(), false, headers);
+        named.add(ballot.target());
       }
     }
-    headers.sort(Comparator.comparingLong(Header::number));
-    return List.copyOf(headers);
-  }
-
-  private void collect(BlockId tip, boolean isOwed, List<Header> headers) {
-    BlockId block = tip;
-    while (block.number() > finalizedNumber && !saved.containsKey(block.hash())) {
-      Header header = placement.findHeader(block.hash());
-      if (header == null) {
-        if (isOwed || !block.equals(tip)) {
-          owed.add(block);
-        }
-        return;
-      }
-      if (header.number() <= finalizedNumber) {
-        return;
-      }
-      headers.add(header);
-      saved.put(header.hash(), header.number());
-      block = new BlockId(header.parentHash(), header.number() - 1);
-    }
+    return saved.takeUnsaved(named);
   }
 
   private void move(State from, State to) {

@@ -41,6 +41,18 @@ class BlocksTest {
   }
 
   @Test
+  void keysThatOnlyAnUnexecutedBlockAnnouncesLeaveNoEvidence() {
+    Story story = new Story(4);
+    story.atSlot(2);
+    Header change = story.headerOnly(story.block(story.genesis, 1, 0, story.strangers()));
+    story.headerOnly(story.block(change, 2));
+    story.headerOnly(story.block(change, 2));
+
+    assertThat(story.node.status().tips()).hasSize(2);
+    assertThat(story.effects(Effect.Equivocated.class)).isEmpty();
+  }
+
+  @Test
   void anEarlyBlockWaitsForItsWindow() {
     Story story = new Story(4);
     story.atSlot(1);

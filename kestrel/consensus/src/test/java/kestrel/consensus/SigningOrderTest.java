@@ -4,9 +4,13 @@ import static kestrel.codec.VoteKind.PRECOMMIT;
 import static kestrel.codec.VoteKind.PREVOTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import kestrel.codec.Header;
+import kestrel.codec.UnsealedHeader;
 import kestrel.codec.Vote;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Signature;
 import org.junit.jupiter.api.Test;
 
 /** S3 and F11, with a disk that takes its time. */
@@ -86,6 +90,28 @@ class SigningOrderTest {
   }
 
   @Test
+  void aFaultyMemberCannotFillTheDiskByVotingForMadeUpHeaders() {
+    Story story = new Story(new Limits(4000, 4, 4), 7, 0);
+    for (int round = 1; round <= 100; round++) {
+      story.prevote(story.headerOnly(madeUp(1000 + round)), 6);
+      story.precommit(story.headerOnly(madeUp(1_000_000 + round)), 6);
+      story.finalizeBy(story.nextBlock(), 1, 2, 3, 4);
+    }
+
+    List<Header> saved =
+        story.effects(Effect.Persist.class).stream()
+            .flatMap(persist -> persist.headers().stream())
+            .toList();
+    assertThat(saved).contains(story.finalized());
+    assertThat(saved)
+        .filteredOn(header -> header.number() > 1000)
+        .hasSizeBetween(1, 4000 / madeUp(1000).encode().length);
+    assertThat(saved)
+        .as("headers that F would never pass")
+        .noneMatch(header -> header.number() > 1_000_000);
+  }
+
+  @Test
   void aVoteIsWithdrawnIfATwinSignsWhileTheDiskIsBusy() {
     Story story = new Story(4, 0);
     story.slowDown(Effect.Persist.class::isInstance);
@@ -111,5 +137,10 @@ class SigningOrderTest {
     assertThat(story.finalized()).isEqualTo(block);
     assertThat(story.effects(Effect.Sign.class)).isEmpty();
     assertThat(story.node.status().signing()).isFalse();
+  }
+
+  private static Header madeUp(long number) {
+    return new UnsealedHeader(Hash.ZERO, number, Hash.ZERO, Hash.ZERO, number, 0, null)
+        .seal(Signature.fromBytes(new byte[Signature.BYTES]));
   }
 }

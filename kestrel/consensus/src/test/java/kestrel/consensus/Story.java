@@ -105,6 +105,13 @@ final class Story {
     at(PARAMS.slotStartMillis(slot));
   }
 
+  /** A set of one key that is no member's. */
+  ValidatorSet strangers() {
+    SigningKey secret = SigningKey.fromSeed(new byte[32]);
+    secrets.put(secret.key(), secret);
+    return new ValidatorSet(List.of(secret.key()));
+  }
+
   /** The first slot after this one in which the member has this rank. */
   long slotWhere(int member, int rank, long after) {
     long slot = after + 1;

@@ -12,13 +12,12 @@ import kestrel.codec.wire.GetBlocks;
 import kestrel.consensus.BlockStatus;
 import kestrel.consensus.Consensus;
 import kestrel.consensus.Effect;
+import kestrel.consensus.Limits;
 import kestrel.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
 /** Gives consensus the headers and bodies that arrive, by whatever way. */
 final class Intake {
-  /** How far above the head headers are fetched, which bounds the tree while catching up. */
-  private static final int HEADER_LOOKAHEAD = 4096;
 
   private final Context context;
   private final Consensus consensus;
@@ -47,7 +46,7 @@ final class Intake {
   /** A rejected chain never moves the head, yet must be followed to its justification (D3). */
   long headerHorizon() {
     boolean hasRejected = highestRejected > context.finalizedNumber();
-    return (hasRejected ? tipNumber() : consensus.head().number()) + HEADER_LOOKAHEAD;
+    return (hasRejected ? tipNumber() : consensus.head().number()) + Limits.HEADER_LOOKAHEAD;
   }
 
   void rejected(Header header) {
