@@ -1,9 +1,8 @@
 package kestrel.rpc;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import kestrel.codec.Header;
@@ -25,9 +24,11 @@ import org.slf4j.LoggerFactory;
 final class Feeds {
   private static final Logger log = LoggerFactory.getLogger(Feeds.class);
   private static final int MAX_SUBSCRIBERS = 4_096;
+  private static final int MAX_WATCHED_BYTES = 64 << 20;
 
   private final ChainView view;
   private final StateMethods state;
+  private final Semaphore watchedBytes = new Semaphore(MAX_WATCHED_BYTES);
 
   // Those who only want headers are told first, so that they never wait for others' reads.
   private final Set<Subscriber> ofBlocks = ConcurrentHashMap.newKeySet();
@@ -71,14 +72,35 @@ final class Feeds {
   }
 
   private Runnable startStorage(Arguments arguments, Subscription to) {
-    return start(
-        ofState, to, new ChangedValues(to, arguments.listOfBytes(0, StateMethods.MAX_KEYS)));
+    requireRoom(ofState);
+    WatchedValues watched =
+        new WatchedValues(arguments.listOfBytes(0, StateMethods.MAX_KEYS), watchedBytes);
+    Runnable stop =
+        join(
+            ofState,
+            to,
+            _ ->
+                watched
+                    .changesIn(view.at(null, head -> state.values(head, watched.keys())))
+                    .ifPresent(to::send));
+    return () -> {
+      stop.run();
+      watched.release();
+    };
   }
 
   private Runnable start(Set<Subscriber> subscribers, Subscription to, Consumer<Standing> feed) {
+    requireRoom(subscribers);
+    return join(subscribers, to, feed);
+  }
+
+  private static void requireRoom(Set<Subscriber> subscribers) {
     if (subscribers.size() >= MAX_SUBSCRIBERS) {
       throw RpcError.invalidParams("this node has too many subscribers");
     }
+  }
+
+  private Runnable join(Set<Subscriber> subscribers, Subscription to, Consumer<Standing> feed) {
     Subscriber subscriber = new Subscriber(to, feed);
     subscribers.add(subscriber);
     subscriber.advance();
@@ -154,32 +176,6 @@ final class Feeds {
           to.send(result);
         }
       }
-    }
-  }
-
-  private final class ChangedValues implements Consumer<Standing> {
-    private final Subscription to;
-    private final List<byte[]> keys;
-    private Forms.@Nullable Changes told;
-
-    ChangedValues(Subscription to, List<byte[]> keys) {
-      this.to = to;
-      this.keys = keys;
-    }
-
-    @Override
-    public void accept(Standing now) {
-      Forms.Changes values = view.at(null, head -> state.values(head, keys));
-      List<List<@Nullable String>> changed = new ArrayList<>();
-      for (int i = 0; i < keys.size(); i++) {
-        if (told == null || !values.changes().get(i).equals(told.changes().get(i))) {
-          changed.add(values.changes().get(i));
-        }
-      }
-      if (told == null || !changed.isEmpty()) {
-        to.send(new Forms.Changes(values.block(), changed));
-      }
-      told = values;
     }
   }
 }

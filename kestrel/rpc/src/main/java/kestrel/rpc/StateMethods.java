@@ -52,6 +52,7 @@ record StateMethods(ChainView view, Importer importer) {
     return view.at(arguments.optionalHash(1), at -> List.of(values(at, keys)));
   }
 
+  /** Refuses values that are too large together. */
   Forms.Changes values(Header at, List<byte[]> keys) {
     State state = view.state(at);
     Forms.Changes values = new Forms.Changes(at);
@@ -71,6 +72,10 @@ record StateMethods(ChainView view, Importer importer) {
     List<byte[]> keys = arguments.listOfBytes(0, MAX_KEYS);
     return view.at(
         arguments.optionalHash(1),
-        at -> Map.of("at", at.hash().toString(), "proof", Forms.hex(view.state(at).prove(keys))));
+        at -> {
+          // A proof holds the values, and so must meet their limit.
+          values(at, keys);
+          return Map.of("at", at.hash().toString(), "proof", Forms.hex(view.state(at).prove(keys)));
+        });
   }
 }

@@ -23,6 +23,7 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,12 +43,17 @@ final class Connection extends SimpleChannelInboundHandler<Object> {
   /** What has come in since the last whole request. */
   private long arrivingBytes;
 
-  Connection(Channel channel, Methods methods, Executor workers, Backlog backlog) {
+  Connection(
+      Channel channel,
+      Methods methods,
+      Executor workers,
+      Backlog backlog,
+      Semaphore subscriptions) {
     this.backlog = backlog;
     this.channel = channel;
     this.workers = workers;
-    this.overHttp = new Session(methods, null, channel::close);
-    this.overWebSocket = new Session(methods, this::sendFrame, channel::close);
+    this.overHttp = new Session(methods, null, channel::close, subscriptions);
+    this.overWebSocket = new Session(methods, this::sendFrame, channel::close, subscriptions);
   }
 
   /** Goes first in the pipeline, since a request takes memory long before it is whole. */
@@ -55,6 +61,8 @@ final class Connection extends SimpleChannelInboundHandler<Object> {
     return new ChannelInboundHandlerAdapter() {
       @Override
       public void channelRead(ChannelHandlerContext context, Object message) {
+        // Netty answers a ping by itself, so sending is not the only way to fill the queue.
+        dropUnlessReading();
         int bytes = ((ByteBuf) message).readableBytes();
         arrivingBytes += bytes;
         backlog.add(channel, bytes);
@@ -140,12 +148,16 @@ final class Connection extends SimpleChannelInboundHandler<Object> {
     return channel.writeAndFlush(answer).addListener(_ -> backlog.remove(channel, bytes));
   }
 
-  /** Drops the client if its unread answers have passed the channel's high water mark. */
   private boolean isReading() {
+    dropUnlessReading();
+    return channel.isWritable();
+  }
+
+  /** Drops the client if its unread answers have passed the channel's high water mark. */
+  private void dropUnlessReading() {
     if (channel.isActive() && !channel.isWritable()) {
       log.info("Dropping the RPC client {}, which is not reading", channel.remoteAddress());
       channel.close();
     }
-    return channel.isWritable();
   }
 }

@@ -30,6 +30,7 @@ import kestrel.codec.wire.Address;
 /** Listens on one port for both WebSocket and HTTP clients. */
 public final class RpcServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 512;
+  private static final int MAX_SUBSCRIPTIONS = 262_144;
   private static final int MAX_REQUEST_BYTES = 2 << 20;
   private static final int MAX_UNREAD_BYTES = 16 << 20;
 
@@ -37,6 +38,7 @@ public final class RpcServer implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("rpc-io", true), NioIoHandler.newFactory());
   private final Semaphore places = new Semaphore(MAX_CONNECTIONS);
+  private final Semaphore subscriptions = new Semaphore(MAX_SUBSCRIPTIONS);
   private final Backlog backlog = new Backlog();
   private final Channel listener;
 
@@ -83,7 +85,7 @@ public final class RpcServer implements AutoCloseable {
     }
     channel.closeFuture().addListener(_ -> places.release());
     backlog.open(channel);
-    Connection connection = new Connection(channel, methods, workers, backlog);
+    Connection connection = new Connection(channel, methods, workers, backlog, subscriptions);
     channel
         .pipeline()
         .addLast(connection.meter())

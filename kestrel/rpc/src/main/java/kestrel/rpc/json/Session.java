@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,15 +29,21 @@ final class Session {
   private final Methods methods;
   private final @Nullable Consumer<byte[]> socket;
   private final Runnable disconnect;
+  private final Semaphore places;
   private final Map<String, Runnable> stopsById = new ConcurrentHashMap<>();
   private final AtomicLong ids = new AtomicLong();
   private volatile boolean closed;
 
-  /** Without a socket to push to, as over HTTP, there are no subscriptions. */
-  Session(Methods methods, @Nullable Consumer<byte[]> socket, Runnable disconnect) {
+  /**
+   * @param socket null over HTTP, where there are no subscriptions
+   * @param places one for each subscription, shared by all sessions
+   */
+  Session(
+      Methods methods, @Nullable Consumer<byte[]> socket, Runnable disconnect, Semaphore places) {
     this.methods = methods;
     this.socket = socket;
     this.disconnect = disconnect;
+    this.places = places;
   }
 
   /** Replies exactly once; with no bytes if the message held only notifications. */
@@ -52,8 +59,13 @@ final class Session {
     }
   }
 
-  void forget(String id) {
-    stopsById.remove(id);
+  /** Returns what stops the subscription, unless it was already forgotten. */
+  @Nullable Runnable forget(String id) {
+    Runnable stop = stopsById.remove(id);
+    if (stop != null) {
+      places.release();
+    }
+    return stop;
   }
 
   void disconnect() {
@@ -84,11 +96,15 @@ final class Session {
 
   private byte[] answerBatch(JsonNode batch, List<Subscription> started) {
     var out = new ByteArrayOutputStream();
+    // The first notifications wait for the answer, and so count as part of it.
+    long notifiedBytes = 0;
     for (JsonNode request : batch) {
+      int before = started.size();
       byte[] answer =
-          out.size() < MAX_BATCH_ANSWER_BYTES
+          out.size() + notifiedBytes < MAX_BATCH_ANSWER_BYTES
               ? answerOne(request, started)
               : failure(idOf(request), RpcError.invalidRequest("the batch's answer is too large"));
+      notifiedBytes += started.size() > before ? started.getLast().earlyBytes() : 0;
       if (answer.length > 0) {
         out.write(out.size() == 0 ? '[' : ',');
         out.writeBytes(answer);
@@ -143,14 +159,19 @@ final class Session {
       throw RpcError.invalidRequest(
           "a connection may have " + MAX_SUBSCRIPTIONS + " subscriptions");
     }
+    if (!places.tryAcquire()) {
+      throw RpcError.invalidRequest("this node has too many subscriptions");
+    }
     String id = Long.toString(ids.incrementAndGet(), Character.MAX_RADIX);
     Subscription subscription = new Subscription(this, id, method.notification());
     // The feed may finish, or the connection close, before start returns.
     stopsById.put(id, () -> {});
     try {
       Runnable stop = method.feed().start(arguments, subscription);
-      if (stopsById.replace(id, stop) == null || closed) {
+      if (stopsById.replace(id, stop) == null) {
         stop.run();
+      } else if (closed) {
+        unsubscribe(id);
       }
     } catch (RuntimeException e) {
       forget(id);
@@ -161,7 +182,7 @@ final class Session {
   }
 
   private boolean unsubscribe(String id) {
-    Runnable stop = stopsById.remove(id);
+    Runnable stop = forget(id);
     if (stop != null) {
       stop.run();
     }

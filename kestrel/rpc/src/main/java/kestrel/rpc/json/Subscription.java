@@ -42,6 +42,10 @@ public final class Subscription {
     session.disconnect();
   }
 
+  synchronized long earlyBytes() {
+    return early == null ? 0 : early.stream().mapToLong(message -> message.length).sum();
+  }
+
   synchronized void open() {
     if (early != null) {
       early.forEach(session::push);

@@ -3,7 +3,9 @@ package kestrel.rpc.json;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -13,10 +15,18 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.WebSocket;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import kestrel.codec.Writer;
 import kestrel.codec.wire.Address;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -115,19 +125,81 @@ class RpcServerTest {
 
   @Test
   void aSubscriberThatDoesNotReadIsDropped() throws Exception {
-    // A bare socket, since the JDK's client may read more than it is asked to.
-    try (Socket deaf = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
-      OutputStream out = deaf.getOutputStream();
-      out.write(UPGRADE.getBytes(US_ASCII));
-      assertThat(deaf.getInputStream().read()).isEqualTo('H');
-      out.write(new byte[] {(byte) 0x81, (byte) (0x80 | SUBSCRIBE.length()), 0, 0, 0, 0});
-      out.write(SUBSCRIBE.getBytes(US_ASCII));
+    try (Socket deaf = deafClient()) {
+      deaf.getOutputStream().write(frame(SUBSCRIBE));
       Subscription subscription = subscribed.get(60, SECONDS);
       for (int megabytes = 0; megabytes < 100; megabytes++) {
         subscription.send("x".repeat(1 << 20));
       }
       assertThat(stopped.get(60, SECONDS)).isTrue();
     }
+  }
+
+  @Test
+  void aBatchStopsOnceItsSubscriptionsHaveTooMuchToTell() {
+    Methods methods = new Methods();
+    AtomicInteger started = new AtomicInteger();
+    methods.addFeed(
+        "sub",
+        "unsub",
+        "news",
+        (_, subscription) -> {
+          started.incrementAndGet();
+          subscription.send("x".repeat(1 << 20));
+          return () -> {};
+        });
+    String batch = Collections.nCopies(100, SUBSCRIBE).toString();
+
+    new Session(methods, _ -> {}, () -> {}, new Semaphore(100))
+        .handle(batch.getBytes(US_ASCII), _ -> {});
+
+    assertThat(started).hasValue(16);
+  }
+
+  @Test
+  void subscriptionsShareALimitAndGiveTheirPlacesBack() {
+    Methods methods = new Methods();
+    methods.addFeed("sub", "unsub", "news", (_, _) -> () -> {});
+    Semaphore places = new Semaphore(1);
+    Session first = new Session(methods, _ -> {}, () -> {}, places);
+    Session second = new Session(methods, _ -> {}, () -> {}, places);
+    List<Boolean> accepted = new ArrayList<>();
+    Consumer<byte[]> reply = answer -> accepted.add(Session.JSON.readTree(answer).has("result"));
+
+    first.handle(SUBSCRIBE.getBytes(US_ASCII), reply);
+    second.handle(SUBSCRIBE.getBytes(US_ASCII), reply);
+    first.close();
+    second.handle(SUBSCRIBE.getBytes(US_ASCII), reply);
+
+    assertThat(accepted).containsExactly(true, false, true);
+  }
+
+  @Test
+  void aClientThatPingsAndDoesNotReadIsDropped() throws Exception {
+    byte[] ping = Arrays.copyOf(new byte[] {(byte) 0x89, (byte) (0x80 | 125)}, 6 + 125);
+    try (Socket deaf = deafClient()) {
+      OutputStream out = new BufferedOutputStream(deaf.getOutputStream());
+      assertThatIOException()
+          .isThrownBy(() -> {
+            for (int i = 0; i < 1_000_000; i++) {
+              out.write(
+                  i % 1000 == 0 ? frame("{\"jsonrpc\":\"2.0\",\"method\":\"unanswered\"}") : ping);
+            }
+          });
+    }
+  }
+
+  /** A bare socket, since the JDK's client may read more than it is asked to. */
+  private Socket deafClient() throws IOException {
+    Socket deaf = new Socket(InetAddress.getLoopbackAddress(), server.port());
+    deaf.getOutputStream().write(UPGRADE.getBytes(US_ASCII));
+    assertThat(deaf.getInputStream().read()).isEqualTo('H');
+    return deaf;
+  }
+
+  /** Short text, under a mask of zeros. */
+  private static byte[] frame(String text) {
+    return new Writer().u8(0x81).u8(0x80 | text.length()).u32(0).ascii(text).toBytes();
   }
 
   private static String call(String method, String params) {

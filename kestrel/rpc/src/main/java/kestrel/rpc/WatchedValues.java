@@ -1,0 +1,72 @@
+package kestrel.rpc;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import kestrel.rpc.json.RpcError;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of one {@code state_subscribeStorage}, and the values last told. These are held between
+ * heads and read again at each, so all subscribers pay for them from one budget.
+ */
+final class WatchedValues {
+  /** What reading any key costs, counted as if it were this much longer. */
+  private static final int KEY_OVERHEAD_BYTES = 512;
+
+  private final List<byte[]> keys;
+  private final Semaphore budget;
+  private Forms.@Nullable Changes told;
+  private int paidBytes;
+  private boolean isReleased;
+
+  WatchedValues(List<byte[]> keys, Semaphore budget) {
+    this.keys = keys;
+    this.budget = budget;
+    pay(keyBytes());
+  }
+
+  List<byte[]> keys() {
+    return keys;
+  }
+
+  /** R2: all the values at first, and then those that differ, if any do. */
+  synchronized Optional<Forms.Changes> changesIn(Forms.Changes values) {
+    if (isReleased) {
+      return Optional.empty();
+    }
+    pay(keyBytes() + values.changes().stream().mapToInt(WatchedValues::textBytes).sum());
+    List<List<@Nullable String>> changed = new ArrayList<>();
+    for (int i = 0; i < keys.size(); i++) {
+      if (told == null || !values.changes().get(i).equals(told.changes().get(i))) {
+        changed.add(values.changes().get(i));
+      }
+    }
+    boolean isNews = told == null || !changed.isEmpty();
+    told = values;
+    return isNews ? Optional.of(new Forms.Changes(values.block(), changed)) : Optional.empty();
+  }
+
+  synchronized void release() {
+    isReleased = true;
+    pay(0);
+  }
+
+  private void pay(int bytes) {
+    if (bytes <= paidBytes) {
+      budget.release(paidBytes - bytes);
+    } else if (!budget.tryAcquire(bytes - paidBytes)) {
+      throw RpcError.invalidParams("this node's subscribers watch too much storage");
+    }
+    paidBytes = bytes;
+  }
+
+  private int keyBytes() {
+    return keys.stream().mapToInt(key -> KEY_OVERHEAD_BYTES + key.length).sum();
+  }
+
+  private static int textBytes(List<@Nullable String> pair) {
+    return pair.stream().mapToInt(hex -> hex == null ? 0 : hex.length()).sum();
+  }
+}

@@ -1,0 +1,44 @@
+package kestrel.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
+
+class WatchedValuesTest {
+  private static final List<byte[]> KEYS = List.of(new byte[] {1}, new byte[] {2});
+
+  private final Semaphore budget = new Semaphore(10_000);
+  private final WatchedValues watched = new WatchedValues(KEYS, budget);
+
+  @Test
+  void allValuesAreToldFirstAndThenOnlyThoseThatDiffer() {
+    assertThat(watched.changesIn(values(1, 1))).contains(values(1, 1));
+    assertThat(watched.changesIn(values(1, 1))).isEmpty();
+    assertThat(watched.changesIn(values(1, 2)).orElseThrow().changes())
+        .containsExactly(List.of("0x02", "0x0000"));
+  }
+
+  @Test
+  void subscribersTogetherCannotHoldMoreThanTheBudget() {
+    WatchedValues other = new WatchedValues(KEYS, budget);
+    watched.changesIn(values(0, 3000));
+    assertThatThrownBy(() -> other.changesIn(values(0, 3000))).hasMessage("Invalid params");
+
+    watched.release();
+    watched.changesIn(values(0, 3000));
+    assertThat(other.changesIn(values(0, 3000))).isPresent();
+    other.release();
+    assertThat(budget.availablePermits()).isEqualTo(10_000);
+  }
+
+  private static Forms.Changes values(int firstBytes, int secondBytes) {
+    Forms.Changes values = new Forms.Changes("0x", new ArrayList<>());
+    values.add(KEYS.getFirst(), new byte[firstBytes]);
+    values.add(KEYS.getLast(), new byte[secondBytes]);
+    return values;
+  }
+}
