@@ -38,7 +38,9 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
   private long unhandledBytes;
   private boolean isPumpDue;
   private @Nullable Future<?> blockedTimer;
-  private @Nullable String closeReason;
+
+  /** Null while it is open. The worker reads it too. */
+  private volatile @Nullable String closeReason;
 
   Connection(
       PeerId id,
@@ -56,8 +58,9 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
     channel.pipeline().addLast(inbox, this);
   }
 
+  /** What is half received, received but not handled, or unsent. */
   long bufferedBytes() {
-    return closeReason == null ? inbox.bytes() + outbox.bytes() : 0;
+    return closeReason == null ? inbox.bytes() + unhandledBytes + outbox.bytes() : 0;
   }
 
   void send(Message message, Runnable whenGone) {
@@ -139,7 +142,9 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
 
   private void deliverFromWorker(byte[] bytes) {
     try {
-      deliver(bytes);
+      if (closeReason == null) {
+        deliver(bytes);
+      }
     } catch (DecodeException e) {
       channel.pipeline().fireExceptionCaught(e);
     }

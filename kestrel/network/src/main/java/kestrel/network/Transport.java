@@ -21,8 +21,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -55,7 +55,7 @@ public final class Transport implements AutoCloseable {
   private final EventLoop loop = group.next();
   private final ExecutorService worker =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("network-worker", true));
-  private final Map<PeerId, Connection> connections = new HashMap<>();
+  private final Map<PeerId, Connection> connections = new ConcurrentHashMap<>();
   private final Doorway doorway = new Doorway();
   private final Traffic traffic = new Traffic();
   private final Consumer<Event> events;
@@ -96,6 +96,10 @@ public final class Transport implements AutoCloseable {
 
   public Traffic traffic() {
     return traffic;
+  }
+
+  public boolean isConnected(PeerId peer) {
+    return connections.containsKey(peer);
   }
 
   /** Ends in one {@code Connected} or one {@code DialFailed}. */

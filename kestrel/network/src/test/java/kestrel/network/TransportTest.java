@@ -126,6 +126,18 @@ class TransportTest {
     assertThat(alice.next(Event.Disconnected.class).reason()).contains("does not read");
   }
 
+  @Test
+  void largeMessagesThatWaitToBeHandledCountTowardsTheLimitOnBuffers() throws InterruptedException {
+    Message large = bulky(24 << 20);
+    for (int i = 0; i < 2; i++) {
+      alice.transport.send(aliceDialsBob(), large);
+      bob.next(Event.Received.class);
+    }
+    alice.transport.send(aliceDialsBob(), large);
+
+    assertThat(bob.next(Event.Disconnected.class).reason()).contains("buffers ran short");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "0x04010008, flags 4",
