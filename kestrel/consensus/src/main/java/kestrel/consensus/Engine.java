@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 import kestrel.codec.Block;
 import kestrel.codec.Body;
 import kestrel.codec.Header;
+import kestrel.codec.wire.Peers;
 import kestrel.consensus.net.BoundedMap;
 import kestrel.consensus.net.NetworkSettings;
 import kestrel.consensus.net.PeerSummary;
@@ -41,6 +42,11 @@ public final class Engine {
     if (whole) {
       consensus.body(header.hash());
     }
+  }
+
+  /** Before the first event: the {@link #addresses} of an earlier run. */
+  public void restore(Peers addresses) {
+    protocol.restore(addresses);
   }
 
   public List<Effect> handle(Event event, long nowMillis) {
@@ -83,6 +89,11 @@ public final class Engine {
 
   public List<PeerSummary> peers() {
     return protocol.peers();
+  }
+
+  /** The addresses that are most worth keeping for the next run (N5). */
+  public Peers addresses() {
+    return protocol.addresses();
   }
 
   private void complete(Runnable answer) {

@@ -2,10 +2,13 @@ package kestrel.consensus.net;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import kestrel.codec.wire.Address;
 import kestrel.codec.wire.Peers;
 import kestrel.crypto.Key;
@@ -35,6 +38,10 @@ final class AddressBook {
 
     Entry(Address address) {
       this.address = address;
+    }
+
+    Peers.Entry listed() {
+      return new Peers.Entry(address.toString(), validator);
     }
   }
 
@@ -90,11 +97,35 @@ final class AddressBook {
     entry.nextDialMillis = context.now() + context.random.nextLong(most / 2, most);
   }
 
+  /** What an earlier run knew. Boot nodes still come first, however many of these are dead. */
+  void restore(Peers saved) {
+    saved.entries().forEach(entry -> hear(entry.address(), null, entry.validator()));
+    entries.forEach(entry -> entry.isMissed |= entry.isBoot && !saved.entries().isEmpty());
+  }
+
+  /** What the next run should know: peers first, then what has worked, and last what has failed. */
+  Peers best() {
+    Set<Key> connected = new HashSet<>();
+    context.peers().forEach(peer -> connected.add(peer.identity));
+    return new Peers(
+        entries.stream()
+            .filter(entry ->
+                !entry.isBoot && !Objects.equals(entry.identity, context.settings.identity()))
+            .sorted(
+                Comparator.<Entry, Boolean>comparing(entry -> !connected.contains(entry.identity))
+                    .thenComparing(entry -> !entry.isProved)
+                    .thenComparingInt(entry -> entry.failures)
+                    .thenComparing(entry -> entry.address))
+            .limit(Peers.MAX_COUNT)
+            .map(Entry::listed)
+            .toList());
+  }
+
   Peers sample() {
     List<Peers.Entry> sample = new ArrayList<>();
     for (int i = 0; i < Math.min(entries.size(), Peers.MAX_COUNT); i++) {
       Collections.swap(entries, i, context.random.nextInt(i, entries.size()));
-      sample.add(new Peers.Entry(entries.get(i).address.toString(), entries.get(i).validator));
+      sample.add(entries.get(i).listed());
     }
     return new Peers(sample);
   }

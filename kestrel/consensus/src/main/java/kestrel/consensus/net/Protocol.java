@@ -97,6 +97,16 @@ public final class Protocol {
     return context.peers().stream().map(peer -> peer.summary(context.currentSet())).toList();
   }
 
+  public Peers addresses() {
+    return roster.book.best();
+  }
+
+  public void restore(Peers addresses) {
+    if (context.settings.discovery()) {
+      roster.book.restore(addresses);
+    }
+  }
+
   public void connected(Event.Connected connection) {
     roster.connected(connection, beacon.current());
   }

@@ -25,8 +25,10 @@ final class Roster {
   private static final long BAN_MILLIS = 60_000;
   private static final int MAX_PROOFS_OF_NON_MEMBERS = 32;
 
+  final AddressBook book;
+
   private final Context context;
-  private final AddressBook book;
+
   private final Room room;
   private final Dialler dialler;
   private final Timer timer;

@@ -3,7 +3,9 @@ package kestrel.node.run;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import kestrel.codec.wire.GetState;
+import kestrel.codec.wire.GetWitness;
 import kestrel.codec.wire.Message;
+import kestrel.codec.wire.Request;
 import kestrel.consensus.Effect;
 import kestrel.consensus.Event;
 import kestrel.consensus.net.Query;
@@ -51,14 +53,23 @@ record Links(
 
   void serve(Effect.Serve serve) {
     Runnable served = () -> events.accept(new Event.Served(serve.peer()));
-    // A validator that lacks part of a block must not queue behind nodes that are joining.
-    Executor pool = serve.query().request() instanceof GetState ? stateServers : servers;
-    pool.execute(() -> transport.send(serve.peer(), answer(serve.query()), served));
+    // A validator that lacks part of a block must not queue behind those who are joining or
+    // checking.
+    Request request = serve.query().request();
+    Executor threads =
+        request instanceof GetState || request instanceof GetWitness ? stateServers : servers;
+    threads.execute(() -> transport.send(serve.peer(), answer(serve), served));
   }
 
-  private Message answer(Query query) {
+  /**
+   * No work is done for a peer that has gone, or asking and leaving would grow the queue for ever.
+   */
+  private Message answer(Effect.Serve serve) {
+    Query query = serve.query();
     try {
-      return query.answerFrom(chain);
+      return transport.isConnected(serve.peer())
+          ? query.answerFrom(chain)
+          : query.request().emptyAnswer();
     } catch (PrunedState | UnknownState notKept) {
       return query.request().emptyAnswer();
     }

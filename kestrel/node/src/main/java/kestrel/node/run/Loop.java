@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import kestrel.consensus.Effect;
 import kestrel.consensus.Engine;
 import kestrel.consensus.Event;
 
@@ -49,18 +50,24 @@ final class Loop {
         .join();
   }
 
-  /** Drives the engine until {@link #stop}. */
-  void run(Effects effects) {
+  /** Drives the engine until {@link #stop}. {@code handled} hears of an event after its effects. */
+  void run(Consumer<Effect> carryOut, Consumer<Event> handled) {
     Consumer<Event> handle =
         event -> {
-          engine.handle(event, clock.nowMillis()).forEach(effects::carryOut);
-          effects.handled(event, engine);
+          engine.handle(event, clock.nowMillis()).forEach(carryOut);
+          handled.accept(event);
         };
     handle.accept(new Event.Tick());
     while (!stopped) {
       switch (next(engine.wakeMillis() - clock.nowMillis())) {
         case Happened(Event event) -> handle.accept(event);
-        case Asked(Runnable answer) -> answer.run();
+        case Asked(Runnable answer) -> {
+          answer.run();
+          // Questions can keep the queue from ever being empty, and only an event fires timers.
+          if (clock.nowMillis() >= engine.wakeMillis()) {
+            handle.accept(new Event.Tick());
+          }
+        }
       }
     }
   }
