@@ -39,10 +39,12 @@ public final class Answers {
       String text = side.isMissingNode() ? "nothing" : side.toString();
       int differs =
           Arrays.mismatch(first.toString().toCharArray(), second.toString().toCharArray());
-      if (side.isString() && differs > SHOWN_CHARS / 2) {
+      if (side.isString() && differs > SHOWN_CHARS / 2 && differs < text.length()) {
         int fromByte = (differs - OPENING.length()) / 2;
         text =
-            "from byte %d, %s".formatted(fromByte, text.substring(OPENING.length() + 2 * fromByte));
+            "from byte %d, %s"
+                .formatted(
+                    fromByte, text.substring(OPENING.length() + 2 * fromByte, text.length() - 1));
       }
       return text.length() <= SHOWN_CHARS ? text : text.substring(0, SHOWN_CHARS) + "...";
     }

@@ -34,6 +34,7 @@ public final class KeysCommand {
       secrets.add(List.of(seed));
     }
     System.out.println(key);
+    warnIfUnencrypted(config);
   }
 
   @Command(
@@ -48,7 +49,8 @@ public final class KeysCommand {
               description = "0x seeds, one a line, or an encrypted PEM key; - for standard input.")
           String file)
       throws IOException {
-    Secrets secrets = new Secrets(options.read());
+    Config config = options.read();
+    Secrets secrets = new Secrets(config);
     String text =
         file.equals("-")
             ? new String(System.in.readAllBytes(), UTF_8)
@@ -56,6 +58,7 @@ public final class KeysCommand {
     List<byte[]> seeds = secrets.parse(text, file);
     secrets.add(seeds);
     seeds.forEach(seed -> System.out.println(Signer.keyOf(seed)));
+    warnIfUnencrypted(config);
   }
 
   @Command(name = "list", description = "Lists the public keys. It needs no password.")
@@ -63,6 +66,15 @@ public final class KeysCommand {
     Secrets secrets = new Secrets(options.read());
     for (Key key : secrets.keys()) {
       System.out.println(key + (secrets.isEncrypted(key) ? "  encrypted" : "  NOT encrypted"));
+    }
+  }
+
+  private static void warnIfUnencrypted(Config config) {
+    if (config.validator().keys() == null) {
+      System.err.println(
+          "kestrel: "
+              + config.validator().seedFile()
+              + " is NOT encrypted. With validator.keys set, new keys are.");
     }
   }
 }

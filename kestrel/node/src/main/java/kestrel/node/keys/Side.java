@@ -67,7 +67,7 @@ sealed interface Side {
 
     /** It cannot open its database while it runs. */
     @Override
-    public void requireStopped() throws IOException {
+    public void requireStopped() {
       run("init");
     }
 
@@ -80,18 +80,24 @@ sealed interface Side {
       return config.data().resolve("switch-history.json");
     }
 
-    private void run(String... arguments) throws IOException {
+    private void run(String... arguments) {
       List<String> line = new ArrayList<>(List.of(program));
       line.addAll(List.of(arguments));
       line.addAll(List.of("--config", configFile.toString()));
-      Process process =
-          new ProcessBuilder(line)
-              .inheritIO()
-              .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-              .start();
-      if (process.onExit().join().exitValue() != 0) {
+      if (start(line).onExit().join().exitValue() != 0) {
         throw new OperatorError(
             String.join(" ", line) + " failed. Is Ordo stopped? Then run the switch again.");
+      }
+    }
+
+    private Process start(List<String> line) {
+      try {
+        return new ProcessBuilder(line)
+            .inheritIO()
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start();
+      } catch (IOException e) {
+        throw new OperatorError("cannot run " + program + ". Say where Ordo is with --ordo.", e);
       }
     }
   }
