@@ -8,6 +8,9 @@ import kestrel.crypto.Signature;
 public record Heartbeat(Position position, long slot, Key member, Signature signature)
     implements Encodable {
 
+  /** S7: finality has stalled when F is this many slots old. */
+  public static final int STALL_SLOTS = 5;
+
   /** What the member signs. */
   public static byte[] message(Hash genesisHash, Position position, long slot) {
     return new Writer().ascii("tessera/beat").hash(genesisHash).put(position).u64(slot).toBytes();

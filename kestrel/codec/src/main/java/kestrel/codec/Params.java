@@ -32,7 +32,7 @@ public record Params(
         in.u64Within(48, "genesis_millis"),
         within(in.u32(), 60, 0xffff_ffffL, "slot_millis"),
         (int) within(in.u8(), 1, 3, "ranks"),
-        (int) within(in.u32(), 0, 65_535, "max_transactions"),
+        (int) within(in.u32(), 0, Body.MAX_TRANSACTIONS, "max_transactions"),
         (int) within(in.u32(), 1, 1 << 24, "max_body_bytes"),
         in.u64Within(48, "begin_fuel"),
         in.u64Within(48, "admit_fuel"),

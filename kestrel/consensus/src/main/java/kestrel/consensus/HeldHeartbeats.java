@@ -10,6 +10,9 @@ import kestrel.crypto.Key;
 
 /** S7: the latest heartbeat of each member of the current set. */
 final class HeldHeartbeats {
+  /** S7: the most by which two honest clocks differ. */
+  private static final long CLOCK_ERROR_MILLIS = 1000;
+
   private final Params params;
   private final HeldVotes votes;
   private final Outbox outbox;
@@ -25,7 +28,7 @@ final class HeldHeartbeats {
     long slot = params.slotAt(nowMillis);
     Heartbeat held = byMember.get(heartbeat.member());
     return slot >= 0
-        && heartbeat.slot() <= params.slotAt(nowMillis + 1000) + 1
+        && heartbeat.slot() <= params.slotAt(nowMillis + CLOCK_ERROR_MILLIS) + 1
         && votes.set().contains(heartbeat.member())
         && (held == null || heartbeat.slot() > held.slot());
   }

@@ -22,9 +22,6 @@ final class OwnKeys {
   /** S2: twice the most by which two honest clocks differ. */
   private static final long FRESH_AFTER_MILLIS = 2000;
 
-  /** S7. */
-  private static final long STALL_SLOTS = 5;
-
   private static final class OwnKey {
     final Key key;
     KeyLog log;
@@ -150,7 +147,7 @@ final class OwnKeys {
   /** S7. */
   boolean beat(long finalizedSlot, long nowMillis) {
     long slot = params.slotAt(nowMillis);
-    if (slot < finalizedSlot + STALL_SLOTS) {
+    if (slot < finalizedSlot + Heartbeat.STALL_SLOTS) {
       return false;
     }
     boolean any = false;

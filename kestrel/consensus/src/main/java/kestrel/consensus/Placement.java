@@ -26,7 +26,7 @@ final class Placement {
   private final BlockTree tree;
   private final Outbox outbox;
   private final WaitingHeaders waiting;
-  private final Shelf dead;
+  private final UncheckedHeaders dead;
 
   /** What votes and justifications name, whether held or not. */
   private final Set<Hash> named = new LinkedHashSet<>();
@@ -43,7 +43,7 @@ final class Placement {
     this.tree = tree;
     this.outbox = outbox;
     this.waiting = new WaitingHeaders(genesis.params(), limits.headerBytes());
-    this.dead = new Shelf(limits.headerBytes());
+    this.dead = new UncheckedHeaders(limits.headerBytes());
   }
 
   @Nullable Header findHeader(Hash hash) {

@@ -23,7 +23,7 @@ final class WaitingHeaders {
           .thenComparing(Header::hash);
 
   private final Params params;
-  private final Shelf shelf;
+  private final UncheckedHeaders all;
   private final Map<Hash, Set<Header>> byParent = new HashMap<>();
   private final Set<Hash> whole = new HashSet<>();
   private final NavigableSet<Header> early = new TreeSet<>(BY_WINDOW);
@@ -31,15 +31,15 @@ final class WaitingHeaders {
 
   WaitingHeaders(Params params, long maxBytes) {
     this.params = params;
-    this.shelf = new Shelf(maxBytes);
+    this.all = new UncheckedHeaders(maxBytes);
   }
 
   @Nullable Header find(Hash hash) {
-    return shelf.find(hash);
+    return all.find(hash);
   }
 
   List<Header> headers() {
-    return shelf.headers();
+    return all.headers();
   }
 
   Set<Header> childrenOf(Hash parent) {
@@ -47,13 +47,13 @@ final class WaitingHeaders {
   }
 
   void add(Header header) {
-    shelf.add(header);
+    all.add(header);
     byParent.computeIfAbsent(header.parentHash(), _ -> new LinkedHashSet<>()).add(header);
     due.add(header);
   }
 
   void makeWhole(Hash hash) {
-    if (shelf.find(hash) != null) {
+    if (all.find(hash) != null) {
       whole.add(hash);
     }
   }
@@ -63,7 +63,7 @@ final class WaitingHeaders {
   }
 
   void remove(Header header) {
-    shelf.remove(header);
+    all.remove(header);
     whole.remove(header.hash());
     early.remove(header);
     due.remove(header);
@@ -100,12 +100,12 @@ final class WaitingHeaders {
   }
 
   boolean isOverfull() {
-    return shelf.isOverfull();
+    return all.isOverfull();
   }
 
   void trim(Set<Hash> needed) {
-    List<Header> before = shelf.headers();
-    shelf.trim(needed);
-    before.stream().filter(header -> shelf.find(header.hash()) == null).forEach(this::remove);
+    List<Header> before = all.headers();
+    all.trim(needed);
+    before.stream().filter(header -> all.find(header.hash()) == null).forEach(this::remove);
   }
 }

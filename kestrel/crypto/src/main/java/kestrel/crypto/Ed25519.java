@@ -4,8 +4,6 @@ import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.spec.X509EncodedKeySpec;
-import java.util.Arrays;
-import java.util.HexFormat;
 
 /** Verifies signatures by spec E7: a fast library first, and the exact rule if that says no. */
 public final class Ed25519 {
@@ -33,8 +31,8 @@ public final class Ed25519 {
   private static boolean loadNative() {
     System.setProperty("com.amazon.corretto.crypto.provider.registerEdKeyFactory", "true");
     try {
-      // The property comes too late if TLS has loaded the provider first, which jvm.options
-      // prevents.
+      // If TLS has loaded the provider first, the property came too late. So jvm.options sets it
+      // too.
       return AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError() == null
           && AmazonCorrettoCryptoProvider.INSTANCE.getService("KeyFactory", "Ed25519") != null;
     } catch (LinkageError unsupported) {
@@ -44,7 +42,6 @@ public final class Ed25519 {
 
   private record Corretto(KeyFactory keys, java.security.Signature verifier) {
     static final ThreadLocal<Corretto> OF_THREAD = ThreadLocal.withInitial(Corretto::create);
-    static final byte[] X509_PREFIX = HexFormat.of().parseHex("302a300506032b6570032100");
 
     static Corretto create() {
       try {
@@ -57,10 +54,9 @@ public final class Ed25519 {
     }
 
     boolean accepts(byte[] key, byte[] message, byte[] signature) {
-      byte[] x509 = Arrays.copyOf(X509_PREFIX, X509_PREFIX.length + key.length);
-      System.arraycopy(key, 0, x509, X509_PREFIX.length, key.length);
+
       try {
-        verifier.initVerify(keys.generatePublic(new X509EncodedKeySpec(x509)));
+        verifier.initVerify(keys.generatePublic(new X509EncodedKeySpec(Key.toX509(key))));
         verifier.update(message);
         return verifier.verify(signature);
       } catch (GeneralSecurityException refused) {

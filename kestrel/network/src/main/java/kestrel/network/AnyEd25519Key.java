@@ -4,24 +4,19 @@ import java.net.Socket;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.Arrays;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
-import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 
 /** N1: only a certificate's key matters, and TLS itself proves that the peer holds the secret. */
 final class AnyEd25519Key extends X509ExtendedTrustManager {
-  private static final byte[] X509_PREFIX = Hex.decode("0x302a300506032b6570032100");
 
   static Key identityOf(Certificate[] chain) throws CertificateException {
-    byte[] encoded = chain[0].getPublicKey().getEncoded();
-    int start = X509_PREFIX.length;
-    if (encoded.length != start + Key.BYTES
-        || !Arrays.equals(encoded, 0, start, X509_PREFIX, 0, start)) {
+    Key identity = Key.fromX509(chain[0].getPublicKey().getEncoded());
+    if (identity == null) {
       throw new CertificateException("the certificate's key is not Ed25519");
     }
-    return Key.fromBytes(Arrays.copyOfRange(encoded, start, encoded.length));
+    return identity;
   }
 
   @Override

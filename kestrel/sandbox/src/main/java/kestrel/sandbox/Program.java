@@ -54,11 +54,6 @@ public final class Program {
     return new Program(this, Math.min(pages, maxPages));
   }
 
-  /** Whether this names an exported function of P7's type. */
-  public boolean hasEntry(String name) {
-    return entries.containsKey(name);
-  }
-
   /** The content of the first custom section of this name. */
   public byte @Nullable [] customSection(String name) {
     byte[] content = customSections.get(name);

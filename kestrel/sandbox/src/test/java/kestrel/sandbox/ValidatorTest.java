@@ -13,6 +13,7 @@ import static kestrel.sandbox.ModuleSource.MEMORIES;
 import static kestrel.sandbox.ModuleSource.TABLES;
 import static kestrel.sandbox.ModuleSource.TYPES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.util.Arrays;
@@ -34,7 +35,7 @@ class ValidatorTest {
   @EnumSource
   void everyLimitMayBeReachedButNotPassed(Limit limit) {
     IntFunction<byte[]> module = size -> moduleOfSize(limit, size);
-    assertThat(Program.compile(module.apply(limit.most)).hasEntry("Tessera_end")).isTrue();
+    assertThatNoException().isThrownBy(() -> Program.compile(module.apply(limit.most)));
     assertThat(flawOf(module.apply(limit.most + 1))).isEqualTo(Flaw.LIMIT);
   }
 

@@ -69,7 +69,7 @@ class SignerTest {
   }
 
   @Test
-  void wherePowerFailsNeitherASignatureNorTrustIsLost() throws Exception {
+  void whereverPowerFailsNeitherASignatureNorTrustIsLost() throws Exception {
     for (int operations = 0; operations < 10; operations++) {
       for (int torn : List.of(0, 5, 60, 1000)) {
         crashAndCheck(true, operations, torn);

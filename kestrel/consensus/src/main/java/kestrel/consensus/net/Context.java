@@ -53,6 +53,11 @@ final class Context {
     return count * params.slotMillis();
   }
 
+  /** What happened to a transaction before this is old enough to be tried again (N9). */
+  long staleMillis() {
+    return nowMillis - slots(2);
+  }
+
   /** How long a small answer is waited for, before another peer is asked as well. */
   long patienceMillis() {
     return Math.clamp(params.gossipMillis() / 2, 200, 1000);

@@ -25,14 +25,14 @@ final class RecentTransactions {
   }
 
   /** Entries in order of age, the oldest dropped when there are too many bytes. */
-  private static final class Shelf {
+  private static final class ByAge {
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
     final SequencedMap<Long, Entry> entries = new LinkedHashMap<>();
     private final long maxBytes;
     private long bytes;
 
-    Shelf(long maxBytes) {
+    ByAge(long maxBytes) {
       this.maxBytes = maxBytes;
     }
 
@@ -55,10 +55,10 @@ final class RecentTransactions {
   }
 
   /** The pool holds the same objects, so these cost little of their own. */
-  private final Shelf pooled = new Shelf(128 << 20);
+  private final ByAge pooled = new ByAge(128 << 20);
 
   /** On the way to the pool, refused by it or gone from it: kept so as not to be fetched again. */
-  private final Shelf others = new Shelf(8 << 20);
+  private final ByAge others = new ByAge(8 << 20);
 
   Collection<Entry> allPooled() {
     return pooled.entries.values();

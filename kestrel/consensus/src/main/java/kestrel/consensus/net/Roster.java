@@ -20,6 +20,8 @@ import kestrel.crypto.Key;
 /** Opens, greets and closes connections (N1, N3, N5). */
 final class Roster {
   private static final long GREETING_MILLIS = 10_000;
+  private static final int SILENT_SLOTS = 5;
+  private static final long SILENT_EXTRA_MILLIS = 10_000;
   private static final long FAREWELL_MILLIS = 1000;
   private static final long OLDER_CONNECTION_MILLIS = 5000;
   private static final long BAN_MILLIS = 60_000;
@@ -220,7 +222,7 @@ final class Roster {
   }
 
   private void closeIfDue(Peer peer) {
-    long dueMillis = peer.heardMillis + context.slots(5) + 10_000;
+    long dueMillis = peer.heardMillis + context.slots(SILENT_SLOTS) + SILENT_EXTRA_MILLIS;
     String reason = "it is silent";
     if (peer.standing == Peer.Standing.LEAVING) {
       dueMillis = peer.closeMillis;

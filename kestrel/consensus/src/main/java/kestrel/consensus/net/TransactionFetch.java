@@ -58,7 +58,7 @@ final class TransactionFetch {
   }
 
   void receive(Peer peer, HaveTransactions offer) {
-    recent.forgetUnpooledBefore(context.now() - context.slots(2));
+    recent.forgetUnpooledBefore(context.staleMillis());
     Source source = sourceOf(peer);
     List<Long> asking = new ArrayList<>();
     for (long shortId : offer.shortIds()) {
@@ -78,7 +78,7 @@ final class TransactionFetch {
 
   void receive(Peer peer, Transactions message) {
     int markup = peer.standing == Peer.Standing.LEAVING ? VISITOR_MARKUP : 1;
-    recent.forgetUnpooledBefore(context.now() - context.slots(2));
+    recent.forgetUnpooledBefore(context.staleMillis());
     Source source = sourceOf(peer);
     List<Transaction> admitting = new ArrayList<>();
     for (Transaction transaction : message.transactions()) {

@@ -76,10 +76,10 @@ final class TransactionGossip {
       unoffered.clear();
     }
     if (repeatTimer.fires()) {
-      recent.forgetUnpooledBefore(context.now() - context.slots(2));
-      long staleMillis = context.now() - context.slots(2);
+      recent.forgetUnpooledBefore(context.staleMillis());
+
       for (Peer peer : context.peers()) {
-        offer(peer, recent.allPooled(), entry -> entry.sinceMillis <= staleMillis);
+        offer(peer, recent.allPooled(), entry -> entry.sinceMillis <= context.staleMillis());
       }
       repeatTimer.after(context.slots(Context.RETRY_SLOTS));
     }

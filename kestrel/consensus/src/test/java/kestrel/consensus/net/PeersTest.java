@@ -3,7 +3,6 @@ package kestrel.consensus.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.stream.Stream;
 import kestrel.codec.wire.Answer;
 import kestrel.codec.wire.GetJustifications;
 import kestrel.codec.wire.GetPeers;
@@ -75,7 +74,9 @@ class PeersTest {
 
   @Test
   void aFullNodeTellsANewcomerOfOthersAndThenCloses() {
-    Stream.generate(bench::greetedPeer).limit(4).forEach(_ -> {});
+    for (int i = 0; i < 4; i++) {
+      bench.greetedPeer();
+    }
     PeerId newcomer = bench.greetedPeer();
 
     assertThat(bench.sentTo(newcomer, Message.class))

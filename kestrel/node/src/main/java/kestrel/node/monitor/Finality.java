@@ -65,6 +65,13 @@ public record Finality(
         names(status.beating()));
   }
 
+  /** Every member is in each tally, as a voter or as missing. */
+  boolean hasMember(String key) {
+    Tally tally = tallies.getFirst();
+    return tally.missing().contains(key)
+        || tally.targets().stream().anyMatch(backing -> backing.voters().contains(key));
+  }
+
   private static Tally tally(ConsensusStatus.RoundTally tally) {
     return new Tally(
         tally.kind().name().toLowerCase(Locale.ROOT),

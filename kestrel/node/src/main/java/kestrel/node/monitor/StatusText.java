@@ -3,14 +3,12 @@ package kestrel.node.monitor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import kestrel.codec.Heartbeat;
 import tools.jackson.databind.JsonNode;
 
 /** A node's answers, as the few lines that an operator needs. */
 record StatusText(JsonNode status, Finality finality, JsonNode shadow, boolean all) {
   private static final int KEYS_SHOWN = 8;
-
-  /** S7's threshold, at which the members themselves call it a stall. */
-  private static final int STALL_SLOTS = 5;
 
   List<String> lines() {
     List<String> lines = new ArrayList<>(List.of(verdict(), ""));
@@ -63,7 +61,7 @@ record StatusText(JsonNode status, Finality finality, JsonNode shadow, boolean a
         status.path("alarm").asBoolean()
             ? "ALARM: over a third vote for a block that this node rejects. "
             : "";
-    if (slots >= STALL_SLOTS) {
+    if (slots >= Heartbeat.STALL_SLOTS) {
       String state = status.path("caughtUp").asBoolean() ? "STALLED" : "CATCHING UP, or stalled";
       return "%s%s: the last final block is %d slots old. %s"
           .formatted(alarm, state, slots, cause());
@@ -124,9 +122,10 @@ record StatusText(JsonNode status, Finality finality, JsonNode shadow, boolean a
   }
 
   private String describeKey(JsonNode key) {
+    String name = key.path("key").asString();
     String state = key.path("voting").asBoolean() ? " voting" : " SILENT";
-    return key.path("key").asString()
-        + state
+    return name
+        + (finality.hasMember(name) ? state : " not elected")
         + (key.path("trusted").asBoolean() ? "" : ", log untrusted");
   }
 

@@ -3,7 +3,7 @@ package kestrel.node.run;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SequencedMap;
+import kestrel.consensus.net.BoundedMap;
 import kestrel.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +25,10 @@ final class BlockTimes {
 
   private static final int MAX_BLOCKS = 4_096;
 
-  private final SequencedMap<Hash, Map<Moment, Long>> byBlock = new LinkedHashMap<>();
+  private final Map<Hash, Map<Moment, Long>> byBlock = new BoundedMap<>(MAX_BLOCKS);
 
   synchronized void note(Hash block, Moment moment, long millis) {
     byBlock.computeIfAbsent(block, _ -> new EnumMap<>(Moment.class)).putIfAbsent(moment, millis);
-    if (byBlock.size() > MAX_BLOCKS) {
-      byBlock.pollFirstEntry();
-    }
   }
 
   /** Null for a block that this node built, or has forgotten. */

@@ -100,7 +100,7 @@ public final class Node {
 
   private void logStart(Header finalized, Signer signer) {
     log.info(
-        "Kestrel {} starts as {} at {}, with {} validator keys",
+        "Kestrel {} starts as {} at {}. Validator keys: {}",
         Main.VERSION,
         config.name(),
         finalized,

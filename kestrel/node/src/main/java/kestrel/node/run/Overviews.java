@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import kestrel.codec.Header;
+import kestrel.codec.Heartbeat;
 import kestrel.codec.Params;
 import kestrel.codec.Schedule;
 import kestrel.consensus.Consensus;
@@ -33,9 +34,6 @@ record Overviews(
     Disagreements disagreements,
     Clock clock,
     Activity activity) {
-
-  /** When members begin to send heartbeats (S7). */
-  private static final int STALL_SLOTS = 5;
 
   private static final int SLOTS_LOOKED_AHEAD = 1_000;
 
@@ -109,7 +107,7 @@ record Overviews(
     if (disagreements.isAlarmed()) {
       return Condition.ALARM;
     }
-    return slot - status.finalized().header().slot() >= STALL_SLOTS
+    return slot - status.finalized().header().slot() >= Heartbeat.STALL_SLOTS
         ? Condition.STALLED
         : Condition.HEALTHY;
   }

@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import kestrel.codec.wire.Tag;
 import kestrel.crypto.Hex;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -36,9 +36,15 @@ final class Seeds {
 
   /** Each tag and one more byte, followed by as many zeros as make a message. */
   private static Stream<byte[]> blankMessages() {
-    return IntStream.range(0, 16 * 8 * 200)
-        .mapToObj(i -> Arrays.copyOf(new byte[] {(byte) (i % 16), (byte) (i / 16 % 8)}, i / 128))
-        .filter(FuzzTarget.MESSAGE::run);
+    List<byte[]> blanks = new ArrayList<>();
+    for (Tag tag : Tag.values()) {
+      for (byte second = 0; second < 8; second++) {
+        for (int length = 1; length < 200; length++) {
+          blanks.add(Arrays.copyOf(new byte[] {(byte) tag.ordinal(), second}, length));
+        }
+      }
+    }
+    return blanks.stream().filter(FuzzTarget.MESSAGE::run);
   }
 
   private static List<byte[]> fields(String... names) throws IOException {

@@ -11,12 +11,12 @@ import kestrel.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
 /** Headers that nobody has checked, waiting or dead, within a budget of bytes (F10). */
-final class Shelf {
+final class UncheckedHeaders {
   private final Map<Hash, Header> headers = new LinkedHashMap<>();
   private final long maxBytes;
   private long bytes;
 
-  Shelf(long maxBytes) {
+  UncheckedHeaders(long maxBytes) {
     this.maxBytes = maxBytes;
   }
 
