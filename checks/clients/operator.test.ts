@@ -165,6 +165,7 @@ describe("a network from bin/lab up", () => {
       "--one-top-level=unpacked",
       "--strip-components=1",
     ]);
+    assert.ok(existsSync(`${folder}/unpacked/lib/start.aot`));
     const kestrel = `${folder}/unpacked/bin/kestrel`;
     for (const [place, client] of ["kestrel", "ordo"].entries()) {
       const peer = PORT + 20 + nodes.findIndex((node) => node.client === client);
@@ -188,6 +189,8 @@ describe("a network from bin/lab up", () => {
       assert.match(said, /Ready to run from #[1-9]/);
       const node = spawn(kestrel, ["run", "--json-logs", "--config", config], {
         stdio: ["ignore", "ignore", "pipe"],
+        // With this, Java refuses to start unless it can use the archive's start-up cache.
+        env: { ...process.env, KESTREL_OPTS: "-XX:AOTMode=on" },
       });
       const logged: string[] = [];
       createInterface(node.stderr).on("line", (line) => logged.push(line));
