@@ -26,7 +26,7 @@ Launch to listening, one node, on that machine, one to three tries each:
 | Both of those | 1.8 s | 1.8 s |
 
 The quick compiler alone would slow every later block, so we took the cache. It needs a training run, which is `bin/rehearse`;
-the packaged archive has none. On idle VMs the scenario passes with or without it. With it, on the shared machine at a load of 130, starts
+the packaged archive [got one later](cold-reading.md). On idle VMs the scenario passes with or without it. With it, on the shared machine at a load of 130, starts
 still took 6 to 20 s, and that run was stopped to free the machine before it was judged.
 
 ## A dying node's last notice (the judge's fault)

@@ -13,5 +13,9 @@
  *
  * <p>{@code OwnKeys} decides when a key that has just started may vote again. Nothing is signed
  * here: {@code Writes} sends orders to the signer, after the disk has what the vote depends on.
+ *
+ * <p>{@link kestrel.consensus.Engine} adds the wire protocol of {@code net} to all this, and is
+ * what a node or the simulator drives: each {@code Event} goes in, and a list of {@code Effect}s
+ * comes out.
  */
 package kestrel.consensus;
