@@ -1,80 +1,55 @@
 /**
- * Usage: npm run bench -- [ACCOUNTS [BLOCKS]]
+ * Usage: npm run bench -- [ACCOUNTS [BLOCKS [RUNS]]]
  *
- * One process builds blocks of 2,000 transfers. Then another, which has seen none of the signatures
- * and starts with empty caches, imports them. Needs Linux, and the program in runtime/build/.
+ * One process builds blocks of 2,000 transfers. In each run another, which has seen none of the
+ * signatures and starts with empty caches, imports them. Needs Linux, and runtime/build/.
  */
 
 import assert from "node:assert/strict";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { Opening, Pair } from "../src/chain/genesis.js";
-import { genesisHeader } from "../src/codec/block.js";
-import { bytes, compact, encode, fromHex, toHex, u32 } from "../src/codec/scale.js";
+import type { Header } from "../src/codec/block.js";
+import { encode, toHex, u32 } from "../src/codec/scale.js";
 import { blake2b, KeyPair } from "../src/crypto.js";
-import { CODE } from "../src/sandbox/overlay.js";
-import { trieInMemory } from "../src/trie/edit.js";
-import { REPOSITORY, TargetProcess, type Json } from "./process.js";
+import { TargetProcess, type Json } from "./process.js";
+import { accountKey, accountWith, FULL_PRESET, transfer, writeGenesis } from "./program.js";
 
-const [accounts = 1_000_000, blockCount = 30] = process.argv.slice(2).map(Number);
-const ACCOUNT_PREFIX = "26aa394eea5630e07c48ae0c9558cef7b99d880ec681799c0cf30e8886371da9";
-const TRANSFERS = 2000;
-const FULL_PRESET = {
-  genesisMillis: 0,
-  slotMillis: 6000,
-  ranks: 3,
-  maxTransactions: TRANSFERS,
-  maxBodyBytes: 2_097_152,
-  beginFuel: 100e6,
-  admitFuel: 5e6,
-  endFuel: 400e6,
-  blockFuel: 1600e6,
-};
+const [accounts = 1_000_000, blockCount = 30, runs = 3] = process.argv.slice(2).map(Number);
+const TRANSFERS = FULL_PRESET.maxTransactions;
+
+const folder = mkdtempSync(join(tmpdir(), "ordo-bench-"));
+const genesisFile = join(folder, "genesis");
+const loaded = join(folder, "loaded");
 
 const seed = (index: number) => blake2b(encode(u32, index));
 const senders = Array.from(
   { length: Math.min(accounts, TRANSFERS * blockCount) },
   (_, index) => new KeyPair(seed(index)),
 );
-const nonces = senders.map(() => 0);
-const account = (index: number) => (senders[index] ? fromHex(senders[index].key) : seed(index));
+const keyOf = (index: number) => senders.at(index)?.key ?? toHex(seed(index));
 
-function writeGenesis(path: string): Buffer {
-  const balance = Buffer.alloc(80);
-  balance[8] = 1;
-  balance.writeBigUInt64LE(10n ** 18n, 16);
+/** Every balance differs, since equal values would share one entry. */
+function firstState(): Map<string, Buffer> {
   const pairs = new Map<string, Buffer>();
-  pairs.set(CODE, readFileSync(join(REPOSITORY, "runtime/build/tessera-v1.wasm")));
   for (let index = 0; index < accounts; index++) {
-    const key = account(index);
-    pairs.set(ACCOUNT_PREFIX + Buffer.concat([blake2b(key, 16), key]).toString("hex"), balance);
+    pairs.set(accountKey({ key: keyOf(index) }), accountWith(10n ** 18n + BigInt(index)));
   }
-  const header = genesisHeader(FULL_PRESET, trieInMemory(pairs).root, [senders[0].key]);
-  const encoded = [...pairs.keys()]
-    .sort()
-    .map((key) => encode(Pair, { key: Buffer.from(key, "hex"), value: pairs.get(key)! }));
-  writeFileSync(path, Buffer.concat([encode(Opening, header), ...encoded]));
-  return fromHex(header.hash);
+  return pairs;
 }
 
 /** A fifth of all transfers go to ten accounts. */
-function transfer(serial: number, genesisHash: Buffer): string {
-  const from = serial % senders.length;
-  const to = seed(serial).readUInt32LE() % (serial % 5 ? accounts : 10);
-  const call = Buffer.concat([Buffer.of(1, 3, 0), account(to), encode(compact, 1_000_000)]);
-  const extra = Buffer.concat([Buffer.of(0), encode(compact, nonces[from]++), Buffer.of(0)]);
-  const signed = Buffer.concat([call, extra, encode(u32, 1), genesisHash, genesisHash]);
-  const sender = Buffer.concat([Buffer.of(0x84, 0), account(from), Buffer.of(0)]);
-  return toHex(encode(bytes(), Buffer.concat([sender, senders[from].sign(signed), extra, call])));
+function nthTransfer(genesis: Header, serial: number): string {
+  const to = keyOf(seed(serial).readUInt32LE() % (serial % 5 ? accounts : 10));
+  const nonce = Math.floor(serial / senders.length);
+  return transfer(genesis, senders[serial % senders.length], to, nonce);
 }
 
 function memory(target: TargetProcess): string {
   const status = readFileSync(`/proc/${target.pid}/status`, "utf8");
-  return status
-    .match(/(VmHWM|RssAnon|RssFile).*/g)!
-    .join(", ")
-    .replace(/\s+/g, " ");
+  const megabytes = (field: string) => Math.round(parseInt(status.split(`${field}:`)[1]) * 1024e-6);
+  const atTheEnd = `${megabytes("RssAnon")} MB of its own and ${megabytes("RssFile")} MB mapped`;
+  return `peak ${megabytes("VmHWM")} MB, at the end ${atTheEnd}`;
 }
 
 async function timed(target: TargetProcess, request: Json): Promise<[Json, number]> {
@@ -85,40 +60,61 @@ async function timed(target: TargetProcess, request: Json): Promise<[Json, numbe
   return [answer, Math.round(performance.now() - start)];
 }
 
-async function run(folder: string): Promise<void> {
-  const genesisFile = join(folder, "genesis");
-  const genesisHash = writeGenesis(genesisFile);
-  const init = { op: "init", genesis_file: genesisFile, seeds: [toHex(seed(0))] };
-  const loader = new TargetProcess();
-  const [, loadMillis] = await timed(loader, { ...init, dir: join(folder, "chain") });
-  console.log(`genesis of ${accounts} accounts: ${loadMillis} ms, ${memory(loader)}`);
-  await loader.end();
+function init(dir: string): Json {
+  return { op: "init", genesis_file: genesisFile, seeds: [toHex(seed(0))], dir };
+}
 
-  const builder = new TargetProcess();
-  const built = [await builder.ask(init)];
+async function load(): Promise<void> {
+  const loader = new TargetProcess();
+  const [, millis] = await timed(loader, init(loaded));
+  console.log(`genesis of ${accounts} accounts: ${millis} ms, ${memory(loader)}`);
+  await loader.end();
+}
+
+/** Gives `work` a new process, on a copy of the loaded database. */
+async function fromGenesis<T>(work: (target: TargetProcess) => Promise<T>): Promise<T> {
+  const copy = join(folder, "copy");
+  cpSync(loaded, copy, { recursive: true });
+  const target = new TargetProcess();
+  await timed(target, init(copy));
+  const result = await work(target).finally(() => target.end());
+  rmSync(copy, { recursive: true });
+  return result;
+}
+
+async function build(builder: TargetProcess, genesis: Header): Promise<Json[]> {
+  const built: Json[] = [];
   for (let slot = 1; slot <= blockCount; slot++) {
     const transactions = Array.from({ length: TRANSFERS }, (_, index) =>
-      transfer((slot - 1) * TRANSFERS + index, genesisHash),
+      nthTransfer(genesis, (slot - 1) * TRANSFERS + index),
     );
-    const parent = built.at(-1)!.hash;
-    built.push(await builder.ask({ op: "build", parent, slot, rank: 0, transactions }));
-    assert.equal(built[slot].receipts.filter((it: Json) => it.outcome === 0).length, TRANSFERS);
+    const parent = (built.at(-1) ?? genesis).hash;
+    const [answer] = await timed(builder, { op: "build", parent, slot, rank: 0, transactions });
+    assert.equal(answer.receipts.filter((it: Json) => it.outcome === 0).length, TRANSFERS);
+    built.push(answer);
   }
-  await builder.end();
+  return built;
+}
 
-  const importer = new TargetProcess();
-  await importer.ask({ ...init, dir: join(folder, "chain") });
+async function importAll(importer: TargetProcess, built: Json[]): Promise<void> {
   const millis = [];
-  for (const { block, root } of built.slice(1)) {
+  for (const { block, root } of built) {
     const [answer, took] = await timed(importer, { op: "import", block });
     assert.equal(answer.root, root);
     millis.push(took);
   }
   const sorted = millis.toSorted((a, b) => a - b);
+  const slow = `${millis.filter((took) => took >= 1000).length} of 1 s or more`;
   console.log(`import, ms: ${millis.join(" ")}`);
-  console.log(`median ${sorted[blockCount >> 1]}, worst ${sorted.at(-1)}, ${memory(importer)}`);
-  await importer.end();
+  console.log(`median ${sorted[blockCount >> 1]}, worst ${sorted.at(-1)}, ${slow}`);
+  console.log(memory(importer));
 }
 
-const folder = mkdtempSync(join(tmpdir(), "ordo-bench-"));
-await run(folder).finally(() => rmSync(folder, { recursive: true }));
+try {
+  const genesis = writeGenesis(genesisFile, FULL_PRESET, [senders[0].key], firstState());
+  await load();
+  const built = await fromGenesis((builder) => build(builder, genesis));
+  for (let run = 0; run < runs; run++) await fromGenesis((target) => importAll(target, built));
+} finally {
+  rmSync(folder, { recursive: true });
+}

@@ -7,7 +7,8 @@ import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { fromHex } from "../src/codec/scale.js";
 import { blake2b } from "../src/crypto.js";
-import { accountKey, Testnet, until, type TestNode } from "./testnet.js";
+import { accountKey } from "./program.js";
+import { Testnet, until, type TestNode } from "./testnet.js";
 
 /** A lone validator, killed after it has finalized a few blocks. */
 async function killedNode(context: TestContext, blocks = 3) {

@@ -6,7 +6,7 @@ import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 
 export const REPOSITORY = fileURLToPath(new URL("../../../", import.meta.url));
-const MAIN = fileURLToPath(new URL("../src/main.js", import.meta.url));
+export const MAIN = fileURLToPath(new URL("../src/main.js", import.meta.url));
 
 export type Json = Record<string, any>;
 

@@ -21,7 +21,8 @@ import type { Message } from "../src/network/messages.js";
 import { Peer } from "../src/network/peer.js";
 import { provenTrie } from "../src/trie/proof.js";
 import type { Json } from "./process.js";
-import { accountKey, member, Testnet, until, type TestNode } from "./testnet.js";
+import { accountKey } from "./program.js";
+import { member, Testnet, until, type TestNode } from "./testnet.js";
 
 const net = new Testnet(1, { users: 300 });
 const { genesis } = net;

@@ -7,18 +7,13 @@ import * as fs from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
 import { stringify } from "smol-toml";
-import { Opening, Pair } from "../src/chain/genesis.js";
-import { genesisHeader, type Header } from "../src/codec/block.js";
-import { bytes, compact, EMPTY, encode, fromHex, toHex, u32 } from "../src/codec/scale.js";
+import type { Header } from "../src/codec/block.js";
+import { EMPTY, encode, toHex, u32 } from "../src/codec/scale.js";
 import { blake2b, KeyPair } from "../src/crypto.js";
-import { CODE } from "../src/sandbox/overlay.js";
-import { trieInMemory } from "../src/trie/edit.js";
-import { REPOSITORY, type Json } from "./process.js";
+import { MAIN, type Json } from "./process.js";
+import { accountKey, accountWith, FULL_PRESET, transfer, writeGenesis } from "./program.js";
 
-const MAIN = fileURLToPath(new URL("../src/main.js", import.meta.url));
-const ACCOUNT_PREFIX = "26aa394eea5630e07c48ae0c9558cef7b99d880ec681799c0cf30e8886371da9";
 const RANKING = "5f3e4907f716ac89b6347d15ececedcab4bc022dd2accb88dfee31e318881f38";
 const VALIDATOR_COUNT = "5f3e4907f716ac89b6347d15ececedca138e71612491192d68deab7e6f563fe1";
 const EPOCH_LENGTH = "5f3e4907f716ac89b6347d15ececedca9c3fd13ec9ab7a5533b6c5ccca93a44f";
@@ -28,10 +23,6 @@ const DEADLINE_MILLIS = 90_000;
 const seed = (label: string) => blake2b(Buffer.from(label));
 export const member = (index: number) => new KeyPair(seed(`member ${index}`));
 const memberKey = (index: number) => member(index).key;
-
-export function accountKey({ key }: KeyPair): string {
-  return ACCOUNT_PREFIX + blake2b(fromHex(key), 16).toString("hex") + key.slice(2);
-}
 
 /** Waits for something truthy. An error counts as "not yet", since a node may be starting. */
 export async function until<T>(what: string, probe: () => Promise<T> | T): Promise<NonNullable<T>> {
@@ -126,31 +117,17 @@ export class Testnet {
   private readonly folder = fs.mkdtempSync(join(tmpdir(), "ordo-net-"));
 
   /** The members in `elected`, if any, take over at block 4. */
-  constructor(
-    validators: number,
-    { slotMillis = 300, users = 4, delayMillis = 0, elected = [] as number[] } = {},
-  ) {
+  constructor(validators: number, { slotMillis = 300, users = 4, elected = [] as number[] } = {}) {
     this.users = Array.from({ length: users }, (_, index) => new KeyPair(seed(`user ${index}`)));
-    const balance = Buffer.alloc(80);
-    balance[8] = 1;
-    balance.writeBigUInt64LE(10n ** 18n, 16);
-    const pairs = new Map<string, Buffer>(this.users.map((user) => [accountKey(user), balance]));
-    pairs.set(CODE, fs.readFileSync(join(REPOSITORY, "runtime/build/tessera-v1.wasm")));
+    const pairs = new Map(this.users.map((user) => [accountKey(user), accountWith(10n ** 18n)]));
     if (elected.length > 0) {
       pairs.set(EPOCH_LENGTH, encode(u32, 4)).set(VALIDATOR_COUNT, encode(u32, elected.length));
       const stake = "00".repeat(16);
       for (const index of elected) pairs.set(RANKING + stake + memberKey(index).slice(2), EMPTY);
     }
-    const fuel = { beginFuel: 100e6, admitFuel: 5e6, endFuel: 400e6, blockFuel: 1600e6 };
-    const limits = { ranks: 3, maxTransactions: 2000, maxBodyBytes: 2 ** 21, ...fuel };
-    const params = { genesisMillis: Date.now() + delayMillis, slotMillis, ...limits };
+    const params = { ...FULL_PRESET, genesisMillis: Date.now(), slotMillis };
     const set = Array.from({ length: validators }, (_, index) => memberKey(index));
-    this.genesis = genesisHeader(params, trieInMemory(pairs).root, set);
-    const encoded = [...pairs.keys()]
-      .sort()
-      .map((key) => encode(Pair, { key: Buffer.from(key, "hex"), value: pairs.get(key)! }));
-    const file = Buffer.concat([encode(Opening, this.genesis), ...encoded]);
-    fs.writeFileSync(join(this.folder, "genesis.bin"), file);
+    this.genesis = writeGenesis(join(this.folder, "genesis.bin"), params, set, pairs);
   }
 
   /** A node with the keys of those members, which knows only the first node. Not yet started. */
@@ -182,13 +159,7 @@ export class Testnet {
   }
 
   transfer(from: KeyPair, to: KeyPair, nonce: number, tip = 0): string {
-    const address = ({ key }: KeyPair) => Buffer.concat([Buffer.of(0), fromHex(key)]);
-    const genesis = fromHex(this.genesis.hash);
-    const call = Buffer.concat([Buffer.of(1, 3), address(to), encode(compact, 1_000_000)]);
-    const extra = Buffer.concat([Buffer.of(0), encode(compact, nonce), encode(compact, tip)]);
-    const signature = from.sign(Buffer.concat([call, extra, encode(u32, 1), genesis, genesis]));
-    const parts = [Buffer.of(0x84), address(from), Buffer.of(0), signature, extra, call];
-    return toHex(encode(bytes(), Buffer.concat(parts)));
+    return transfer(this.genesis, from, to.key, nonce, tip);
   }
 
   async close(): Promise<void> {
