@@ -9,7 +9,8 @@ export type Hash = Hex;
 export const Hash = scale.fixedHex(32);
 export type Key = Hex;
 export const Key = scale.fixedHex(32);
-export const Signature = scale.fixed(64);
+/** A copy, so that a header or a vote does not keep alive the message that it came in. */
+export const Signature = mapped<Buffer, Buffer>(scale.fixed(64), Buffer.from, (bytes) => bytes);
 export const Slot = ranged(u64, 0, 2 ** 48 - 1);
 
 export const ZERO_HASH: Hash = scale.toHex(Buffer.alloc(32));
@@ -90,8 +91,7 @@ function readDigest(reader: scale.Reader) {
   const items = ranged(scale.compact, 2, 3).read(reader);
   const { slot, rank } = SlotItem.read(reader);
   const announcement = items === 3 ? AnnouncementItem.read(reader) : null;
-  // A copy, so that a header does not keep alive the message that it came in.
-  return { slot, rank, announcement, seal: Buffer.from(SealItem.read(reader)), params: null };
+  return { slot, rank, announcement, seal: SealItem.read(reader), params: null };
 }
 
 function readGenesisDigest(reader: scale.Reader) {

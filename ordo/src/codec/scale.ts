@@ -35,6 +35,8 @@ export class Reader {
   constructor(
     readonly source: Buffer,
     public offset = 0,
+    /** How many more items all lists together may have. An item of one byte takes 100 to hold. */
+    public itemsLeft = Infinity,
   ) {}
 
   get remaining(): number {
@@ -130,8 +132,8 @@ export function encode<T>(codec: Codec<T>, value: T): Buffer {
   return writer.finish();
 }
 
-export function decode<T>(codec: Codec<T>, source: Buffer): T {
-  const reader = new Reader(source);
+export function decode<T>(codec: Codec<T>, source: Buffer, maxItems = Infinity): T {
+  const reader = new Reader(source, 0, maxItems);
   const value = codec.read(reader);
   ensure(reader.remaining === 0, "bytes are left over");
   return value;
@@ -245,6 +247,8 @@ export function vec<T>(codec: Codec<T>, most = Infinity): Codec<T[]> {
     read(reader) {
       const count = reader.compact();
       ensure(count <= most && count <= reader.remaining, "a list is too long");
+      reader.itemsLeft -= count;
+      ensure(reader.itemsLeft >= 0, "too many items");
       const items: T[] = [];
       while (items.length < count) items.push(codec.read(reader));
       return items;

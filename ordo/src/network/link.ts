@@ -1,7 +1,7 @@
 /** Messages over a socket, in frames and two lanes (N2). */
 
 import type { Duplex } from "node:stream";
-import { byteLength, decode, encode, ensure, DecodeError, EMPTY } from "../codec/scale.js";
+import { byteLength, encode, ensure, DecodeError, EMPTY } from "../codec/scale.js";
 import { inSpareTime, oweRest, soon } from "../steps.js";
 import { laneOf, MAX_MESSAGE_BYTES, Message } from "./messages.js";
 
@@ -47,7 +47,7 @@ export class Link {
   /** `receive` may throw a DecodeError, which closes the link (N4). */
   constructor(
     private readonly socket: Duplex,
-    private readonly receive: (message: Message) => void,
+    private readonly receive: (message: Buffer) => void,
   ) {
     socket.on("data", (chunk: Buffer) => this.read(chunk));
     socket.on("drain", () => this.feedSlowLane());
@@ -145,6 +145,6 @@ export class Link {
       this.partial[lane] = { bytes: EMPTY, length: 0 };
     }
     ensure(laneOf(payload[0]) === lane, "a message is in the wrong lane");
-    this.receive(decode(Message, payload));
+    this.receive(payload);
   }
 }

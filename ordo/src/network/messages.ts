@@ -133,6 +133,12 @@ export const Message: Codec<Message> = {
   },
 };
 
+/** The id of an answer that is still encoded. Nothing for any other message. */
+export function answerId(bytes: Buffer): number | undefined {
+  const isAnswer = laneOf(bytes[0]) === 1 && bytes[0] >= TYPES.indexOf("blocks");
+  return isAnswer && bytes.length >= 5 ? bytes.readUInt32LE(1) : undefined;
+}
+
 /** The answer to each request (N10). */
 export interface Answers {
   getBlocks: "blocks";

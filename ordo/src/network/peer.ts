@@ -2,13 +2,20 @@
 
 import type { TLSSocket } from "node:tls";
 import type { Hash, Key } from "../codec/block.js";
+import { byteLength, decode } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
 import { Link } from "./link.js";
-import { answerType, type Answers, type Message } from "./messages.js";
+import { answerId, answerType, Message, type Answers } from "./messages.js";
 
 export const MAX_OUTSTANDING = 16;
 export const REFUSALS_PER_SLOT = 128;
 const REQUEST_TIMEOUT_MILLIS = 30_000;
+/** More is flooding (N4): an answer of several blocks has under 8 MiB, or 8 bytes for each of these. */
+const MAX_ITEMS = 2 ** 20;
+/** A longer answer that is late or unwanted is dropped unread. */
+const MAX_UNWANTED_BYTES = 2 ** 16;
+/** Roughly what a precommit or a header takes to hold, besides a header's bytes. */
+const ITEM_BYTES = 500;
 
 type Request<T extends keyof Answers> = Omit<Message<T>, "id"> & { type: T };
 
@@ -45,15 +52,25 @@ export class Peer extends Link {
     readonly dialled: string | undefined,
     receive: (peer: Peer, message: Message) => void,
   ) {
-    super(socket, (message) => {
+    super(socket, (bytes) => {
       this.heardMillis = performance.now();
-      receive(this, message);
+      const id = answerId(bytes);
+      const isUnwanted = id !== undefined && !this.outstanding.has(id);
+      if (isUnwanted && bytes.length > MAX_UNWANTED_BYTES) return;
+      receive(this, decode(Message, bytes, MAX_ITEMS));
     });
     socket.on("close", () => this.outstanding.forEach((settle) => settle()));
   }
 
   get name(): string {
     return this.dialled || this.greeting?.address || this.identity.slice(0, 10);
+  }
+
+  override get heldBytes(): number {
+    return this.justifications.reduce((sum, { precommits, ancestry }) => {
+      const headerBytes = byteLength(ancestry.map(({ bytes }) => bytes));
+      return sum + ITEM_BYTES * (precommits.length + ancestry.length) + 4 * headerBytes;
+    }, super.heldBytes);
   }
 
   get isBusy(): boolean {

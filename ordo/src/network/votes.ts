@@ -93,7 +93,7 @@ export class VoteGossip {
     const held = rounds.poll(round, kind).target(targetHash, targetNumber)?.votes;
     for (const [place, member] of members.entries()) {
       if (held?.has(member)) continue;
-      const signed = { key: set.keys[member], signature: Buffer.from(signatures[place]) };
+      const signed = { key: set.keys[member], signature: signatures[place] };
       const vote = { kind, targetHash, targetNumber, round, setId, ...signed };
       this.node.wake();
       ensure(consensus.takeVote(vote), "a vote has a bad signature");
@@ -110,7 +110,6 @@ export class VoteGossip {
     for (const heartbeat of heartbeats) {
       ensure(consensus.takeHeartbeat(heartbeat), "a heartbeat has a bad signature");
       if (consensus.heartbeats.get(heartbeat.key) !== heartbeat) continue;
-      heartbeat.signature = Buffer.from(heartbeat.signature);
       this.newHeartbeats.push({ heartbeat, from: peer });
       this.node.wake();
     }
