@@ -3,7 +3,7 @@ import { test } from "node:test";
 import type { Header } from "../src/codec/block.js";
 import { hashOf } from "../src/crypto.js";
 import { Pool } from "../src/pool/pool.js";
-import { inSpareTime } from "../src/steps.js";
+import { inSpareTime, soon } from "../src/steps.js";
 
 /** A transaction is text: its sender, its nonce and its priority. A head is each sender's nonce. */
 const transaction = (text: string) => Buffer.from(text);
@@ -34,7 +34,9 @@ function newPool(count = 100) {
     statusOf: (text: string) => statuses.get(hashOf(transaction(text))),
     async move(nonces: Record<string, number>, retracted: string[], enacted: string[]) {
       pool.moveHead(head(nonces), [retracted.map(transaction)], [enacted.map(transaction)]);
-      for (let turns = 0; turns < 20; turns++) await inSpareTime(() => {});
+      for (let turns = 0; turns < 20; turns++) {
+        await new Promise<void>((resolve) => soon(() => inSpareTime(resolve)));
+      }
     },
   };
 }
@@ -87,7 +89,7 @@ test("transactions never seen here close gaps, and make others stale", async () 
 test("a peer's bad transactions stop costing checks, and do not hold up another's", async () => {
   const { pool, ready, move, validated } = newPool();
   await move({ a: 9 }, [], []);
-  const [flooder, honest] = [{ refusalsLeft: 2 }, { refusalsLeft: 2 }];
+  const [flooder, honest] = [{ allowance: { refusals: 2 } }, { allowance: { refusals: 2 } }];
   for (const text of ["a 0", "a 1", "a 2", "a 3", "b 0"]) {
     pool.enqueue(transaction(text), hashOf(transaction(text)), text < "b" ? flooder : honest);
   }

@@ -1,16 +1,16 @@
-/** What one running node gives to a peer (N) and to a client (R), and what it will not take. */
+/** What one running node gives to a peer (N), and what it will not take. */
 
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { writeFileSync } from "node:fs";
 import { createServer, type AddressInfo } from "node:net";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { connect } from "node:tls";
-import WebSocket from "ws";
 import { executeWitness } from "../src/chain/witness.js";
 import { sealHeader, ZERO_HASH } from "../src/codec/block.js";
-import { EMPTY, fromHex, toHex } from "../src/codec/scale.js";
+import { EMPTY, encode, fromHex, toHex, u32 } from "../src/codec/scale.js";
 import { PRECOMMIT, PREVOTE, voteMessage } from "../src/codec/votes.js";
 import { isValidJustification } from "../src/consensus/justification.js";
 import { ValidatorSet } from "../src/consensus/set.js";
@@ -20,8 +20,6 @@ import { identityOf, newIdentityKey } from "../src/network/identity.js";
 import type { Message } from "../src/network/messages.js";
 import { Peer } from "../src/network/peer.js";
 import { provenTrie } from "../src/trie/proof.js";
-import type { Json } from "./process.js";
-import { accountKey } from "./program.js";
 import { member, Testnet, until, type TestNode } from "./testnet.js";
 
 const net = new Testnet(1, { users: 300 });
@@ -29,16 +27,12 @@ const { genesis } = net;
 const set = ValidatorSet.first(genesis);
 const node = net.addTrusted([0]);
 const liar = net.add([]);
-const clients: WebSocket[] = [];
 
 before(async () => {
   liar.start("--plant", "lie-state");
   await node.start().finalizesMore(3);
 });
-after(async () => {
-  for (const client of clients) client.terminate();
-  await net.close();
-});
+after(() => net.close());
 
 async function dial(target: TestNode, hello: Partial<Message<"hello">> = {}) {
   const socket = connect({ ...identityOf(newIdentityKey()).tls, ...parseAddress(target.address)! });
@@ -195,76 +189,6 @@ test("a logged vote is sent once its round is reached, however far ahead it was"
   await until("it is sent", () => heard.some((it) => it.type === "votes" && it.round === 50));
 });
 
-/** Returns the results so far, a list that grows. */
-async function subscribe(method: string, ...params: unknown[]): Promise<any[]> {
-  const client = new WebSocket(`ws://${node.rpcAddress}`);
-  const results: unknown[] = [];
-  clients.push(client);
-  client.on("message", (data) => {
-    const message: Json = JSON.parse(String(data));
-    if (message.method) results.push(message.params.result);
-  });
-  await once(client, "open");
-  client.send(JSON.stringify({ jsonrpc: "2.0", id: 1, method, params }));
-  assert.equal(typeof JSON.parse(String((await once(client, "message"))[0])).result, "string");
-  return results;
-}
-
-test("a client follows a transfer to finality, and can prove its effect", async () => {
-  const [alice, bob] = net.users;
-  const key = "0x" + accountKey(bob);
-  const heads = await subscribe("chain_subscribeFinalizedHeads");
-  const balances = await subscribe("state_subscribeStorage", [key]);
-  const cheap = await subscribe("author_submitAndWatchExtrinsic", net.transfer(alice, bob, 1));
-  const dear = net.transfer(alice, bob, 1, 5);
-  const updates = await subscribe("author_submitAndWatchExtrinsic", dear);
-  const submit = (transaction: string) => node.answer("author_submitExtrinsic", transaction);
-  assert.equal((await submit(net.transfer(alice, bob, 1, 4))).error.code, 1014);
-  await submit(net.transfer(alice, bob, 0));
-
-  const at = await until("it is final", () => updates.at(-1).finalized);
-  assert.deepEqual(updates, ["future", "ready", { inBlock: at }, { finalized: at }]);
-  assert.deepEqual(cheap, ["future", { usurped: hashOf(fromHex(dear)) }]);
-  assert.deepEqual((await submit(dear)).error, {
-    code: 1010,
-    message: "Invalid Transaction",
-    data: "stale",
-  });
-  const value = await node.call("state_getStorage", key, at);
-  assert.equal(fromHex(value).readBigUInt64LE(16), 10n ** 18n + 2_000_000n);
-  const { proof } = await node.call("state_getReadProof", [key], at);
-  const { stateRoot } = await node.call("chain_getHeader", at);
-  assert.deepEqual(provenTrie(stateRoot, proof.map(fromHex)).get(fromHex(key)), fromHex(value));
-  await until("three heads are final", () => heads.length >= 3);
-  assert.deepEqual(balances.slice(1), [{ block: at, changes: [[key, value]] }]);
-  assert.ok(heads.every(({ number }, index) => Number(number) === Number(heads[0].number) + index));
-});
-
-test("clients that never read share one budget, and others are still served", async () => {
-  const heads = await subscribe("chain_subscribeNewHeads");
-  const code = toHex(Buffer.from(":code"));
-  const request = JSON.stringify({
-    jsonrpc: "2.0",
-    id: 1,
-    method: "state_getStorage",
-    params: [code],
-  });
-  const count = Math.ceil(40e6 / (await node.call("state_getStorage", code)).length);
-  const idlers = Array.from({ length: 6 }, () => new WebSocket(`ws://${node.rpcAddress}`));
-  clients.push(...idlers);
-  await Promise.all(idlers.map((idler) => once(idler, "open")));
-  for (const idler of idlers) {
-    idler.on("error", () => idler.terminate()).pause();
-    for (let sent = 0; sent < count; sent++) idler.send(request);
-  }
-  await until("some are dropped", () => {
-    for (const idler of idlers) idler.ping(); // Only a write shows a paused socket its reset.
-    return idlers.some(({ readyState }) => readyState !== WebSocket.OPEN);
-  });
-  const before = heads.length;
-  await until("a reader still hears of heads", () => heads.length > before + 1);
-});
-
 test("peers that never end their messages share one budget", async () => {
   const frame = Buffer.concat([Buffer.of(1, 255, 255), Buffer.alloc(65_535)]);
   const unfinished = Buffer.concat(Array(500).fill(frame));
@@ -278,21 +202,68 @@ test("peers that never end their messages share one budget", async () => {
   await node.finalizesMore();
 });
 
-test("bad calls get their errors", async () => {
-  const code = async (...call: [string, ...unknown[]]) => (await node.answer(...call)).error?.code;
-  assert.equal(await code("no_such"), -32601);
-  for (const envelope of [
-    { jsonrpc: "1.0", id: 1 },
-    { jsonrpc: "2.0", id: {} },
-  ]) {
-    const body = JSON.stringify({ ...envelope, method: "system_chain" });
-    const answer = await fetch(`http://${node.rpcAddress}`, { method: "POST", body });
-    assert.equal((await answer.json()).error.code, -32600);
+test("an answer of millions of items is not decoded, asked for or not", async () => {
+  const hermit = net.add([], { boot_nodes: [] }).start();
+  await hermit.reaches("it answers", () => true);
+  const { peer, heard } = await dial(hermit);
+  const empty = Buffer.of(0);
+  const body = Array(65_535).fill(empty);
+  const blocks = Array(480).fill({ header: genesis, body, justification: null });
+  peer.send({ type: "blocks", id: 77, blocks });
+  peer.send({ type: "haveTransactions", ids: [ZERO_HASH.slice(0, 18)] });
+  await until("it reads on", () => heard.some(({ type }) => type === "wantTransactions"));
+
+  const status = heard.find((it) => it.type === "status")!;
+  peer.send({ ...status, head: ZERO_HASH, headNumber: 200 });
+  const { id } = await until("it asks", () => heard.find((it) => it.type === "getBlocks"));
+  peer.send({ type: "blocks", id, blocks });
+  await until("the peer is dropped", () => hermit.output.includes("too many items"));
+  assert.equal(await hermit.stop("SIGTERM"), 0);
+});
+
+test("justifications that wait for their targets count toward the peers' budget", async () => {
+  const hermit = net.add([], { boot_nodes: [] }).start();
+  await hermit.reaches("it answers", () => true);
+  const { peer, heard } = await dial(hermit);
+  const status = await until("it greets", () => heard.find((it) => it.type === "status"));
+  peer.send({ ...status, finalizedNumber: 1_000_000 });
+  const precommit = { hash: ZERO_HASH, number: 0, signature: Buffer.alloc(64), key: ZERO_HASH };
+  const rest = { round: 1, targetNumber: 9999, precommits: Array(200_000).fill(precommit) };
+  await until("the peer is dropped", () => {
+    for (const request of heard.splice(0)) {
+      if (request.type !== "getJustifications") continue;
+      const justification = { ...rest, targetHash: hashOf(encode(u32, request.id)), ancestry: [] };
+      const justified = [{ header: genesis, justification }];
+      peer.send({ type: "justifications", id: request.id, justified });
+    }
+    return hermit.output.includes("it holds too much memory");
+  });
+  await hermit.stop();
+});
+
+test("reconnecting does not renew a peer's allowance", async (context) => {
+  const slow = new Testnet(1, { slotMillis: 600_000 });
+  context.after(() => slow.close());
+  const victim = slow.add([]).start();
+  await victim.reaches("it answers", () => true);
+  let wanted = 0;
+  for (let connection = 0; connection < 12; connection++) {
+    const { peer, heard } = await dial(victim, { genesisHash: slow.genesis.hash });
+    const ids = Array.from({ length: 4096 }, () => toHex(randomBytes(8)));
+    peer.send({ type: "haveTransactions", ids });
+    peer.send({ type: "getJustifications", id: 0, setId: 0 });
+    await until("it has read them", () => heard.some(({ type }) => type === "justifications"));
+    wanted += heard.flatMap((it) => (it.type === "wantTransactions" ? it.ids : [])).length;
+    peer.close("to come back");
   }
-  assert.equal(await code("state_getStorage", "0xz"), -32602);
-  assert.equal(await code("state_getStorage", "0x", ZERO_HASH), 4003);
-  assert.equal(await node.call("chain_getHeader", ZERO_HASH), null);
-  const address = "5GrwvaEF5zXb26Fz9rcQpDWS57CtERHpNehXCPcNoHGKutQY";
-  assert.equal(await node.call("system_accountNextIndex", address), 0);
-  assert.equal(await code("system_accountNextIndex", address.replace(/Y$/, "Z")), -32602);
+  // The node may have begun its first slot after the first connection.
+  assert.ok(wanted >= 16_384 && wanted <= 2 * 16_384, `it wanted ${wanted}`);
+});
+
+test("every stranger hears votes, not only the first few", async () => {
+  const strangers = await Promise.all(Array.from({ length: 10 }, () => dial(node)));
+  for (const { heard } of strangers) {
+    await until("it hears a vote", () => heard.some(({ type }) => type === "votes"));
+  }
+  for (const { peer } of strangers) peer.close("done");
 });

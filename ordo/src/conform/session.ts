@@ -13,6 +13,7 @@ import { decode, EMPTY, encode, fromHex, toHex, tryDecode } from "../codec/scale
 import { KeyPair } from "../crypto.js";
 import { finish } from "../steps.js";
 import { prove } from "../trie/proof.js";
+import { keyAfter } from "../trie/trie.js";
 import { hashIn, listOf, natural, result, text, traceFor, type Request } from "./request.js";
 
 const STORE_OPTIONS = { durable: false, executedBy: ZERO_HASH };
@@ -111,8 +112,7 @@ export class Session {
 
   keys(request: Request) {
     const count = natural(request.count);
-    const from =
-      request.after == null ? EMPTY : Buffer.concat([fromHex(request.after), Buffer.of(0)]);
+    const from = request.after == null ? EMPTY : keyAfter(fromHex(request.after));
     const keys = [];
     for (const key of this.store.state(this.known(request.at)).keys(from)) {
       if (keys.length === count) break;

@@ -49,17 +49,16 @@ export class Announces {
   }
 
   async take(peer: Peer, { header, entries }: Message<"announce">): Promise<void> {
-    const { blocks, pool, tree } = this.node;
+    const { blocks, consensus, pool, store, tree } = this.node;
+    if (consensus.diverged) return;
     peer.announced = [header.hash, ...peer.announced.slice(0, REMEMBERED_ANNOUNCES - 1)];
     if (!blocks.lacks(header) || (!tree.header(header.hash) && !this.hasRoom(header))) return;
     if (!blocks.add(header) || !entries) return;
 
     const body = entries.map((entry) => (typeof entry === "string" ? pool.find(entry) : entry));
     // A few short ids could otherwise stand for gigabytes to hash. Sync fetches an oversized body.
-    if (
-      byteLength(body.filter((transaction) => !!transaction)) > this.node.store.params.maxBodyBytes
-    )
-      return;
+    const foundBytes = byteLength(body.filter((transaction) => !!transaction));
+    if (foundBytes > store.params.maxBodyBytes) return;
     const indices = [...body.keys()].filter((index) => !body[index]);
     if (indices.length > 0) {
       const answer = await this.sync.whileFetchingBody(header.hash, () =>

@@ -16,6 +16,7 @@ const MAX_BACKLOG_BYTES = 2 ** 24;
 const NOTHING = { blocks: [], transactions: [], justified: [], nodes: [], witness: null };
 
 type Request = Message<keyof Answers>;
+type QueuedRequest = Exclude<Request, { type: "getMissing" }>;
 
 /** Takes items while they fit in an answer, and always the first. */
 function fitting<T>(items: Iterable<T>, bytesOf: (item: T) => number): T[] {
@@ -35,8 +36,8 @@ function sizeOf(item: { header: Header; body?: Body | null; justification: Justi
 }
 
 export class Answerer {
-  /** One for each type, so that a peer who asks for witnesses delays nobody's blocks. */
-  private readonly queues = new Map<Request["type"], Promise<void>>();
+  /** By type and standing, so that neither witnesses nor strangers delay a member's blocks. */
+  private readonly queues = new Map<string, Promise<void>>();
 
   constructor(private readonly node: Node) {}
 
@@ -45,9 +46,12 @@ export class Answerer {
     // A peer's import of the newest block waits for this one, and it is cheap.
     if (request.type === "getMissing") return this.reply(peer, request, this.missing(request));
     peer.unanswered++;
-    const earlier = this.queues.get(request.type) ?? Promise.resolve();
-    const served = earlier.then(() => inSlices(this.serving(peer, request), inSpareTime));
-    this.queues.set(request.type, served);
+    const isForSync = request.type === "getBlocks" || request.type === "getJustifications";
+    const turn = isForSync && !peer.isStranger ? undefined : inSpareTime;
+    const queue = `${request.type}/${peer.isStranger}`;
+    const earlier = this.queues.get(queue) ?? Promise.resolve();
+    const served = earlier.then(() => inSlices(this.serving(peer, request), turn));
+    this.queues.set(queue, served);
   }
 
   /** Once every peer is closed, this waits for the answer that may still be reading the store. */
@@ -55,7 +59,7 @@ export class Answerer {
     await Promise.all(this.queues.values());
   }
 
-  private *serving(peer: Peer, request: Request): Steps<void> {
+  private *serving(peer: Peer, request: QueuedRequest): Steps<void> {
     if (peer.closedBy) return;
     const fields = peer.backlogBytes > MAX_BACKLOG_BYTES ? {} : yield* this.answer(request);
     peer.unanswered--;
@@ -66,12 +70,10 @@ export class Answerer {
     peer.send({ type: answerType(type), id, ...NOTHING, ...fields } as Message);
   }
 
-  *answer(request: Request): Steps<object> {
+  *answer(request: QueuedRequest): Steps<object> {
     switch (request.type) {
       case "getBlocks":
         return { blocks: fitting(this.blocks(request), sizeOf) };
-      case "getMissing":
-        return this.missing(request);
       case "getJustifications":
         return { justified: fitting(this.justifications(request.setId), sizeOf) };
       case "getState":

@@ -2,7 +2,7 @@
 
 import type { Duplex } from "node:stream";
 import { byteLength, encode, ensure, DecodeError, EMPTY } from "../codec/scale.js";
-import { inSpareTime, oweRest, soon } from "../steps.js";
+import { inSpareTime, soon } from "../steps.js";
 import { laneOf, MAX_MESSAGE_BYTES, Message } from "./messages.js";
 
 const HEADER_BYTES = 3;
@@ -35,13 +35,17 @@ export function frame(message: Message): Frames {
 export class Link {
   /** Why the link closed, once it has. */
   closedBy?: string;
-  /** Unless it has proved a validator's key, it is read only in spare time once it is costly. */
+  /** Until it has proved a member's key. It is read only in spare time. */
   isStranger = true;
+  /** Members and a few others are written to at once (N7), and the rest in spare time. */
+  isPrompt = false;
   private unread: Buffer = EMPTY;
   /** For each lane, the message so far, in a buffer that doubles. */
   private readonly partial = [0, 1].map(() => ({ bytes: EMPTY as Buffer, length: 0 }));
   private readonly slowLane: Buffer[] = [];
   private slowBytes = 0;
+  private isAwaitingTurn = false;
+  /** How long its messages have taken since it last gave way. */
   private spentMillis = 0;
 
   /** `receive` may throw a DecodeError, which closes the link (N4). */
@@ -49,7 +53,7 @@ export class Link {
     private readonly socket: Duplex,
     private readonly receive: (message: Buffer) => void,
   ) {
-    socket.on("data", (chunk: Buffer) => this.read(chunk));
+    socket.on("data", (chunk: Buffer) => this.take(chunk));
     socket.on("drain", () => this.feedSlowLane());
     socket.on("error", (error) => this.close(error.message));
     socket.on("close", () => this.close("closed by the peer"));
@@ -73,11 +77,7 @@ export class Link {
     if (this.closedBy) return;
     if (this.backlogBytes > MAX_BACKLOG_BYTES) return this.close("it does not read");
     const { lane, frames } = "frames" in message ? message : frame(message);
-    if (!this.socket.writableCorked) {
-      // What is sent before the next `await` shares a TLS record and a system call.
-      this.socket.cork();
-      queueMicrotask(() => this.socket.uncork());
-    }
+    this.cork();
     for (const bytes of frames) {
       if (lane === 0) {
         this.socket.write(bytes);
@@ -89,47 +89,59 @@ export class Link {
     this.feedSlowLane();
   }
 
+  /** What is sent before the next `await`, or the link's turn, shares a system call. */
+  private cork(): void {
+    if (this.socket.writableCorked) return;
+    this.socket.cork();
+    const uncork = () => this.socket.uncork();
+    queueMicrotask(this.isPrompt ? uncork : () => inSpareTime(uncork));
+  }
+
   private feedSlowLane(): void {
     while (this.slowLane.length > 0 && !this.socket.writableNeedDrain && !this.closedBy) {
       const bytes = this.slowLane.shift()!;
       this.slowBytes -= bytes.length;
+      this.cork();
       this.socket.write(bytes);
     }
   }
 
-  private read(chunk: Buffer): void {
-    let bytes = this.unread.length > 0 ? Buffer.concat([this.unread, chunk]) : chunk;
+  private take(chunk: Buffer): void {
+    this.unread = this.unread.length > 0 ? Buffer.concat([this.unread, chunk]) : chunk;
+    if (this.isAwaitingTurn) return;
+    if (this.isStranger) this.awaitTurn();
+    else this.read();
+  }
+
+  private awaitTurn(): void {
+    this.isAwaitingTurn = true;
+    this.socket.pause();
+    (this.isStranger ? inSpareTime : soon)(() => {
+      this.isAwaitingTurn = false;
+      this.spentMillis = 0;
+      this.read();
+      if (!this.isAwaitingTurn) this.socket.resume();
+    });
+  }
+
+  private read(): void {
+    const turnMillis = TURN_MILLIS[this.isStranger ? "stranger" : "member"];
     try {
-      while (bytes.length >= HEADER_BYTES && !this.closedBy && this.hasTurn) {
+      while (this.unread.length >= HEADER_BYTES && !this.closedBy) {
+        const bytes = this.unread;
         const end = HEADER_BYTES + bytes.readUInt16LE(1);
         ensure(bytes[0] <= (LANE | END) && end > HEADER_BYTES, "a bad frame");
-        if (bytes.length < end) break;
+        if (bytes.length < end) return;
+        this.unread = bytes.subarray(end);
         const startMillis = performance.now();
         this.takeFrame(bytes[0], bytes.subarray(HEADER_BYTES, end));
         this.spentMillis += performance.now() - startMillis;
-        bytes = bytes.subarray(end);
+        if (this.spentMillis > turnMillis) return this.awaitTurn();
       }
     } catch (error) {
       if (!(error instanceof DecodeError)) throw error;
       this.close(`it broke the protocol: ${error.message}`);
     }
-    this.unread = bytes;
-    if (!this.hasTurn && !this.closedBy) this.giveWay();
-  }
-
-  private get hasTurn(): boolean {
-    return this.spentMillis < TURN_MILLIS[this.isStranger ? "stranger" : "member"];
-  }
-
-  private giveWay(): void {
-    this.socket.pause();
-    // What was read from the socket took no spare time, so it is paid for now.
-    void (this.isStranger ? inSpareTime : soon)(() => {
-      if (this.isStranger) oweRest(this.spentMillis);
-      this.spentMillis = 0;
-      this.socket.resume();
-      queueMicrotask(() => this.read(EMPTY));
-    });
   }
 
   private takeFrame(flags: number, payload: Buffer): void {

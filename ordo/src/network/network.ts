@@ -67,7 +67,7 @@ export class Network implements PeerListener {
   joined(peer: Peer): void {
     peer.send(this.status());
     this.votes.onStatus(peer);
-    this.transactions.offerPool(peer);
+    this.transactions.joined(peer);
     this.onChange();
   }
 
@@ -115,14 +115,14 @@ export class Network implements PeerListener {
     }, this.node.consensus.slots.T / 40);
   }
 
-  private flushVotes(): void {
+  private flushVotes(toAll = false): void {
     const status = this.status();
     if (!isDeepStrictEqual(status, this.sentStatus)) {
       this.sentStatus = status;
       const frames = frame(status);
       for (const peer of this.peers.connected) peer.send(frames);
     }
-    this.votes.flush();
+    this.votes.flush([...this.peers.connected].filter((peer) => toAll || peer.isPrompt));
   }
 
   private tick(): void {
@@ -135,6 +135,7 @@ export class Network implements PeerListener {
       this.transactions.onSlot(slot);
     }
     this.transactions.flush();
+    if ([...this.peers.connected].some((peer) => !peer.isPrompt)) this.flushVotes(true);
     this.onChange();
   }
 }

@@ -4,11 +4,11 @@ import type { TLSSocket } from "node:tls";
 import type { Hash, Key } from "../codec/block.js";
 import { byteLength, decode } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
+import type { Allowance } from "../pool/pool.js";
 import { Link } from "./link.js";
 import { answerId, answerType, Message, type Answers } from "./messages.js";
 
 export const MAX_OUTSTANDING = 16;
-export const REFUSALS_PER_SLOT = 128;
 const REQUEST_TIMEOUT_MILLIS = 30_000;
 /** More is flooding (N4): an answer of several blocks has under 8 MiB, or 8 bytes for each of these. */
 const MAX_ITEMS = 2 ** 20;
@@ -35,10 +35,8 @@ export class Peer extends Link {
   justifications: Justification[] = [];
   /** Its requests that are not yet answered. */
   unanswered = 0;
-  /** How many short ids it was the first to offer, in this slot. */
-  newIds = 0;
-  /** How many more of its transactions may be refused in this slot, before the rest are ignored. */
-  refusalsLeft = REFUSALS_PER_SLOT;
+  /** Set as it joins. */
+  allowance!: Allowance;
   /** One Peers may come unasked (N5). An endless stream would wash out the address book. */
   peersDue = 1;
 

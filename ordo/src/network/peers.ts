@@ -1,6 +1,7 @@
 /** Making connections (N1, N3), and choosing which to keep (N5). */
 
 import { once } from "node:events";
+import { createServer as createTcpServer } from "node:net";
 import { connect, createSecureContext, createServer, type TLSSocket } from "node:tls";
 import { overBudget } from "../budget.js";
 import type { Key } from "../codec/block.js";
@@ -11,12 +12,17 @@ import { STALL_SLOTS } from "../consensus/slots.js";
 import { verify, verifyQuickly } from "../crypto.js";
 import { CLIENT, type Node } from "../node/node.js";
 import { report } from "../node/report.js";
+import { chargeSpareTime, inSpareTime } from "../steps.js";
 import { AddressBook, formatAddress, parseAddress, sample, type Contact } from "./addresses.js";
 import { remoteIdentity, type Identity } from "./identity.js";
 import { MAX_ADDRESSES, VERSION, type Message } from "./messages.js";
 import { Peer } from "./peer.js";
 
 const HANDSHAKE_MILLIS = 5000;
+/** Roughly what the thread spends on one, outside any job that could be timed. */
+const HANDSHAKE_COST_MILLIS = 2;
+/** N7 asks for 4. The oldest count, so that coming back anew gains nothing. */
+const PROMPT_STRANGERS = 8;
 const BUDGET_BYTES = 2 ** 28;
 const SPARE_CONNECTIONS = 256;
 const REFUSAL_MILLIS = 1000;
@@ -51,8 +57,15 @@ export class Peers {
   ) {
     const { config, consensus } = node;
     const options = { ...identity.tls, requestCert: true, handshakeTimeout: HANDSHAKE_MILLIS };
-    this.server = createServer(options, (socket) => this.open(socket));
-    this.server.on("tlsClientError", (_, socket) => socket.destroy());
+    const tls = createServer(options, (socket) => this.open(socket));
+    tls.on("tlsClientError", (_, socket) => socket.destroy());
+    this.server = createTcpServer({ pauseOnConnect: true }, (socket) => {
+      socket.on("error", () => socket.destroy());
+      inSpareTime(() => {
+        chargeSpareTime(HANDSHAKE_COST_MILLIS);
+        tls.emit("connection", socket);
+      });
+    });
     this.server.maxConnections = config.maxPeers + 3 * config.validatorPeers + SPARE_CONNECTIONS;
     this.secureContext = createSecureContext(identity.tls);
     const proof = peerMessage(consensus.genesis.hash, identity.key);
@@ -62,6 +75,7 @@ export class Peers {
       if (!contact) throw new Error(`the boot node ${address} is not host:port`);
       contact.isBoot = true;
     }
+    node.on("finalized", () => this.classify());
   }
 
   async listen(): Promise<void> {
@@ -94,12 +108,22 @@ export class Peers {
     return peers.length - exempt - maxPeers;
   }
 
+  /** Whenever the peers or the set may have changed. */
+  private classify(): void {
+    const { set } = this.node.consensus;
+    let strangers = 0;
+    for (const peer of this.connected) {
+      peer.isStranger = !peer.greeting!.keys.some((key) => set.has(key));
+      peer.isPrompt = !peer.isStranger || strangers++ < PROMPT_STRANGERS;
+    }
+    this.node.peerCount = this.connected.size;
+  }
+
   /** Runs several times a second. */
   maintain(): void {
     const { config, consensus } = this.node;
     const now = performance.now();
     for (const peer of this.all) {
-      peer.isStranger = !peer.greeting?.keys.some((key) => consensus.set.has(key));
       const limit = peer.status ? 5 * consensus.slots.millis + 10_000 : 2 * HANDSHAKE_MILLIS;
       if (now - peer.heardMillis > limit) peer.close("it fell silent");
     }
@@ -132,8 +156,8 @@ export class Peers {
   /** Both sides of a partition may be full of their own peers, so a stalled node looks further. */
   onSlot(): void {
     const { position, slot } = this.node.consensus;
-    if (comparePositions(position, this.lastPosition) !== 0)
-      this.lastPosition = { ...position, slot };
+    const hasMoved = comparePositions(position, this.lastPosition) !== 0;
+    if (hasMoved) this.lastPosition = { ...position, slot };
     if (this.isCutOff) sample(this.unconnected(), 1).map((one) => this.dial(one));
   }
 
@@ -186,7 +210,7 @@ export class Peers {
       this.all.delete(peer);
       const wasPeer = performance.now() - peer.openedMillis > LONGEST_REFUSAL_MILLIS;
       if (this.connected.delete(peer) && wasPeer) this.noteBootNode(peer, true);
-      this.node.peerCount = this.connected.size;
+      this.classify();
       if (peer.closedBy?.startsWith("it ")) report(`dropped ${peer.name}: ${peer.closedBy}`);
     });
     const address = config.advertise || formatAddress(socket.localAddress!, config.listen.port);
@@ -231,12 +255,12 @@ export class Peers {
     const { genesis, set } = this.node.consensus;
     ensure(genesisHash === genesis.hash, "it follows another genesis");
     const proof = peerMessage(genesis.hash, peer.identity);
-    const odd = proofs.filter(
-      ({ key, signature }) => !verifyQuickly(fromHex(key), proof, signature),
-    );
-    for (const { key, signature } of odd.slice(0, MAX_ODD_PROOFS))
+    let odd = 0;
+    for (const { key, signature } of proofs) {
+      if (verifyQuickly(fromHex(key), proof, signature)) continue;
+      ensure(++odd <= MAX_ODD_PROOFS, "a flood of proofs that are slow to check");
       ensure(verify(key, proof, signature), "a bad proof");
-    ensure(odd.length <= MAX_ODD_PROOFS, "a flood of proofs that are slow to check");
+    }
     const keys = proofs.map(({ key }) => key);
     peer.greeting = { address: address.toString(), keys };
     this.book.hear(peer.greeting.address, keys.find((key) => set.has(key)) ?? keys.at(0));
@@ -254,7 +278,7 @@ export class Peers {
       return;
     }
     this.connected.add(peer);
-    this.node.peerCount = this.connected.size;
+    this.classify();
     if (peer.dialled && this.node.config.discovery) peer.askForPeers();
     this.listener.joined(peer);
   }

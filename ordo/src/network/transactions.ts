@@ -4,12 +4,12 @@ import type { Body, Transaction } from "../codec/block.js";
 import { STALL_SLOTS } from "../consensus/slots.js";
 import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
+import type { Allowance } from "../pool/pool.js";
 import { MAX_TRANSACTIONS, shortId, type Message } from "./messages.js";
-import { REFUSALS_PER_SLOT, type Peer } from "./peer.js";
+import type { Peer } from "./peer.js";
 
 const MAX_SIGHTINGS = 131_072;
-/** So that one peer's made-up ids cannot fill the sightings, and hide everyone else's offers. */
-const MAX_NEW_IDS_PER_SLOT = 16_384;
+const PER_SLOT: Allowance = { refusals: 128, newIds: 16_384 };
 const MAX_BATCH_BYTES = 2 ** 20;
 const MAX_BACKLOG_BYTES = 2 ** 23;
 
@@ -37,6 +37,8 @@ export class TransactionGossip {
   private readonly unoffered: { id: string; isLocal: boolean }[] = [];
   private pooledEarlier: string[] = [];
   private offeredInSlot = 0;
+  /** All who join in one slot share this until the next, so reconnecting renews nothing. */
+  private newcomers = { ...PER_SLOT };
 
   constructor(
     private readonly node: Node,
@@ -74,7 +76,7 @@ export class TransactionGossip {
   takeOffer(peer: Peer, { ids }: Message<"haveTransactions">): void {
     const wanted = [];
     for (const id of ids) {
-      if (!this.sightings.has(id) && ++peer.newIds > MAX_NEW_IDS_PER_SLOT) continue;
+      if (!this.sightings.has(id) && --peer.allowance.newIds < 0) continue;
       const sighting = this.sight(id);
       const isHere = sighting.arrivedMillis !== undefined || this.node.pool.find(id);
       if (!isHere && !this.awaited.has(id) && this.sightings.has(id)) {
@@ -94,7 +96,7 @@ export class TransactionGossip {
   }
 
   takeTransactions(peer: Peer, { transactions }: Message<"transactions">): void {
-    if (peer.refusalsLeft === 0) return;
+    if (peer.allowance.refusals === 0) return;
     for (const transaction of transactions) {
       const hash = hashOf(transaction);
       const isNew = this.sightings.get(shortId(hash))?.arrivedMillis === undefined;
@@ -104,7 +106,8 @@ export class TransactionGossip {
     }
   }
 
-  offerPool(peer: Peer): void {
+  joined(peer: Peer): void {
+    peer.allowance = this.newcomers;
     this.offer(peer, [...this.node.pool.entries.keys()]);
   }
 
@@ -143,10 +146,8 @@ export class TransactionGossip {
   }
 
   onSlot(slot: number): void {
-    for (const peer of this.peers) {
-      peer.newIds = 0;
-      peer.refusalsLeft = REFUSALS_PER_SLOT;
-    }
+    this.newcomers = { ...PER_SLOT };
+    for (const peer of this.peers) peer.allowance = { ...PER_SLOT };
     for (const [id, sighting] of this.sightings) {
       if (sighting.slot > slot - 3) break;
       this.sightings.delete(id);

@@ -115,8 +115,8 @@ export class VoteGossip {
     }
   }
 
-  /** Sends each peer what it is not known to have. The caller has sent the node's Status. */
-  flush(): void {
+  /** Sends these peers the votes that they may lack. The caller has sent the node's Status. */
+  flush(peers: Peer[]): void {
     const { rounds, position, slot } = this.node.consensus;
     if (position.round !== this.since.round || position.setId !== this.since.setId) {
       this.forgetOldRounds();
@@ -124,7 +124,7 @@ export class VoteGossip {
     }
     for (const round of [position.round - 1, position.round, position.round + 1]) {
       for (const [kind, poll] of (rounds.polls.get(round) ?? []).entries()) {
-        for (const target of poll.targets.values()) this.sendTarget(round, kind, target);
+        for (const target of poll.targets.values()) this.sendTarget(peers, round, kind, target);
       }
     }
     const beats = this.newHeartbeats.splice(0);
@@ -143,11 +143,11 @@ export class VoteGossip {
     }
   }
 
-  private sendTarget(round: number, kind: number, target: Target): void {
+  private sendTarget(peers: Peer[], round: number, kind: number, target: Target): void {
     const { id: setId, keys } = this.node.consensus.set;
     const key = targetKey(round, kind, target.hash, target.number);
     const ballot = { setId, round, kind, targetHash: target.hash, targetNumber: target.number };
-    for (const peer of this.peers) {
+    for (const peer of peers) {
       const { status } = peer;
       if (status.setId !== setId || status.round === 0 || round < status.round - 1) continue;
       const lacking = target.members & ~(peer.knownVotes.get(key) ?? 0n);

@@ -34,10 +34,18 @@ interface Account {
   gap: number;
 }
 
-/** A peer. Refusing a bad signature is slow, so only so many of its transactions are refused. */
-export interface Source {
-  refusalsLeft: number;
-  isStranger?: boolean;
+/** What a peer may still cost in this slot. */
+export interface Allowance {
+  /** Refusing a bad signature is slow, so after this many the rest are ignored. */
+  refusals: number;
+  /** So that made-up short ids cannot fill the memory of offers, and hide everyone else's. */
+  newIds: number;
+}
+
+/** A peer. */
+interface Source {
+  readonly allowance: Pick<Allowance, "refusals">;
+  readonly isStranger?: boolean;
 }
 
 interface Arrival {
@@ -266,10 +274,10 @@ export class Pool extends EventEmitter<{
 
   private admit({ hash, transaction, source }: Arrival): void {
     this.dequeue(shortId(hash));
-    if (source?.refusalsLeft === 0) return;
+    if (source?.allowance.refusals === 0) return;
     const refusal = this.submit(transaction, hash, false);
     if (!refusal || this.entry(hash)) return;
-    if (source && refusal.why === "invalid") source.refusalsLeft--;
+    if (source && refusal.why === "invalid") source.allowance.refusals--;
     this.emit("status", hash, refusal.why === "invalid" ? "invalid" : "dropped");
   }
 

@@ -7,63 +7,132 @@ import { inSlices, inSpareTime, type Steps } from "../steps.js";
 const BUDGET_BYTES = 2 ** 27;
 const CHECK_EVERY_BYTES = 2 ** 22;
 const CHECK_EVERY_MILLIS = 100;
-/** Roughly what a waiting request costs besides its text. */
-const REQUEST_BYTES = 512;
+/** Roughly what a waiting job or a subscription costs besides its text. */
+export const JOB_BYTES = 512;
+const TURN_MILLIS = 1;
+/** Past this, nothing more is done for a client until it has read everything. */
+const MAX_UNREAD_BYTES = 2 ** 20;
+/** It has this long to do so, and a millisecond more for each 500 bytes. */
+const READ_MILLIS = 10_000;
 
-class Client {
+/** Work for a client. Each step yields how many bytes it has added to the answer. */
+export type Work<T> = Generator<number, T>;
+
+interface Job {
+  bytes: number;
+  work: Work<void>;
+}
+
+export class Client {
+  /** Of its subscriptions and jobs. */
+  keptBytes = 0;
+  /** Set while it is behind with its reading. */
+  readByMillis?: number;
   /** How much had been read when its last whole request came. */
-  wholeBytes = 0;
-  waitingBytes = 0;
-  readonly requests = new Set<{ bytes: number; answer(): void }>();
+  private wholeBytes = 0;
+  private current?: Job;
+  /** These go first, so that none tells of an earlier state than an answer has. */
+  private readonly notifications = new Set<Job>();
+  private readonly requests = new Set<Job>();
 
-  constructor(readonly socket: Socket) {}
+  constructor(
+    readonly socket: Socket,
+    private readonly clients: Clients,
+  ) {
+    socket.on("drain", () => {
+      this.readByMillis = undefined;
+      clients.schedule(this);
+    });
+  }
 
-  /** An unfinished request, those that wait, and the answers that it has not read. */
+  /** With an unfinished request, and the answers that it has not read. */
   get heldBytes(): number {
     const { bytesRead, writableLength, destroyed } = this.socket;
-    return destroyed ? 0 : bytesRead - this.wholeBytes + this.waitingBytes + writableLength;
+    return destroyed ? 0 : bytesRead - this.wholeBytes + this.keptBytes + writableLength;
   }
+
+  takeRequest(bytes: number, work: Work<void>): void {
+    this.wholeBytes = this.socket.bytesRead;
+    this.enqueue(this.requests, bytes, work);
+  }
+
+  takeNotification(work: Work<void>): void {
+    this.enqueue(this.notifications, 0, work);
+  }
+
+  private enqueue(queue: Set<Job>, bytes: number, work: Work<void>): void {
+    if (this.socket.destroyed) return;
+    const job = { bytes: 0, work };
+    queue.add(job);
+    this.charge(job, JOB_BYTES + bytes);
+    this.clients.schedule(this);
+  }
+
+  /** Does a little of its work. Returns false if there is none, or none that it is ready for. */
+  step(): boolean {
+    if (this.socket.destroyed || this.readByMillis) return false;
+    const job = (this.current ??= shift(this.notifications) ?? shift(this.requests));
+    if (!job) return false;
+    const { done, value } = job.work.next();
+    if (done) this.finish(job);
+    else this.charge(job, value);
+    return true;
+  }
+
+  private finish(job: Job): void {
+    this.current = undefined;
+    this.keptBytes -= job.bytes;
+    const unread = this.socket.writableLength;
+    if (unread < MAX_UNREAD_BYTES) return;
+    this.readByMillis = performance.now() + READ_MILLIS + unread / 500;
+  }
+
+  private charge(job: Job, bytes: number): void {
+    job.bytes += bytes;
+    this.keptBytes += bytes;
+    this.clients.spend(bytes);
+  }
+}
+
+function shift<T>(queue: Set<T>): T | undefined {
+  const [first] = queue;
+  queue.delete(first);
+  return first;
 }
 
 export class Clients {
   private readonly all = new Map<Socket, Client>();
-  /** Those with a request. They take turns, so that one's long queue delays no other. */
+  /** Those that may have work. They take turns, so that one's long queue delays no other. */
   private readonly waiting = new Set<Client>();
-  private isAnswering = false;
+  private isWorking = false;
   private readonly timer = setInterval(() => this.check(), CHECK_EVERY_MILLIS);
   private uncheckedBytes = 0;
 
   add(socket: Socket): void {
-    this.all.set(socket, new Client(socket));
+    this.all.set(socket, new Client(socket, this));
     socket.on("close", () => this.all.delete(socket));
   }
 
-  /** Takes a whole request, and has it answered in its turn. */
-  take(socket: Socket, length: number, answer: () => void): void {
-    const client = this.all.get(socket);
-    if (!client) return;
-    const bytes = length + REQUEST_BYTES;
-    client.wholeBytes = socket.bytesRead;
-    client.waitingBytes += bytes;
-    client.requests.add({ bytes, answer });
-    this.waiting.add(client);
-    if (!this.isAnswering) void inSlices(this.answering(), inSpareTime);
-    this.isAnswering = true;
-    this.spend(bytes);
+  get(socket: Socket): Client | undefined {
+    return this.all.get(socket);
   }
 
-  private *answering(): Steps<void> {
+  schedule(client: Client): void {
+    this.waiting.add(client);
+    if (!this.isWorking) void inSlices(this.working(), inSpareTime);
+    this.isWorking = true;
+  }
+
+  private *working(): Steps<void> {
     for (const client of this.waiting) {
-      const [request] = client.requests;
       this.waiting.delete(client);
-      if (client.socket.destroyed) continue;
-      client.requests.delete(request);
-      client.waitingBytes -= request.bytes;
-      if (client.requests.size > 0) this.waiting.add(client);
-      request.answer();
+      const endMillis = performance.now() + TURN_MILLIS;
+      let mayHaveMore = client.step();
+      while (mayHaveMore && performance.now() < endMillis) mayHaveMore = client.step();
+      if (mayHaveMore) this.waiting.add(client);
       yield;
     }
-    this.isAnswering = false;
+    this.isWorking = false;
   }
 
   /** Much can be queued between two timers. */
@@ -74,6 +143,9 @@ export class Clients {
 
   private check(): void {
     this.uncheckedBytes = 0;
+    for (const { socket, readByMillis = Infinity } of this.all.values()) {
+      if (readByMillis < performance.now()) socket.destroy();
+    }
     for (const { socket } of overBudget(this.all.values(), BUDGET_BYTES)) socket.destroy();
   }
 

@@ -2,12 +2,18 @@
 
 import { digestItems, type Hash, type Header } from "../codec/block.js";
 import { encode, fixedHex, struct, text, toHex, tryDecode, u32, u8, vec } from "../codec/scale.js";
+import type { Hex } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import { hashOf } from "../crypto.js";
 import { CLIENT, type Node } from "../node/node.js";
 import { history } from "../signing/folder.js";
-import { prove } from "../trie/proof.js";
+import { Recording } from "../trie/proof.js";
+import { keyAfter } from "../trie/trie.js";
+import type { Work } from "./clients.js";
 import { asAccount, asBytes, asHash, asKeys, asNumber, asTransaction, RpcError } from "./params.js";
+
+/** Of the values in one answer, and of the answers in one batch. */
+export const MAX_ANSWER_BYTES = 2 ** 25;
 
 /** P12 */
 const RuntimeVersion = struct({
@@ -44,12 +50,28 @@ export function runtimeVersion({ chain }: Node, header: Header) {
   return { ...version, apis: version.apis.map((api) => [api.id, api.version]), rest: undefined };
 }
 
-export function storageChanges({ store }: Node, header: Header, keys: Buffer[]) {
+/** One key a step. `read` says how many bytes it has added to the answer. */
+function* readingEach(keys: Buffer[], read: (key: Buffer) => number): Work<void> {
+  let total = 0;
+  for (const key of keys) {
+    const hexBytes = 2 * read(key);
+    total += hexBytes;
+    if (total > MAX_ANSWER_BYTES) throw new RpcError("internal", "the answer is too large");
+    yield hexBytes;
+  }
+}
+
+/** Of all the keys, or of those whose values were different in an `earlier` block. */
+export function* storageChanges({ store }: Node, header: Header, keys: Buffer[], earlier?: Header) {
   const state = store.state(header);
-  return {
-    block: header.hash,
-    changes: keys.map((key) => [toHex(key), hexOrNull(state.get(key))]),
-  };
+  const changes: [Hex, Hex | null][] = [];
+  yield* readingEach(keys, (key) => {
+    if (earlier && state.agreesWith(store.state(earlier), key)) return 0;
+    const value = state.get(key);
+    changes.push([toHex(key), hexOrNull(value)]);
+    return key.length + (value?.length ?? 0);
+  });
+  return { block: header.hash, changes };
 }
 
 function requireCaughtUp({ consensus }: Node): void {
@@ -110,21 +132,30 @@ export function methods(node: Node): Methods {
       return { block: { header: headerJson(header), extrinsics }, justifications: null };
     },
     state_getStorage: (key, at) => hexOrNull(store.state(withState(at)).get(asBytes(key))),
-    state_getKeysPaged(prefixParam, countParam, afterParam, at) {
+    *state_getKeysPaged(prefixParam, countParam, afterParam, at) {
       const prefix = asBytes(prefixParam ?? "0x");
       const count = asNumber(countParam, 1000);
-      const next = afterParam ? Buffer.concat([asBytes(afterParam), Buffer.of(0)]) : prefix;
+      const next = afterParam === undefined ? prefix : keyAfter(asBytes(afterParam));
       const keys = [];
       for (const key of store.state(withState(at)).keys(next.compare(prefix) > 0 ? next : prefix)) {
         if (keys.length === count || !key.subarray(0, prefix.length).equals(prefix)) break;
         keys.push(toHex(key));
+        yield 2 * key.length;
       }
       return keys;
     },
-    state_queryStorageAt: (keys, at) => [storageChanges(node, withState(at), asKeys(keys))],
-    state_getReadProof(keys, at) {
+    *state_queryStorageAt(keys, at) {
+      return [yield* storageChanges(node, withState(at), asKeys(keys))];
+    },
+    *state_getReadProof(keys, at) {
       const header = withState(at);
-      return { at: header.hash, proof: prove(store.state(header), asKeys(keys)).map(toHex) };
+      const recording = new Recording(store.state(header));
+      yield* readingEach(asKeys(keys), (key) => {
+        const before = recording.bytes;
+        recording.trie.get(key);
+        return recording.bytes - before;
+      });
+      return { at: header.hash, proof: recording.proof().map(toHex) };
     },
     state_getMetadata: (at) =>
       hexOrNull(node.chain.customSection(withState(at), "tessera_metadata")),

@@ -2,68 +2,19 @@
 
 import { once } from "node:events";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
-import { WebSocketServer, type WebSocket } from "ws";
+import { WebSocketServer } from "ws";
 import { DiskFault } from "../disk.js";
 import type { Node } from "../node/node.js";
 import { report } from "../node/report.js";
-import { Clients } from "./clients.js";
-import { methods, type Methods } from "./methods.js";
+import { Clients, type Work } from "./clients.js";
+import { MAX_ANSWER_BYTES, methods, type Methods } from "./methods.js";
 import { RpcError } from "./params.js";
-import { topics, type Topic } from "./subscriptions.js";
+import { resultOf, Session } from "./session.js";
+import { topics } from "./subscriptions.js";
 
 const MAX_CONNECTIONS = 1024;
 const MAX_REQUEST_BYTES = 2 ** 24;
 const MAX_BATCH = 4096;
-const MAX_SUBSCRIPTIONS = 65_536;
-const MAX_BATCH_BYTES = 2 ** 26;
-
-/** One WebSocket client, and its subscriptions. */
-class Session {
-  private readonly stops = new Map<string, () => void>();
-  private nextId = 1;
-  /** Notifications wait here while a request is handled, so that they follow its answer. */
-  private held?: string[];
-
-  constructor(
-    private readonly socket: WebSocket,
-    private readonly clients: Clients,
-  ) {
-    socket.on("error", () => socket.terminate());
-    socket.on("close", () => this.stops.forEach((stop) => stop()));
-  }
-
-  answer(handle: () => string | undefined): void {
-    // Nobody would stop a subscription that began after the close.
-    if (this.socket.readyState !== this.socket.OPEN) return;
-    const held: string[] = (this.held = []);
-    const answer = handle();
-    this.held = undefined;
-    for (const text of answer ? [answer, ...held] : held) this.send(text);
-  }
-
-  private send(text: string): void {
-    if (this.held) return void this.held.push(text);
-    this.socket.send(text);
-    this.clients.spend(text.length);
-  }
-
-  subscribe({ notification: method, start }: Topic, params: unknown[]): string {
-    if (this.stops.size >= MAX_SUBSCRIPTIONS) {
-      throw new RpcError("internal", "too many subscriptions");
-    }
-    const subscription = String(this.nextId++);
-    const notify = (result: unknown) =>
-      this.send(JSON.stringify({ jsonrpc: "2.0", method, params: { subscription, result } }));
-    const end = () => void this.unsubscribe(subscription);
-    this.stops.set(subscription, start({ notify, end }, ...params));
-    return subscription;
-  }
-
-  unsubscribe(subscription: string): boolean {
-    this.stops.get(subscription)?.();
-    return this.stops.delete(subscription);
-  }
-}
 
 type Handler = (params: unknown[], session?: Session) => unknown;
 
@@ -88,10 +39,12 @@ export class RpcServer {
     this.http.on("connection", (socket) => this.clients.add(socket));
     this.http.on("upgrade", (request, stream, head) => {
       this.sockets.handleUpgrade(request, stream, head, (socket) => {
-        const session = new Session(socket, this.clients);
+        const client = this.clients.get(request.socket);
+        if (!client) return socket.terminate();
+        const session = new Session(socket, client);
+        const send = (answer?: string) => answer && socket.send(answer);
         socket.on("message", (data: Buffer) => {
-          const answer = () => session.answer(() => this.handle(String(data), session));
-          this.clients.take(request.socket, data.length, answer);
+          client.takeRequest(data.length, this.answering([data], send, session));
         });
       });
     });
@@ -116,52 +69,60 @@ export class RpcServer {
       if (bytes > MAX_REQUEST_BYTES) request.destroy();
       else chunks.push(chunk);
     });
-    const respond = () => {
-      const answer = this.handle(Buffer.concat(chunks.splice(0)).toString());
+    const send = (answer?: string) =>
       response.writeHead(answer ? 200 : 204, { "content-type": "application/json" }).end(answer);
-      this.clients.spend(answer?.length ?? 0);
-    };
-    request.on("end", () => this.clients.take(request.socket, bytes, respond));
+    request.on("end", () => {
+      this.clients.get(request.socket)?.takeRequest(bytes, this.answering(chunks, send));
+    });
   }
 
-  private handle(text: string, session?: Session): string | undefined {
+  private *answering(chunks: Buffer[], send: (answer?: string) => void, session?: Session) {
+    send(yield* this.handling(Buffer.concat(chunks.splice(0)).toString(), session));
+  }
+
+  private *handling(text: string, session?: Session): Work<string | undefined> {
     let request: unknown;
     try {
       request = JSON.parse(text);
     } catch {
       return failure(null, new RpcError("parse"));
     }
-    if (!Array.isArray(request)) return this.call(request, session);
+    if (!Array.isArray(request)) return yield* this.calling(request, session);
     if (request.length === 0 || request.length > MAX_BATCH) {
       return failure(null, new RpcError("request", `a batch has 1 to ${MAX_BATCH} calls`));
     }
     let bytes = 0;
-    const answers = request.flatMap((one) => {
-      const isFull = bytes > MAX_BATCH_BYTES;
-      const answer = isFull
-        ? failure(one?.id, new RpcError("internal", "the batch is too large"))
-        : this.call(one, session);
+    const answers = [];
+    for (const one of request) {
+      const answer: string | undefined =
+        bytes > MAX_ANSWER_BYTES
+          ? failure(one?.id, new RpcError("internal", "the batch is too large"))
+          : yield* this.calling(one, session);
+      if (answer) answers.push(answer);
       bytes += answer?.length ?? 0;
-      return answer ?? [];
-    });
+      yield answer?.length ?? 0;
+    }
     return answers.length > 0 ? `[${answers.join(",")}]` : undefined;
   }
 
   /** A call with no id is a notification, which gets no answer. */
-  private call(request: unknown, session?: Session): string | undefined {
+  private *calling(request: unknown, session?: Session): Work<string | undefined> {
     const { jsonrpc, id, method, params } = (request ?? {}) as Record<string, unknown>;
     if (id != null && typeof id !== "string" && typeof id !== "number") {
       return failure(null, new RpcError("request"));
     }
-    if (jsonrpc !== "2.0" || typeof method !== "string")
+    if (jsonrpc !== "2.0" || typeof method !== "string") {
       return failure(id, new RpcError("request"));
+    }
     let answer;
     try {
       const handler = this.handlers.get(method);
       if (!handler) throw new RpcError("method");
-      if (params && !Array.isArray(params)) throw new RpcError("params", "expected a list");
-      const given = ((params ?? []) as unknown[]).map((param) => param ?? undefined);
-      answer = JSON.stringify({ jsonrpc: "2.0", id, result: handler(given, session) ?? null });
+      const list = params ?? [];
+      if (!Array.isArray(list)) throw new RpcError("params", "expected a list");
+      const given = list.map((param) => param ?? undefined);
+      const result = (yield* resultOf(handler(given, session))) ?? null;
+      answer = JSON.stringify({ jsonrpc: "2.0", id, result });
     } catch (error) {
       if (error instanceof DiskFault) throw error;
       const known = error instanceof RpcError ? error : new RpcError("internal", `${error}`);

@@ -1,5 +1,6 @@
 /** The subscriptions of R2. */
 
+import { isDeepStrictEqual } from "node:util";
 import type { Hash, Header } from "../codec/block.js";
 import { encode, toHex } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
@@ -7,19 +8,7 @@ import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
 import { headerJson, requireOpenPool, runtimeVersion, storageChanges, submit } from "./methods.js";
 import { asKeys, asTransaction } from "./params.js";
-
-export interface Subscriber {
-  notify(result: unknown): void;
-  /** After the last notification. */
-  end(): void;
-}
-
-export interface Topic {
-  notification: string;
-  unsubscribe?: string;
-  /** Returns what to do when the subscription ends. */
-  start(subscriber: Subscriber, ...params: unknown[]): () => void;
-}
+import type { Subscriber, Topic } from "./session.js";
 
 /** Called with the state of things now, and at each change, but only when caught up (S9). */
 interface Follower {
@@ -31,7 +20,7 @@ export function topics(node: Node): Record<string, Topic> {
   const follow = followers(node);
   const newHeads: Topic = {
     notification: "chain_newHead",
-    start: ({ notify }) => follow({ head: (head) => notify(headerJson(head)) }),
+    start: ({ notify }) => follow({ head: (head) => notify(() => headerJson(head)) }),
   };
   return {
     chain_subscribeNewHeads: newHeads,
@@ -39,39 +28,37 @@ export function topics(node: Node): Record<string, Topic> {
     chain_subscribeFinalizedHeads: {
       notification: "chain_finalizedHead",
       start: ({ notify }) =>
-        follow({ finalized: (headers) => headers.map(headerJson).forEach(notify) }),
+        follow({ finalized: (headers) => headers.forEach((it) => notify(() => headerJson(it))) }),
     },
     grandpa_subscribeJustifications: {
       notification: "grandpa_justifications",
       start: ({ notify }) =>
-        follow({ finalized: (_, proof) => proof && notify(toHex(encode(Justification, proof))) }),
+        follow({ finalized: (_, it) => notify(() => it && toHex(encode(Justification, it))) }),
     },
     state_subscribeRuntimeVersion: {
       notification: "state_runtimeVersion",
       start({ notify }) {
-        let last = "";
-        return follow({
-          head(head) {
-            const version = runtimeVersion(node, head);
-            if (JSON.stringify(version) !== last) notify(version);
-            last = JSON.stringify(version);
-          },
-        });
+        let last: unknown;
+        function versionIfNew(head: Header) {
+          const earlier = last;
+          last = runtimeVersion(node, head);
+          return isDeepStrictEqual(earlier, last) ? undefined : last;
+        }
+        return follow({ head: (head) => notify(() => versionIfNew(head)) });
       },
     },
     state_subscribeStorage: {
       notification: "state_storage",
       start({ notify }, param) {
         const keys = asKeys(param);
-        let last: (string | null)[][] | undefined;
-        return follow({
-          head(head) {
-            const { block, changes: all } = storageChanges(node, head, keys);
-            const changes = all.filter(([, value], index) => value !== last?.[index][1]);
-            if (!last || changes.length > 0) notify({ block, changes });
-            last = all;
-          },
-        });
+        let last: Header | undefined;
+        function* changesIfAny(head: Header) {
+          const earlier = last;
+          last = head;
+          const result = yield* storageChanges(node, head, keys, earlier);
+          return !earlier || result.changes.length > 0 ? result : undefined;
+        }
+        return follow({ head: (head) => notify(() => changesIfAny(head)) });
       },
     },
     author_submitAndWatchExtrinsic: {
@@ -111,7 +98,7 @@ function watcher(node: Node): Topic["start"] {
   function tell(hash: Hash, status: unknown, isLast: boolean): void {
     const subscribers = watches.get(hash);
     for (const [subscriber, earlier] of subscribers ?? []) {
-      if (status !== earlier) subscriber.notify(status);
+      if (status !== earlier) subscriber.notify(() => status);
       subscribers!.set(subscriber, status);
       if (isLast) subscriber.end();
     }
@@ -141,8 +128,9 @@ function watcher(node: Node): Topic["start"] {
     const hash = hashOf(transaction);
     if (!node.pool.status(hash)) submit(node, transaction);
     const subscribers = watches.get(hash) ?? new Map();
-    watches.set(hash, subscribers.set(subscriber, node.pool.status(hash)));
-    subscriber.notify(node.pool.status(hash));
+    const status = node.pool.status(hash);
+    watches.set(hash, subscribers.set(subscriber, status));
+    subscriber.notify(() => status);
     return () => {
       subscribers.delete(subscriber);
       if (subscribers.size === 0) watches.delete(hash);

@@ -57,6 +57,12 @@ export class Trie {
     return value ? this.nodes.value(value) : null;
   }
 
+  /** Whether a key has the same value in both states. A hashed value is not fetched. */
+  agreesWith(other: Trie, key: Buffer): boolean {
+    const [ours, theirs] = [this, other].map((state) => state.find(key.toString("hex")));
+    return ours?.bytes === theirs?.bytes && ours?.hashed === theirs?.hashed;
+  }
+
   /** Visits the path to a key (T5), and does not fetch a hashed value. */
   find(key: Nibbles, visit?: (node: Node) => void): Value | undefined {
     for (let node = this.top, at = 0; node;) {
@@ -86,6 +92,11 @@ export class Trie {
       yield* this.scan(from, this.nodes.child(child), below);
     }
   }
+}
+
+/** The least key above this one. */
+export function keyAfter(key: Buffer): Buffer {
+  return Buffer.concat([key, Buffer.of(0)]);
 }
 
 export const EMPTY_TRIE = new Trie(EMPTY_ROOT, new Nodes(() => undefined));

@@ -1,0 +1,169 @@
+/** What one running node gives to a client (R), and what it will not take. */
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createConnection } from "node:net";
+import { after, before, test } from "node:test";
+import WebSocket from "ws";
+import { ZERO_HASH } from "../src/codec/block.js";
+import { fromHex, toHex } from "../src/codec/scale.js";
+import { hashOf } from "../src/crypto.js";
+import { parseAddress } from "../src/network/addresses.js";
+import { provenTrie } from "../src/trie/proof.js";
+import type { Json } from "./process.js";
+import { accountKey } from "./program.js";
+import { Testnet, until } from "./testnet.js";
+
+const CODE_KEY = toHex(Buffer.from(":code"));
+
+const net = new Testnet(1, { users: 300 });
+const node = net.addTrusted([0]);
+const clients: WebSocket[] = [];
+
+before(() => node.start().reaches("it is caught up", ({ caughtUp }) => caughtUp));
+after(async () => {
+  for (const client of clients) client.terminate();
+  await net.close();
+});
+
+/** Returns the results so far, a list that grows. */
+async function subscribe(method: string, ...params: unknown[]): Promise<any[]> {
+  const client = new WebSocket(`ws://${node.rpcAddress}`);
+  const results: unknown[] = [];
+  clients.push(client);
+  client.on("message", (data) => {
+    const message: Json = JSON.parse(String(data));
+    if (message.method) results.push(message.params.result);
+  });
+  await once(client, "open");
+  client.send(JSON.stringify({ jsonrpc: "2.0", id: 1, method, params }));
+  assert.equal(typeof JSON.parse(String((await once(client, "message"))[0])).result, "string");
+  return results;
+}
+
+test("a client follows a transfer to finality, and can prove its effect", async () => {
+  const [alice, bob] = net.users;
+  const key = "0x" + accountKey(bob);
+  const heads = await subscribe("chain_subscribeFinalizedHeads");
+  const balances = await subscribe("state_subscribeStorage", [key]);
+  const cheap = await subscribe("author_submitAndWatchExtrinsic", net.transfer(alice, bob, 1));
+  const dear = net.transfer(alice, bob, 1, 5);
+  const updates = await subscribe("author_submitAndWatchExtrinsic", dear);
+  const submit = (transaction: string) => node.answer("author_submitExtrinsic", transaction);
+  assert.equal((await submit(net.transfer(alice, bob, 1, 4))).error.code, 1014);
+  await submit(net.transfer(alice, bob, 0));
+
+  const at = await until("it is final", () => updates.at(-1).finalized);
+  assert.deepEqual(updates, ["future", "ready", { inBlock: at }, { finalized: at }]);
+  assert.deepEqual(cheap, ["future", { usurped: hashOf(fromHex(dear)) }]);
+  assert.deepEqual((await submit(dear)).error, {
+    code: 1010,
+    message: "Invalid Transaction",
+    data: "stale",
+  });
+  const value = await node.call("state_getStorage", key, at);
+  assert.equal(fromHex(value).readBigUInt64LE(16), 10n ** 18n + 2_000_000n);
+  const { proof } = await node.call("state_getReadProof", [key], at);
+  const { stateRoot } = await node.call("chain_getHeader", at);
+  assert.deepEqual(provenTrie(stateRoot, proof.map(fromHex)).get(fromHex(key)), fromHex(value));
+  await until("three heads are final", () => heads.length >= 3);
+  assert.deepEqual(balances.slice(1), [{ block: at, changes: [[key, value]] }]);
+  assert.ok(heads.every(({ number }, index) => Number(number) === Number(heads[0].number) + index));
+});
+
+test("clients that never read are dropped, and others are still served", async () => {
+  const heads = await subscribe("chain_subscribeNewHeads");
+  const request = JSON.stringify({
+    jsonrpc: "2.0",
+    id: 1,
+    method: "state_getStorage",
+    params: [CODE_KEY],
+  });
+  const count = Math.ceil(40e6 / (await node.call("state_getStorage", CODE_KEY)).length);
+  const idlers = Array.from({ length: 6 }, () => new WebSocket(`ws://${node.rpcAddress}`));
+  clients.push(...idlers);
+  await Promise.all(idlers.map((idler) => once(idler, "open")));
+  for (const idler of idlers) {
+    idler.on("error", () => idler.terminate()).pause();
+    for (let sent = 0; sent < count; sent++) idler.send(request);
+  }
+  await until("some are dropped", () => {
+    // Only a write shows a paused socket its reset. Pings will not do: ws itself drops for those.
+    for (const idler of idlers) idler.send(request);
+    return idlers.some(({ readyState }) => readyState !== WebSocket.OPEN);
+  });
+  const before = heads.length;
+  await until("a reader still hears of heads", () => heads.length > before + 1);
+});
+
+test("bad calls get their errors", async () => {
+  const code = async (...call: [string, ...unknown[]]) => (await node.answer(...call)).error?.code;
+  assert.equal(await code("no_such"), -32601);
+  for (const envelope of [
+    { jsonrpc: "1.0", id: 1 },
+    { jsonrpc: "2.0", id: {} },
+  ]) {
+    const body = JSON.stringify({ ...envelope, method: "system_chain" });
+    const answer = await fetch(`http://${node.rpcAddress}`, { method: "POST", body });
+    assert.equal((await answer.json()).error.code, -32600);
+  }
+  assert.equal(await code("state_getStorage", "0xz"), -32602);
+  assert.equal(await code("state_getStorage", "0x", ZERO_HASH), 4003);
+  assert.equal(await node.call("chain_getHeader", ZERO_HASH), null);
+  const address = "5GrwvaEF5zXb26Fz9rcQpDWS57CtERHpNehXCPcNoHGKutQY";
+  assert.equal(await node.call("system_accountNextIndex", address), 0);
+  assert.equal(await code("system_accountNextIndex", address.replace(/Y$/, "Z")), -32602);
+});
+
+test("a call for gigabytes is refused, and the node carries on", async () => {
+  const keys = Array(10_000).fill(CODE_KEY);
+  assert.match((await node.answer("state_queryStorageAt", keys)).error.data, /too large/);
+  await node.finalizesMore();
+});
+
+test("a long batch takes turns with other clients", async () => {
+  const [alice, bob] = net.users.slice(2);
+  const call = (method: string, ...params: unknown[]) => ({
+    jsonrpc: "2.0",
+    id: 1,
+    method,
+    params,
+  });
+  const submit = (hex: string) => call("author_submitExtrinsic", hex);
+  const [first, last] = [0, 1].map((nonce) => submit(net.transfer(alice, bob, nonce)));
+  const filler = Array(4000).fill(call("state_getKeysPaged", "0x", 20));
+  const body = JSON.stringify([first, ...filler, last]);
+  const answers = fetch(`http://${node.rpcAddress}`, { method: "POST", body });
+  let nonce = 0;
+  while (nonce === 0) nonce = await node.call("system_accountNextIndex", alice.key);
+  assert.equal(nonce, 1);
+  assert.equal((await (await answers).json()).length, 4002);
+});
+
+test("a client that falls behind gets every answer once it reads again", async () => {
+  const client = new WebSocket(`ws://${node.rpcAddress}`);
+  clients.push(client);
+  await once(client, "open");
+  const ids: number[] = [];
+  client.on("message", (data) => ids.push(JSON.parse(String(data)).id)).pause();
+  const request = { jsonrpc: "2.0", method: "state_getStorage", params: [CODE_KEY] };
+  for (let id = 0; id < 500; id++) client.send(JSON.stringify({ ...request, id }));
+  await node.finalizesMore();
+  client.resume();
+  await until("all are answered", () => ids.length === 500);
+  assert.ok(ids.every((id, index) => id === index));
+});
+
+test("clients that never end their requests share one budget", async () => {
+  const unfinished = "POST / HTTP/1.1\r\nHost: ordo\r\nContent-Length: 16000001\r\n\r\n";
+  const hoarders = Array.from({ length: 10 }, () =>
+    createConnection(parseAddress(node.rpcAddress)!),
+  );
+  for (const hoarder of hoarders) {
+    hoarder.on("error", () => hoarder.destroy()).resume();
+    hoarder.write(unfinished + " ".repeat(16e6));
+  }
+  await until("one is dropped", () => hoarders.some(({ destroyed }) => destroyed));
+  for (const hoarder of hoarders) hoarder.destroy();
+  await node.finalizesMore();
+});
