@@ -5,6 +5,7 @@ import { setImmediate as breathe, setTimeout as sleep } from "node:timers/promis
 const SLICE_MILLIS = 8;
 
 export type Steps<T> = Generator<void, T>;
+type Step<T> = IteratorResult<void, T>;
 
 export function finish<T>(steps: Steps<T>): T {
   for (;;) {
@@ -13,51 +14,54 @@ export function finish<T>(steps: Steps<T>): T {
   }
 }
 
-/** Runs a job when its time has come. */
-export type Turn = (job: () => void) => void;
-
-export const soon: Turn = (job) => setImmediate(job);
-
-/** The first is running, or is next. */
-const spareJobs: (() => void)[] = [];
-/** When the spare jobs so far will have been matched by as much rest. */
-let restedMillis = 0;
-
 /**
- * For all that clients and strangers can cause. Together they get at most half of the thread, and
- * a few milliseconds at a time, since a vote needs many turns of the event loop to get through the
- * disk. While they ask for less than that, a job runs at once.
+ * A share of the thread, for work that outsiders cause. It is taken a few milliseconds at a time,
+ * since a vote needs many turns of the event loop to get through the disk.
  */
-export const inSpareTime: Turn = (job) => {
-  if (spareJobs.push(job) === 1) void runSpareJobs();
-};
+export class Share {
+  /** The first is running, or is next. */
+  private readonly jobs: (() => void)[] = [];
+  /** When the jobs so far will have been paid for by resting. */
+  private paidMillis = 0;
 
-async function runSpareJobs(): Promise<void> {
-  for (; spareJobs.length > 0; spareJobs.shift()) {
-    const owedMillis = restedMillis - performance.now();
-    if (owedMillis >= SLICE_MILLIS / 2) await sleep(owedMillis);
-    const startMillis = performance.now();
-    spareJobs[0]();
-    restedMillis = Math.max(restedMillis, startMillis) + 2 * (performance.now() - startMillis);
+  constructor(private readonly fraction: number) {}
+
+  /** While less than the share is asked for, the job runs at once. */
+  run(job: () => void): void {
+    if (this.jobs.push(job) === 1) void this.runAll();
+  }
+
+  /** For work that could not be a job. */
+  charge(millis: number): void {
+    this.paidMillis =
+      Math.max(this.paidMillis, performance.now() - millis) + millis / this.fraction;
+  }
+
+  private async runAll(): Promise<void> {
+    for (; this.jobs.length > 0; this.jobs.shift()) {
+      const owedMillis = this.paidMillis - performance.now();
+      if (owedMillis >= SLICE_MILLIS) await sleep(owedMillis);
+      const startMillis = performance.now();
+      this.jobs[0]();
+      this.charge(performance.now() - startMillis);
+    }
   }
 }
 
-/** For work that a spare job sets off, and that cannot be timed. */
-export function chargeSpareTime(millis: number): void {
-  restedMillis = Math.max(restedMillis, performance.now()) + 2 * millis;
-}
+/** Apart, so that a crowd of strangers starves neither the pool nor RPC. */
+export const SHARES = { strangers: new Share(1 / 4), clients: new Share(2 / 5) };
 
-export async function inSlices<T>(steps: Steps<T>, turn: Turn = (job) => job()): Promise<T> {
+export async function inSlices<T>(steps: Steps<T>, share?: Share): Promise<T> {
   for (;;) {
     await breathe();
-    const step = await new Promise<IteratorResult<void, T>>((resolve) => {
-      turn(() => resolve(slice(steps)));
-    });
+    const step = share
+      ? await new Promise<Step<T>>((resolve) => share.run(() => resolve(slice(steps))))
+      : slice(steps);
     if (step.done) return step.value;
   }
 }
 
-function slice<T>(steps: Steps<T>): IteratorResult<void, T> {
+function slice<T>(steps: Steps<T>): Step<T> {
   const endMillis = performance.now() + SLICE_MILLIS;
   for (;;) {
     const step = steps.next();

@@ -3,7 +3,7 @@ import { test } from "node:test";
 import type { Header } from "../src/codec/block.js";
 import { hashOf } from "../src/crypto.js";
 import { Pool } from "../src/pool/pool.js";
-import { inSpareTime, soon } from "../src/steps.js";
+import { SHARES } from "../src/steps.js";
 
 /** A transaction is text: its sender, its nonce and its priority. A head is each sender's nonce. */
 const transaction = (text: string) => Buffer.from(text);
@@ -35,7 +35,7 @@ function newPool(count = 100) {
     async move(nonces: Record<string, number>, retracted: string[], enacted: string[]) {
       pool.moveHead(head(nonces), [retracted.map(transaction)], [enacted.map(transaction)]);
       for (let turns = 0; turns < 20; turns++) {
-        await new Promise<void>((resolve) => soon(() => inSpareTime(resolve)));
+        await new Promise<void>((resolve) => setImmediate(() => SHARES.clients.run(resolve)));
       }
     },
   };

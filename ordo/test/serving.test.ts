@@ -230,8 +230,9 @@ test("justifications that wait for their targets count toward the peers' budget"
   const precommit = { hash: ZERO_HASH, number: 0, signature: Buffer.alloc(64), key: ZERO_HASH };
   const rest = { round: 1, targetNumber: 9999, precommits: Array(200_000).fill(precommit) };
   await until("the peer is dropped", () => {
-    for (const request of heard.splice(0)) {
-      if (request.type !== "getJustifications") continue;
+    const request = heard.findLast((it) => it.type === "getJustifications");
+    if (request && peer.backlogBytes === 0) {
+      heard.length = 0;
       const justification = { ...rest, targetHash: hashOf(encode(u32, request.id)), ancestry: [] };
       const justified = [{ header: genesis, justification }];
       peer.send({ type: "justifications", id: request.id, justified });

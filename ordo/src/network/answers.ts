@@ -4,7 +4,7 @@ import type { Body, Hash, Header } from "../codec/block.js";
 import { byteLength, encode } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import type { Node } from "../node/node.js";
-import { inSlices, inSpareTime, type Steps } from "../steps.js";
+import { inSlices, SHARES, type Steps } from "../steps.js";
 import { provingRange } from "../trie/proof.js";
 import { answerType, MAX_JUSTIFICATIONS, MAX_MESSAGE_BYTES, Message } from "./messages.js";
 import type { Answers } from "./messages.js";
@@ -47,10 +47,10 @@ export class Answerer {
     if (request.type === "getMissing") return this.reply(peer, request, this.missing(request));
     peer.unanswered++;
     const isForSync = request.type === "getBlocks" || request.type === "getJustifications";
-    const turn = isForSync && !peer.isStranger ? undefined : inSpareTime;
+    const share = peer.isStranger ? SHARES.strangers : isForSync ? undefined : SHARES.clients;
     const queue = `${request.type}/${peer.isStranger}`;
     const earlier = this.queues.get(queue) ?? Promise.resolve();
-    const served = earlier.then(() => inSlices(this.serving(peer, request), turn));
+    const served = earlier.then(() => inSlices(this.serving(peer, request), share));
     this.queues.set(queue, served);
   }
 

@@ -2,7 +2,7 @@
 
 import type { Duplex } from "node:stream";
 import { byteLength, encode, ensure, DecodeError, EMPTY } from "../codec/scale.js";
-import { inSpareTime, soon } from "../steps.js";
+import { SHARES } from "../steps.js";
 import { laneOf, MAX_MESSAGE_BYTES, Message } from "./messages.js";
 
 const HEADER_BYTES = 3;
@@ -35,9 +35,9 @@ export function frame(message: Message): Frames {
 export class Link {
   /** Why the link closed, once it has. */
   closedBy?: string;
-  /** Until it has proved a member's key. It is read only in spare time. */
+  /** Until it has proved a member's key. It is read only in the strangers' share of time. */
   isStranger = true;
-  /** Members and a few others are written to at once (N7), and the rest in spare time. */
+  /** Members and a few others are written to at once (N7), and the rest in that share. */
   isPrompt = false;
   private unread: Buffer = EMPTY;
   /** For each lane, the message so far, in a buffer that doubles. */
@@ -94,7 +94,7 @@ export class Link {
     if (this.socket.writableCorked) return;
     this.socket.cork();
     const uncork = () => this.socket.uncork();
-    queueMicrotask(this.isPrompt ? uncork : () => inSpareTime(uncork));
+    queueMicrotask(this.isPrompt ? uncork : () => SHARES.strangers.run(uncork));
   }
 
   private feedSlowLane(): void {
@@ -116,12 +116,14 @@ export class Link {
   private awaitTurn(): void {
     this.isAwaitingTurn = true;
     this.socket.pause();
-    (this.isStranger ? inSpareTime : soon)(() => {
+    const takeTurn = () => {
       this.isAwaitingTurn = false;
       this.spentMillis = 0;
       this.read();
       if (!this.isAwaitingTurn) this.socket.resume();
-    });
+    };
+    if (this.isStranger) SHARES.strangers.run(takeTurn);
+    else setImmediate(takeTurn);
   }
 
   private read(): void {

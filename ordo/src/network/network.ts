@@ -2,6 +2,7 @@
 
 import { isDeepStrictEqual } from "node:util";
 import type { Node } from "../node/node.js";
+import { SHARES } from "../steps.js";
 import { Announces } from "./announces.js";
 import { Answerer } from "./answers.js";
 import type { Identity } from "./identity.js";
@@ -24,6 +25,7 @@ export class Network implements PeerListener {
   private readonly answerer: Answerer;
   private readonly timers: NodeJS.Timeout[] = [];
   private batch?: NodeJS.Timeout;
+  private isFlushingTheRest = false;
   private sentStatus?: Message<"status">;
   private slot = -Infinity;
 
@@ -44,7 +46,8 @@ export class Network implements PeerListener {
 
   async start(): Promise<void> {
     await this.peers.listen();
-    const tickMillis = Math.min(Math.max(this.node.consensus.slots.T / 10, 20), 100);
+    // Each tick may cost a write to every peer, and a read there.
+    const tickMillis = Math.min(Math.max(this.node.consensus.slots.T / 2, 20), 100);
     this.timers.push(setInterval(() => this.tick(), tickMillis));
     this.timers.push(setInterval(() => this.peers.maintain(), MAINTAIN_MILLIS));
     this.peers.maintain();
@@ -115,14 +118,23 @@ export class Network implements PeerListener {
     }, this.node.consensus.slots.T / 40);
   }
 
-  private flushVotes(toAll = false): void {
+  private flushVotes(arePrompt = true): void {
     const status = this.status();
     if (!isDeepStrictEqual(status, this.sentStatus)) {
       this.sentStatus = status;
       const frames = frame(status);
       for (const peer of this.peers.connected) peer.send(frames);
     }
-    this.votes.flush([...this.peers.connected].filter((peer) => toAll || peer.isPrompt));
+    this.votes.flush([...this.peers.connected].filter((peer) => peer.isPrompt === arePrompt));
+  }
+
+  private flushVotesToTheRest(): void {
+    if (this.isFlushingTheRest) return;
+    this.isFlushingTheRest = true;
+    SHARES.strangers.run(() => {
+      this.isFlushingTheRest = false;
+      this.flushVotes(false);
+    });
   }
 
   private tick(): void {
@@ -135,7 +147,7 @@ export class Network implements PeerListener {
       this.transactions.onSlot(slot);
     }
     this.transactions.flush();
-    if ([...this.peers.connected].some((peer) => !peer.isPrompt)) this.flushVotes(true);
+    this.flushVotesToTheRest();
     this.onChange();
   }
 }

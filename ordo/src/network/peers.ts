@@ -12,7 +12,7 @@ import { STALL_SLOTS } from "../consensus/slots.js";
 import { verify, verifyQuickly } from "../crypto.js";
 import { CLIENT, type Node } from "../node/node.js";
 import { report } from "../node/report.js";
-import { chargeSpareTime, inSpareTime } from "../steps.js";
+import { SHARES } from "../steps.js";
 import { AddressBook, formatAddress, parseAddress, sample, type Contact } from "./addresses.js";
 import { remoteIdentity, type Identity } from "./identity.js";
 import { MAX_ADDRESSES, VERSION, type Message } from "./messages.js";
@@ -20,9 +20,9 @@ import { Peer } from "./peer.js";
 
 const HANDSHAKE_MILLIS = 5000;
 /** Roughly what the thread spends on one, outside any job that could be timed. */
-const HANDSHAKE_COST_MILLIS = 2;
-/** N7 asks for 4. The oldest count, so that coming back anew gains nothing. */
-const PROMPT_STRANGERS = 8;
+const HANDSHAKE_COST_MILLIS = 1;
+/** As N7 asks. The oldest count, so that coming back anew gains nothing. */
+const PROMPT_STRANGERS = 4;
 const BUDGET_BYTES = 2 ** 28;
 const SPARE_CONNECTIONS = 256;
 const REFUSAL_MILLIS = 1000;
@@ -58,13 +58,11 @@ export class Peers {
     const { config, consensus } = node;
     const options = { ...identity.tls, requestCert: true, handshakeTimeout: HANDSHAKE_MILLIS };
     const tls = createServer(options, (socket) => this.open(socket));
+    tls.on("secureConnection", () => SHARES.strangers.charge(HANDSHAKE_COST_MILLIS));
     tls.on("tlsClientError", (_, socket) => socket.destroy());
     this.server = createTcpServer({ pauseOnConnect: true }, (socket) => {
       socket.on("error", () => socket.destroy());
-      inSpareTime(() => {
-        chargeSpareTime(HANDSHAKE_COST_MILLIS);
-        tls.emit("connection", socket);
-      });
+      SHARES.strangers.run(() => tls.emit("connection", socket));
     });
     this.server.maxConnections = config.maxPeers + 3 * config.validatorPeers + SPARE_CONNECTIONS;
     this.secureContext = createSecureContext(identity.tls);

@@ -5,6 +5,7 @@ import type { Heartbeat } from "../codec/votes.js";
 import type { Target } from "../consensus/poll.js";
 import { STALL_SLOTS } from "../consensus/slots.js";
 import type { Node } from "../node/node.js";
+import { frame, type Frames } from "./link.js";
 import type { Message } from "./messages.js";
 import type { Peer } from "./peer.js";
 
@@ -144,20 +145,27 @@ export class VoteGossip {
   }
 
   private sendTarget(peers: Peer[], round: number, kind: number, target: Target): void {
-    const { id: setId, keys } = this.node.consensus.set;
+    const { id: setId } = this.node.consensus.set;
     const key = targetKey(round, kind, target.hash, target.number);
-    const ballot = { setId, round, kind, targetHash: target.hash, targetNumber: target.number };
+    // Most peers lack the same votes, so each message is encoded once.
+    const messages = new Map<bigint, Frames>();
     for (const peer of peers) {
       const { status } = peer;
       if (status.setId !== setId || status.round === 0 || round < status.round - 1) continue;
       const lacking = target.members & ~(peer.knownVotes.get(key) ?? 0n);
       if (lacking === 0n) continue;
-      const have = toBitmap(target.members, keys.length);
-      const included = toBitmap(lacking, keys.length);
-      const signatures = indices(included).map((member) => target.votes.get(member)!.signature);
-      peer.send({ type: "votes", ...ballot, have, included, signatures });
+      if (!messages.has(lacking)) messages.set(lacking, this.frameVotes(target, lacking));
+      peer.send(messages.get(lacking)!);
       this.noteKnown(peer, key, lacking);
     }
+  }
+
+  private frameVotes(target: Target, members: bigint): Frames {
+    const { length } = this.node.consensus.set.keys;
+    const [have, included] = [target.members, members].map((it) => toBitmap(it, length));
+    const votes = indices(included).map((member) => target.votes.get(member)!);
+    const signatures = votes.map(({ signature }) => signature);
+    return frame({ type: "votes", ...votes[0], have, included, signatures });
   }
 
   private sendHeartbeats(peer: Peer, heartbeats: Heartbeat[]): void {

@@ -10,7 +10,7 @@ import { MAX_TRANSACTION_BYTES } from "../chain/execution.js";
 import type { Body, Hash, Header, Key, Transaction } from "../codec/block.js";
 import { hashOf } from "../crypto.js";
 import { shortId } from "../network/messages.js";
-import { inSlices, inSpareTime, type Steps } from "../steps.js";
+import { inSlices, SHARES, type Steps } from "../steps.js";
 
 const LIMITS = { count: 32_768, bytes: 2 ** 25, perSender: 4096 };
 const RECHECKS_PER_HEAD = 256;
@@ -247,7 +247,7 @@ export class Pool extends EventEmitter<{
   private workSoon(): void {
     if (this.state !== "idle") return;
     this.state = "working";
-    void inSlices(this.validating(), inSpareTime);
+    void inSlices(this.validating(), SHARES.clients);
   }
 
   private *validating(): Steps<void> {

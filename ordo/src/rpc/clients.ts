@@ -1,8 +1,8 @@
-/** The connections of RPC clients. Together they get one budget of memory, and only spare time. */
+/** The connections of RPC clients. Together they get one budget of memory, and one share of time. */
 
 import type { Socket } from "node:net";
 import { overBudget } from "../budget.js";
-import { inSlices, inSpareTime, type Steps } from "../steps.js";
+import { inSlices, SHARES, type Steps } from "../steps.js";
 
 const BUDGET_BYTES = 2 ** 27;
 const CHECK_EVERY_BYTES = 2 ** 22;
@@ -49,6 +49,10 @@ export class Client {
   get heldBytes(): number {
     const { bytesRead, writableLength, destroyed } = this.socket;
     return destroyed ? 0 : bytesRead - this.wholeBytes + this.keptBytes + writableLength;
+  }
+
+  get jobs(): number {
+    return this.notifications.size + this.requests.size;
   }
 
   takeRequest(bytes: number, work: Work<void>): void {
@@ -119,20 +123,28 @@ export class Clients {
 
   schedule(client: Client): void {
     this.waiting.add(client);
-    if (!this.isWorking) void inSlices(this.working(), inSpareTime);
+    if (!this.isWorking) void inSlices(this.working(), SHARES.clients);
     this.isWorking = true;
   }
 
   private *working(): Steps<void> {
-    for (const client of this.waiting) {
-      this.waiting.delete(client);
-      const endMillis = performance.now() + TURN_MILLIS;
-      let mayHaveMore = client.step();
-      while (mayHaveMore && performance.now() < endMillis) mayHaveMore = client.step();
-      if (mayHaveMore) this.waiting.add(client);
+    for (const next of this.waiting) {
+      this.giveTurn(next);
+      yield;
+      // In turns alone, an everyday client would fall behind a hundred with long queues.
+      const [lightest] = [...this.waiting].sort((a, b) => a.jobs - b.jobs);
+      if (lightest) this.giveTurn(lightest);
       yield;
     }
     this.isWorking = false;
+  }
+
+  private giveTurn(client: Client): void {
+    this.waiting.delete(client);
+    const endMillis = performance.now() + TURN_MILLIS;
+    let mayHaveMore = client.step();
+    while (mayHaveMore && performance.now() < endMillis) mayHaveMore = client.step();
+    if (mayHaveMore) this.waiting.add(client);
   }
 
   /** Much can be queued between two timers. */
