@@ -70,10 +70,10 @@ public final class StateLoader implements AutoCloseable {
         first, next, NewRows.NO_ROW, State.EMPTY_ROOT, new long[0], new byte[0], Hash.ZERO);
   }
 
-  /** Adds a pair to the part that is being gathered. A null value clears the key. */
-  public void add(byte[] key, byte @Nullable [] value) {
+  /** Adds a pair to the part that is being gathered. */
+  public void add(byte[] key, byte[] value) {
     buffered.put(key, value);
-    bufferedBytes += (long) key.length + (value == null ? 0 : value.length) + PAIR_OVERHEAD_BYTES;
+    bufferedBytes += (long) key.length + value.length + PAIR_OVERHEAD_BYTES;
     if (bufferedBytes >= rows.options().bufferBytes()) {
       flush();
     }

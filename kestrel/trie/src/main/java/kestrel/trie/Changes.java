@@ -9,8 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes to a state, in key order, one for each key. The arrays are shared, never copied. */
 public final class Changes {
-  /** A key's new value, or null to clear it. */
-  public record Change(byte[] key, byte @Nullable [] value) {}
+  /** A key's new value, or null to clear it. A graft brings the keys after it along. */
+  public record Change(byte[] key, byte @Nullable [] value, @Nullable Graft graft) {
+    public Change(byte[] key, byte @Nullable [] value) {
+      this(key, value, null);
+    }
+  }
 
   private static final Comparator<Change> BY_KEY =
       Comparator.comparing(Change::key, State.KEY_ORDER);
@@ -59,7 +63,10 @@ public final class Changes {
 
     /** A null value clears the key. */
     public Builder put(byte[] key, byte @Nullable [] value) {
-      Change change = new Change(key, value);
+      return add(new Change(key, value));
+    }
+
+    public Builder add(Change change) {
       ascending = ascending && (writes.isEmpty() || BY_KEY.compare(writes.getLast(), change) < 0);
       writes.add(change);
       return this;

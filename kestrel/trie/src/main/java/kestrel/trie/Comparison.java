@@ -49,8 +49,8 @@ final class Comparison {
         continue;
       }
       Nibbles prefix = path.join(nibble, Nibbles.EMPTY);
-      byte[] start = startOf(prefix);
-      byte[] end = endOf(prefix);
+      byte[] start = prefix.firstKey();
+      byte[] end = prefix.endKey();
       if (State.KEY_ORDER.compare(start, whole.from()) < 0) {
         if (end == null || State.KEY_ORDER.compare(whole.from(), end) < 0) {
           Node onPath = child.open();
@@ -103,7 +103,7 @@ final class Comparison {
 
   /** The held node whose partial key ends exactly with this path. */
   private @Nullable Node heldNodeAt(Nibbles path) {
-    byte[] key = startOf(path);
+    byte[] key = path.firstKey();
     int depth = 0;
     for (Subtree subtree = held.top(); subtree != null; ) {
       Node node = subtree.open();
@@ -119,17 +119,5 @@ final class Comparison {
       subtree = node.child(path.at(depth++));
     }
     return null;
-  }
-
-  /** The least key with this prefix. */
-  private static byte[] startOf(Nibbles prefix) {
-    byte[] key = new byte[prefix.packedLength()];
-    prefix.copyTo(key, 0);
-    return key;
-  }
-
-  private static byte @Nullable [] endOf(Nibbles prefix) {
-    return Cursor.endOfPrefix(
-        startOf(prefix.length() % 2 == 0 ? prefix : prefix.join(0xf, Nibbles.EMPTY)));
   }
 }

@@ -27,6 +27,13 @@ public record Gap(byte[] from, byte @Nullable [] until, Held held) {
     return new Gap(from, key, held);
   }
 
+  /** Whether every key with this prefix is inside. */
+  boolean covers(Nibbles prefix) {
+    byte[] end = prefix.endKey();
+    return State.KEY_ORDER.compare(from, prefix.firstKey()) <= 0
+        && (until == null || (end != null && State.KEY_ORDER.compare(end, until) <= 0));
+  }
+
   /** Whether a key that is not below the start is inside. */
   public boolean reaches(byte[] key) {
     return until == null || State.KEY_ORDER.compare(key, until) < 0;

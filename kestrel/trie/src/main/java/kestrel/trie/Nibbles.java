@@ -1,6 +1,7 @@
 package kestrel.trie;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A run of half-bytes inside an array, which is shared and never written. */
 public final class Nibbles {
@@ -66,6 +67,18 @@ public final class Nibbles {
       matched++;
     }
     return matched;
+  }
+
+  /** The least key that starts with these nibbles. */
+  byte[] firstKey() {
+    byte[] key = new byte[packedLength()];
+    copyTo(key, 0);
+    return key;
+  }
+
+  /** The least key above all that start with them, if there is one. */
+  byte @Nullable [] endKey() {
+    return Cursor.endOfPrefix((length % 2 == 0 ? this : join(0xf, EMPTY)).firstKey());
   }
 
   /** These nibbles, then one, then the rest. */

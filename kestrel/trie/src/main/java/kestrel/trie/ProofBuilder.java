@@ -16,7 +16,6 @@ public final class ProofBuilder {
   private final State state;
   private final Map<Hash, byte[]> entries = new LinkedHashMap<>();
   private final NavigableSet<byte[]> cleared = new TreeSet<>(State.KEY_ORDER);
-  private long entryBytes;
 
   public ProofBuilder(State state) {
     this.state = state;
@@ -42,28 +41,19 @@ public final class ProofBuilder {
     return List.copyOf(entries.values());
   }
 
-  long entryBytes() {
-    return entryBytes;
-  }
-
-  void addNode(Subtree subtree, Node node, int unusedDepth) {
+  private void addNode(Subtree subtree, Node node, int unusedDepth) {
     if (subtree.isHashed() && !entries.containsKey(subtree.hash())) {
-      put(subtree.hash(), NodeCodec.encode(node));
+      entries.put(subtree.hash(), NodeCodec.encode(node));
     }
   }
 
-  void add(@Nullable Value value) {
+  private void add(@Nullable Value value) {
     if (value != null && value.isHashed()) {
       Hash hash = value.hash();
       if (!entries.containsKey(hash)) {
-        put(hash, value.bytes());
+        entries.put(hash, value.bytes());
       }
     }
-  }
-
-  private void put(Hash hash, byte[] entry) {
-    entries.put(hash, entry);
-    entryBytes += entry.length;
   }
 
   /** X8: for each branch on these keys' paths, the child that is on none, if it is the only one. */

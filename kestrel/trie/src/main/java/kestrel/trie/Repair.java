@@ -10,9 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one answer to GetState does for a gap. After the changes, the held state is the same as the
- * wanted one in all of that gap but those that are left. Both lists ascend.
+ * wanted one in all of that gap but those that are left. Each list ascends.
+ *
+ * @param pairs all that the answer showed, whether or not they were held already
  */
-public record Repair(List<Change> changes, List<Gap> left) {
+public record Repair(List<Pair> pairs, List<Change> changes, List<Gap> left) {
   /** A short proof can show that any number of held keys are gone. */
   private static final int MAX_CHANGED_BYTES = 8 << 20;
 
@@ -35,19 +37,22 @@ public record Repair(List<Change> changes, List<Gap> left) {
     if (rest != null && proved.pairs().isEmpty()) {
       return null;
     }
+    Gap shown = rest == null ? gap : gap.endingAt(rest);
     List<Change> changes = new ArrayList<>();
-    Cursor old = new Cursor(held, gap.from(), rest == null ? gap.until() : rest);
-    if (!merge(old, proved.pairs(), changes)) {
-      return new Repair(
-          changes, List.of(gap.startingAt(Cursor.successor(changes.getLast().key()))));
+    Cursor old = new Cursor(held, shown.from(), shown.until());
+    if (!old.advance()) {
+      changes.addAll(Graft.setting(proved.pairs(), wanted, shown));
+    } else if (!merge(old, proved.pairs(), changes)) {
+      Gap left = gap.startingAt(Cursor.successor(changes.getLast().key()));
+      return new Repair(proved.pairs(), changes, List.of(left));
     }
-    return new Repair(
-        changes, rest == null ? List.of() : Comparison.gaps(held, wanted, gap.startingAt(rest)));
+    List<Gap> left = rest == null ? List.of() : Comparison.gaps(held, wanted, gap.startingAt(rest));
+    return new Repair(proved.pairs(), changes, left);
   }
 
-  /** Adds what turns the old pairs into the new, and says whether there was room for it all. */
+  /** Adds what turns the old pairs, from the cursor's on, into the new. False if room ran out. */
   private static boolean merge(Cursor old, List<Pair> pairs, List<Change> changes) {
-    byte[] oldKey = old.advance() ? old.key() : null;
+    byte[] oldKey = old.key();
     long bytes = 0;
     for (int next = 0; oldKey != null || next < pairs.size(); ) {
       if (bytes > MAX_CHANGED_BYTES) {

@@ -18,19 +18,22 @@ public record StateRange(List<Pair> pairs, byte @Nullable [] rest) {
   /** A proof of the keys from {@code from} on, below {@code until}, a little over the size. */
   public static List<byte[]> prove(
       State state, byte[] from, byte @Nullable [] until, long maxBytes) {
-    ProofBuilder proof = new ProofBuilder(state);
-    proof.addValue(from);
+    RangeProof proof = new RangeProof();
+    Value atFrom = Lookup.find(state.top(), from, proof::addNode);
+    if (atFrom != null) {
+      proof.addValue(atFrom);
+    }
     Cursor cursor = new Cursor(state, from, true, until, proof::addNode);
     for (int count = 1; cursor.advance(); count++) {
-      proof.add(cursor.unfetchedValue());
-      if (proof.entryBytes() > maxBytes || count == MAX_PAIRS) {
-        return proof.build();
+      proof.addValue(cursor.unfetchedValue());
+      if (proof.bytes() > maxBytes || count == MAX_PAIRS) {
+        return proof.entries();
       }
     }
     if (until != null) {
-      proof.addPath(until);
+      Lookup.find(state.top(), until, proof::addNode);
     }
-    return proof.build();
+    return proof.entries();
   }
 
   /** Walks the trie under a trusted root until an entry is missing, so it cannot be lied to. */

@@ -69,7 +69,10 @@ public final class Update {
     }
     Nibbles partial = node == null ? Nibbles.of(key(from)).from(span.depth) : node.partial();
     if (node == null && to - from == 1) {
-      return PlainNode.leaf(partial, layout.keep(requireNonNull(changes.get(from).value())));
+      Changes.Change only = changes.get(from);
+      return only.graft() != null
+          ? only.graft().plant(span.depth, layout)
+          : PlainNode.leaf(partial, layout.keep(requireNonNull(only.value())));
     }
     // The keys are sorted, so what the first and last share, all share.
     int shared =

@@ -60,7 +60,7 @@ class RepairTest {
               wanted, gap.from(), gap.until(), gap.held() == Gap.Held.MANY ? 0 : maxBytes);
       Repair repair = requireNonNull(Repair.of(held, gap, wanted.root(), proof));
       Changes.Builder changes = Changes.builder();
-      repair.changes().forEach(change -> changes.put(change.key(), change.value()));
+      repair.changes().forEach(changes::add);
       held = held.apply(changes.build());
       gaps.addAll(repair.left());
       largestRepair = Math.max(largestRepair, repair.changes().size());

@@ -3,8 +3,8 @@ package kestrel.node.join;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import kestrel.trie.Changes.Change;
 import kestrel.trie.Gap;
+import kestrel.trie.Pair;
 
 /**
  * Cuts a gap so that several peers can work on it. Nobody knows where its keys lie, but the bytes
@@ -17,7 +17,7 @@ final class Cuts {
 
   private Cuts() {}
 
-  static List<Gap> of(Gap gap, List<Change> before) {
+  static List<Gap> of(Gap gap, List<Pair> before) {
     byte[] last = before.getLast().key();
     int shared = Arrays.mismatch(before.get(before.size() / 2).key(), last);
     List<Gap> pieces = new ArrayList<>();

@@ -5,8 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import kestrel.crypto.Hash;
-import kestrel.trie.Changes.Change;
 import kestrel.trie.Gap;
+import kestrel.trie.Pair;
 
 /**
  * Guesses how much is left, for the operator only. No header says how large a state is, but
@@ -30,8 +30,9 @@ final class Progress {
   private long bytes;
   private long wireBytes;
 
-  void add(Gap gap, List<Change> part, long proofBytes) {
-    long partBytes = part.stream().mapToLong(Progress::bytesOf).sum();
+  void add(Gap gap, List<Pair> part, long proofBytes) {
+    long partBytes =
+        part.stream().mapToLong(pair -> (long) pair.key().length + pair.value().length).sum();
     pairs += part.size();
     bytes += partBytes;
     wireBytes += proofBytes;
@@ -43,11 +44,6 @@ final class Progress {
       seen.bytes += (double) partBytes;
       seen.share += position(part.getLast().key()) - position(part.getFirst().key());
     }
-  }
-
-  private static long bytesOf(Change change) {
-    byte[] value = change.value();
-    return (long) change.key().length + (value == null ? 0 : value.length);
   }
 
   /**
@@ -79,8 +75,8 @@ final class Progress {
     return (end - position(gap.from())) * seen.bytes / seen.share;
   }
 
-  private static Hash mapOf(Change change) {
-    return prefix(change.key());
+  private static Hash mapOf(Pair pair) {
+    return prefix(pair.key());
   }
 
   private static Hash prefix(byte[] key) {

@@ -17,6 +17,7 @@ import kestrel.codec.Header;
 import kestrel.codec.wire.GetState;
 import kestrel.codec.wire.StateNodes;
 import kestrel.store.StateLoader;
+import kestrel.trie.Changes;
 import kestrel.trie.Gap;
 import kestrel.trie.LocalFault;
 import kestrel.trie.Repair;
@@ -46,6 +47,16 @@ final class Sweep {
   private static final int MIN_BULK_BYTES = 32 << 10;
   private static final int FEW_KEYS_BYTES = 128 << 10;
 
+  /** No honest answer is near these, even with the longest paths and two of the largest values. */
+  private static final int MAX_ANSWER_BYTES = 12 << 20;
+
+  private static final int MAX_ANSWER_ENTRIES = 1 << 16;
+
+  /** Answers are loaded together until they hold this much, and their rows make one file. */
+  private static final int LOAD_BYTES = 8 << 20;
+
+  private static final int CHANGE_BYTES = 128;
+
   /** Well within a peer's time to answer, so that a slow line is not taken for a dead peer. */
   private static final long SLOW_NANOS = SECONDS.toNanos(5);
 
@@ -67,6 +78,8 @@ final class Sweep {
   private final Pacing pacing;
   private final Deque<Gap> waiting = new ArrayDeque<>();
   private final Set<Gap> asked = new HashSet<>();
+  private Changes.Builder unloaded = Changes.builder();
+  private long unloadedBytes;
   private int askedInBulk;
   private int bulkBytes = MAX_BULK_BYTES;
   private int refusals;
@@ -116,6 +129,9 @@ final class Sweep {
         askedInBulk += isBulk(gap) ? 1 : 0;
         parts.submit(() -> fetch(gap, maxBytes));
       }
+      if (unloadedBytes >= LOAD_BYTES) {
+        load();
+      }
       take(parts.take().get());
       if (System.nanoTime() - checkpointNanos > pacing.checkpoint().toNanos()) {
         checkpoint();
@@ -140,7 +156,14 @@ final class Sweep {
     return gap.held() == Gap.Held.NONE;
   }
 
+  private void load() {
+    loader.add(unloaded.build());
+    unloaded = Changes.builder();
+    unloadedBytes = 0;
+  }
+
   private List<Gap> checkpoint() {
+    load();
     List<Gap> pending = new ArrayList<>(asked);
     pending.addAll(waiting);
     checkpoints.save(pending);
@@ -164,12 +187,13 @@ final class Sweep {
       return;
     }
     refusals = 0;
-    repair.changes().forEach(change -> loader.add(change.key(), change.value()));
-    progress.add(part.gap(), repair.changes(), part.proofBytes());
+    progress.add(part.gap(), repair.pairs(), part.proofBytes());
+    repair.changes().forEach(unloaded::add);
+    unloadedBytes += part.proofBytes() + (long) CHANGE_BYTES * repair.changes().size();
     for (Gap gap : repair.left().reversed()) {
       boolean isShort = asked.size() + waiting.size() < BULK_WORKERS;
-      boolean cut = isShort && isBulk(part.gap()) && isBulk(gap) && !repair.changes().isEmpty();
-      (cut ? Cuts.of(gap, repair.changes()) : List.of(gap)).reversed().forEach(waiting::addFirst);
+      boolean cut = isShort && isBulk(part.gap()) && isBulk(gap) && !repair.pairs().isEmpty();
+      (cut ? Cuts.of(gap, repair.pairs()) : List.of(gap)).reversed().forEach(waiting::addFirst);
     }
   }
 
@@ -183,10 +207,15 @@ final class Sweep {
       Thread.sleep(pacing.refusals().dividedBy(TRIES_BEFORE_EXPIRY));
       return new Part(gap, null, 0, nanos);
     }
+    long bytes = nodes.stream().mapToLong(node -> node.length).sum();
+    if (bytes > MAX_ANSWER_BYTES || nodes.size() > MAX_ANSWER_ENTRIES) {
+      reply.blame().accept("it sent far more than was asked for");
+      return new Part(gap, null, 0, nanos);
+    }
     Repair repair = loader.read(held -> Repair.of(held, gap, pivot.stateRoot(), nodes));
     if (repair == null) {
       reply.blame().accept("its proof does not match the state root");
     }
-    return new Part(gap, repair, nodes.stream().mapToLong(node -> node.length).sum(), nanos);
+    return new Part(gap, repair, bytes, nanos);
   }
 }

@@ -1,0 +1,46 @@
+package kestrel.trie;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The entries of an answer to GetState. A repeat is harmless (T5), so unlike a {@link ProofBuilder}
+ * this leaves out only those that it happens to remember, and hashes nothing to find them.
+ */
+final class RangeProof {
+  private static final int REMEMBERED = 2048;
+
+  private final List<byte[]> entries = new ArrayList<>();
+  private final byte[][] recent = new byte[REMEMBERED][];
+  private long bytes;
+
+  void addNode(Subtree subtree, Node node, int unusedDepth) {
+    if (subtree.isHashed()) {
+      add(NodeCodec.encode(node));
+    }
+  }
+
+  void addValue(Value value) {
+    if (value.isHashed()) {
+      add(value.bytes());
+    }
+  }
+
+  private void add(byte[] entry) {
+    int place = Math.floorMod(Arrays.hashCode(entry), REMEMBERED);
+    if (!Arrays.equals(recent[place], entry)) {
+      recent[place] = entry;
+      entries.add(entry);
+      bytes += entry.length;
+    }
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  List<byte[]> entries() {
+    return entries;
+  }
+}
