@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -115,7 +116,6 @@ class JoinTest {
 
   @Test
   void expiriesCrashesAndLiesTogetherCostOnlyTime() throws InterruptedException {
-    // So much changes that no repair fits in a pivot's life, until the chain stops.
     MovingChain chain = new MovingChain(6, 60, 1000);
     AtomicInteger turn = new AtomicInteger();
     Source troubled =
@@ -124,7 +124,7 @@ class JoinTest {
           if (now % 97 == 0 && now < 1000) {
             throw new IllegalStateException("broken");
           }
-          return now % 7 == 0 ? chain.fromAnOlderState(withId) : chain.ask(withId);
+          return now % 7 == 0 ? chain.fromAnotherState(withId) : chain.ask(withId);
         };
     int crashes = 0;
     while (!joinsWithoutCrashing(troubled)) {
@@ -135,22 +135,32 @@ class JoinTest {
     assertThat(blames).containsOnly("its proof does not match the state root");
   }
 
-  /** Serves only its newest state, and makes another after so many answers, so many times. */
+  /**
+   * Serves only its newest state, and makes another after so many answers, so many times. Each move
+   * changes one key that is withheld until the last, so no join can end before that.
+   */
   private final class MovingChain implements Source {
+    private static final byte[] CLOCK_KEY = {-1, -1};
+
     private final SplittableRandom random = new SplittableRandom(2);
     private final int answersEach;
     private final int changesEach;
     private int movesLeft;
     private int answers;
     private long bytesServed;
-    private State older = State.of(pairs.subList(1, pairs.size()));
-    private State newest = state;
-    private Header finalized = header(1, null, state);
+    private State newest;
+    private Header finalized;
 
     MovingChain(int moves, int answersEach, int changesEach) {
       this.changesEach = changesEach;
       this.movesLeft = moves;
       this.answersEach = answersEach;
+      this.newest = state.apply(Changes.builder().put(CLOCK_KEY, clock()).build());
+      this.finalized = header(1, null, newest);
+    }
+
+    private byte[] clock() {
+      return Arrays.copyOf(new byte[] {(byte) movesLeft}, 100);
     }
 
     @Override
@@ -163,6 +173,9 @@ class JoinTest {
         return new Reply(get.emptyAnswer(), blames::add);
       }
       StateNodes answer = proof(newest, get);
+      if (movesLeft > 0 && answer.nodes().stream().anyMatch(node -> Arrays.equals(node, clock()))) {
+        answer = new StateNodes(get.id(), List.of());
+      }
       bytesServed += answer.encode().length;
       if (++answers % answersEach == 0 && movesLeft > 0) {
         movesLeft--;
@@ -171,8 +184,8 @@ class JoinTest {
       return new Reply(answer, blames::add);
     }
 
-    synchronized Reply fromAnOlderState(LongFunction<Request> withId) {
-      return new Reply(proof(older, (GetState) withId.apply(1)), blames::add);
+    Reply fromAnotherState(LongFunction<Request> withId) {
+      return new Reply(proof(state, (GetState) withId.apply(1)), blames::add);
     }
 
     /** Rewrites, deletes and adds. */
@@ -183,7 +196,7 @@ class JoinTest {
         key[key.length - 1] += (byte) (i % 3 / 2);
         changes.put(key, i % 3 == 0 ? null : Hash.of(key).toBytes());
       }
-      older = newest;
+      changes.put(CLOCK_KEY, clock());
       newest = newest.apply(changes.build());
       finalized = header(finalized.number() + 300, null, newest);
     }
