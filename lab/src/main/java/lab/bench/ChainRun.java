@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.util.List;
 import java.util.function.LongConsumer;
 import kestrel.codec.Block;
+import kestrel.codec.BlockId;
 import kestrel.codec.Header;
 import kestrel.codec.Params;
 import kestrel.codec.wire.Announce;
@@ -48,13 +49,10 @@ final class ChainRun {
   void catchUp(List<Header> blocks) {
     long startNanos = courier.awaitGreeting();
     Header last = blocks.getLast();
-    for (long seen = 0;
-        peer.headNanos(last) == null && seen <= last.number();
-        progress.accept(seen)) {
-      var before = peer.heard().head();
-      node.await(
-          "catch up", () -> !peer.heard().head().equals(before) || peer.headNanos(last) != null);
-      seen = peer.heard().head().number();
+    for (BlockId head = peer.heard().head(); !hasReached(last); head = peer.heard().head()) {
+      BlockId before = head;
+      progress.accept(before.number());
+      node.await("catch up", () -> hasReached(last) || !peer.heard().head().equals(before));
     }
     long finalized = last.number() - Plan.FINALITY_LAG_BLOCKS;
     node.await("finalize", () -> peer.heard().finalized().number() >= finalized);
@@ -113,6 +111,11 @@ final class ChainRun {
     report.put("votes_signed", peer.votesHeard());
     report.put("connections", peer.connections());
     all.forEach(timings -> timings.list(report));
+  }
+
+  /** The node may have authored on top of the block before it told of it. */
+  private boolean hasReached(Header block) {
+    return peer.headNanos(block) != null || peer.heard().head().number() > block.number();
   }
 
   private boolean canBuildInPlaceOf(Header block) {

@@ -74,7 +74,9 @@ final class Courier implements RpcClient.Listener {
     CompletableFuture<Read> read = noticed.thenCompose(_ -> read(block));
     awaited.put(root, () -> noticed.complete(null));
     peer.announce(announcement);
-    node.await("import " + block, () -> noticed.isDone() || isValidButNotHead(block));
+    node.await(
+        "import " + block,
+        () -> noticed.isDone() || (isOwnBlockHead() && isValidButNotHead(block)));
     awaited.remove(root);
     noticed.complete(null);
     check(block, read.join().value);
@@ -106,7 +108,13 @@ final class Courier implements RpcClient.Listener {
   @Override
   public void lost(RpcFailure why) {}
 
-  /** A block of the node's own, or of another fork, may be the better one. */
+  /**
+   * A node that has fallen behind the clock authors, and its block may beat the lab's for a time.
+   */
+  private boolean isOwnBlockHead() {
+    return !library.has(peer.heard().head().hash());
+  }
+
   private boolean isValidButNotHead(Header block) {
     return peer.heard().head().number() >= block.number()
         && peer.headNanos(block) == null

@@ -1,20 +1,15 @@
 package lab.bench;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletionException;
-import kestrel.node.compare.Json;
 import kestrel.store.StoreOptions;
 import lab.AnySeed;
 import lab.Folders;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** {@code lab bench import}: how quickly one node imports full blocks on a large state. */
@@ -61,7 +56,7 @@ final class ImportBench implements Callable<Integer> {
 
   @Option(
       names = "--deep-keys",
-      description = "In the block of deep puts. 4400 fill it, after 220 blocks of set-up.")
+      description = "In the block of deep puts. 4400 fill it, after 232 blocks of set-up.")
   private int deepKeys = 64;
 
   @Option(
@@ -98,51 +93,24 @@ final class ImportBench implements Callable<Integer> {
           "More flags for Kestrel's JVM, as for a profiler. %%STAGE tells its three runs apart.")
   private String javaOptions = "";
 
-  @Option(
-      names = "--dir",
-      description = "Keep the state and blocks here, for later runs, and the node's log.")
-  private @Nullable Path dir;
-
   @Option(names = "--use-up-state", description = "Needs less disk, but keeps only the blocks.")
   private boolean useUpState;
 
-  @Option(names = "--report", description = "Write the figures here, as JSON.")
-  private @Nullable Path reportFile;
+  @Mixin private Outputs outputs;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
-    Path folder =
-        dir == null ? Files.createTempDirectory("tessera-bench") : Files.createDirectories(dir);
-    try {
-      ObjectNode report = run(new Workspace(folder.toAbsolutePath()));
-      print(report);
-      if (reportFile != null) {
-        Json.write(reportFile, report);
-      }
-      if (report.path("peak_memory_bytes").asLong(0) > memoryMb << 20) {
-        throw new IllegalStateException("the node used more than " + memoryMb + " MB");
-      }
-      return report.get("wrong_roots").intValue() == 0 ? 0 : 1;
-    } catch (IllegalArgumentException
-        | IllegalStateException
-        | CompletionException
-        | IOException e) {
-      System.err.println("lab: the benchmark failed: " + e.getMessage());
-      return 1;
-    } finally {
-      if (dir == null) {
-        Folders.delete(folder);
-      }
-    }
+  public Integer call() throws InterruptedException {
+    return outputs.run(this::run);
   }
 
-  private ObjectNode run(Workspace workspace) throws IOException, InterruptedException {
+  private void run(Path folder, ObjectNode report) throws IOException, InterruptedException {
     checkOptions();
+    Workspace workspace = new Workspace(folder);
     Cores shares = Cores.setAside(cores);
     Plan plan = plan();
     Workload workload = new Workload(seed, accounts);
     StoreOptions making = StoreOptions.defaults().withRowBytes(rowBytes);
-    ObjectNode report = Json.object().put("client", client.toString()).put("seed", seed);
+    report.put("client", client.toString()).put("seed", seed);
     report.put("accounts", accounts).put("blocks", blocks).put("cores", cores);
     report.put("state_bytes", workspace.makeState(workload, making).stateBytes());
     report.put(
@@ -154,7 +122,12 @@ final class ImportBench implements Callable<Integer> {
       case SMOLDOT -> report.setAll(MeasuredSmoldot.measure(workspace, workload, blocks, shares));
     }
     Folders.delete(workspace.node().resolve("data"));
-    return report;
+    if (report.get("wrong_roots").intValue() > 0) {
+      throw new IllegalStateException("Ordo did not confirm every root");
+    }
+    if (report.path("peak_memory_bytes").asLong(0) > memoryMb << 20) {
+      throw new IllegalStateException("the node used more than " + memoryMb + " MB");
+    }
   }
 
   private void checkOptions() {
@@ -181,16 +154,5 @@ final class ImportBench implements Callable<Integer> {
         rowBytes,
         !pageCache,
         "-XX:MaxRAM=%dm %s".formatted(memoryMb, javaOptions));
-  }
-
-  static void print(ObjectNode report) {
-    for (Map.Entry<String, JsonNode> field : report.properties()) {
-      JsonNode value = field.getValue();
-      if (value.isFloatingPointNumber()) {
-        System.out.printf("%-44s %,16.1f%n", field.getKey(), value.doubleValue());
-      } else if (value.isNumber()) {
-        System.out.printf("%-44s %,14d%n", field.getKey(), value.longValue());
-      }
-    }
   }
 }

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import kestrel.codec.Header;
 import kestrel.codec.Params;
 import kestrel.codec.wire.Address;
-import kestrel.node.compare.Json;
 import kestrel.store.Store;
 import kestrel.store.StoreOptions;
 import lab.AnySeed;
@@ -20,8 +19,8 @@ import lab.Folders;
 import lab.ledger.Accounts;
 import lab.network.Client;
 import lab.network.NodePlan;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -84,36 +83,14 @@ final class JoinBench implements Callable<Integer> {
   @Option(names = "--port", description = "The first of the ports to use, three for each node.")
   private int firstPort = 21_000;
 
-  @Option(
-      names = "--dir",
-      description = "Keep the state and logs here. An import's folder will do.")
-  private @Nullable Path dir;
-
-  @Option(names = "--report", description = "Write the figures here, as JSON.")
-  private @Nullable Path reportFile;
+  @Mixin private Outputs outputs;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
-    Path folder =
-        dir == null ? Files.createTempDirectory("tessera-bench") : Files.createDirectories(dir);
-    try {
-      ObjectNode report = run(folder.toAbsolutePath());
-      ImportBench.print(report);
-      if (reportFile != null) {
-        Json.write(reportFile, report);
-      }
-      return 0;
-    } catch (IllegalArgumentException | IllegalStateException | IOException e) {
-      System.err.println("lab: the benchmark failed: " + e.getMessage());
-      return 1;
-    } finally {
-      if (dir == null) {
-        Folders.delete(folder);
-      }
-    }
+  public Integer call() throws InterruptedException {
+    return outputs.run(this::run);
   }
 
-  private ObjectNode run(Path folder) throws IOException, InterruptedException {
+  private void run(Path folder, ObjectNode report) throws IOException, InterruptedException {
     Workload workload = new Workload(seed, accounts);
     if (accounts < MIN_ACCOUNTS || servers < 1 || servers > 4 || cores < 1 || rate <= 0) {
       throw new IllegalArgumentException(
@@ -124,7 +101,7 @@ final class JoinBench implements Callable<Integer> {
     Folders.delete(homes);
     Path genesisFile = Files.createDirectories(homes).resolve("genesis.bin");
     Header genesis = workspace.writeGenesisHeader(genesisFile);
-    ObjectNode report = Json.object().put("client", client.toString()).put("seed", seed);
+    report.put("client", client.toString()).put("seed", seed);
     report.put("accounts", accounts).put("servers", servers).put("cores", cores);
     List<BenchNode> validators = validators(workspace, workload, homes, genesisFile);
     List<Address> peers = validators.stream().map(node -> node.plan().listen()).toList();
@@ -142,7 +119,6 @@ final class JoinBench implements Callable<Integer> {
         }
       }
     }
-    return report;
   }
 
   /** The genesis header fixes the slots' length, so another length needs a state of its own. */

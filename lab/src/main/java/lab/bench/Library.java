@@ -93,6 +93,10 @@ final class Library {
     return run;
   }
 
+  boolean has(Hash block) {
+    return fileOf(block) != null;
+  }
+
   private @Nullable Header header(Hash hash) {
     BlockFile file = fileOf(hash);
     return file == null ? null : file.header(hash);

@@ -52,8 +52,9 @@ final class MeasuredKestrel {
             blocks.headers(),
             made.parts());
       }
+    } finally {
+      footprint.report(report);
     }
-    footprint.report(report);
   }
 
   /** The node's clock starts in the slot of the last block that it has to catch up on. */

@@ -20,6 +20,7 @@ import kestrel.store.StoreOptions;
 import kestrel.trie.Changes;
 import kestrel.trie.State;
 import lab.Folders;
+import lab.Repository;
 import lab.ledger.Storage;
 import me.tongfei.progressbar.ProgressBar;
 import tools.jackson.databind.JsonNode;
@@ -37,8 +38,7 @@ final class MeasuredSmoldot {
 
   static ObjectNode measure(Workspace workspace, Workload workload, int count, Cores cores)
       throws IOException, InterruptedException {
-    Path script =
-        Path.of(System.getProperty("repository.root"), "checks/dist/clients/smoldot-host.js");
+    Path script = Repository.path("checks/dist/clients/smoldot-host.js");
     Timings unseen = new Timings("unseen");
     try (Store store = workspace.openCopy(workspace.base(), StoreOptions.defaults());
         BlockFile blocks = new BlockFile(workspace.blocks(), count);

@@ -51,10 +51,6 @@ record Workspace(Path path) {
     return path.resolve("aftermath.bin");
   }
 
-  Path file(String name) {
-    return path.resolve(name);
-  }
-
   static Store openExisting(Path folder, StoreOptions options) {
     return Store.open(
         folder,
