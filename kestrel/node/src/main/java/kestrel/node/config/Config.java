@@ -99,13 +99,18 @@ public record Config(
 
   /** For fault tests and benchmarks only. */
   public record Test(long clockOffsetMillis, boolean clockSkips, int rowBytes) {
-    static Test from(Table table) {
+    static Test from(Table table, Address rpc) {
       if (!table.text("plant", "").isEmpty()) {
         throw table.wrong("plant", "is for Ordo only: Kestrel ships with no planted bugs");
       }
+      boolean clockSkips = table.flag("clock_skips", false);
+      if (clockSkips && !rpc.host().equals("127.0.0.1")) {
+        throw table.wrong(
+            "clock_skips", "lets any client move the clock, so RPC must be on 127.0.0.1");
+      }
       return new Test(
           table.wideNumber("clock_offset_millis", 0),
-          table.flag("clock_skips", false),
+          clockSkips,
           table.number("row_bytes", StoreOptions.defaults().rowBytes(), 0, 1 << 20));
     }
   }
@@ -137,19 +142,20 @@ public record Config(
 
   private static Config from(Table root) {
     Path data = root.path("data");
+    Address rpc = root.table("rpc").address("listen", "127.0.0.1:9944");
     return new Config(
         root.text("name", "node"),
         root.path("genesis"),
         data,
         Network.from(root.table("network")),
-        root.table("rpc").address("listen", "127.0.0.1:9944"),
+        rpc,
         root.table("http").address("listen", "127.0.0.1:9615"),
         Validator.from(root.table("validator"), data),
         root.table("shadow").keys("keys"),
         Storage.from(root.table("storage")),
         poolLimits(root.table("pool")),
         root.number("threads", Runtime.getRuntime().availableProcessors(), 1, 1_024),
-        Test.from(root.table("test")));
+        Test.from(root.table("test"), rpc));
   }
 
   private static Limits poolLimits(Table table) {
