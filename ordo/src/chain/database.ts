@@ -22,7 +22,8 @@ const TUNING = {
   valueEncoding: "buffer",
   compression: false,
   // Hashes are random keys, so each full buffer ends up rewriting most of the database.
-  writeBufferSize: 50_000_000,
+  writeBufferSize: 64_000_000,
+  maxOpenFiles: 106,
   cacheSize: 4 << 20,
 };
 
