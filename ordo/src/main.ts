@@ -1,14 +1,11 @@
 /** Ordo's command line. */
 
 import { parseArgs } from "node:util";
-import { setFlagsFromString } from "node:v8";
 import { conform } from "./conform/target.js";
 import { DiskFault } from "./disk.js";
 import { init, run, withLogs } from "./node/commands.js";
 import { readConfig } from "./node/config.js";
 import { plant, PLANTS } from "./plants.js";
-
-setFlagsFromString("--heap-growing-percent=60");
 
 const USAGE = `Usage: ordo COMMAND
 

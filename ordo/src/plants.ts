@@ -69,8 +69,8 @@ export const PLANTS: Record<string, Plant> = {
   "unmerged-branch": {
     about: "a branch left with no value and one child is not merged if that child is a branch",
     apply: () =>
-      patch(Edit.prototype, "merge", (honest, _, branch, key) => {
-        const merged = honest(branch, key);
+      patch(Edit.prototype, "merge", (honest, _, branch) => {
+        const merged = honest(branch);
         return merged.children.some(Boolean) ? branch : merged;
       }),
   },

@@ -6,7 +6,7 @@ import { readdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { fromHex } from "../src/codec/scale.js";
-import { digest, entryKey, fromBinary } from "../src/trie/node.js";
+import { blake2b } from "../src/crypto.js";
 import { accountKey } from "./program.js";
 import { Testnet, until, type TestNode } from "./testnet.js";
 
@@ -47,9 +47,7 @@ async function assertNoAnswer(node: TestNode, ...call: [string, ...unknown[]]): 
 
 test("a flipped balance is not served", async (context) => {
   const { node, key, first, balance, chain } = await killedNode(context);
-  await tamper(chain, fromBinary(entryKey(digest(balance), key.slice(2))), (value) =>
-    flipped(value, 20),
-  );
+  await tamper(chain, blake2b(balance), (value) => flipped(value, 20));
   await assertNoAnswer(node, "state_getStorage", key, first);
 });
 

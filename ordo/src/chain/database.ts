@@ -22,8 +22,7 @@ const TUNING = {
   valueEncoding: "buffer",
   compression: false,
   // Hashes are random keys, so each full buffer ends up rewriting most of the database.
-  writeBufferSize: 64_000_000,
-  maxOpenFiles: 106,
+  writeBufferSize: 50_000_000,
   cacheSize: 4 << 20,
 };
 

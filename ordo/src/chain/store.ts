@@ -10,7 +10,7 @@ import { Justification } from "../codec/votes.js";
 import { DiskFault, ifIntact, withChecksum } from "../disk.js";
 import { Recent } from "../recent.js";
 import type { Update } from "../trie/edit.js";
-import { digest, entryKey, fromBinary, type Binary, type Nibbles } from "../trie/node.js";
+import { digest, fromBinary, type Binary } from "../trie/node.js";
 import { Nodes, Trie } from "../trie/trie.js";
 import { Database } from "./database.js";
 import { GenesisFile } from "./genesis.js";
@@ -38,7 +38,7 @@ export class ChainStore {
     private readonly executedBy: Hash,
   ) {
     this.params = genesis.params!;
-    this.nodes = new Nodes((hash, place) => this.entry(hash, place));
+    this.nodes = new Nodes((hash) => this.entry(hash));
     this.lastFinalized = this.read(Header, "finalized") ?? genesis;
   }
 
@@ -186,8 +186,8 @@ export class ChainStore {
     return value;
   }
 
-  private entry(hash: Binary, place: Nibbles): Buffer {
-    const entry = this.database.get(entryKey(hash, place));
+  private entry(hash: Binary): Buffer {
+    const entry = this.database.get(hash);
     if (entry && digest(entry) === hash) return entry;
     throw this.damage(`the trie entry ${toHex(fromBinary(hash))} is missing or altered`);
   }

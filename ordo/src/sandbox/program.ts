@@ -32,7 +32,7 @@ export class Program {
   static inState(state: Trie): Program {
     const code = state.find(CODE);
     if (!code?.hashed) throw new Error("the state has no program at :code");
-    return programs.obtain(code.bytes, () => new Program(state.nodes.value(code, CODE)));
+    return programs.obtain(code.bytes, () => new Program(state.nodes.value(code)));
   }
 
   private constructor(code: Buffer) {

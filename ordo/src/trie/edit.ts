@@ -3,7 +3,7 @@
 import type { Hash } from "../codec/block.js";
 import { toHex } from "../codec/scale.js";
 import { finish, type Steps } from "../steps.js";
-import { digest, encodeNode, entryKey, fromBinary, layout, nibbleAt, toBinary } from "./node.js";
+import { digest, encodeNode, fromBinary, layout, nibbleAt, toBinary } from "./node.js";
 import type { Binary, Nibbles, Node, Value } from "./node.js";
 import { EMPTY_ROOT, EMPTY_TRIE, Nodes, Trie } from "./trie.js";
 
@@ -27,19 +27,19 @@ export class Edit {
     let top: Draft | undefined = this.base.top && copy(this.base.top);
     // Sets go first, so that a branch is merged only if it must be: a witness holds no more (X8).
     for (const [key, value] of writes) {
-      if (value) top = this.set(top, key, 0, this.hold(value, key));
+      if (value) top = this.set(top, key, 0, this.hold(value));
       yield;
     }
     for (const [key, value] of writes) {
       if (!value) top = top && this.clear(top, key, 0);
       yield;
     }
-    const root = top ? toHex(fromBinary(this.keep(yield* this.encoding(top, ""), ""))) : EMPTY_ROOT;
+    const root = top ? toHex(fromBinary(this.keep(yield* this.encoding(top)))) : EMPTY_ROOT;
     return { root, entries: this.entries };
   }
 
-  open(child: Binary | Draft, place: Nibbles): Draft {
-    return typeof child === "string" ? copy(this.base.nodes.child(child, place)) : child;
+  open(child: Binary | Draft): Draft {
+    return typeof child === "string" ? copy(this.base.nodes.child(child)) : child;
   }
 
   private set(node: Draft | undefined, key: Nibbles, at: number, value: Value): Draft {
@@ -52,8 +52,7 @@ export class Edit {
     }
     const nibble = nibbleAt(key, at);
     const child = node.children[nibble];
-    const opened = child ? this.open(child, key.slice(0, at + 1)) : undefined;
-    node.children[nibble] = this.set(opened, key, at + 1, value);
+    node.children[nibble] = this.set(child ? this.open(child) : undefined, key, at + 1, value);
     return node;
   }
 
@@ -65,43 +64,41 @@ export class Edit {
     } else {
       const nibble = nibbleAt(key, at);
       const child = node.children[nibble];
-      if (child)
-        node.children[nibble] = this.clear(this.open(child, key.slice(0, at + 1)), key, at + 1);
+      if (child) node.children[nibble] = this.clear(this.open(child), key, at + 1);
     }
     const children = node.children.filter(Boolean).length;
     if (node.value || children > 1) return node;
-    return children === 1 ? this.merge(node, key.slice(0, at)) : undefined;
+    return children === 1 ? this.merge(node) : undefined;
   }
 
   /** A branch with no value and one child becomes part of that child's partial key (T1). */
-  merge(branch: Draft, key: Nibbles): Draft {
+  merge(branch: Draft): Draft {
     const nibble = branch.children.findIndex(Boolean);
-    const child = this.open(branch.children[nibble]!, key + nibble.toString(16));
+    const child = this.open(branch.children[nibble]!);
     return { ...child, partial: branch.partial + nibble.toString(16) + child.partial };
   }
 
-  private hold(value: Buffer, key: Nibbles): Value {
+  private hold(value: Buffer): Value {
     const hashed = value.length >= layout.hashedValueBytes;
-    return { hashed, bytes: hashed ? this.keep(value, key) : toBinary(value) };
+    return { hashed, bytes: hashed ? this.keep(value) : toBinary(value) };
   }
 
-  private *encoding(node: Draft, place: Nibbles): Steps<Buffer> {
+  private *encoding(node: Draft): Steps<Buffer> {
     const { children } = node;
     for (let nibble = 0; nibble < children.length; nibble++) {
       const child = children[nibble];
       if (typeof child !== "object") continue;
-      const below = place + node.partial + nibble.toString(16);
-      const bytes = yield* this.encoding(child, below);
+      const bytes = yield* this.encoding(child);
       children[nibble] =
-        bytes.length >= layout.hashedNodeBytes ? this.keep(bytes, below) : toBinary(bytes);
+        bytes.length >= layout.hashedNodeBytes ? this.keep(bytes) : toBinary(bytes);
     }
     if (children.length > 0) yield;
     return encodeNode(node as Node);
   }
 
-  private keep(entry: Buffer, place: Nibbles): Binary {
+  private keep(entry: Buffer): Binary {
     const hash = digest(entry);
-    this.entries.set(entryKey(hash, place), entry);
+    this.entries.set(hash, entry);
     return hash;
   }
 }
@@ -122,5 +119,5 @@ function split(node: Draft, key: Nibbles, at: number): Draft {
 
 export function trieInMemory(pairs: Writes): Trie {
   const { root, entries } = finish(new Edit(EMPTY_TRIE).applying(pairs));
-  return new Trie(root, new Nodes((hash, place) => entries.get(entryKey(hash, place))));
+  return new Trie(root, new Nodes((hash) => entries.get(hash)));
 }

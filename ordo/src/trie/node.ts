@@ -17,17 +17,6 @@ export const toBinary = (bytes: Buffer): Binary => bytes.toString("latin1");
 export const fromBinary = (text: Binary): Buffer => Buffer.from(text, "latin1");
 export const digest = (bytes: Buffer): Binary => toBinary(blake2b(bytes));
 
-/** Deep enough to tell the accounts of a map apart, below its prefix of 32 bytes. */
-const PLACE_NIBBLES = 72;
-
-/**
- * What an entry is stored under: the start of its place, which is the nibbles that lead to it, and
- * then its hash. So the end of a path and its value lie together on disk.
- */
-export function entryKey(hash: Binary, place: Nibbles): Binary {
-  return "/" + toBinary(Buffer.from(place.slice(0, PLACE_NIBBLES), "hex")) + hash;
-}
-
 export const HASH_BYTES = 32;
 export const layout = { hashedNodeBytes: 32, hashedValueBytes: 33, lengthStep: 255 };
 

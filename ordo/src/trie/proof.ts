@@ -11,8 +11,8 @@ export class Recording {
   bytes = 0;
 
   constructor(source: Trie) {
-    const nodes = new Nodes((hash, place) => {
-      const entry = source.nodes.entry(hash, place);
+    const nodes = new Nodes((hash) => {
+      const entry = source.nodes.entry(hash);
       if (!this.fetched.has(hash)) this.bytes += entry.length;
       this.fetched.set(hash, entry);
       return entry;
@@ -22,11 +22,9 @@ export class Recording {
 
   /** Adds each child that a branch on the path to `key` might have to merge with (X8). */
   addLoneSiblings(key: Nibbles): void {
-    this.trie.find(key, ({ partial, children }, depth) => {
+    this.trie.find(key, ({ children }) => {
       const lacking = children.filter((it) => it?.length === HASH_BYTES && !this.fetched.has(it));
-      if (lacking.length !== 1) return;
-      const place = key.slice(0, depth) + partial + children.indexOf(lacking[0]).toString(16);
-      this.trie.nodes.child(lacking[0]!, place);
+      if (lacking.length === 1) this.trie.nodes.child(lacking[0]!);
     });
   }
 

@@ -17,24 +17,24 @@ const heapBytes = (node: Node) => 300 + node.partial.length + 70 * node.children
 export class Nodes {
   private readonly decoded = new Recent(CACHE_BYTES, heapBytes);
 
-  constructor(private readonly find: (hash: Binary, place: Nibbles) => Buffer | undefined) {}
+  constructor(private readonly find: (hash: Binary) => Buffer | undefined) {}
 
-  entry(hash: Binary, place: Nibbles, leastBytes = 0): Buffer {
-    const entry = this.find(hash, place);
+  entry(hash: Binary, leastBytes = 0): Buffer {
+    const entry = this.find(hash);
     if (!entry) throw new Error(`the trie entry ${toHex(fromBinary(hash))} is missing`);
     ensureCanonical(entry.length >= leastBytes);
     return entry;
   }
 
-  child(reference: Binary, place: Nibbles): Node {
+  child(reference: Binary): Node {
     if (reference.length < HASH_BYTES) return decodeNode(fromBinary(reference));
     return this.decoded.obtain(reference, () =>
-      decodeNode(this.entry(reference, place, layout.hashedNodeBytes)),
+      decodeNode(this.entry(reference, layout.hashedNodeBytes)),
     );
   }
 
-  value({ hashed, bytes }: Value, key: Nibbles): Buffer {
-    return hashed ? this.entry(bytes, key, layout.hashedValueBytes) : fromBinary(bytes);
+  value({ hashed, bytes }: Value): Buffer {
+    return hashed ? this.entry(bytes, layout.hashedValueBytes) : fromBinary(bytes);
   }
 }
 
@@ -45,8 +45,7 @@ export class Trie {
     readonly root: Hash,
     readonly nodes: Nodes,
   ) {
-    this.top =
-      root === EMPTY_ROOT ? undefined : decodeNode(nodes.entry(toBinary(fromHex(root)), ""));
+    this.top = root === EMPTY_ROOT ? undefined : decodeNode(nodes.entry(toBinary(fromHex(root))));
   }
 
   get(key: Buffer): Buffer | null {
@@ -55,7 +54,7 @@ export class Trie {
 
   read(key: Nibbles): Buffer | null {
     const value = this.find(key);
-    return value ? this.nodes.value(value, key) : null;
+    return value ? this.nodes.value(value) : null;
   }
 
   /** Whether a key has the same value in both states. A hashed value is not fetched. */
@@ -65,14 +64,14 @@ export class Trie {
   }
 
   /** Visits the path to a key (T5), and does not fetch a hashed value. */
-  find(key: Nibbles, visit?: (node: Node, depth: number) => void): Value | undefined {
+  find(key: Nibbles, visit?: (node: Node) => void): Value | undefined {
     for (let node = this.top, at = 0; node;) {
-      visit?.(node, at);
+      visit?.(node);
       if (!key.startsWith(node.partial, at)) break;
       at += node.partial.length;
       if (at === key.length) return node.value;
       const child = node.children[nibbleAt(key, at++)];
-      node = child === undefined ? undefined : this.nodes.child(child, key.slice(0, at));
+      node = child === undefined ? undefined : this.nodes.child(child);
     }
     return undefined;
   }
@@ -90,7 +89,7 @@ export class Trie {
     for (const [nibble, child] of node.children.entries()) {
       const below = key + nibble.toString(16);
       if (child === undefined || below < from.slice(0, below.length)) continue;
-      yield* this.scan(from, this.nodes.child(child, below), below);
+      yield* this.scan(from, this.nodes.child(child), below);
     }
   }
 }
