@@ -35,11 +35,11 @@ export const MISBEHAVIOURS: Record<string, Plant> = {
   },
   "vote-target": {
     about: "the candidate is on the head's chain, even if the last round's estimate is not",
-    apply: () => patch(Rounds.prototype, "candidate", (_, rounds) => rounds["tree"].head.cap),
+    apply: () => patch(Rounds.prototype, "candidate", (_, rounds) => rounds["tree"].head.votable),
   },
   "no-cap-at-change": {
     about: "blocks past a change block are votable by the old set",
-    apply: () => patch(BlockTree.prototype, "capOf", (_, __, block) => block),
+    apply: () => patch(BlockTree.prototype, "highestVotable", (_, __, block) => block),
   },
   "no-silence": {
     about: "every key votes as soon as the node starts, whatever its log",

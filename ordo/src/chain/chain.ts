@@ -11,8 +11,8 @@ import { authors } from "./schedule.js";
 import type { ChainStore } from "./store.js";
 import { witnessing } from "./witness.js";
 
-export type Validity = Decoded<typeof Validity>;
-const Validity = prefixed(
+export type Validation = Decoded<typeof Validation>;
+const Validation = prefixed(
   "\x00",
   struct({ sender: Key, nonce: u64, accountNonce: u64, priority: u64 }),
 );
@@ -43,21 +43,25 @@ export class Chain {
     this.store.putValid({ header, body: draft.body }, draft.entries);
   }
 
-  /** Of a header that passed B3, on a valid parent. */
-  authorOf({ parentHash, slot, rank }: Header): Key {
-    return authors(this.store.genesis, this.store.lastChange(parentHash).announcement!, slot)[rank];
+  /** B2, for a child of a valid block. */
+  authorOf({ parentHash, slot, rank }: Pick<Header, "parentHash" | "slot" | "rank">): Key {
+    const set = this.store.lastChange(parentHash).announcement!;
+    const author = authors(this.store.genesis, set, slot).at(rank);
+    if (!author) throw new Error("there is no such rank");
+    return author;
   }
 
-  witnessing(block: Block, author: Key): Steps<Witness> {
+  witnessing(block: Block): Steps<Witness> {
+    const author = this.authorOf(block.header);
     const parent = this.parentOf(block);
     const { genesis } = this.store;
     return witnessing({ genesis, parent, block, author }, this.store.state(parent));
   }
 
-  validate(at: Header, transaction: Transaction): Validity | { refused: string } {
+  validate(at: Header, transaction: Transaction): Validation | { refused: string } {
     const input = Buffer.concat([contextAfter(this.store.genesis, at), transaction]);
     const outcome = this.ask(at, "Tessera_validate", input);
-    return tryDecode(Validity, outcome.output) ?? { refused: reasonForRefusal(outcome) };
+    return tryDecode(Validation, outcome.output) ?? { refused: reasonForRefusal(outcome) };
   }
 
   nonce(at: Header, account: Key): number {

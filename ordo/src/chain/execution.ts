@@ -6,16 +6,8 @@
 
 import { bodyRoot, Hash, isValidSet, Key } from "../codec/block.js";
 import type { Block, Body, Header, Transaction, UnsealedHeader } from "../codec/block.js";
-import {
-  byteLength,
-  bytes,
-  checked,
-  compactLength,
-  encode,
-  option,
-  prefixed,
-} from "../codec/scale.js";
-import { struct, tryDecode, u32, u64, u8, vec, type Decoded } from "../codec/scale.js";
+import { byteLength, bytes, checked, compactLength, encode, option } from "../codec/scale.js";
+import { prefixed, struct, tryDecode, u32, u64, u8, vec, type Decoded } from "../codec/scale.js";
 import type { HostCall } from "../sandbox/machine.js";
 import type { Overlay } from "../sandbox/overlay.js";
 import type { Outcome, Program } from "../sandbox/program.js";

@@ -16,7 +16,7 @@ import { Database } from "./database.js";
 import { GenesisFile } from "./genesis.js";
 
 /** Kept for a valid block: the last change block at or below it, and which code executed it. */
-const Validity = struct({ change: Hash, executedBy: Hash });
+const Verdict = struct({ change: Hash, executedBy: Hash });
 
 export interface StoreOptions {
   /** Without it, writes survive the process but perhaps not the machine. */
@@ -102,14 +102,14 @@ export class ChainStore {
 
   /** Whether the block was executed and found valid, so that its state is held. */
   isValid(hash: Hash): boolean {
-    if (this.read(Validity, `valid/${hash}`)?.executedBy === this.executedBy) return true;
+    if (this.read(Verdict, `valid/${hash}`)?.executedBy === this.executedBy) return true;
     const header = this.header(hash);
     return !!header && this.finalizedHash(header.number) === hash;
   }
 
   /** The last change block at or below a valid block. Its set authors that block's children (B2). */
   lastChange(hash: Hash): Header {
-    return this.header(this.require(Validity, `valid/${hash}`).change)!;
+    return this.header(this.require(Verdict, `valid/${hash}`).change)!;
   }
 
   /** The state of a valid block. */
@@ -130,7 +130,7 @@ export class ChainStore {
     entries.forEach((entry, hash) => this.database.put(hash, entry));
     this.putHeader(header);
     this.putBody(header.hash, body);
-    this.write(Validity, `valid/${header.hash}`, { change, executedBy: this.executedBy });
+    this.write(Verdict, `valid/${header.hash}`, { change, executedBy: this.executedBy });
   }
 
   /** Makes F a valid block that is F or descends from it. */

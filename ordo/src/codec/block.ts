@@ -143,6 +143,11 @@ export const Transaction: Codec<Transaction> = {
   write: (writer, transaction) => writer.put(transaction),
 };
 
+/** E5, from the transaction's hash. */
+export function shortId(hash: Hash): Hex {
+  return hash.slice(0, 2 + 16);
+}
+
 export type Body = Transaction[];
 export const Body = vec(Transaction, 65_535);
 

@@ -1,7 +1,7 @@
 /** Reading a request's fields (C1), and writing a result (C3). A bad field throws. */
 
-import type { Hash, Header } from "../codec/block.js";
-import { fromHex, toHex } from "../codec/scale.js";
+import { Hash, type Header } from "../codec/block.js";
+import { decode, fromHex, toHex } from "../codec/scale.js";
 import type { TracedCall, Verdict } from "../chain/execution.js";
 
 export type Request = Record<string, unknown>;
@@ -22,9 +22,7 @@ export function text(value: unknown): string {
 }
 
 export function hashIn(value: unknown): Hash {
-  const bytes = fromHex(value);
-  if (bytes.length !== 32) throw new Error("expected a hash of 32 bytes");
-  return toHex(bytes);
+  return decode(Hash, fromHex(value));
 }
 
 /** Somewhere to collect a trace, if the request asks for one. */

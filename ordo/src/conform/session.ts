@@ -5,7 +5,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { Chain } from "../chain/chain.js";
 import type { TracedCall } from "../chain/execution.js";
-import { authorIfPasses, authors } from "../chain/schedule.js";
+import { authorIfPasses } from "../chain/schedule.js";
 import { ChainStore } from "../chain/store.js";
 import { Block, bodyRoot, sealHeader, Transaction, Witness, ZERO_HASH } from "../codec/block.js";
 import type { Hash, Header, Key } from "../codec/block.js";
@@ -26,18 +26,18 @@ interface Origin {
 }
 
 /** One `init`, and all that follows it. */
-export class Session {
+export class ChainSession {
   private chain!: Chain;
   /** Blocks already seen to descend from F, so that a long branch is walked only once. */
   private readonly aboveFinalized = new Set<Hash>();
 
   private constructor(private readonly origin: Origin) {}
 
-  static async open(request: Request): Promise<Session> {
+  static async open(request: Request): Promise<ChainSession> {
     const genesis = request.genesis == null ? text(request.genesis_file) : fromHex(request.genesis);
     const pairs = listOf(request.seeds, (seed) => new KeyPair(fromHex(seed)));
     const temporary = request.dir == null;
-    const session = new Session({
+    const session = new ChainSession({
       genesis,
       temporary,
       directory: temporary ? mkdtempSync(join(tmpdir(), "ordo-")) : text(request.dir),
@@ -71,7 +71,9 @@ export class Session {
     const candidates = listOf(request.transactions, (it) => decode(Transaction, fromHex(it)));
     if (!parent) throw new Error("the parent is not known, or is below the last finalized block");
     if (slot <= parent.slot || slot >= 2 ** 48) throw new Error("the slot is out of range");
-    const pair = this.origin.pairs.get(this.author(parent, slot, rank));
+    const pair = this.origin.pairs.get(
+      this.chain.authorOf({ parentHash: parent.hash, slot, rank }),
+    );
     if (!pair) throw new Error("the author's seed was not given");
 
     const draft = finish(this.chain.building(parent, slot, rank, pair.key, candidates));
@@ -128,16 +130,8 @@ export class Session {
 
   witness(request: Request) {
     const block = decode(Block, fromHex(request.block));
-    const { parentHash, slot, rank } = block.header;
-    const author = this.author(this.known(parentHash), slot, rank);
-    return { witness: toHex(encode(Witness, finish(this.chain.witnessing(block, author)))) };
-  }
-
-  private author(parent: Header, slot: number, rank: number): Key {
-    const set = this.store.lastChange(parent.hash).announcement!;
-    const author = authors(this.store.genesis, set, slot).at(rank);
-    if (!author) throw new Error("there is no such rank");
-    return author;
+    this.known(block.header.parentHash);
+    return { witness: toHex(encode(Witness, finish(this.chain.witnessing(block)))) };
   }
 
   private known(field: unknown): Header {

@@ -4,7 +4,7 @@ import { once } from "node:events";
 import type { Readable, Writable } from "node:stream";
 import type { Request } from "./request.js";
 import { runScript, type Script } from "./script.js";
-import { Session } from "./session.js";
+import { ChainSession } from "./session.js";
 import { STATELESS } from "./stateless.js";
 
 const ON_A_CHAIN = [
@@ -19,7 +19,7 @@ const ON_A_CHAIN = [
 ] as const;
 
 export class Target {
-  private session: Session | undefined;
+  private session: ChainSession | undefined;
 
   private readonly operations = new Map<unknown, (request: Request) => object>([
     ...Object.entries(STATELESS),
@@ -49,12 +49,12 @@ export class Target {
 
   private async init(request: Request) {
     await this.close();
-    this.session = await Session.open(request);
+    this.session = await ChainSession.open(request);
     const { genesis, finalized } = this.session.store;
     return { hash: genesis.hash, root: genesis.stateRoot, finalized: finalized.hash };
   }
 
-  private chain(): Session {
+  private chain(): ChainSession {
     if (!this.session) throw new Error("there is no chain: send init first");
     return this.session;
   }

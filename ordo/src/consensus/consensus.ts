@@ -48,8 +48,8 @@ export class Consensus {
   readonly heartbeats = new Map<Key, Heartbeat>();
   rounds: Rounds;
   now: number;
-  /** h0, h1 and h2 of F6. */
-  heights: number[] = [];
+  /** F6 */
+  heights = { h0: 0, h1: -1, h2: -1 };
   wakeMillis?: number;
   duty?: Duty;
   caughtUp = false;
@@ -128,7 +128,7 @@ export class Consensus {
   /** F8. Returns false if it was checked against the current set, and is invalid. */
   takeJustification(justification: Justification): boolean {
     const target = this.tree.live.get(justification.targetHash);
-    if (!target || target.cap !== target || this.tree.marks.has(target)) return true;
+    if (!target?.isVotable || this.tree.marks.has(target)) return true;
     if (target.header.number !== justification.targetNumber) return false;
     if (!isValidJustification(justification, this.set)) return false;
     this.tree.marks.set(target, justification);
@@ -146,7 +146,8 @@ export class Consensus {
   /** F6 */
   enterRound(round: number): void {
     this.rounds.enter(round);
-    this.heights = [this.tree.finalized.header.number, this.heights[0], this.heights[1]];
+    const { h0, h1 } = this.heights;
+    this.heights = { h0: this.tree.finalized.header.number, h1: h0, h2: h1 };
     this.wakeMillis = undefined;
   }
 
@@ -168,7 +169,7 @@ export class Consensus {
 
   /** On starting, and on changing set (F6, S3). */
   private openSet(): void {
-    this.heights = [this.tree.finalized.header.number, -1, -1];
+    this.heights = { h0: this.tree.finalized.header.number, h1: -1, h2: -1 };
     this.wakeMillis = undefined;
     for (const signer of this.signers) {
       const ballots = signer.log.votes.filter(({ setId, round }) => {

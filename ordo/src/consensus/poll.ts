@@ -114,6 +114,6 @@ export class Poll {
     const { tally, tree } = this;
     if (tally.seen < t) return [];
     if (tally.equivocators < t) return tally.backers.keys();
-    return [tree.finalized, ...tree.live.values()].filter((block) => block.cap === block);
+    return [tree.finalized, ...tree.live.values()].filter((block) => block.isVotable);
   }
 }

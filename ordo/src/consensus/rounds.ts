@@ -70,7 +70,7 @@ export class Rounds {
   /** Whether at least `members` oppose each votable child of `block`. */
   childrenOpposed(block: TreeBlock, round: number, kind: number, members: number): boolean {
     const { tally } = this.poll(round, kind);
-    return block.children.every((child) => child.cap !== child || tally.opposing(child) >= members);
+    return block.children.every((child) => !child.isVotable || tally.opposing(child) >= members);
   }
 
   isSettled(round: number, kind: number): boolean {
@@ -88,7 +88,7 @@ export class Rounds {
     const base = this.base();
     if (base.status !== "valid") return undefined;
     const { head } = this.tree;
-    return (head.reaches(base) ? head : this.tree.bestValidFrom(base)).cap;
+    return (head.reaches(base) ? head : this.tree.bestValidFrom(base)).votable;
   }
 
   private base(): TreeBlock {

@@ -200,7 +200,7 @@ function prevote(node: Consensus): Firing | undefined {
   const signers = voters(node, PREVOTE);
   const candidate = signers.length > 0 && rounds.candidate();
   if (!candidate) return undefined;
-  const isAdvancing = tree.finalized.header.number > node.heights[2];
+  const isAdvancing = tree.finalized.header.number > node.heights.h2;
   const isDue =
     rounds.isCompletable(rounds.current) ||
     hasWaited(node, 2) ||
@@ -214,7 +214,7 @@ function precommit(node: Consensus): Firing | undefined {
   const signers = voters(node, PRECOMMIT).filter((signer) => hasPrevoted(node, signer));
   const ghost = signers.length > 0 ? rounds.ghost(round) : undefined;
   if (ghost?.status !== "valid" || !ghost.reaches(rounds.estimate(round - 1))) return undefined;
-  const isAdvancing = tree.finalized.header.number > node.heights[1];
+  const isAdvancing = tree.finalized.header.number > node.heights.h1;
   const isDue =
     rounds.isCompletable(round) ||
     rounds.isSettled(round, PREVOTE) ||

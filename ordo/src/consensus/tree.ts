@@ -18,9 +18,13 @@ export class TreeBlock {
   /** The set that authors this block's children (B2). */
   nextAuthors: Key[] = [];
   /** The highest votable block on this block's chain (F3). */
-  cap: TreeBlock = this;
+  votable: TreeBlock = this;
 
   constructor(readonly header: Header) {}
+
+  get isVotable(): boolean {
+    return this.votable === this;
+  }
 
   /** This block and its ancestors, down to F. */
   *chain(): Generator<TreeBlock> {
@@ -148,7 +152,7 @@ export class BlockTree {
     }
     block.parent = parent;
     block.nextAuthors = header.announcement ?? parent.nextAuthors;
-    block.cap = this.capOf(block);
+    block.votable = this.highestVotable(block);
     parent.children.push(block);
     this.live.set(header.hash, block);
     this.unexecuted.add(block);
@@ -157,10 +161,10 @@ export class BlockTree {
     return true;
   }
 
-  capOf(block: TreeBlock): TreeBlock {
+  highestVotable(block: TreeBlock): TreeBlock {
     const { parent } = block;
     if (!parent || parent === this.finalized) return block;
-    return parent.cap === parent && !parent.header.announcement ? block : parent.cap;
+    return parent.isVotable && !parent.header.announcement ? block : parent.votable;
   }
 
   private applyVerdicts(first: TreeBlock): void {
@@ -206,7 +210,7 @@ export class BlockTree {
       return finalized;
     }
     const target = this.live.get(hash);
-    return target?.header.number === number ? target.cap : undefined;
+    return target?.header.number === number ? target.votable : undefined;
   }
 
   /** Moves F to a valid live block, and sorts the other headers anew (B4). */
@@ -216,11 +220,11 @@ export class BlockTree {
     this.dead.clear();
     this.live.clear();
     this.marks.delete(target);
-    this.finalized = target.cap = target;
+    this.finalized = target.votable = target;
     target.parent = undefined;
     for (const block of live) {
       if (block.parent && this.get(block.parent.header.hash)) {
-        block.cap = this.capOf(block);
+        block.votable = this.highestVotable(block);
         this.live.set(block.header.hash, block);
       } else {
         dead.push(block.header);

@@ -128,7 +128,7 @@ export class Answerer {
     const { store, chain } = this.node;
     const [header, body] = [store.header(hash), store.body(hash)];
     if (!header || !body || !store.isValid(header.parentHash)) return {};
-    const witness = yield* chain.witnessing({ header, body }, chain.authorOf(header));
+    const witness = yield* chain.witnessing({ header, body });
     const { length } = encode(Message, { type: "witness", id: 0, witness });
     return length <= MAX_MESSAGE_BYTES[1] ? { witness } : {};
   }

@@ -30,10 +30,6 @@ const isAscending = (list: number[]) => list.every((item, i) => i === 0 || list[
 const ShortId = fixedHex(8);
 const Address = bytes(128);
 
-export function shortId(hash: Hash): string {
-  return hash.slice(0, 2 + 16);
-}
-
 /** In the order of their tags. */
 const FIELDS = {
   hello: struct({

@@ -4,7 +4,6 @@ import type { TLSSocket } from "node:tls";
 import type { Hash, Key } from "../codec/block.js";
 import { byteLength, decode } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
-import type { Allowance } from "../pool/pool.js";
 import { Link } from "./link.js";
 import { answerId, answerType, Message, type Answers } from "./messages.js";
 
@@ -18,6 +17,13 @@ const MAX_UNWANTED_BYTES = 2 ** 16;
 const ITEM_BYTES = 500;
 
 type Request<T extends keyof Answers> = Omit<Message<T>, "id"> & { type: T };
+
+/** What its transactions may still cost in this slot. */
+export interface Allowance {
+  refusals: number;
+  /** So that made-up short ids cannot fill the memory of offers, and hide everyone else's. */
+  newIds: number;
+}
 
 export class Peer extends Link {
   readonly openedMillis = performance.now();

@@ -11,7 +11,7 @@ import { comparePositions } from "../consensus/set.js";
 import { STALL_SLOTS } from "../consensus/slots.js";
 import { verify, verifyQuickly } from "../crypto.js";
 import { CLIENT, type Node } from "../node/node.js";
-import { report } from "../node/report.js";
+import { report } from "../report.js";
 import { SHARES } from "../steps.js";
 import { AddressBook, formatAddress, parseAddress, sample, type Contact } from "./addresses.js";
 import { remoteIdentity, type Identity } from "./identity.js";
@@ -127,8 +127,14 @@ export class Peers {
     }
     for (const peer of overBudget(this.all, BUDGET_BYTES)) peer.close("it holds too much memory");
     const due = this.unconnected().filter((contact) => contact.notBeforeMillis <= now);
-    if (!config.discovery) return due.forEach((contact) => this.dial(contact));
+    if (config.discovery) this.discover(due);
+    else due.forEach((contact) => this.dial(contact));
+  }
 
+  /** N5: dials validators first, and asks for addresses more often while it is short of peers. */
+  private discover(due: Contact[]): void {
+    const { config } = this.node;
+    const now = performance.now();
     for (const contact of due) if (contact.isLost) this.dial(contact);
     const dialling = [...this.book.contacts.values()].filter((contact) => contact.isDialling);
     const peers = [...this.connected];
@@ -156,7 +162,7 @@ export class Peers {
     const { position, slot } = this.node.consensus;
     const hasMoved = comparePositions(position, this.lastPosition) !== 0;
     if (hasMoved) this.lastPosition = { ...position, slot };
-    if (this.isCutOff) sample(this.unconnected(), 1).map((one) => this.dial(one));
+    if (this.isCutOff) sample(this.unconnected(), 1).forEach((one) => this.dial(one));
   }
 
   /** N5: F is old, or this node is a member whose position has stood still. */

@@ -202,8 +202,10 @@ export class Sync {
     if (first?.hash !== from && first?.number !== from) return false;
     const blocks = typeof from === "number" ? given : given.toReversed();
     // In a chain, at most one header can cost a failed check of its seal.
-    if (blocks.slice(1).some(({ header }, i) => header.parentHash !== blocks[i].header.hash))
-      return false;
+    const breaks = blocks
+      .slice(1)
+      .some(({ header }, i) => header.parentHash !== blocks[i].header.hash);
+    if (breaks) return false;
     const matched = blocks.map(({ header, body }) => this.node.blocks.add(header, body));
     // Each costs t signature checks, so of those that end no set only the highest is worth having.
     const highest = blocks.findLast(({ justification }) => justification);
@@ -224,8 +226,7 @@ export class Sync {
   private applyJustifications(peer: Peer): void {
     const { consensus, tree } = this.node;
     peer.justifications = peer.justifications.filter((justification) => {
-      const target = tree.live.get(justification.targetHash);
-      if (!target || target.cap !== target) {
+      if (!tree.live.get(justification.targetHash)?.isVotable) {
         return justification.targetNumber > tree.finalized.header.number;
       }
       if (!consensus.takeJustification(justification)) peer.close("it sent a bad justification");

@@ -1,12 +1,11 @@
 /** Offering and fetching transactions (N9). */
 
-import type { Body, Transaction } from "../codec/block.js";
+import { shortId, type Body, type Transaction } from "../codec/block.js";
 import { STALL_SLOTS } from "../consensus/slots.js";
 import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
-import type { Allowance } from "../pool/pool.js";
-import { MAX_TRANSACTIONS, shortId, type Message } from "./messages.js";
-import type { Peer } from "./peer.js";
+import { MAX_TRANSACTIONS, type Message } from "./messages.js";
+import type { Allowance, Peer } from "./peer.js";
 
 const MAX_SIGHTINGS = 131_072;
 const PER_SLOT: Allowance = { refusals: 128, newIds: 16_384 };

@@ -15,7 +15,7 @@ import { RpcServer } from "../rpc/server.js";
 import { SigningFolder } from "../signing/folder.js";
 import type { Config } from "./config.js";
 import { Node } from "./node.js";
-import { describe, report } from "./report.js";
+import { describe, report } from "../report.js";
 
 /** Changes with any patch to Ordo, its plant or Node, since any of them might change a verdict. */
 function runningCode(plant: string): Hash {

@@ -7,19 +7,16 @@ import type { TreeBlock } from "../consensus/tree.js";
 import { inSlices } from "../steps.js";
 import type { Node } from "./node.js";
 import type { Divergence } from "./records.js";
-import { describe, report } from "./report.js";
+import { describe, report } from "../report.js";
 
 export class Executor {
   /** Why each rejected block was, in case it is later justified (D3). */
   readonly rejections = new WeakMap<TreeBlock, Divergence>();
-  private job?: Promise<void>;
+  /** Settles when the block in hand is done. */
+  job?: Promise<void>;
   private built?: { draft: Draft; startMillis: number; endMillis: number };
 
   constructor(private readonly node: Node) {}
-
-  get idle(): Promise<void> | undefined {
-    return this.job;
-  }
 
   /** A block that would become the head goes first, since building should start from it. */
   startNext(): void {

@@ -18,7 +18,7 @@ import { Blocks } from "./blocks.js";
 import type { Config } from "./config.js";
 import { Executor } from "./executor.js";
 import { Records, type Divergence } from "./records.js";
-import { describe, report } from "./report.js";
+import { describe, report } from "../report.js";
 
 export const CLIENT = { name: "ordo", version: "1.0.0" };
 
@@ -105,7 +105,7 @@ export class Node extends EventEmitter<Events> {
     this.state = "stopped";
     this.pool.stop();
     await this.firing;
-    await this.executor.idle;
+    await this.executor.job;
     clearTimeout(this.timer);
     await this.records.saveProgress(this.consensus);
   }

@@ -7,9 +7,15 @@
 import { EventEmitter } from "node:events";
 import type { Chain } from "../chain/chain.js";
 import { MAX_TRANSACTION_BYTES } from "../chain/execution.js";
-import type { Body, Hash, Header, Key, Transaction } from "../codec/block.js";
+import {
+  shortId,
+  type Body,
+  type Hash,
+  type Header,
+  type Key,
+  type Transaction,
+} from "../codec/block.js";
 import { hashOf } from "../crypto.js";
-import { shortId } from "../network/messages.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
 
 const LIMITS = { count: 32_768, bytes: 2 ** 25, perSender: 4096 };
@@ -34,17 +40,9 @@ interface Account {
   gap: number;
 }
 
-/** What a peer may still cost in this slot. */
-export interface Allowance {
-  /** Refusing a bad signature is slow, so after this many the rest are ignored. */
-  refusals: number;
-  /** So that made-up short ids cannot fill the memory of offers, and hide everyone else's. */
-  newIds: number;
-}
-
-/** A peer. */
+/** A peer. Refusing a bad signature is slow, so only so many of its transactions are refused. */
 interface Source {
-  readonly allowance: Pick<Allowance, "refusals">;
+  readonly allowance: { refusals: number };
   readonly isStranger?: boolean;
 }
 

@@ -2,7 +2,6 @@
 
 import { digestItems, type Hash, type Header } from "../codec/block.js";
 import { encode, fixedHex, struct, text, toHex, tryDecode, u32, u8, vec } from "../codec/scale.js";
-import type { Hex } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import { hashOf } from "../crypto.js";
 import { CLIENT, type Node } from "../node/node.js";
@@ -64,7 +63,7 @@ function* readingEach(keys: Buffer[], read: (key: Buffer) => number): Work<void>
 /** Of all the keys, or of those whose values were different in an `earlier` block. */
 export function* storageChanges({ store }: Node, header: Header, keys: Buffer[], earlier?: Header) {
   const state = store.state(header);
-  const changes: [Hex, Hex | null][] = [];
+  const changes: (string | null)[][] = [];
   yield* readingEach(keys, (key) => {
     if (earlier && state.agreesWith(store.state(earlier), key)) return 0;
     const value = state.get(key);

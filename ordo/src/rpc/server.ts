@@ -5,7 +5,7 @@ import { createServer, type IncomingMessage, type ServerResponse } from "node:ht
 import { WebSocketServer } from "ws";
 import { DiskFault } from "../disk.js";
 import type { Node } from "../node/node.js";
-import { report } from "../node/report.js";
+import { report } from "../report.js";
 import { Clients, type Work } from "./clients.js";
 import { MAX_ANSWER_BYTES, methods, type Methods } from "./methods.js";
 import { RpcError } from "./params.js";

@@ -7,7 +7,7 @@ import { Hash, type Key } from "../codec/block.js";
 import { encode, struct, tryDecode, u64, u8 } from "../codec/scale.js";
 import { ifIntact, makeFolder, overwriteFile, readIfPresent } from "../disk.js";
 import { replaceFile, withChecksum } from "../disk.js";
-import { report } from "../node/report.js";
+import { report } from "../report.js";
 import { compareProgress, SigningLog, type LogJson, type Progress } from "./log.js";
 
 const FORMAT = "tessera-history-1";

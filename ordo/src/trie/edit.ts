@@ -16,7 +16,7 @@ export interface Update {
   entries: Map<Binary, Buffer>;
 }
 
-export interface Draft extends Node<Binary | Draft> {}
+export interface Edited extends Node<Binary | Edited> {}
 
 export class Edit {
   private readonly entries = new Map<Binary, Buffer>();
@@ -24,7 +24,7 @@ export class Edit {
   constructor(private readonly base: Trie) {}
 
   *applying(writes: Writes): Steps<Update> {
-    let top: Draft | undefined = this.base.top && copy(this.base.top);
+    let top: Edited | undefined = this.base.top && copy(this.base.top);
     // Sets go first, so that a branch is merged only if it must be: a witness holds no more (X8).
     for (const [key, value] of writes) {
       if (value) top = this.set(top, key, 0, this.hold(value));
@@ -38,11 +38,11 @@ export class Edit {
     return { root, entries: this.entries };
   }
 
-  open(child: Binary | Draft): Draft {
+  open(child: Binary | Edited): Edited {
     return typeof child === "string" ? copy(this.base.nodes.child(child)) : child;
   }
 
-  private set(node: Draft | undefined, key: Nibbles, at: number, value: Value): Draft {
+  private set(node: Edited | undefined, key: Nibbles, at: number, value: Value): Edited {
     if (!node) return { partial: key.slice(at), value, children: [] };
     if (!key.startsWith(node.partial, at)) node = split(node, key, at);
     at += node.partial.length;
@@ -56,7 +56,7 @@ export class Edit {
     return node;
   }
 
-  private clear(node: Draft, key: Nibbles, at: number): Draft | undefined {
+  private clear(node: Edited, key: Nibbles, at: number): Edited | undefined {
     if (!key.startsWith(node.partial, at)) return node;
     at += node.partial.length;
     if (at === key.length) {
@@ -72,7 +72,7 @@ export class Edit {
   }
 
   /** A branch with no value and one child becomes part of that child's partial key (T1). */
-  merge(branch: Draft): Draft {
+  merge(branch: Edited): Edited {
     const nibble = branch.children.findIndex(Boolean);
     const child = this.open(branch.children[nibble]!);
     return { ...child, partial: branch.partial + nibble.toString(16) + child.partial };
@@ -83,7 +83,7 @@ export class Edit {
     return { hashed, bytes: hashed ? this.keep(value) : toBinary(value) };
   }
 
-  private *encoding(node: Draft): Steps<Buffer> {
+  private *encoding(node: Edited): Steps<Buffer> {
     const { children } = node;
     for (let nibble = 0; nibble < children.length; nibble++) {
       const child = children[nibble];
@@ -103,15 +103,15 @@ export class Edit {
   }
 }
 
-function copy({ partial, value, children }: Node): Draft {
+function copy({ partial, value, children }: Node): Edited {
   return { partial, value, children: children.slice() };
 }
 
 /** Puts a branch above `node`, where its partial key and the rest of `key` part ways. */
-function split(node: Draft, key: Nibbles, at: number): Draft {
+function split(node: Edited, key: Nibbles, at: number): Edited {
   let shared = 0;
   while (node.partial[shared] === key[at + shared]) shared++;
-  const branch: Draft = { partial: node.partial.slice(0, shared), value: undefined, children: [] };
+  const branch: Edited = { partial: node.partial.slice(0, shared), value: undefined, children: [] };
   branch.children[nibbleAt(node.partial, shared)] = node;
   node.partial = node.partial.slice(shared + 1);
   return branch;
