@@ -124,6 +124,19 @@ describe("a network of four", { concurrency }, () => {
     assert.equal((await joiner.call("tessera_status")).set, firstSetId + 1);
   });
 
+  it("lets a node that is far behind finalize as it catches up (F11)", async (context) => {
+    const net = new Testnet(1, { slotMillis: 60 });
+    context.after(() => net.close());
+    await net
+      .addTrusted([0])
+      .start()
+      .reaches("the chain is long", ({ head }) => head.number > 300);
+    const joiner = net.add([]).start();
+    await joiner.reaches("it is there", ({ finalized }) => finalized.number > 300);
+    const first = Number(/finalized #(\d+)/.exec(joiner.output)![1]);
+    assert.ok(first <= 256, `it first finalized #${first}`);
+  });
+
   it("redials a boot node that comes back, though it has no room", async (context) => {
     const net = new Testnet(1, { slotMillis: 60_000 });
     context.after(() => net.close());

@@ -2,6 +2,7 @@
 
 import { authorIfPasses } from "../chain/schedule.js";
 import type { Hash, Header, Key } from "../codec/block.js";
+import { byteLength } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
 import type { Slots } from "./slots.js";
 
@@ -116,10 +117,14 @@ export class BlockTree {
   }
 
   /** F10: anyone can make waiting and dead headers, and those that matter are fetched again. */
-  shed(limit: number): void {
-    for (const headers of [this.waiting, this.dead]) {
-      if (headers.size <= limit) continue;
-      headers.clear();
+  shed(maxCount: number, maxBytes: number): void {
+    const waiting = [...this.waiting.values()].map(({ header }) => header.bytes);
+    const dead = [...this.dead.values()].map(({ bytes }) => bytes);
+    const isOver = (headers: Buffer[]) =>
+      headers.length > maxCount || byteLength(headers) > maxBytes;
+    if (isOver(waiting)) this.waiting.clear();
+    if (isOver(dead)) {
+      this.dead.clear();
       this.version++;
     }
   }

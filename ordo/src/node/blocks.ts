@@ -5,6 +5,8 @@ import { byteLength } from "../codec/scale.js";
 import type { Node } from "./node.js";
 
 const MAX_UNPLACED_HEADERS = 16_384;
+/** A header that announces a set can take 40 KB. */
+const MAX_UNPLACED_BYTES = 2 ** 24;
 const MAX_WAITING_BODY_BYTES = 2 ** 25;
 const MAX_TIMED_BLOCKS = 4096;
 
@@ -63,7 +65,7 @@ export class Blocks {
   storeLive(): void {
     const { tree, store } = this.node;
     if (this.storedAtVersion === tree.version) return;
-    tree.shed(MAX_UNPLACED_HEADERS);
+    tree.shed(MAX_UNPLACED_HEADERS, MAX_UNPLACED_BYTES);
     this.storedAtVersion = tree.version;
     for (const [hash, { header, body, bytes }] of this.unstored) {
       if (tree.waiting.has(hash)) continue;

@@ -6,7 +6,7 @@ import { option, struct, text, u32, u64, vec, type Decoded } from "../codec/scal
 import { Justification, Vote } from "../codec/votes.js";
 import type { Consensus, Saved } from "../consensus/consensus.js";
 import { ValidatorSet } from "../consensus/set.js";
-import type { Status } from "../consensus/tree.js";
+import type { BlockTree, Status } from "../consensus/tree.js";
 
 /** Live headers are in the store, so their tips are enough. Dead and waiting ones are not. */
 const Progress = struct({
@@ -26,6 +26,25 @@ const Divergence = struct({
   computedRoot: option(Hash),
 });
 const SavedDivergence = option(Divergence);
+
+/** F10: one member's made-up chain must not slow every vote's write. */
+const MAX_UNPLACED_BYTES = 2 ** 20;
+
+/** The waiting and dead headers that votes name, then their parents, and so on while they fit. */
+function unplaced(tree: BlockTree, votes: Vote[]): Header[] {
+  const hashes = new Set(votes.map((vote) => vote.targetHash));
+  const headers = [];
+  let bytes = 0;
+  for (const hash of hashes) {
+    const header = tree.get(hash) ? undefined : tree.header(hash);
+    if (!header) continue;
+    bytes += header.bytes.length;
+    if (bytes > MAX_UNPLACED_BYTES) break;
+    headers.push(header);
+    hashes.add(header.parentHash);
+  }
+  return headers;
+}
 
 export class Records {
   constructor(private readonly store: ChainStore) {}
@@ -48,14 +67,7 @@ export class Records {
   async saveProgress({ tree, rounds, position }: Consensus): Promise<void> {
     const votes = [position.round - 1, position.round].flatMap((round) => rounds.votes(round));
     const tips = [...tree.live.values()].filter(({ children }) => children.length === 0);
-    const unplaced = new Set<Header>();
-    for (let hash of new Set(votes.map((vote) => vote.targetHash))) {
-      for (let header; !tree.get(hash) && (header = tree.header(hash)); hash = header.parentHash) {
-        if (unplaced.has(header)) break;
-        unplaced.add(header);
-      }
-    }
-    const blocks = { tips: tips.map(({ header }) => header.hash), unplaced: [...unplaced] };
+    const blocks = { tips: tips.map(({ header }) => header.hash), unplaced: unplaced(tree, votes) };
     this.store.write(Progress, "record/progress", { ...position, votes, ...blocks });
     await this.store.sync();
   }
