@@ -17,12 +17,17 @@ record Admission(long fuelLimit, byte[] note) {
 
   /** Null for a refusal. */
   static @Nullable Admission of(CallResult admit) {
-    if (admit.output().length > MAX_BYTES) {
+    byte[] output = admit.output();
+    if (output.length == 0 || output[0] != 0 || output.length > MAX_BYTES) {
       return null;
     }
     try {
       return Reader.decode(
-          admit.output(), in -> in.u8() == 0 ? new Admission(in.u64(), in.bytes()) : null);
+          output,
+          in -> {
+            in.u8();
+            return new Admission(in.u64(), in.bytes());
+          });
     } catch (DecodeException _) {
       return null;
     }

@@ -28,7 +28,7 @@ final class BlockBuilder {
   }
 
   /** Each attempt takes a new session, and has half the candidates of the last at most. */
-  Build build(Supplier<Session> sessions, Iterator<Transaction> candidates, BooleanSupplier stop) {
+  Build build(Supplier<Session> sessions, Iterator<Trial> candidates, BooleanSupplier stop) {
     BlockRun run;
     try {
       run = new BlockRun(context, slot, author, sessions.get());
@@ -36,11 +36,11 @@ final class BlockBuilder {
       return new Build.NoBlock(rejection.verdict());
     }
     while (!run.isFull() && !stop.getAsBoolean() && candidates.hasNext()) {
-      Transaction candidate = candidates.next();
+      Trial candidate = candidates.next();
       try {
         run.include(candidate);
       } catch (Rejection rejection) {
-        leaveOut(candidate, rejection);
+        leaveOut(candidate.transaction(), rejection);
       }
     }
     List<Transaction> included = run.transactions();
@@ -52,7 +52,7 @@ final class BlockBuilder {
       }
       int half = included.size() / 2;
       included.subList(half, included.size()).forEach(dropped -> leaveOut(dropped, rejection));
-      return build(sessions, included.subList(0, half).iterator(), () -> false);
+      return build(sessions, Trial.untried(included.subList(0, half)).iterator(), () -> false);
     }
   }
 

@@ -1,13 +1,10 @@
 package kestrel.execution;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import kestrel.codec.Block;
@@ -16,6 +13,7 @@ import kestrel.codec.Transaction;
 import kestrel.codec.Witness;
 import kestrel.crypto.Key;
 import kestrel.execution.CallTrace.Detail;
+import kestrel.sandbox.Entry;
 import kestrel.sandbox.Program;
 import kestrel.sandbox.SandboxThread;
 import kestrel.trie.LocalFault;
@@ -33,42 +31,22 @@ public final class BlockExecutor {
   record Executed(Verdict verdict, @Nullable State state) {}
 
   private static final int PROGRAMS_KEPT = 8;
-  private static final int QUEUED_TASKS = 1024;
 
-  /** For signatures, and as much again for footprints. */
+  /** For signatures, and twice as much again for trials. */
   private static final long RECENT_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 64, 1 << 20, 32 << 20);
-
-  /** A thread that runs ahead is mostly waiting for the disk, which serves many reads at once. */
-  private static final int WORKERS_PER_CORE = 4;
-
-  private static final int MAX_WORKERS = 32;
-  private static final int KEYS_PER_TRANSACTION = 3;
 
   private final Importer.Options options;
   private final Programs programs;
   private final Signatures signatures;
-  private final Recent<List<byte[]>> footprints;
-  private final ThreadPoolExecutor workers;
+  private final Scouts scouts;
 
   public BlockExecutor(Importer.Options options) {
     this.options = options;
     programs = options.caches() ? new Programs(PROGRAMS_KEPT) : Programs.UNCACHED;
     signatures =
         options.caches() ? new Signatures(new Recent<>(RECENT_BYTES)) : Signatures.UNCACHED;
-    footprints = new Recent<>(options.caches() ? RECENT_BYTES : 0);
-    int workerCount = Math.min(WORKERS_PER_CORE * options.threads(), MAX_WORKERS);
-    // Nothing depends on work done ahead, so what does not fit the queue is dropped.
-    workers =
-        new ThreadPoolExecutor(
-            workerCount,
-            workerCount,
-            60,
-            SECONDS,
-            new ArrayBlockingQueue<>(QUEUED_TASKS),
-            SandboxThread.factory("ahead"),
-            new ThreadPoolExecutor.DiscardPolicy());
-    workers.allowCoreThreadTimeOut(true);
+    scouts = new Scouts(options, programs, signatures, new Recent<>(2 * RECENT_BYTES));
   }
 
   /** H2's sizes. */
@@ -88,7 +66,7 @@ public final class BlockExecutor {
     return guarded(() -> {
       Detail detail = hostCalls ? Detail.HOST_CALLS : Detail.CALLS;
       Session session = new Session(programs.of(code), signatures, new Overlay(state), detail);
-      session.call(entry, null, input, fuel, Integer.MAX_VALUE);
+      session.call(entry, input, fuel);
       return session.calls().getFirst();
     });
   }
@@ -132,31 +110,40 @@ public final class BlockExecutor {
 
   /** X5. */
   Build build(
-      Context bare,
+      Context context,
       long slot,
       int rank,
       Key author,
       List<Transaction> candidates,
       BooleanSupplier stop) {
-    Context context = remembering(bare, candidates.size());
     BlockBuilder builder = new BlockBuilder(context, slot, rank, author);
+    FetchedState state = new FetchedState(context.state(), candidates.size());
     return guarded(() -> {
-      try (RunAhead ahead = runAhead(context, candidates, List.of())) {
-        return builder.build(() -> session(context), ahead, stop);
+      try (RunAhead ahead = scouts.aheadOfBuilding(context, state, candidates)) {
+        return builder.build(() -> session(state), ahead, stop);
       }
     });
   }
 
+  /** X7. */
   Validity validate(Context context, Transaction transaction) {
-    return guarded(() -> scout(remembering(context, 1)).validate(transaction));
+    FetchedState state = new FetchedState(context.state(), 1);
+    byte[] input = context.input(transaction);
+    return guarded(() -> {
+      Validity validity =
+          Validity.of(session(state).call(Entry.VALIDATE, input, context.params().admitFuel()));
+      if (validity instanceof Validity.Valid) {
+        scouts.tryPooled(context, state, transaction);
+      }
+      return validity;
+    });
   }
 
-  Executed executeQuickly(Context bare, Block block, Key author, List<Transaction> following) {
-    List<Transaction> transactions = block.body().transactions();
-    Context context = remembering(bare, transactions.size() + following.size());
+  Executed executeQuickly(Context context, Block block, Key author, List<Transaction> following) {
+    FetchedState state = new FetchedState(context.state(), block.body().size() + following.size());
     return guarded(() -> {
-      try (RunAhead ahead = runAhead(context, transactions, following)) {
-        return run(context, block, author, session(context), ahead);
+      try (RunAhead ahead = scouts.aheadOfImporting(context, state, block, following)) {
+        return run(context, block, author, session(state), ahead);
       }
     });
   }
@@ -168,7 +155,7 @@ public final class BlockExecutor {
       Program program = Programs.UNCACHED.of(state);
       Session session =
           new Session(program, Signatures.UNCACHED, new Overlay(state), Detail.NOTHING);
-      Iterator<Transaction> body = block.body().transactions().iterator();
+      Iterator<Trial> body = Trial.untried(block.body().transactions()).iterator();
       return run(context, block, author, session, body).verdict();
     });
   }
@@ -178,7 +165,7 @@ public final class BlockExecutor {
     return guarded(() -> {
       Overlay storage = new Overlay(context.state(), witness);
       Session session = new Session(program(context.state()), signatures, storage, detail);
-      Iterator<Transaction> body = block.body().transactions().iterator();
+      Iterator<Trial> body = Trial.untried(block.body().transactions()).iterator();
       return new Report(run(context, block, author, session, body).verdict(), session.calls());
     });
   }
@@ -187,34 +174,12 @@ public final class BlockExecutor {
     return programs.of(state);
   }
 
-  /** It starts from the parent's state. */
-  Session session(Context context) {
-    State state = context.state();
+  Session session(State state) {
     return new Session(program(state), signatures, new Overlay(state), Detail.NOTHING);
   }
 
-  private RunAhead runAhead(Context context, List<Transaction> own, List<Transaction> following) {
-    RunAhead ahead = new RunAhead(scout(context), own, following);
-    if (options.caches() && options.threads() > 1) {
-      ahead.start(workers, workers.getMaximumPoolSize());
-    }
-    return ahead;
-  }
-
-  private Scout scout(Context context) {
-    return new Scout(context, program(context.state()), signatures, footprints);
-  }
-
-  private Context remembering(Context context, int transactions) {
-    if (!options.caches()) {
-      return context;
-    }
-    State state = new FetchedState(context.state(), KEYS_PER_TRANSACTION * transactions);
-    return new Context(context.genesis(), context.parent(), state);
-  }
-
   void compileAhead(State state) {
-    programs.compileAhead(state, workers);
+    programs.compileAhead(state, scouts.workers());
   }
 
   /** The state as this executor should read it. */
@@ -237,7 +202,7 @@ public final class BlockExecutor {
 
   /** X3. */
   private static Executed run(
-      Context context, Block block, Key author, Session session, Iterator<Transaction> body) {
+      Context context, Block block, Key author, Session session, Iterator<Trial> body) {
     try {
       BlockRun.checkLimits(context.params(), block.body());
       BlockRun run = new BlockRun(context, block.header().slot(), author, session);

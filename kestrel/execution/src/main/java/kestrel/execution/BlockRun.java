@@ -38,7 +38,7 @@ final class BlockRun {
     this.params = context.params();
     this.session = session;
     beginInput = context.input(Long.BYTES + Key.BYTES).u64(slot).key(author).toBytes();
-    CallResult begin = session.call(Entry.BEGIN, null, beginInput, params.beginFuel());
+    CallResult begin = session.call(Entry.BEGIN, beginInput, params.beginFuel());
     if (begin.aborted()) {
       throw new Rejection(Rule.BEGIN, "aborted");
     }
@@ -64,13 +64,14 @@ final class BlockRun {
   }
 
   /** Admits and dispatches a transaction. One that is rejected leaves no trace in the block. */
-  void include(Transaction transaction) throws Rejection {
+  void include(Trial trial) throws Rejection {
+    Transaction transaction = trial.transaction();
     int index = transactions.size();
     checkRoom(params, index, transactionBytes, transaction);
     byte[] input = context.input(transaction);
 
     int beforeAdmit = session.storage.mark();
-    CallResult admit = session.call(Entry.ADMIT, index, input, params.admitFuel());
+    CallResult admit = session.call(Entry.ADMIT, index, input, params.admitFuel(), trial.admit());
     Admission admission;
     try {
       admission = checkAdmission(admit);
@@ -80,7 +81,8 @@ final class BlockRun {
     }
 
     int beforeDispatch = session.storage.mark();
-    CallResult dispatch = session.call(Entry.DISPATCH, index, input, admission.fuelLimit());
+    CallResult dispatch =
+        session.call(Entry.DISPATCH, index, input, admission.fuelLimit(), trial.dispatch());
     Receipt.Outcome outcome = Receipt.Outcome.of(dispatch);
     if (outcome != Receipt.Outcome.SUCCEEDED) {
       session.storage.undoTo(beforeDispatch);
@@ -98,7 +100,7 @@ final class BlockRun {
     byte[] input =
         new Writer().raw(beginInput).u64(beginFuel).list(receipts, Writer::put).toBytes();
     long fuel = params.endFuel() + (long) END_FUEL_PER_BYTE * input.length;
-    CallResult end = session.call(Entry.END, null, input, fuel);
+    CallResult end = session.call(Entry.END, input, fuel);
     ValidatorSet announcement = announcement(end);
     State state = session.storage.commit();
     return new Ended(

@@ -1,9 +1,12 @@
 package kestrel.execution;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import kestrel.trie.Changes;
+import kestrel.trie.Lookup;
 import kestrel.trie.State;
 import kestrel.trie.Subtree;
 import org.jspecify.annotations.Nullable;
@@ -13,27 +16,51 @@ import org.jspecify.annotations.Nullable;
  * walk the trie again behind those that ran ahead. It lasts for one block, and so cannot go stale.
  */
 final class FetchedState implements State {
+  private static final int KEYS_PER_TRANSACTION = 3;
   private static final int MAX_KEYS = 16_384;
   private static final int MAX_VALUE_BYTES = 512;
 
   private final State state;
   private final Map<StorageKey, Optional<byte[]>> values;
 
-  FetchedState(State state, int expectedKeys) {
+  FetchedState(State state, int transactions) {
     this.state = state;
-    this.values = new ConcurrentHashMap<>(Math.min(expectedKeys, MAX_KEYS));
+    this.values = new ConcurrentHashMap<>(Math.min(KEYS_PER_TRANSACTION * transactions, MAX_KEYS));
   }
 
   @Override
   public byte @Nullable [] get(byte[] key) {
     StorageKey hashed = new StorageKey(key);
     Optional<byte[]> known = values.get(hashed);
+    return known != null ? known.orElse(null) : remember(hashed, state.get(key));
+  }
+
+  /** If the key's path is not in memory, this gives null, and hands over its lookup. */
+  byte @Nullable [] getIfAtHand(byte[] key, Consumer<Lookup> unfinished) {
+    StorageKey hashed = new StorageKey(key);
+    Optional<byte[]> known = values.get(hashed);
     if (known != null) {
       return known.orElse(null);
     }
-    byte[] value = state.get(key);
+    Lookup lookup = Lookup.start(state, key);
+    if (lookup.isDone()) {
+      return remember(hashed, lookup.value());
+    }
+    unfinished.accept(lookup);
+    return null;
+  }
+
+  /** Brings a key's path into memory, or else hands over its lookup. It needs no value. */
+  void approach(byte[] key, Consumer<Lookup> unfinished) {
+    Lookup lookup = Lookup.start(state, key);
+    if (!lookup.isDone()) {
+      unfinished.accept(lookup);
+    }
+  }
+
+  private byte @Nullable [] remember(StorageKey key, byte @Nullable [] value) {
     if ((value == null || value.length <= MAX_VALUE_BYTES) && values.size() < MAX_KEYS) {
-      values.put(hashed, Optional.ofNullable(value));
+      values.put(key, Optional.ofNullable(value));
     }
     return value;
   }
@@ -41,6 +68,11 @@ final class FetchedState implements State {
   @Override
   public @Nullable Subtree top() {
     return state.top();
+  }
+
+  @Override
+  public void prefetch(List<Subtree> subtrees) {
+    state.prefetch(subtrees);
   }
 
   @Override

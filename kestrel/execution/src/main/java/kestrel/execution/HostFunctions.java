@@ -20,11 +20,11 @@ final class HostFunctions implements Host {
   static final int MAX_KEY_BYTES = 512;
   static final int MAX_VALUE_BYTES = 4 << 20;
 
-  private final Overlay storage;
+  private final Storage storage;
   private final Signatures signatures;
   private final @Nullable List<HostCall> trace;
 
-  HostFunctions(Overlay storage, Signatures signatures, boolean traced) {
+  HostFunctions(Storage storage, Signatures signatures, boolean traced) {
     this.storage = storage;
     this.signatures = signatures;
     this.trace = traced ? new ArrayList<>() : null;

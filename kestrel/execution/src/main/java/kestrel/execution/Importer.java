@@ -18,6 +18,7 @@ import kestrel.execution.CallTrace.Detail;
 import kestrel.sandbox.Entry;
 import kestrel.sandbox.Program;
 import kestrel.store.Store;
+import kestrel.store.UnknownState;
 import kestrel.trie.LocalFault;
 import kestrel.trie.ProofBuilder;
 import kestrel.trie.State;
@@ -34,7 +35,7 @@ public final class Importer {
   /**
    * Neither can change a result.
    *
-   * @param threads the cores to use; with 1, nothing runs ahead of a block
+   * @param threads the cores to use; with 1, no other thread runs ahead of a block
    * @param caches false to compile, check and read everything anew for each block
    */
   public record Options(int threads, boolean caches) {
@@ -122,7 +123,7 @@ public final class Importer {
     return new Witness(context.genesis(), context.parent(), block, author, proof.build());
   }
 
-  /** X7. It leaves the signature checked and the keys' paths warm, for the block to come. */
+  /** X7. A transaction that passes is also tried, for the block to come. */
   public Validity validate(Header at, Transaction transaction) {
     return executor.validate(contextAfter(at), transaction);
   }
@@ -132,7 +133,7 @@ public final class Importer {
     Context context = contextAfter(at);
     long fuel = context.params().admitFuel();
     byte[] output =
-        guarded(() -> executor.session(context).call(Entry.NONCE, null, account.toBytes(), fuel))
+        guarded(() -> executor.session(context.state()).call(Entry.NONCE, account.toBytes(), fuel))
             .output();
     return output.length == Long.BYTES
         ? OptionalLong.of(new Reader(output).u64())
@@ -169,7 +170,8 @@ public final class Importer {
     State state = executor.view(store.state(parentHash));
     Header parent = store.blocks().header(parentHash);
     if (parent == null) {
-      throw new LocalFault("the store has lost the parent of " + block.header());
+      // Finality deletes a losing fork's headers a moment before its states.
+      throw new UnknownState(parentHash);
     }
     return new Context(store.genesis(), parent, state);
   }

@@ -14,7 +14,7 @@ import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
 
 /** The parent's state under a block's writes so far (H2), with a journal for undoing them. */
-final class Overlay {
+final class Overlay implements Storage {
   /** What the block has done to one key. */
   private static final class Cell {
     final byte[] key;
@@ -51,7 +51,8 @@ final class Overlay {
     this.witness = witness;
   }
 
-  byte @Nullable [] get(byte[] key) {
+  @Override
+  public byte @Nullable [] get(byte[] key) {
     if (witness != null) {
       witness.addValue(key);
     }
@@ -59,22 +60,24 @@ final class Overlay {
     return cell.written ? cell.value : parent.get(key);
   }
 
-  void set(byte[] key, byte[] value) {
+  @Override
+  public void set(byte[] key, byte[] value) {
     if (witness != null) {
       witness.addPath(key);
     }
     write(cell(key), value);
   }
 
-  void clear(byte[] key) {
+  @Override
+  public void clear(byte[] key) {
     if (witness != null) {
       witness.addCleared(key);
     }
     write(cell(key), null);
   }
 
-  /** H3. Each skip is announced before looking further. */
-  byte @Nullable [] nextKey(byte[] key, Runnable onSkip) {
+  @Override
+  public byte @Nullable [] nextKey(byte[] key, Runnable onSkip) {
     if (witness != null) {
       witness.addPath(key);
     }
@@ -90,12 +93,13 @@ final class Overlay {
     return inherited != null && isBefore(inherited, written) ? inherited : written;
   }
 
-  /** A point that {@link #undoTo} can return to. */
-  int mark() {
+  @Override
+  public int mark() {
     return journal.size();
   }
 
-  void undoTo(int mark) {
+  @Override
+  public void undoTo(int mark) {
     while (journal.size() > mark) {
       Undo undo = journal.removeLast();
       assign(undo.cell, undo.written, undo.value);
@@ -120,13 +124,6 @@ final class Overlay {
       }
     }
     return parent.apply(changes.build());
-  }
-
-  /** In no order, and whether or not the call that touched them aborted. */
-  List<byte[]> touchedKeys() {
-    List<byte[]> keys = new ArrayList<>(cells.size());
-    cells.values().forEach(cell -> keys.add(cell.key));
-    return keys;
   }
 
   private Cell cell(byte[] key) {

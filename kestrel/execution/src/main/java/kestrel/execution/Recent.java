@@ -18,7 +18,7 @@ final class Recent<V> {
   private final long generationBytes;
   private final AtomicLong youngBytes = new AtomicLong();
   private volatile Map<Hash, V> young = new ConcurrentHashMap<>();
-  private volatile Map<Hash, V> old = Map.of();
+  private volatile Map<Hash, V> old = new ConcurrentHashMap<>();
 
   Recent(long capacityBytes) {
     this.generationBytes = capacityBytes / 2;
@@ -27,6 +27,13 @@ final class Recent<V> {
   @Nullable V get(Hash key) {
     V value = young.get(key);
     return value != null ? value : old.get(key);
+  }
+
+  /** Like {@link #get}, for the last time. */
+  @Nullable V take(Hash key) {
+    V value = young.remove(key);
+    V older = old.remove(key);
+    return value != null ? value : older;
   }
 
   void put(Hash key, V value, int valueBytes) {

@@ -1,83 +1,85 @@
 package kestrel.execution;
 
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import kestrel.codec.Transaction;
-import kestrel.execution.CallTrace.Detail;
 import kestrel.sandbox.CallResult;
 import kestrel.sandbox.Entry;
 import kestrel.sandbox.Program;
+import kestrel.trie.Lookup;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tries transactions early, each alone on one state. What a try computes is dropped. What it leaves
- * is a checked signature, warm trie paths and a <em>footprint</em>, the keys that it touched.
+ * Tries transactions early, each alone on one state. That leaves their signatures checked, their
+ * keys' paths in memory, and a {@link Recording} of each call. Any thread may use it.
  *
- * <p>A footprint outlives its state, but is only a guess at what to fetch: a wrong one costs a
- * read.
+ * <p>It works in waves. Each transaction goes as far as it can on what is in memory, then the disk
+ * is asked for all that they lacked, and those that lacked anything go again.
+ *
+ * @param context of the block that is expected to hold them. The state may be older than its own.
+ * @param refusedFuel what a dispatch gets if admit gives it no limit
+ * @param admittedFuel the most that it gets otherwise
  */
 record Scout(
-    Context context, Program program, Signatures signatures, Recent<List<byte[]>> footprints) {
-  /** Enough for dozens of keys. A dispatch that needs more is computing, which no try can save. */
-  private static final long MAX_DISPATCH_FUEL = 5_000_000;
+    Context context,
+    FetchedState state,
+    Program program,
+    Signatures signatures,
+    long refusedFuel,
+    long admittedFuel) {
+  /** The sender, the keys that its call names, and two to spare. */
+  private static final int MAX_WAVES = 4;
 
-  /** A pooled transaction has paid nothing yet, so it gets only what a few transfers need. */
-  private static final long POOLED_DISPATCH_FUEL = 1_000_000;
-
-  /** Many tries run at once, and a small heap has no room for 16 MiB each. */
+  /** Many trials run at once, and a small heap has no room for 16 MiB each. */
   private static final int MAX_PAGES = 16;
 
-  private static final int ARRAY_BYTES = 24;
+  /** A block's recordings are all held at once. */
+  private static final int MAX_RECORDING_BYTES = 24 << 10;
 
-  /** For a transaction of a block. Its footprint is worth keeping if that block is yet to come. */
-  void explore(Transaction transaction, boolean keepFootprint) {
-    List<byte[]> footprint = footprints.get(transaction.hash());
-    if (footprint != null) {
-      footprint.forEach(context.state()::get);
-      return;
+  /** What is already recorded, and still holds, is not run again. */
+  List<Trial> explore(List<Trial> earlier) {
+    List<Trial> trials = new ArrayList<>(earlier);
+    BitSet unsure = new BitSet();
+    unsure.set(0, trials.size());
+    for (int wave = 0; wave < MAX_WAVES && !unsure.isEmpty(); wave++) {
+      List<Lookup> unfinished = new ArrayList<>();
+      for (int i = unsure.nextSetBit(0); i >= 0; i = unsure.nextSetBit(i + 1)) {
+        Sketch sketch = new Sketch(state, unfinished);
+        trials.set(i, attempt(trials.get(i), sketch));
+        unsure.set(i, sketch.hasGuessed());
+      }
+      Lookup.finish(state, unfinished);
     }
-    Session session = session(program.withMaxPages(MAX_PAGES));
+    return trials;
+  }
+
+  private Trial attempt(Trial earlier, Sketch sketch) {
+    Transaction transaction = earlier.transaction();
     byte[] input = context.input(transaction);
-    Admission admission =
-        Admission.of(session.call(Entry.ADMIT, null, input, context.params().admitFuel()));
+    Recording admit =
+        record(Entry.ADMIT, input, context.params().admitFuel(), earlier.admit(), sketch);
+    if (sketch.hasGuessed()) {
+      return new Trial(transaction, admit, earlier.dispatch());
+    }
     // A sender's later nonces are refused here and valid in the block, so go on regardless.
+    Admission admission = admit == null ? null : Admission.of(admit.result());
     long fuel =
-        admission != null
-            ? admission.fuelLimit()
-            : context.params().blockFuel() / Math.max(1, context.params().maxTransactions());
-    footprint = dispatch(session, input, Math.clamp(fuel, 0, MAX_DISPATCH_FUEL));
-    if (keepFootprint) {
-      keep(transaction, footprint);
+        admission == null ? refusedFuel : Math.clamp(admission.fuelLimit(), 0, admittedFuel);
+    return new Trial(
+        transaction, admit, record(Entry.DISPATCH, input, fuel, earlier.dispatch(), sketch));
+  }
+
+  /** Null if the call aborts, as it may for want of the fuel or memory that a block would give. */
+  private @Nullable Recording record(
+      Entry entry, byte[] input, long fuel, @Nullable Recording earlier, Sketch sketch) {
+    if (earlier != null && earlier.replay(program, entry, input, fuel, sketch)) {
+      return earlier;
     }
-  }
-
-  /** X7. A transaction that passes for the first time is then tried. */
-  Validity validate(Transaction transaction) {
-    Session session = session(program);
-    byte[] input = context.input(transaction);
-    CallResult answer = session.call(Entry.VALIDATE, null, input, context.params().admitFuel());
-    Validity validity = Validity.of(answer);
-    if (validity instanceof Validity.Valid && footprints.get(transaction.hash()) == null) {
-      keep(transaction, dispatch(session, input, POOLED_DISPATCH_FUEL));
-    }
-    return validity;
-  }
-
-  private List<byte[]> dispatch(Session session, byte[] input, long fuel) {
-    session.call(Entry.DISPATCH, null, input, fuel);
-    List<byte[]> touched = session.storage.touchedKeys();
-    // A key that was only written has a path to warm too.
-    touched.forEach(context.state()::get);
-    return touched;
-  }
-
-  private void keep(Transaction transaction, List<byte[]> footprint) {
-    int bytes = ARRAY_BYTES;
-    for (byte[] key : footprint) {
-      bytes += ARRAY_BYTES + key.length;
-    }
-    footprints.put(transaction.hash(), footprint, bytes);
-  }
-
-  private Session session(Program running) {
-    return new Session(running, signatures, new Overlay(context.state()), Detail.NOTHING);
+    int mark = sketch.mark();
+    HostFunctions host = new HostFunctions(sketch, signatures, false);
+    CallResult result = program.withMaxPages(MAX_PAGES).call(entry.exportName(), input, fuel, host);
+    Recording recording = new Recording(program, entry, input, sketch.since(mark), result);
+    return result.aborted() || recording.heapBytes() > MAX_RECORDING_BYTES ? null : recording;
   }
 }

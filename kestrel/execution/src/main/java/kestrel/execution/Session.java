@@ -6,11 +6,22 @@ import kestrel.execution.CallTrace.Detail;
 import kestrel.sandbox.CallResult;
 import kestrel.sandbox.Entry;
 import kestrel.sandbox.Program;
+import kestrel.trie.Changes;
 import org.jspecify.annotations.Nullable;
 
 /** A series of calls to one program, each seeing the writes of those before. For one thread. */
 final class Session {
+  /** X4: a longer output counts as an abort. */
   private static final int MAX_DISPATCH_OUTPUT_BYTES = 4096;
+
+  /** A call that has begun, with the storage's mark from before it. */
+  private record Call(
+      String entry,
+      @Nullable Integer transaction,
+      byte[] input,
+      long fuel,
+      int mark,
+      HostFunctions host) {}
 
   final Overlay storage;
 
@@ -30,25 +41,54 @@ final class Session {
     return calls;
   }
 
-  CallResult call(Entry entry, @Nullable Integer transaction, byte[] input, long fuel) {
-    int maxOutputBytes = entry == Entry.DISPATCH ? MAX_DISPATCH_OUTPUT_BYTES : Integer.MAX_VALUE;
-    return call(entry.exportName(), transaction, input, fuel, maxOutputBytes);
+  CallResult call(Entry entry, byte[] input, long fuel) {
+    return call(entry, null, input, fuel, null);
   }
 
-  /** P8, where a longer output counts as an abort too (X4). */
+  /** The program runs unless the recording replays. */
   CallResult call(
-      String entry, @Nullable Integer transaction, byte[] input, long fuel, int maxOutputBytes) {
-    int mark = storage.mark();
-    HostFunctions host = new HostFunctions(storage, signatures, detail == Detail.HOST_CALLS);
-    CallResult result = program.call(entry, input, fuel, host);
-    if (result.aborted() || result.output().length > maxOutputBytes) {
+      Entry entry,
+      @Nullable Integer transaction,
+      byte[] input,
+      long fuel,
+      @Nullable Recording recording) {
+    Call call = new Call(entry.exportName(), transaction, input, fuel, storage.mark(), host());
+    CallResult result =
+        recording != null && recording.replay(program, entry, input, fuel, storage)
+            ? recording.result()
+            : program.call(call.entry, input, fuel, call.host);
+    if (entry == Entry.DISPATCH && result.output().length > MAX_DISPATCH_OUTPUT_BYTES) {
       result = CallResult.abortedAt(fuel);
-      storage.undoTo(mark);
+    }
+    return finish(call, result);
+  }
+
+  /** C2: any entry, outside any block. */
+  CallResult call(String entry, byte[] input, long fuel) {
+    Call call = new Call(entry, null, input, fuel, storage.mark(), host());
+    return finish(call, program.call(entry, input, fuel, call.host));
+  }
+
+  private HostFunctions host() {
+    return new HostFunctions(storage, signatures, detail == Detail.HOST_CALLS);
+  }
+
+  /** P8. */
+  private CallResult finish(Call call, CallResult result) {
+    if (result.aborted()) {
+      storage.undoTo(call.mark);
     }
     if (detail != Detail.NOTHING) {
+      Changes writes = storage.changesSince(call.mark);
       calls.add(
           new CallTrace(
-              entry, transaction, input, fuel, result, storage.changesSince(mark), host.trace()));
+              call.entry,
+              call.transaction,
+              call.input,
+              call.fuel,
+              result,
+              writes,
+              call.host.trace()));
     }
     return result;
   }

@@ -10,7 +10,9 @@
  * rule, or this node failed and throws a {@link kestrel.trie.LocalFault}. A rejection can halt the
  * node, so it is confirmed by a second run that trusts no cache.
  *
- * <p>One thread executes a block, in order. Other threads only run ahead of it to fill caches that
- * are keyed by content, and all that they compute is thrown away: no race can reach a root.
+ * <p>One thread executes a block, in order. Other threads run ahead of it, and leave a {@code
+ * Recording} of each call. That one thread takes a recording in place of a run only after asking
+ * its own storage every question that the call asked, and getting the same answers. So no race, and
+ * no guess, can reach a root.
  */
 package kestrel.execution;

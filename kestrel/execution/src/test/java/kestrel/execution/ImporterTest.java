@@ -195,17 +195,12 @@ class ImporterTest {
   private record Corrupt(State checked) implements State {
     @Override
     public @Nullable Subtree top() {
-      return checked.top();
+      return checked.apply(Changes.builder().clear(Scribe.SOURCE).build()).top();
     }
 
     @Override
     public State apply(Changes changes) {
       return checked.apply(changes);
-    }
-
-    @Override
-    public byte @Nullable [] get(byte[] key) {
-      return KEY_ORDER.compare(key, Scribe.SOURCE) == 0 ? null : checked.get(key);
     }
   }
 }

@@ -56,6 +56,7 @@ final class DiskRows implements AutoCloseable {
   private final int fileBytes;
   private final boolean direct;
   private final Map<Long, RowFile> files = new ConcurrentHashMap<>();
+  private final Prefetcher prefetcher;
   private final Background sweeper = new Background("row-sweeper", 1, 2);
   private final AtomicBoolean scheduled = new AtomicBoolean();
   private final AtomicLong unswept = new AtomicLong();
@@ -66,6 +67,7 @@ final class DiskRows implements AutoCloseable {
     this.folder = folder;
     this.fileBytes = options.fileBytes();
     this.direct = options.directReads();
+    this.prefetcher = new Prefetcher(this::extent, direct);
     List<RowFile.Entry> entries =
         database.scan(Keys.of(FILE), Keys.after(FILE)).stream()
             .map(record -> Reader.decode(record.value(), RowFile.Entry::read))
@@ -122,6 +124,15 @@ final class DiskRows implements AutoCloseable {
     }
   }
 
+  void prefetch(long[] ids, Prefetcher.RowSink sink) {
+    prefetcher.fetch(ids, sink);
+  }
+
+  private Prefetcher.@Nullable Extent extent(long id) {
+    RowFile file = files.get(NewRows.serialOf(id));
+    return file == null ? null : file.extent(id);
+  }
+
   void put(Batch batch, NewRows added) {
     if (added.bytes() < fileBytes) {
       for (int place = 0; place < added.rows().size(); place++) {
@@ -162,7 +173,9 @@ final class DiskRows implements AutoCloseable {
     });
     for (long serial : List.copyOf(files.keySet())) {
       if (serial >= from && serial < until) {
-        io(requireNonNull(files.remove(serial))::delete);
+        RowFile file = requireNonNull(files.remove(serial));
+        prefetcher.awaitSubmitted();
+        io(file::delete);
       }
     }
   }
@@ -229,6 +242,7 @@ final class DiskRows implements AutoCloseable {
       database.writeDurably(batch -> moveToDatabase(batch, file));
       files.remove(serial);
     }
+    prefetcher.awaitSubmitted();
     file.delete();
   }
 
@@ -271,8 +285,9 @@ final class DiskRows implements AutoCloseable {
   public void close() {
     closing = true;
     sweeper.close();
-    for (long serial : List.copyOf(files.keySet())) {
-      io(requireNonNull(files.remove(serial))::close);
-    }
+    List<RowFile> open = List.copyOf(files.values());
+    files.clear();
+    prefetcher.close();
+    open.forEach(file -> io(file::close));
   }
 }

@@ -6,7 +6,7 @@ import java.util.List;
  * What one update did: the rows that it made, and the ids of those that it replaced. A row's id is
  * its update's serial number, then its place among that update's rows.
  */
-record NewRows(long serial, List<byte[]> rows, long[] replaced) {
+record NewRows(long serial, List<byte[]> rows, long bytes, long[] replaced) {
   private static final int INDEX_BITS = 24;
 
   /** The top row of the empty state. Serial numbers start at 1, so no row has this id. */
@@ -29,9 +29,5 @@ record NewRows(long serial, List<byte[]> rows, long[] replaced) {
 
   byte[] row(long id) {
     return rows.get(placeOf(id));
-  }
-
-  long bytes() {
-    return rows.stream().mapToLong(row -> row.length).sum();
   }
 }

@@ -21,9 +21,13 @@ import java.util.Set;
  * A file that never changes, read and written in whole pages, as bypassing the page cache needs.
  */
 final class PagedFile implements AutoCloseable {
-  private static final int PAGE_BYTES = 4096;
+  static final int PAGE_BYTES = 4096;
+
   private static final int SMALL_READ_BYTES = 4 * PAGE_BYTES;
-  private static final int CHUNK_BYTES = 1 << 20;
+
+  /** A read may have to wait behind one write, so writes are short. */
+  private static final int CHUNK_BYTES = 256 << 10;
+
   private static final ThreadLocal<ByteBuffer> SMALL_READS =
       ThreadLocal.withInitial(() -> pages(Arena.ofAuto(), SMALL_READ_BYTES));
 
@@ -36,6 +40,7 @@ final class PagedFile implements AutoCloseable {
   private final boolean direct;
   private volatile FileChannel channel;
   private boolean closed;
+  private volatile int descriptor = Linux.NO_DESCRIPTOR;
 
   PagedFile(Path path, boolean direct) throws IOException {
     this.path = path;
@@ -92,9 +97,25 @@ final class PagedFile implements AutoCloseable {
     }
   }
 
+  /** For a {@link Prefetcher}, since a channel will not tell its own. It may be none. */
+  int descriptor() {
+    return descriptor != Linux.NO_DESCRIPTOR ? descriptor : openDescriptor();
+  }
+
+  private synchronized int openDescriptor() {
+    if (descriptor == Linux.NO_DESCRIPTOR && !closed) {
+      descriptor = Linux.open(path, direct);
+    }
+    return descriptor;
+  }
+
   @Override
   public synchronized void close() throws IOException {
     closed = true;
+    if (descriptor != Linux.NO_DESCRIPTOR) {
+      Linux.close(descriptor);
+      descriptor = Linux.NO_DESCRIPTOR;
+    }
     channel.close();
   }
 
@@ -150,7 +171,7 @@ final class PagedFile implements AutoCloseable {
     }
   }
 
-  private static int wholePages(int bytes) {
+  static int wholePages(int bytes) {
     return Math.ceilDiv(bytes, PAGE_BYTES) * PAGE_BYTES;
   }
 

@@ -35,8 +35,12 @@ final class RowCache {
 
   private static final int CACHED_BYTES_PER_SLOT = 256;
   private static final int SLOTS_PER_BUCKET = 8;
+  private static final int IDS_PER_RUN = 256;
   private static final int MAX_SLABS_PER_TIDYING = 24;
   private static final int SLABS_PER_SPARE = 64;
+
+  /** A slab starts with its number. Nothing else may refer to it, or it is collected late. */
+  private static final int FIRST_ENTRY = Integer.BYTES;
 
   /** An entry is an id, a length and the row. No id is zero, so a zero ends the slab. */
   private static final int HEAD_BYTES = Long.BYTES + Integer.BYTES;
@@ -55,10 +59,8 @@ final class RowCache {
   private static final VarHandle I64 =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private record Slab(int number, byte[] bytes) {}
-
   private final int slabBytes;
-  private final AtomicReferenceArray<@Nullable Slab> slabs;
+  private final AtomicReferenceArray<byte @Nullable []> slabs;
   private final int maxSlabs;
   private final AtomicLongArray slots;
   private final int buckets;
@@ -85,7 +87,7 @@ final class RowCache {
 
   @Nullable Row get(long id) {
     long hash = hash(id);
-    int first = firstSlot(hash);
+    int first = firstSlot(id);
     for (int index = first; index < first + SLOTS_PER_BUCKET; index++) {
       long slot = slots.getAcquire(index);
       byte[] slab = slabHolding(slot, id, hash);
@@ -145,7 +147,7 @@ final class RowCache {
     record Spared(long id, Row row, boolean branch) {}
     List<Spared> spared = new ArrayList<>();
     boolean branchesFit = branchBytes <= (long) maxSlabs * slabBytes / 2;
-    for (int at = 0; at + HEAD_BYTES <= slab.length && idAt(slab, at) != 0; ) {
+    for (int at = FIRST_ENTRY; at + HEAD_BYTES <= slab.length && idAt(slab, at) != 0; ) {
       long id = idAt(slab, at);
       Row row = rowAt(slab, at);
       int index = find(id);
@@ -169,8 +171,10 @@ final class RowCache {
         dropOldest(false);
       }
       int fresh = (int) nextSlab++ & NUMBER_MASK;
-      slabs.set(place(fresh), new Slab(fresh, requireNonNullElseGet(spares.poll(), this::newSlab)));
-      filled = 0;
+      byte[] empty = requireNonNullElseGet(spares.poll(), this::newSlab);
+      I32.set(empty, 0, fresh);
+      slabs.set(place(fresh), empty);
+      filled = FIRST_ENTRY;
     }
     int number = (int) (nextSlab - 1) & NUMBER_MASK;
     byte[] slab = slab(number);
@@ -179,20 +183,20 @@ final class RowCache {
     System.arraycopy(row.bytes(), row.start(), slab, filled + HEAD_BYTES, row.length());
     long hash = hash(id);
     long slot = (branch ? BRANCH : 0) | tag(hash) | (long) number << OFFSET_BITS | filled;
-    slots.setRelease(vacate(hash), slot);
+    slots.setRelease(vacate(id), slot);
     filled += HEAD_BYTES + row.length();
     branchBytes += branch ? row.length() : 0;
   }
 
   /** An empty slot of this bucket. A full one, which is rare, loses a row. */
-  private int vacate(long hash) {
-    int first = firstSlot(hash);
+  private int vacate(long id) {
+    int first = firstSlot(id);
     for (int index = first; index < first + SLOTS_PER_BUCKET; index++) {
       if (slots.get(index) == EMPTY) {
         return index;
       }
     }
-    int victim = first + Math.floorMod(hash >>> 16, SLOTS_PER_BUCKET);
+    int victim = first + Math.floorMod(hash(id) >>> 16, SLOTS_PER_BUCKET);
     clear(victim);
     return victim;
   }
@@ -206,7 +210,7 @@ final class RowCache {
 
   private int find(long id) {
     long hash = hash(id);
-    int first = firstSlot(hash);
+    int first = firstSlot(id);
     for (int index = first; index < first + SLOTS_PER_BUCKET; index++) {
       if (slabHolding(slots.get(index), id, hash) != null) {
         return index;
@@ -219,23 +223,25 @@ final class RowCache {
     if ((slot & TAG_MASK) != tag(hash)) {
       return null;
     }
-    Slab slab = slabs.getAcquire(place(number(slot)));
-    if (slab == null || slab.number != number(slot)) {
+    byte[] slab = slabs.getAcquire(place(number(slot)));
+    if (slab == null || (int) I32.get(slab, 0) != number(slot)) {
       return null;
     }
-    return idAt(slab.bytes, offset(slot)) == id ? slab.bytes : null;
+    return idAt(slab, offset(slot)) == id ? slab : null;
   }
 
   private byte[] slab(int number) {
-    return requireNonNull(slabs.get(place(number))).bytes;
+    return requireNonNull(slabs.get(place(number)));
   }
 
   private int place(int number) {
     return number & (slabs.length() - 1);
   }
 
-  private int firstSlot(long hash) {
-    return (int) Math.unsignedMultiplyHigh(hash, buckets) * SLOTS_PER_BUCKET;
+  /** Rows that were made together come and go together, so their buckets lie side by side. */
+  private int firstSlot(long id) {
+    long ofRun = Math.unsignedMultiplyHigh(hash(id / IDS_PER_RUN), buckets);
+    return (int) (ofRun + (id & (IDS_PER_RUN - 1))) % buckets * SLOTS_PER_BUCKET;
   }
 
   /** Never zero, so that no id matches an empty slot. */

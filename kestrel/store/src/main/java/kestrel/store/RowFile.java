@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowFile {
   /** A rewrite reads this much at a time. */
-  private static final int WINDOW_BYTES = 1 << 20;
+  private static final int WINDOW_BYTES = 256 << 10;
 
   /** About as much as a branch's children take. */
   private static final int READ_AHEAD_BYTES = 32 << 10;
@@ -121,6 +121,14 @@ final class RowFile {
           }
           return this;
         });
+  }
+
+  Prefetcher.@Nullable Extent extent(long id) {
+    int order = orderOf(id);
+    int descriptor = file.descriptor();
+    return order < 0 || descriptor == Linux.NO_DESCRIPTOR
+        ? null
+        : new Prefetcher.Extent(descriptor, start(order), length(order));
   }
 
   void markDead(long id) {

@@ -32,6 +32,7 @@ final class RowLayout implements Layout {
   private final int rowBytes;
   private final List<byte[]> rows = new ArrayList<>();
   private final LongStream.Builder replaced = LongStream.builder();
+  private long addedBytes;
 
   RowLayout(RowReader reader, long serial, int rowBytes) {
     this.reader = reader;
@@ -84,7 +85,7 @@ final class RowLayout implements Layout {
   }
 
   NewRows finish() {
-    return new NewRows(serial, rows, replaced.build().toArray());
+    return new NewRows(serial, rows, addedBytes, replaced.build().toArray());
   }
 
   private Linked link(Subtree subtree) {
@@ -103,6 +104,7 @@ final class RowLayout implements Layout {
   private long add(byte[] row) {
     synchronized (rows) {
       rows.add(row);
+      addedBytes += row.length;
       return NewRows.id(serial, rows.size() - 1);
     }
   }

@@ -5,6 +5,7 @@ import kestrel.trie.LocalFault;
 import kestrel.trie.Node;
 import kestrel.trie.Subtree;
 import kestrel.trie.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Follows the pointers in rows. A checked one trusts nothing but the hash that it came with. */
 record RowReader(RowSource source, boolean checked) {
@@ -21,6 +22,12 @@ record RowReader(RowSource source, boolean checked) {
     public Node open() {
       Row row = source.row(id, checked);
       return nodeOf(this, row.bytes(), row.start());
+    }
+
+    @Override
+    public @Nullable Node openIfAtHand() {
+      Row row = checked ? null : source.atHand(id);
+      return row == null ? null : nodeOf(this, row.bytes(), row.start());
     }
   }
 

@@ -1,5 +1,7 @@
 package kestrel.store;
 
+import org.jspecify.annotations.Nullable;
+
 /** Where one state finds its rows. */
 interface RowSource {
   /**
@@ -8,9 +10,23 @@ interface RowSource {
    */
   Row row(long id, boolean checked);
 
-  /** These rows, and those of an update that has not been stored. */
-  default RowSource with(NewRows added) {
-    return (id, checked) ->
-        NewRows.serialOf(id) == added.serial() ? Row.of(added.row(id)) : row(id, checked);
+  /** Null unless the row is in memory. */
+  @Nullable Row atHand(long id);
+
+  /** Stored rows, and those of an update that has not been stored. */
+  record WithNew(RowSource stored, NewRows added) implements RowSource {
+    @Override
+    public Row row(long id, boolean checked) {
+      return isNew(id) ? Row.of(added.row(id)) : stored.row(id, checked);
+    }
+
+    @Override
+    public @Nullable Row atHand(long id) {
+      return isNew(id) ? Row.of(added.row(id)) : stored.atHand(id);
+    }
+
+    private boolean isNew(long id) {
+      return NewRows.serialOf(id) == added.serial();
+    }
   }
 }

@@ -1,5 +1,6 @@
 package kestrel.store;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import kestrel.crypto.Hash;
 import kestrel.trie.Changes;
@@ -37,7 +38,7 @@ record RowState(Rows rows, RowReader reader, long topRow, Hash root, @Nullable O
     NewRows added = layout.finish();
     return new RowState(
         rows,
-        new RowReader(reader.source().with(added), reader.checked()),
+        new RowReader(new RowSource.WithNew(reader.source(), added), reader.checked()),
         newTopRow,
         top == null ? EMPTY_ROOT : top.hash(),
         new Origin(topRow, added, new AtomicBoolean()));
@@ -47,6 +48,18 @@ record RowState(Rows rows, RowReader reader, long topRow, Hash root, @Nullable O
   public State scanned() {
     RowReader scan = new RowReader(new RowScan(rows, reader.source()), reader.checked());
     return new RowState(rows, scan, topRow, root, origin);
+  }
+
+  @Override
+  public void prefetch(List<Subtree> subtrees) {
+    if (!reader.checked() && subtrees.size() > 1) {
+      rows.prefetch(
+          subtrees.stream()
+              .filter(RowReader.Linked.class::isInstance)
+              .mapToLong(subtree -> ((RowReader.Linked) subtree).id)
+              .distinct()
+              .toArray());
+    }
   }
 
   @Override

@@ -47,36 +47,58 @@ final class Rows implements AutoCloseable {
 
   /** A state on stored rows. {@code whyMissing} explains a row that is not there. */
   RowState state(long topRow, Hash root, Supplier<LocalFault> whyMissing) {
-    RowSource source =
-        (id, checked) -> {
-          Row row = find(id, checked);
-          if (row == null) {
-            throw whyMissing.get();
-          }
-          return row;
-        };
-    return new RowState(this, new RowReader(source, false), topRow, root, null);
+    return new RowState(this, new RowReader(new Stored(whyMissing), false), topRow, root, null);
   }
 
-  private @Nullable Row find(long id, boolean checked) {
-    Row cached = checked ? null : cache.get(id);
-    if (cached != null) {
-      return cached;
+  private final class Stored implements RowSource {
+    private final Supplier<LocalFault> whyMissing;
+
+    Stored(Supplier<LocalFault> whyMissing) {
+      this.whyMissing = whyMissing;
     }
+
+    @Override
+    public Row row(long id, boolean checked) {
+      Row held = checked ? unwritten(id) : atHand(id);
+      if (held != null) {
+        return held;
+      }
+      byte[] row = disk.read(id);
+      if (row == null) {
+        throw whyMissing.get();
+      }
+      count(row);
+      if (!checked) {
+        cache.put(id, row);
+      }
+      return Row.of(row);
+    }
+
+    @Override
+    public @Nullable Row atHand(long id) {
+      Row cached = cache.get(id);
+      return cached != null ? cached : unwritten(id);
+    }
+  }
+
+  private @Nullable Row unwritten(long id) {
     NewRows waiting = unwritten.get(NewRows.serialOf(id));
-    if (waiting != null) {
-      return Row.of(waiting.row(id));
-    }
-    byte[] row = disk.read(id);
-    if (row == null) {
-      return null;
-    }
+    return waiting == null ? null : Row.of(waiting.row(id));
+  }
+
+  /** Brings what it can of these rows closer to hand. */
+  void prefetch(long[] ids) {
+    disk.prefetch(
+        ids,
+        (id, row) -> {
+          count(row);
+          cache.put(id, row);
+        });
+  }
+
+  private void count(byte[] rowRead) {
     rowsRead.increment();
-    bytesRead.add(row.length);
-    if (!checked) {
-      cache.put(id, row);
-    }
-    return Row.of(row);
+    bytesRead.add(rowRead.length);
   }
 
   /** Gives this row and some that lie after it, if it is in a file. The cache plays no part. */

@@ -8,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -19,6 +21,8 @@ import kestrel.trie.LocalFault;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class DiskRowsTest {
@@ -41,7 +45,7 @@ class DiskRowsTest {
       Arrays.fill(row, row.length / 3, row.length / 2, (byte) 0);
       rows.add(row);
     }
-    return new NewRows(7, rows, new long[0]);
+    return new NewRows(7, rows, rows.stream().mapToLong(row -> row.length).sum(), new long[0]);
   }
 
   @BeforeEach
@@ -51,8 +55,12 @@ class DiskRowsTest {
   }
 
   private void open() {
-    database = new Database(state, OPTIONS);
-    disk = new DiskRows(database, folder, OPTIONS);
+    open(OPTIONS);
+  }
+
+  private void open(StoreOptions options) {
+    database = new Database(state, options);
+    disk = new DiskRows(database, folder, options);
   }
 
   @AfterEach
@@ -103,10 +111,7 @@ class DiskRowsTest {
   @Test
   void aFlippedBitIsAFaultAndIsNeverCopied() throws IOException {
     close();
-    Path file = folder.resolve("7-0.rows");
-    byte[] bytes = Files.readAllBytes(file);
-    bytes[4] ^= 1;
-    Files.write(file, bytes);
+    flipABitOfTheFirstRow();
     open();
     assertThatThrownBy(() -> disk.read(id(0))).hasMessageContaining("7-0.rows is damaged");
     delete(place -> place % 2 == 1);
@@ -123,11 +128,32 @@ class DiskRowsTest {
   }
 
   @Test
+  @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
+  void aBatchBringsTheRowsThatAreSoundAndPassesOverTheRest() throws IOException {
+    close();
+    flipABitOfTheFirstRow();
+    open(OPTIONS.withDirectReads(true));
+    Map<Long, byte[]> fetched = new HashMap<>();
+    long[] absent = {id(ROWS), NewRows.id(8, 0)};
+    disk.prefetch(absent, fetched::put);
+    disk.prefetch(IntStream.range(0, ROWS).mapToLong(this::id).toArray(), fetched::put);
+    assertThat(fetched).hasSize(ROWS - 2).doesNotContainKeys(id(0), id(501));
+    fetched.forEach((id, row) -> assertThat(row).isEqualTo(added.row(id)));
+  }
+
+  @Test
   void anInterruptedReaderSpoilsNothing() {
     Thread.currentThread().interrupt();
     assertRows(place -> place < 3);
     assertThat(Thread.interrupted()).isTrue();
     assertRows(_ -> true);
+  }
+
+  private void flipABitOfTheFirstRow() throws IOException {
+    Path file = folder.resolve("7-0.rows");
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[4] ^= 1;
+    Files.write(file, bytes);
   }
 
   private void delete(IntPredicate which) {

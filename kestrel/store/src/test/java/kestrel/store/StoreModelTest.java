@@ -41,6 +41,7 @@ class StoreModelTest {
         TestChain.SMALL.withCacheBytes(0).withThreads(1).withRowBytes(0),
         TestChain.SMALL.withCacheBytes(8 << 20).withRowBytes(400),
         TestChain.SMALL.withFileBytes(2000),
+        TestChain.SMALL.withFileBytes(2000).withDirectReads(true),
         TestChain.SMALL.withFileBytes(1).withCacheBytes(0).withRowBytes(200),
         TestChain.SMALL.withHistoryBlocks(StoreOptions.ARCHIVE));
   }

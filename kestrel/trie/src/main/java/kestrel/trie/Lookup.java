@@ -1,9 +1,16 @@
 package kestrel.trie;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** T5: the walk along the path to a key. */
-final class Lookup {
+/**
+ * T5: the walk along the path to a key. It can stop short of a node that is on the disk, so that
+ * many walks wait for the disk together.
+ */
+public final class Lookup {
   /** Is told of each node on the path, and of how many of the key's nibbles lead to it. */
   interface Watcher {
     void visit(Subtree subtree, Node node, int depth);
@@ -11,23 +18,74 @@ final class Lookup {
 
   static final Watcher UNWATCHED = (_, _, _) -> {};
 
-  private Lookup() {}
+  private final byte[] key;
+  private @Nullable Subtree next;
+  private int depth;
+  private @Nullable Value value;
+
+  private Lookup(@Nullable Subtree top, byte[] key) {
+    this.key = key;
+    this.next = top;
+  }
 
   static @Nullable Value find(@Nullable Subtree top, byte[] key, Watcher watcher) {
-    int depth = 0;
-    for (Subtree subtree = top; subtree != null; ) {
+    Lookup lookup = new Lookup(top, key);
+    for (Subtree subtree; (subtree = lookup.next) != null; ) {
       Node node = subtree.open();
-      watcher.visit(subtree, node, depth);
-      Nibbles partial = node.partial();
-      if (partial.match(key, depth) < partial.length()) {
-        return null;
-      }
-      depth += partial.length();
-      if (depth == 2 * key.length) {
-        return node.value();
-      }
-      subtree = node.child(Nibbles.at(key, depth++));
+      watcher.visit(subtree, node, lookup.depth);
+      lookup.pass(node);
     }
-    return null;
+    return lookup.value;
+  }
+
+  /** Goes as far as it can without the disk. */
+  public static Lookup start(State state, byte[] key) {
+    Lookup lookup = new Lookup(state.top(), key);
+    lookup.passWhatIsAtHand();
+    return lookup;
+  }
+
+  /** Takes lookups in this state to their ends, a level at a time. */
+  public static void finish(State state, List<Lookup> lookups) {
+    List<Lookup> waiting = new ArrayList<>(lookups);
+    waiting.removeIf(Lookup::isDone);
+    while (!waiting.isEmpty()) {
+      state.prefetch(waiting.stream().map(lookup -> requireNonNull(lookup.next)).toList());
+      for (Lookup lookup : waiting) {
+        lookup.pass(requireNonNull(lookup.next).open());
+        lookup.passWhatIsAtHand();
+      }
+      waiting.removeIf(Lookup::isDone);
+    }
+  }
+
+  public boolean isDone() {
+    return next == null;
+  }
+
+  /** The key's value, or null if it has none or the walk is not done. */
+  public byte @Nullable [] value() {
+    return value == null ? null : value.bytes();
+  }
+
+  private void passWhatIsAtHand() {
+    for (Node node; next != null && (node = next.openIfAtHand()) != null; ) {
+      pass(node);
+    }
+  }
+
+  private void pass(Node node) {
+    Nibbles partial = node.partial();
+    if (partial.match(key, depth) < partial.length()) {
+      next = null;
+      return;
+    }
+    depth += partial.length();
+    if (depth == 2 * key.length) {
+      value = node.value();
+      next = null;
+    } else {
+      next = node.child(Nibbles.at(key, depth++));
+    }
   }
 }

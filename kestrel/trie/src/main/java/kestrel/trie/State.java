@@ -59,6 +59,9 @@ public interface State {
     return this;
   }
 
+  /** These nodes of this state are about to be opened, so the disk may fetch them together. */
+  default void prefetch(List<Subtree> subtrees) {}
+
   default Hash root() {
     Subtree top = top();
     return top == null ? EMPTY_ROOT : top.hash();

@@ -2,6 +2,7 @@ package kestrel.trie;
 
 import java.util.Arrays;
 import kestrel.crypto.Hash;
+import org.jspecify.annotations.Nullable;
 
 /** A node that has not been opened: its reference (T3), and the means to get it. */
 public abstract class Subtree {
@@ -24,6 +25,11 @@ public abstract class Subtree {
    * @throws LocalFault if the node cannot be had
    */
   public abstract Node open();
+
+  /** Null if opening it would wait for the disk. */
+  public @Nullable Node openIfAtHand() {
+    return open();
+  }
 
   /** False if the reference is the node's own encoding. */
   public final boolean isHashed() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import kestrel.codec.Writer;
 import kestrel.crypto.Hash;
 
@@ -66,6 +67,7 @@ public record Model(NavigableMap<byte[], byte[]> map) {
   /** Checks the root and every pair, and some lookups and proofs of keys that may be absent. */
   public void assertMatches(State state, Random random) {
     assertThat(state.root()).isEqualTo(root());
+    assertLookupsFinishTogether(state, random);
     List<Pair> found = new ArrayList<>();
     for (Cursor cursor = new Cursor(state, new byte[0], null); cursor.advance(); ) {
       found.add(new Pair(cursor.key(), cursor.value()));
@@ -77,6 +79,15 @@ public record Model(NavigableMap<byte[], byte[]> map) {
       assertThat(state.nextKey(key)).isEqualTo(map.higherKey(key));
       State proven = State.ofProof(state.root(), state.prove(List.of(key)));
       assertThat(proven.get(key)).isEqualTo(map.get(key));
+    }
+  }
+
+  private void assertLookupsFinishTogether(State state, Random random) {
+    List<byte[]> keys = Stream.generate(() -> likelyPresentKey(random)).limit(20).toList();
+    List<Lookup> lookups = keys.stream().map(key -> Lookup.start(state, key)).toList();
+    Lookup.finish(state, lookups);
+    for (int i = 0; i < keys.size(); i++) {
+      assertThat(lookups.get(i).value()).isEqualTo(map.get(keys.get(i)));
     }
   }
 

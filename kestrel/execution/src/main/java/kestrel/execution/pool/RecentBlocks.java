@@ -3,6 +3,7 @@ package kestrel.execution.pool;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import kestrel.codec.Block;
 import kestrel.codec.Header;
@@ -18,7 +19,8 @@ final class RecentBlocks {
   private static final int MAX_BLOCKS = 256;
   private static final int MAX_TRANSACTIONS = 32_768;
 
-  private final Deque<Block> blocks = new ArrayDeque<>();
+  /** Each block is its transactions' hashes, since its body may be megabytes. */
+  private final Deque<List<Hash>> blocks = new ArrayDeque<>();
   private final Map<Hash, Header> holders = new HashMap<>();
 
   @Nullable Header holderOf(Hash transaction) {
@@ -29,10 +31,9 @@ final class RecentBlocks {
     while (blocks.size() >= MAX_BLOCKS || holders.size() > MAX_TRANSACTIONS) {
       forget(blocks.removeFirst());
     }
-    blocks.addLast(block);
-    for (Transaction transaction : block.body().transactions()) {
-      holders.put(transaction.hash(), block.header());
-    }
+    List<Hash> hashes = block.body().transactions().stream().map(Transaction::hash).toList();
+    blocks.addLast(hashes);
+    hashes.forEach(hash -> holders.put(hash, block.header()));
   }
 
   /** Takes back the newest block. */
@@ -42,9 +43,7 @@ final class RecentBlocks {
     }
   }
 
-  private void forget(Block block) {
-    for (Transaction transaction : block.body().transactions()) {
-      holders.remove(transaction.hash());
-    }
+  private void forget(List<Hash> block) {
+    block.forEach(holders::remove);
   }
 }

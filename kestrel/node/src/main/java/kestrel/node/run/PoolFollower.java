@@ -3,9 +3,13 @@ package kestrel.node.run;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import kestrel.codec.Block;
 import kestrel.codec.Header;
 import kestrel.execution.pool.Pool;
@@ -17,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Walks the pool along the chain, so that it sees every block that the head enters or leaves. */
 final class PoolFollower {
   private static final byte[] CODE = ":code".getBytes(US_ASCII);
+  private static final int BLOCKS_LOADED_AHEAD = 8;
 
   /** Back from one block to a common ancestor, then forward to another. */
   private record Route(List<Header> back, Header ancestor, List<Header> forward) {}
@@ -92,12 +97,29 @@ final class PoolFollower {
   }
 
   private void travel(Route route) {
-    for (Header header : route.back()) {
-      pool.retract(block(header), requireNonNull(chain.shelf().header(header.parentHash())));
+    forEachBlock(
+        route.back(),
+        block ->
+            pool.retract(block, requireNonNull(chain.shelf().header(block.header().parentHash()))));
+    forEachBlock(route.forward(), pool::enact);
+  }
+
+  /**
+   * In order, on this thread. Reading and hashing the bodies is most of the work, and is shared.
+   */
+  private void forEachBlock(List<Header> headers, Consumer<Block> step) {
+    if (headers.size() == 1) {
+      step.accept(block(headers.getFirst()));
+      return;
     }
-    for (Header header : route.forward()) {
-      pool.enact(block(header));
+    Queue<CompletableFuture<Block>> loading = new ArrayDeque<>();
+    for (Header header : headers) {
+      loading.add(CompletableFuture.supplyAsync(() -> block(header)));
+      if (loading.size() == BLOCKS_LOADED_AHEAD) {
+        step.accept(loading.remove().join());
+      }
     }
+    loading.forEach(block -> step.accept(block.join()));
   }
 
   private Block block(Header header) {

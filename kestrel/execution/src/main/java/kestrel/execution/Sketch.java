@@ -1,0 +1,95 @@
+package kestrel.execution;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import kestrel.execution.Recording.Access;
+import kestrel.execution.Recording.Kind;
+import kestrel.trie.Lookup;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Storage for one transaction's trial, which notes every access. It does not wait for a value that
+ * is on the disk, but answers that the key has none, and leaves the lookup for its caller.
+ */
+final class Sketch implements Storage {
+  private final FetchedState state;
+  private final List<Lookup> unfinished;
+  private final List<Access> accesses = new ArrayList<>();
+  private boolean guessed;
+
+  Sketch(FetchedState state, List<Lookup> unfinished) {
+    this.state = state;
+    this.unfinished = unfinished;
+  }
+
+  /** Whether any of its answers was only a guess. */
+  boolean hasGuessed() {
+    return guessed;
+  }
+
+  List<Access> since(int mark) {
+    return List.copyOf(accesses.subList(mark, accesses.size()));
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    Access last = lastAccess(key);
+    return note(Kind.GET, key, last != null ? last.value() : state.getIfAtHand(key, this::guess));
+  }
+
+  private void guess(Lookup lookup) {
+    unfinished.add(lookup);
+    guessed = true;
+  }
+
+  @Override
+  public void set(byte[] key, byte[] value) {
+    write(key, value);
+  }
+
+  @Override
+  public void clear(byte[] key) {
+    write(key, null);
+  }
+
+  /** It overlooks the trial's own writes, which seldom lie ahead of it. */
+  @Override
+  public byte @Nullable [] nextKey(byte[] key, Runnable onSkip) {
+    return note(Kind.NEXT_KEY, key, state.nextKey(key));
+  }
+
+  @Override
+  public int mark() {
+    return accesses.size();
+  }
+
+  @Override
+  public void undoTo(int mark) {
+    accesses.subList(mark, accesses.size()).clear();
+  }
+
+  private void write(byte[] key, byte @Nullable [] value) {
+    if (lastAccess(key) == null) {
+      // The new root will need this key's path.
+      state.approach(key, unfinished::add);
+    }
+    note(Kind.WRITE, key, value);
+  }
+
+  private byte @Nullable [] note(Kind kind, byte[] key, byte @Nullable [] value) {
+    accesses.add(new Access(kind, key, value));
+    return value;
+  }
+
+  /** A trial has fuel for a few hundred accesses at most. */
+  private @Nullable Access lastAccess(byte[] key) {
+    for (int i = accesses.size() - 1; i >= 0; i--) {
+      Access access = accesses.get(i);
+      if (access.kind() != Kind.NEXT_KEY && Arrays.equals(access.key(), key)) {
+        return access;
+      }
+    }
+    return null;
+  }
+}

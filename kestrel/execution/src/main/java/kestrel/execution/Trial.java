@@ -1,0 +1,18 @@
+package kestrel.execution;
+
+import java.util.List;
+import kestrel.codec.Transaction;
+import org.jspecify.annotations.Nullable;
+
+/** A transaction, with whichever of its two calls a {@link Scout} has recorded. */
+record Trial(Transaction transaction, @Nullable Recording admit, @Nullable Recording dispatch) {
+  static List<Trial> untried(List<Transaction> transactions) {
+    return transactions.stream().map(transaction -> new Trial(transaction, null, null)).toList();
+  }
+
+  int heapBytes() {
+    return transaction.encodedLength()
+        + (admit == null ? 0 : admit.heapBytes())
+        + (dispatch == null ? 0 : dispatch.heapBytes());
+  }
+}
