@@ -46,7 +46,7 @@ public final class BlockExecutor {
     programs = options.caches() ? new Programs(PROGRAMS_KEPT) : Programs.UNCACHED;
     signatures =
         options.caches() ? new Signatures(new Recent<>(RECENT_BYTES)) : Signatures.UNCACHED;
-    scouts = new Scouts(options, programs, signatures, new Recent<>(2 * RECENT_BYTES));
+    scouts = new Scouts(options.threads(), programs, signatures, new Recent<>(2 * RECENT_BYTES));
   }
 
   /** H2's sizes. */
@@ -100,7 +100,7 @@ public final class BlockExecutor {
   Executed execute(Context context, Block block, Key author, List<Transaction> following) {
     Executed executed = executeQuickly(context, block, author, following);
     if (executed.verdict() instanceof Verdict.Rejected rejected
-        && !rejected.equals(executeAfresh(context, block, author))) {
+        && !rejected.equals(executeAfresh(context, block, author).verdict())) {
       throw new LocalFault(
           "block %s broke the rule %s (%s), but not without caches: suspect this machine's memory"
               .formatted(block.header(), rejected.rule(), rejected.detail()));
@@ -117,46 +117,52 @@ public final class BlockExecutor {
       List<Transaction> candidates,
       BooleanSupplier stop) {
     BlockBuilder builder = new BlockBuilder(context, slot, rank, author);
-    FetchedState state = new FetchedState(context.state(), candidates.size());
     return guarded(() -> {
-      try (RunAhead ahead = scouts.aheadOfBuilding(context, state, candidates)) {
-        return builder.build(() -> session(state), ahead, stop);
+      if (!options.caches()) {
+        return builder.build(() -> session(context), Trial.untried(candidates).iterator(), stop);
+      }
+      Scout scout = scouts.forBlock(context, candidates.size());
+      try (RunAhead ahead = scouts.aheadOfBuilding(scout, candidates)) {
+        return builder.build(() -> new Session(scout), ahead, stop);
       }
     });
   }
 
   /** X7. */
   Validity validate(Context context, Transaction transaction) {
-    FetchedState state = new FetchedState(context.state(), 1);
     byte[] input = context.input(transaction);
+    long fuel = context.params().admitFuel();
     return guarded(() -> {
-      Validity validity =
-          Validity.of(session(state).call(Entry.VALIDATE, input, context.params().admitFuel()));
-      if (validity instanceof Validity.Valid) {
-        scouts.tryPooled(context, state, transaction);
+      Scout scout = scouts.forPool(context);
+      Validity validity = Validity.of(new Session(scout).call(Entry.VALIDATE, input, fuel));
+      if (options.caches() && validity instanceof Validity.Valid) {
+        scouts.tryPooled(scout, transaction);
       }
       return validity;
     });
   }
 
   Executed executeQuickly(Context context, Block block, Key author, List<Transaction> following) {
-    FetchedState state = new FetchedState(context.state(), block.body().size() + following.size());
+    if (!options.caches()) {
+      return executeAfresh(context, block, author);
+    }
     return guarded(() -> {
-      try (RunAhead ahead = scouts.aheadOfImporting(context, state, block, following)) {
-        return run(context, block, author, session(state), ahead);
+      Scout scout = scouts.forBlock(context, block.body().size());
+      try (RunAhead ahead = scouts.aheadOfImporting(scout, block, following)) {
+        return run(context, block, author, new Session(scout), ahead);
       }
     });
   }
 
   /** Trusts nothing that an earlier run left: no cached node, signature or compiled code. */
-  private static Verdict executeAfresh(Context context, Block block, Key author) {
+  private static Executed executeAfresh(Context context, Block block, Key author) {
     State state = context.state().checked();
     return guarded(() -> {
       Program program = Programs.UNCACHED.of(state);
       Session session =
           new Session(program, Signatures.UNCACHED, new Overlay(state), Detail.NOTHING);
       Iterator<Trial> body = Trial.untried(block.body().transactions()).iterator();
-      return run(context, block, author, session, body).verdict();
+      return run(context, block, author, session, body);
     });
   }
 
@@ -174,7 +180,9 @@ public final class BlockExecutor {
     return programs.of(state);
   }
 
-  Session session(State state) {
+  /** It starts from the parent's state. */
+  Session session(Context context) {
+    State state = context.state();
     return new Session(program(state), signatures, new Overlay(state), Detail.NOTHING);
   }
 

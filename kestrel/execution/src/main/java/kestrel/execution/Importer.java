@@ -133,7 +133,7 @@ public final class Importer {
     Context context = contextAfter(at);
     long fuel = context.params().admitFuel();
     byte[] output =
-        guarded(() -> executor.session(context.state()).call(Entry.NONCE, account.toBytes(), fuel))
+        guarded(() -> executor.session(context).call(Entry.NONCE, account.toBytes(), fuel))
             .output();
     return output.length == Long.BYTES
         ? OptionalLong.of(new Reader(output).u64())

@@ -126,6 +126,11 @@ final class Overlay implements Storage {
     return parent.apply(changes.build());
   }
 
+  boolean isWritten(byte[] key) {
+    Cell cell = cells.get(new StorageKey(key));
+    return cell != null && cell.written;
+  }
+
   private Cell cell(byte[] key) {
     return cells.computeIfAbsent(new StorageKey(key), hashed -> new Cell(hashed.bytes()));
   }

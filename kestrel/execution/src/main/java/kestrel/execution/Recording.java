@@ -75,21 +75,24 @@ record Recording(
   /** A skip costs fuel (H3), and no recording has paid for one. */
   private static boolean followsAtOnce(Access access, Storage storage) {
     try {
-      return Arrays.equals(storage.nextKey(access.key, Skipped::raise), access.value);
+      byte[] next =
+          storage.nextKey(
+              access.key,
+              () -> {
+                throw new Skipped();
+              });
+      return Arrays.equals(next, access.value);
     } catch (Skipped _) {
       return false;
     }
   }
 
+  /** It ends the search, which no fuel bounds here. */
   private static final class Skipped extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private Skipped() {
+    Skipped() {
       super(null, null, false, false);
-    }
-
-    static void raise() {
-      throw new Skipped();
     }
   }
 }

@@ -31,6 +31,8 @@ record Scout(
   /** The sender, the keys that its call names, and two to spare. */
   private static final int MAX_WAVES = 4;
 
+  private static final long FUEL_FOR_MANY_KEYS = 2_000_000;
+
   /** Many trials run at once, and a small heap has no room for 16 MiB each. */
   private static final int MAX_PAGES = 16;
 
@@ -45,13 +47,29 @@ record Scout(
     for (int wave = 0; wave < MAX_WAVES && !unsure.isEmpty(); wave++) {
       List<Lookup> unfinished = new ArrayList<>();
       for (int i = unsure.nextSetBit(0); i >= 0; i = unsure.nextSetBit(i + 1)) {
-        Sketch sketch = new Sketch(state, unfinished);
+        Sketch sketch = new Sketch(state, null, unfinished);
         trials.set(i, attempt(trials.get(i), sketch));
         unsure.set(i, sketch.hasGuessed());
       }
       Lookup.finish(state, unfinished);
     }
     return trials;
+  }
+
+  /**
+   * For the block's own thread, when a dispatch has not gone as recorded. It may now name keys that
+   * no trial reached, as when its sender was funded a moment ago, and they are better fetched
+   * together than one by one.
+   */
+  @Nullable Recording dispatchAgain(byte[] input, long fuel, Overlay soFar) {
+    if (fuel < FUEL_FOR_MANY_KEYS) {
+      return null;
+    }
+    List<Lookup> unfinished = new ArrayList<>();
+    Sketch sketch = new Sketch(state, soFar, unfinished);
+    Recording recording = record(Entry.DISPATCH, input, Math.min(fuel, admittedFuel), null, sketch);
+    Lookup.finish(state, unfinished);
+    return recording;
   }
 
   private Trial attempt(Trial earlier, Sketch sketch) {

@@ -8,7 +8,6 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import kestrel.codec.Block;
 import kestrel.codec.Transaction;
 import kestrel.crypto.Hash;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Scouts {
   /** Enough for dozens of keys. A dispatch that needs more is left to the real run. */
-  private static final long MAX_DISPATCH_FUEL = 5_000_000;
+  private static final long MAX_DISPATCH_FUEL = 8_000_000;
 
   /** A pooled transaction has paid nothing yet, so it gets only what a few transfers need. */
   private static final long POOLED_DISPATCH_FUEL = 1_000_000;
@@ -32,18 +31,18 @@ final class Scouts {
   private static final int MAX_WORKERS = 32;
   private static final int QUEUED_TASKS = 1024;
 
-  private final Importer.Options options;
+  private final int cores;
   private final Programs programs;
   private final Signatures signatures;
   private final Recent<Trial> kept;
   private final ThreadPoolExecutor workers;
 
-  Scouts(Importer.Options options, Programs programs, Signatures signatures, Recent<Trial> kept) {
-    this.options = options;
+  Scouts(int cores, Programs programs, Signatures signatures, Recent<Trial> kept) {
+    this.cores = cores;
     this.programs = programs;
     this.signatures = signatures;
     this.kept = kept;
-    int count = Math.min(WORKERS_PER_CORE * options.threads(), MAX_WORKERS);
+    int count = Math.min(WORKERS_PER_CORE * cores, MAX_WORKERS);
     // Nothing depends on work done ahead, so what does not fit the queue is dropped.
     workers =
         new ThreadPoolExecutor(
@@ -62,63 +61,62 @@ final class Scouts {
     return workers;
   }
 
+  /** For a block of so many transactions. A dispatch with no limit gets its share of the fuel. */
+  Scout forBlock(Context context, int transactions) {
+    return forBlock(context, new FetchedState(context.state(), transactions), transactions);
+  }
+
+  private Scout forBlock(Context context, FetchedState state, int transactions) {
+    int sharers = Math.max(1, Math.min(transactions, context.params().maxTransactions()));
+    long share = Math.min(context.params().blockFuel() / sharers, MAX_DISPATCH_FUEL);
+    return new Scout(context, state, programs.of(state), signatures, share, MAX_DISPATCH_FUEL);
+  }
+
+  Scout forPool(Context context) {
+    FetchedState state = new FetchedState(context.state(), 1);
+    return new Scout(
+        context, state, programs.of(state), signatures, POOLED_DISPATCH_FUEL, POOLED_DISPATCH_FUEL);
+  }
+
   /** Once for each transaction. Should the head move first, its paths are still in memory. */
-  void tryPooled(Context context, FetchedState state, Transaction transaction) {
-    if (options.caches() && kept.get(transaction.hash()) == null) {
-      Scout scout =
-          new Scout(
-              context,
-              state,
-              programs.of(state),
-              signatures,
-              POOLED_DISPATCH_FUEL,
-              POOLED_DISPATCH_FUEL);
+  void tryPooled(Scout scout, Transaction transaction) {
+    if (kept.get(transaction.hash()) == null) {
       keep(scout.explore(Trial.untried(List.of(transaction))));
     }
   }
 
   /** There may be many more candidates than fit, and another's block may yet take them. */
-  RunAhead aheadOfBuilding(Context context, FetchedState state, List<Transaction> candidates) {
-    int fitting = Math.min(candidates.size(), context.params().maxTransactions());
-    return started(
-        new RunAhead(candidates, exploring(context, state, fitting, kept::get)), fitting);
+  RunAhead aheadOfBuilding(Scout scout, List<Transaction> candidates) {
+    RunAhead ahead = new RunAhead(candidates, group -> scout.explore(recall(group, kept::get)));
+    return started(ahead, scout.context().params().maxTransactions());
   }
 
   /**
    * The following block's transactions are tried on this block's parent, for want of better. Spent
    * trials are dropped at once, since copying them was most of what the collector paused for.
    */
-  RunAhead aheadOfImporting(
-      Context context, FetchedState state, Block block, List<Transaction> following) {
-    List<Transaction> own = block.body().transactions();
-    RunAhead ahead = new RunAhead(own, exploring(context, state, own.size(), kept::take));
-    Context next = new Context(context.genesis(), block.header(), context.state());
-    UnaryOperator<List<Trial>> exploreNext = exploring(next, state, following.size(), kept::get);
-    ahead.add(following, untried -> keep(exploreNext.apply(untried)));
+  RunAhead aheadOfImporting(Scout scout, Block block, List<Transaction> following) {
+    Context context = scout.context();
+    RunAhead ahead =
+        new RunAhead(
+            block.body().transactions(), group -> scout.explore(recall(group, kept::take)));
+    Context after = new Context(context.genesis(), block.header(), context.state());
+    Scout next = forBlock(after, scout.state(), following.size());
+    ahead.add(following, group -> keep(next.explore(recall(group, kept::get))));
     return started(ahead, 2 * context.params().maxTransactions());
   }
 
   private RunAhead started(RunAhead ahead, int transactions) {
-    if (options.caches() && options.threads() > 1) {
+    if (cores > 1) {
       ahead.start(workers, workers.getMaximumPoolSize(), transactions);
     }
     return ahead;
   }
 
-  /** A dispatch with no limit of its own gets an even share of its block's fuel. */
-  private UnaryOperator<List<Trial>> exploring(
-      Context context, FetchedState state, int blockSize, Function<Hash, @Nullable Trial> recall) {
-    if (!options.caches()) {
-      return UnaryOperator.identity();
-    }
-    long share = Math.min(context.params().blockFuel() / Math.max(1, blockSize), MAX_DISPATCH_FUEL);
-    Scout scout =
-        new Scout(context, state, programs.of(state), signatures, share, MAX_DISPATCH_FUEL);
-    return untried ->
-        scout.explore(
-            untried.stream()
-                .map(trial -> requireNonNullElse(recall.apply(trial.transaction().hash()), trial))
-                .toList());
+  private static List<Trial> recall(List<Trial> untried, Function<Hash, @Nullable Trial> earlier) {
+    return untried.stream()
+        .map(trial -> requireNonNullElse(earlier.apply(trial.transaction().hash()), trial))
+        .toList();
   }
 
   private List<Trial> keep(List<Trial> trials) {

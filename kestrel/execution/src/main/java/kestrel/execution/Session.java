@@ -28,9 +28,25 @@ final class Session {
   private final Program program;
   private final Signatures signatures;
   private final Detail detail;
+  private final @Nullable Scout scout;
   private final List<CallTrace> calls = new ArrayList<>();
 
   Session(Program program, Signatures signatures, Overlay storage, Detail detail) {
+    this(program, signatures, storage, detail, null);
+  }
+
+  /** On a scout's state, and with its help. */
+  Session(Scout scout) {
+    this(scout.program(), scout.signatures(), new Overlay(scout.state()), Detail.NOTHING, scout);
+  }
+
+  private Session(
+      Program program,
+      Signatures signatures,
+      Overlay storage,
+      Detail detail,
+      @Nullable Scout scout) {
+    this.scout = scout;
     this.program = program;
     this.signatures = signatures;
     this.storage = storage;
@@ -53,14 +69,25 @@ final class Session {
       long fuel,
       @Nullable Recording recording) {
     Call call = new Call(entry.exportName(), transaction, input, fuel, storage.mark(), host());
-    CallResult result =
-        recording != null && recording.replay(program, entry, input, fuel, storage)
-            ? recording.result()
-            : program.call(call.entry, input, fuel, call.host);
+    CallResult result = recording == null ? null : replay(recording, entry, input, fuel);
+    if (result == null) {
+      result = program.call(call.entry, input, fuel, call.host);
+    }
     if (entry == Entry.DISPATCH && result.output().length > MAX_DISPATCH_OUTPUT_BYTES) {
       result = CallResult.abortedAt(fuel);
     }
     return finish(call, result);
+  }
+
+  private @Nullable CallResult replay(Recording recording, Entry entry, byte[] input, long fuel) {
+    if (recording.replay(program, entry, input, fuel, storage)) {
+      return recording.result();
+    }
+    Recording again =
+        entry == Entry.DISPATCH && scout != null ? scout.dispatchAgain(input, fuel, storage) : null;
+    return again != null && again.replay(program, entry, input, fuel, storage)
+        ? again.result()
+        : null;
   }
 
   /** C2: any entry, outside any block. */

@@ -14,12 +14,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class Sketch implements Storage {
   private final FetchedState state;
+  private final @Nullable Overlay soFar;
   private final List<Lookup> unfinished;
   private final List<Access> accesses = new ArrayList<>();
   private boolean guessed;
 
-  Sketch(FetchedState state, List<Lookup> unfinished) {
+  /**
+   * @param soFar the block's writes, for a trial on the block's own thread. They are only read.
+   */
+  Sketch(FetchedState state, @Nullable Overlay soFar, List<Lookup> unfinished) {
     this.state = state;
+    this.soFar = soFar;
     this.unfinished = unfinished;
   }
 
@@ -35,7 +40,13 @@ final class Sketch implements Storage {
   @Override
   public byte @Nullable [] get(byte[] key) {
     Access last = lastAccess(key);
-    return note(Kind.GET, key, last != null ? last.value() : state.getIfAtHand(key, this::guess));
+    return note(Kind.GET, key, last != null ? last.value() : before(key));
+  }
+
+  private byte @Nullable [] before(byte[] key) {
+    return soFar != null && soFar.isWritten(key)
+        ? soFar.get(key)
+        : state.getIfAtHand(key, this::guess);
   }
 
   private void guess(Lookup lookup) {
@@ -53,7 +64,7 @@ final class Sketch implements Storage {
     write(key, null);
   }
 
-  /** It overlooks the trial's own writes, which seldom lie ahead of it. */
+  /** It overlooks all writes, which seldom lie just ahead of it. */
   @Override
   public byte @Nullable [] nextKey(byte[] key, Runnable onSkip) {
     return note(Kind.NEXT_KEY, key, state.nextKey(key));

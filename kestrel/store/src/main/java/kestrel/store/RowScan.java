@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one walk over many keys in order. They stay out of the cache, where they would push
@@ -38,5 +39,11 @@ final class RowScan implements RowSource {
       }
     }
     return Row.of(held.computeIfAbsent(id, _ -> oneByOne.row(id, true).toBytes()));
+  }
+
+  @Override
+  public @Nullable Row atHand(long id) {
+    byte[] row = held.get(id);
+    return row == null ? null : Row.of(row);
   }
 }

@@ -50,12 +50,8 @@ class DiskRowsTest {
 
   @BeforeEach
   void store() {
-    open();
-    database.write(batch -> disk.put(batch, added));
-  }
-
-  private void open() {
     open(OPTIONS);
+    database.write(batch -> disk.put(batch, added));
   }
 
   private void open(StoreOptions options) {
@@ -101,7 +97,7 @@ class DiskRowsTest {
     close();
     Files.write(folder.resolve("7-1.rows"), new byte[10]);
     Files.write(folder.resolve("8-0.rows"), new byte[10]);
-    open();
+    open(OPTIONS);
     assertThat(fileNames()).containsExactly("7-0.rows");
     disk.awaitIdle();
     assertThat(fileNames()).containsExactly("7-1.rows");
@@ -112,7 +108,7 @@ class DiskRowsTest {
   void aFlippedBitIsAFaultAndIsNeverCopied() throws IOException {
     close();
     flipABitOfTheFirstRow();
-    open();
+    open(OPTIONS);
     assertThatThrownBy(() -> disk.read(id(0))).hasMessageContaining("7-0.rows is damaged");
     delete(place -> place % 2 == 1);
     assertThatThrownBy(disk::awaitIdle).isInstanceOf(LocalFault.class);

@@ -21,6 +21,7 @@ final class RecentBlocks {
 
   /** Each block is its transactions' hashes, since its body may be megabytes. */
   private final Deque<List<Hash>> blocks = new ArrayDeque<>();
+
   private final Map<Hash, Header> holders = new HashMap<>();
 
   @Nullable Header holderOf(Hash transaction) {
