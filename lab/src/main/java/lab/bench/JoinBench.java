@@ -178,10 +178,11 @@ final class JoinBench implements Callable<Integer> {
     return new Address("127.0.0.1", firstPort + PORTS_PER_NODE * node + offset);
   }
 
-  /** Counts from the last core down, and starts again there if the machine has too few. */
+  /** The joining node has the first cores. Servers share the rest, if there are too few. */
   private String coresOf(int place) throws IOException {
-    int groups = Math.max(1, Runtime.getRuntime().availableProcessors() / cores);
-    int first = cores * (place % groups);
-    return Cores.list(Proc.self().cores().reversed().stream().skip(first).limit(cores).toList());
+    List<Integer> all = Proc.self().cores();
+    int serverGroups = all.size() / cores - 1;
+    int group = place == 0 || serverGroups < 1 ? 0 : 1 + (place - 1) % serverGroups;
+    return Cores.list(all.stream().skip((long) group * cores).limit(cores).toList());
   }
 }

@@ -68,6 +68,7 @@ final class ProofEntries {
 
   private final class ProvenValue implements Value {
     private final Hash hash;
+    private volatile byte @Nullable [] found;
 
     ProvenValue(Hash hash) {
       this.hash = hash;
@@ -85,7 +86,12 @@ final class ProofEntries {
 
     @Override
     public byte[] bytes() {
-      return entry(hash, HASHED_FROM_BYTES);
+      byte[] bytes = found;
+      if (bytes == null) {
+        bytes = entry(hash, HASHED_FROM_BYTES);
+        found = bytes;
+      }
+      return bytes;
     }
   }
 }
