@@ -7,6 +7,7 @@ unbounded time, memory or disk. All were Kestrel's, and neither the simulator no
 | Fault | Shown by | Fix |
 |---|---|---|
 | A node far behind kept asking the peer whose last answer had 256 items. A liar padded its answers, and went back and forth between one true header and an orphan | `HeaderSyncTest`: the honest peer was not asked in 50 turns | A peer is preferred only if its answer raised the tip by 256 |
+| Peers were asked for a nearby head in a fixed order, so two silent ones that echoed it could take turns | `HeaderSyncTest`: the third was not asked in a slot | The order is random |
 | Before voting, a node persists the headers that held votes name (S3). A faulty member could name new made-up ones every round, numbered so high that F never passed them | `SigningOrderTest`: all 200 were written | Waiting and dead headers are persisted within 4 MiB, and only up to 4,096 above the head |
 | Evidence is one file for each offender, but a block that is never executed can announce any keys, and have them equivocate | `BlocksTest` | Only against members, or keys that a valid block announced |
 | Forged votes were tabled by a `hashCode` that the forger chose, so each was compared with all the others, on the consensus thread | `UncheckedTest` | They are tabled by BLAKE2b hash. Addresses had the same weakness, and are now ordered |
@@ -19,8 +20,7 @@ unbounded time, memory or disk. All were Kestrel's, and neither the simulator no
 
 Each test failed before its fix. The last two rows were not reproduced; their fixes have tests, except the proof's limit.
 
-**Left.** RPC has no quota of processor time: it is for trusted clients, or behind a proxy. Two silent peers that echo an honest head can
-take turns at being asked for it, until the node is 32 blocks behind and asks by number, or a vote names the block.
+**Left.** RPC has no quota of processor time: it is for trusted clients, or behind a proxy.
 
 ## Two gaps closed
 

@@ -1,6 +1,7 @@
 package kestrel.consensus.net;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +71,10 @@ final class HeaderSync {
 
   void advance() {
     List<Peer> far = new ArrayList<>();
-    for (Peer peer : context.peers()) {
+    // In a fixed order, two silent peers could take turns at being asked for the same head.
+    List<Peer> peers = new ArrayList<>(context.peers());
+    Collections.shuffle(peers, context.random);
+    for (Peer peer : peers) {
       Trail trail = trailOf(peer);
       BlockId head = peer.status().head();
       BlockId goal = lacks(head) || trail.orphan == null ? head : trail.orphan;

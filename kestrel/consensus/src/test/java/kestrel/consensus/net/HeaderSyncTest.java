@@ -35,6 +35,18 @@ class HeaderSyncTest {
         .anyMatch(request -> request.start() instanceof GetBlocks.UpFrom);
   }
 
+  @Test
+  void twoSilentPeersCannotTakeTurnsAtBeingAskedForAHead() {
+    Status justAhead =
+        new Status(new BlockId(new Hash(0, 0, 0, 1), 2), bench.genesis.id(), bench.firstRound);
+    List<PeerId> peers = List.of(bench.greetedPeer(), bench.greetedPeer(), bench.greetedPeer());
+    peers.forEach(peer -> bench.hear(peer, justAhead));
+
+    bench.pass(Bench.SLOT_MILLIS);
+
+    assertThat(bench.sentTo(peers.getLast(), GetBlocks.class)).isNotEmpty();
+  }
+
   /** The true first block, and above it an orphan, which sends the asker back to the first. */
   private Blocks backAndForth(GetBlocks request) {
     long from = request.start() instanceof GetBlocks.UpFrom(long number) ? number : 1;
