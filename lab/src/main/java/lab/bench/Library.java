@@ -1,6 +1,8 @@
 package lab.bench;
 
 import static java.util.Objects.requireNonNull;
+import static kestrel.store.Blocks.JUSTIFIED_SPAN;
+import static kestrel.store.StoreOptions.MIN_HISTORY_BLOCKS;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +20,7 @@ import kestrel.codec.wire.Status;
 import kestrel.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
-/** Answers requests (N10) from prepared blocks, as an archive node would. */
+/** Answers requests (N10) from prepared blocks, as a node with the default settings would. */
 final class Library {
   private static final long MAX_ANSWER_BYTES = 6 << 20;
 
@@ -76,11 +78,17 @@ final class Library {
     for (int i = 0; i < Math.min(run.size(), get.count()) && bytes < MAX_ANSWER_BYTES; i++) {
       Header header = run.get(i);
       var body = get.bodies() ? block(header.hash()).body() : null;
-      boolean isFinal = header.number() <= own.finalized().number();
-      items.add(new Blocks.Item(header, body, isFinal ? committee.justify(header.id()) : null));
+      boolean isKept = keepsJustification(header.number(), own.finalized().number());
+      items.add(new Blocks.Item(header, body, isKept ? committee.justify(header.id()) : null));
       bytes += body == null ? 0 : body.encodedLength();
     }
     return new Blocks(get.id(), items);
+  }
+
+  /** F11. */
+  private static boolean keepsJustification(long number, long finalized) {
+    boolean isFirstInSpan = number == 1 || number % JUSTIFIED_SPAN == 0;
+    return number <= finalized && (isFirstInSpan || finalized - number <= MIN_HISTORY_BLOCKS);
   }
 
   private List<Header> downFrom(Hash top, long lowest) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import kestrel.codec.Block;
 import kestrel.codec.BlockId;
 import kestrel.codec.Body;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * or not. What {@link #put} writes is durable after the next finalizing or saving of consensus.
  */
 public final class Blocks {
+  /** F11: a peer that is far behind can finalize, and so prune, once in this many blocks. */
+  public static final int JUSTIFIED_SPAN = 128;
+
   private static final char BODY = 'b';
   private static final char CHANGE_BY_NUMBER = 'c';
   private static final char FINALIZED = 'f';
@@ -101,7 +105,7 @@ public final class Blocks {
     return body == null ? null : new Block(header, body);
   }
 
-  /** Kept for ever for a change block (F11), and for others as long as their state. */
+  /** Kept for ever for a change block and the first in a span (F11), else as long as the state. */
   public @Nullable Justification justification(Hash hash) {
     return database.read(RECORDS, Keys.of(JUSTIFICATION, hash), Justification::read);
   }
@@ -240,9 +244,16 @@ public final class Blocks {
 
   private void pruneJustification(Batch batch, long number) {
     Hash hash = finalizedHash(number);
-    if (hash != null && database.get(RECORDS, Keys.of(CHANGE_BY_NUMBER, number)) == null) {
+    if (hash != null
+        && database.get(RECORDS, Keys.of(CHANGE_BY_NUMBER, number)) == null
+        && LongStream.range(number - number % JUSTIFIED_SPAN, number).anyMatch(this::isJustified)) {
       batch.delete(RECORDS, Keys.of(JUSTIFICATION, hash));
     }
+  }
+
+  private boolean isJustified(long number) {
+    Hash hash = finalizedHash(number);
+    return hash != null && database.get(RECORDS, Keys.of(JUSTIFICATION, hash)) != null;
   }
 
   private static void delete(Batch batch, BlockId block) {

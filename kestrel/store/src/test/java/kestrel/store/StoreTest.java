@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -120,6 +121,22 @@ class StoreTest {
   }
 
   @Test
+  void ofOldJustificationsOnlyTheFirstInEachSpanIsKept() {
+    List<Header> justified = new ArrayList<>();
+    Header tip = chain.genesis;
+    for (int number : new int[] {3, 4, 127, 128, 129, 290, 300, 400, 500, 600}) {
+      tip = chain.growBy(tip, number - (int) tip.number());
+      chain.finalize(tip);
+      justified.add(tip);
+    }
+
+    assertThat(justified)
+        .filteredOn(block -> chain.store.blocks().justification(block.hash()) != null)
+        .extracting(Header::number)
+        .containsExactly(3L, 128L, 290L, 400L, 500L, 600L);
+  }
+
+  @Test
   void changeBlocksKeepTheirJustificationsAndGiveTheAuthors() {
     long firstSet = Position.first(chain.genesis.hash()).setId();
     Header plain = chain.grow(chain.genesis);
@@ -139,7 +156,6 @@ class StoreTest {
     assertThat(blocks.endOfSet(firstSet + 1)).isNull();
     assertThat(blocks.justification(change.hash())).isEqualTo(TestChain.justification(change));
     assertThat(blocks.justification(tip.hash())).isEqualTo(TestChain.justification(tip));
-    assertThat(blocks.justification(plain.hash())).isNull();
     assertThat(blocks.body(plain.hash())).isNotNull();
     assertThat(chain.store.authorsAfter(plain.hash())).isEqualTo(TestChain.set(0));
     assertThat(chain.store.authorsAfter(unfinalized.hash())).isEqualTo(TestChain.set(1));
