@@ -2,6 +2,8 @@
 
 /** The greediest, who must go so that the others fit. */
 export function overBudget<T extends { heldBytes: number }>(all: Iterable<T>, bytes: number): T[] {
-  const ascending = [...all].sort((a, b) => a.heldBytes - b.heldBytes);
-  return ascending.filter(({ heldBytes }) => (bytes -= heldBytes) < 0);
+  return [...all]
+    .map((holder) => ({ holder, held: holder.heldBytes }))
+    .sort((a, b) => a.held - b.held)
+    .flatMap(({ holder, held }) => ((bytes -= held) < 0 ? [holder] : []));
 }

@@ -9,7 +9,7 @@ import type { Justification } from "../codec/votes.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import type { Node } from "../node/node.js";
 import { sample } from "./addresses.js";
-import { MAX_BLOCKS, MAX_JUSTIFICATIONS } from "./messages.js";
+import { MAX_BLOCKS } from "./messages.js";
 import type { Peer } from "./peer.js";
 
 /** How far headers, and then bodies, may run ahead of execution. */
@@ -17,6 +17,8 @@ const HEADERS_AHEAD = 1024;
 const BODIES_AHEAD = 128;
 const BODIES_PER_REQUEST = 16;
 const MAX_REQUESTS_PER_PASS = 16;
+/** Of each peer, within the peers' budget of memory. More are asked for at each change of set. */
+const KEPT_JUSTIFICATIONS = 8;
 
 interface Need {
   key: string;
@@ -218,7 +220,7 @@ export class Sync {
     const all = [...peer.justifications, ...items.flatMap((item) => item.justification ?? [])];
     peer.justifications = [...new Map(all.map((one) => [one.targetHash, one])).values()]
       .sort((a, b) => a.targetNumber - b.targetNumber)
-      .slice(0, MAX_JUSTIFICATIONS);
+      .slice(0, KEPT_JUSTIFICATIONS);
     this.applyJustifications(peer);
   }
 
