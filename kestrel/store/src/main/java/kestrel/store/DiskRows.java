@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -110,12 +109,12 @@ final class DiskRows implements AutoCloseable {
     return database.get(BULK, Keys.number(id));
   }
 
-  /** Reads ahead from a row in a file. It may find nothing, even if the row exists. */
-  void readFrom(long id, BiConsumer<Long, byte[]> found) {
-    RowFile file = files.get(NewRows.serialOf(id));
+  /** Reads ahead in one file. It may find nothing, even if the rows exist. */
+  void readRun(long first, long last, Prefetcher.RowSink sink) {
+    RowFile file = files.get(NewRows.serialOf(first));
     try {
       if (file != null) {
-        file.readFrom(id, found);
+        file.readRun(first, last, sink);
       }
     } catch (ClosedChannelException _) {
       // The file was being rewritten.

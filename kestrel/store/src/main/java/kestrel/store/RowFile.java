@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import kestrel.codec.Reader;
 import kestrel.codec.Writer;
@@ -24,8 +23,7 @@ final class RowFile {
   /** A rewrite reads this much at a time. */
   private static final int WINDOW_BYTES = 256 << 10;
 
-  /** About as much as a branch's children take. */
-  private static final int READ_AHEAD_BYTES = 32 << 10;
+  private static final int MAX_RUN_BYTES = 128 << 10;
 
   /**
    * What the database says of a file. A file of which it says nothing is rubbish from a crash.
@@ -100,13 +98,14 @@ final class RowFile {
     return order < 0 ? null : read(id, start(order), length(order));
   }
 
-  /** This row and those after it that fit one read, leaving out any that are damaged. */
-  void readFrom(long id, BiConsumer<Long, byte[]> found) throws IOException {
-    int from = orderOf(id);
-    if (from < 0) {
+  /** As many of these rows as fit one read, leaving out any that are damaged. */
+  void readRun(long first, long last, Prefetcher.RowSink sink) throws IOException {
+    int from = orderOf(first);
+    int to = orderOf(last);
+    if (from < 0 || to < from) {
       return;
     }
-    int until = endOfWindow(from, READ_AHEAD_BYTES);
+    int until = endOfWindow(from, Math.min(ends[to] - start(from), MAX_RUN_BYTES));
     file.read(
         start(from),
         ends[until - 1] - start(from),
@@ -116,7 +115,7 @@ final class RowFile {
             byte[] row =
                 StoredRow.read(each, window.slice(start(order) - start(from), length(order)));
             if (row != null) {
-              found.accept(each, row);
+              sink.accept(each, row);
             }
           }
           return this;

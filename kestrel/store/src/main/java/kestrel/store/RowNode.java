@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import kestrel.crypto.Hash;
 import kestrel.store.RowReader.Embedded;
 import kestrel.store.RowReader.Linked;
@@ -85,6 +86,28 @@ final class RowNode implements Node {
     }
     int size = (int) (~pointer >>> 32);
     return reader.new Embedded(row, slot + 1, row[slot], row, start + (int) ~pointer, size);
+  }
+
+  /** The rows that this node and those embedded in it point to, in the order of their keys. */
+  long[] links() {
+    LongStream.Builder links = LongStream.builder();
+    addLinks(links);
+    return links.build().toArray();
+  }
+
+  private void addLinks(LongStream.Builder links) {
+    int end = slots + SLOT_BYTES * Integer.bitCount(children);
+    if (u16(start + 4) == LINKED_VALUE) {
+      links.add(i64(end + Hash.BYTES));
+    }
+    for (int slot = slots; slot < end; slot += SLOT_BYTES) {
+      long pointer = i64(slot + POINTER_OFFSET);
+      if (pointer >= 0) {
+        links.add(pointer);
+      } else {
+        new RowNode(reader, row, start + (int) ~pointer).addLinks(links);
+      }
+    }
   }
 
   /** Whether a row looks like a branch with no value, whose children all have rows of their own. */

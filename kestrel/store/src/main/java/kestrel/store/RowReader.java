@@ -21,7 +21,9 @@ record RowReader(RowSource source, boolean checked) {
     @Override
     public Node open() {
       Row row = source.row(id, checked);
-      return nodeOf(this, row.bytes(), row.start());
+      RowNode node = nodeOf(this, row.bytes(), row.start());
+      source.entered(node);
+      return node;
     }
 
     @Override
@@ -82,9 +84,9 @@ record RowReader(RowSource source, boolean checked) {
     }
   }
 
-  private Node nodeOf(Subtree subtree, byte[] row, int start) {
+  private RowNode nodeOf(Subtree subtree, byte[] row, int start) {
     try {
-      Node node = new RowNode(this, row, start);
+      RowNode node = new RowNode(this, row, start);
       if (checked && !subtree.names(node)) {
         throw corrupt();
       }

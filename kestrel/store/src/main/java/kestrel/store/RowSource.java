@@ -13,6 +13,9 @@ interface RowSource {
   /** Null unless the row is in memory. */
   @Nullable Row atHand(long id);
 
+  /** A row that was just asked for has been opened as a node. */
+  default void entered(RowNode top) {}
+
   /** Stored rows, and those of an update that has not been stored. */
   record WithNew(RowSource stored, NewRows added) implements RowSource {
     @Override

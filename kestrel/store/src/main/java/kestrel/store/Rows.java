@@ -8,7 +8,6 @@ import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import kestrel.crypto.Hash;
@@ -88,12 +87,19 @@ final class Rows implements AutoCloseable {
 
   /** Brings what it can of these rows closer to hand. */
   void prefetch(long[] ids) {
-    disk.prefetch(
-        ids,
-        (id, row) -> {
-          count(row);
-          cache.put(id, row);
-        });
+    prefetch(ids, cache::put);
+  }
+
+  /** The same, but what comes as far as the heap goes to the sink. */
+  void prefetch(long[] ids, Prefetcher.RowSink sink) {
+    disk.prefetch(ids, counting(sink));
+  }
+
+  private Prefetcher.RowSink counting(Prefetcher.RowSink sink) {
+    return (id, row) -> {
+      count(row);
+      sink.accept(id, row);
+    };
   }
 
   private void count(byte[] rowRead) {
@@ -101,15 +107,9 @@ final class Rows implements AutoCloseable {
     bytesRead.add(rowRead.length);
   }
 
-  /** Gives this row and some that lie after it, if it is in a file. The cache plays no part. */
-  void readFrom(long id, BiConsumer<Long, byte[]> found) {
-    disk.readFrom(
-        id,
-        (each, row) -> {
-          rowsRead.increment();
-          bytesRead.add(row.length);
-          found.accept(each, row);
-        });
+  /** Gives what it can of the rows from one id to another, which are in one file. */
+  void readRun(long first, long last, Prefetcher.RowSink sink) {
+    disk.readRun(first, last, counting(sink));
   }
 
   long nextSerial() {
