@@ -102,6 +102,25 @@ class StateLoaderTest {
   }
 
   @Test
+  void aScanGivesEveryPairHoweverItsRowsLieAndLeavesTheCacheAlone() {
+    StoreOptions options = TestChain.SMALL.withCacheBytes(64 << 20).withDirectReads(true);
+    try (TestChain chain = new TestChain(temp, 1, options.withFileBytes(4096));
+        StateLoader loader = chain.store.loader(false)) {
+      Model model = large();
+      loader.add(Changes.setting(model.pairs()));
+      for (int count = 400; count > 0; count /= 2) {
+        Changes part = model.randomChanges(chain.random, count);
+        model = model.apply(part);
+        loader.add(part);
+      }
+      loader.checkpoint(new byte[0]);
+      long cachedBytes = chain.store.stats().cacheBytes();
+      model.assertMatches(loader.state().scanned(), chain.random);
+      assertThat(chain.store.stats().cacheBytes()).isEqualTo(cachedBytes);
+    }
+  }
+
+  @Test
   void aJoinNeedsOnlyTheGenesisHeaderAndIsNotUndoneByAnOrdinaryStart() throws Exception {
     try (TestChain chain = new TestChain(temp, 1, TestChain.SMALL)) {
       Path header = Files.write(temp.resolve("header"), GenesisFile.opening(chain.genesis));

@@ -13,6 +13,7 @@ final class RangeProof {
 
   private final List<byte[]> entries = new ArrayList<>();
   private final byte[][] recent = new byte[REMEMBERED][];
+  private final int[] recentCodes = new int[REMEMBERED];
   private long bytes;
 
   void addNode(Subtree subtree, Node node, int unusedDepth) {
@@ -28,8 +29,10 @@ final class RangeProof {
   }
 
   private void add(byte[] entry) {
-    int place = Math.floorMod(Arrays.hashCode(entry), REMEMBERED);
-    if (!Arrays.equals(recent[place], entry)) {
+    int code = Arrays.hashCode(entry);
+    int place = Math.floorMod(code, REMEMBERED);
+    if (recentCodes[place] != code || !Arrays.equals(recent[place], entry)) {
+      recentCodes[place] = code;
       recent[place] = entry;
       entries.add(entry);
       bytes += entry.length;
