@@ -3,6 +3,8 @@
 import { setImmediate as breathe, setTimeout as sleep } from "node:timers/promises";
 
 const SLICE_MILLIS = 8;
+/** On a crowded machine a job can seem long only because the process had to wait for a core. */
+const MAX_REST_MILLIS = 200;
 
 export type Steps<T> = Generator<void, T>;
 type Step<T> = IteratorResult<void, T>;
@@ -33,8 +35,8 @@ export class Share {
 
   /** For work that could not be a job. */
   charge(millis: number): void {
-    this.paidMillis =
-      Math.max(this.paidMillis, performance.now() - millis) + millis / this.fraction;
+    const restMillis = Math.min(millis / this.fraction - millis, MAX_REST_MILLIS);
+    this.paidMillis = Math.max(this.paidMillis + millis, performance.now()) + restMillis;
   }
 
   private async runAll(): Promise<void> {
