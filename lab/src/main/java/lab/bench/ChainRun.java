@@ -80,14 +80,17 @@ final class ChainRun {
     courier.followHeads();
   }
 
-  /** The three kinds are mixed, so that they meet the same sweeps and collections. */
+  /**
+   * The three kinds are mixed, so that they meet the same sweeps and collections. The two kinds of
+   * import come first, so that even the shortest run has both.
+   */
   void keepPace(List<Header> blocks, long intervalMillis) throws InterruptedException {
     Pace pace = new Pace(MILLISECONDS.toNanos(intervalMillis));
     boolean poolsNext = true;
     for (Header block : blocks) {
       Announce announcement = courier.prepare(block);
       peer.finalizeBehind(stage.library().ancestor(block, 1));
-      if (canBuildInPlaceOf(block)) {
+      if (unseen.count() > 0 && canBuildInPlaceOf(block)) {
         fillPool(block);
         timeBuild(block, pace);
         courier.deliver(announcement);

@@ -38,6 +38,10 @@ final class CostlyBlocks {
      * Each sender gets its account from the batch before, so none can be tried ahead of its turn.
      */
     RELAYED_BATCHES,
+    /** The same with one cold payment each, so that no two reads can be made together. */
+    RELAYED_PAIRS,
+    /** Each first grows its memory past what a node gives to a call that it only tries. */
+    MASKED_BATCHES,
     PUT_BATCHES,
     CLEAR_BATCHES,
     LARGE_PUTS,
@@ -61,6 +65,7 @@ final class CostlyBlocks {
 
   private static final int FULL = 2000;
   private static final int TRANSFER_BATCHES = 400;
+  private static final int MASKING_BYTES = 20 << 16;
   private static final int COMBS_PER_BLOCK = 19;
 
   /** Enough for any batch's fee and payments. */
@@ -110,7 +115,9 @@ final class CostlyBlocks {
         yield maker.sign(
             parent, times(TRANSFER_BATCHES, _ -> new Order(sender, batch(this::transfer))));
       }
-      case RELAYED_BATCHES -> maker.sign(parent, relay());
+      case RELAYED_BATCHES -> maker.sign(parent, relay(TRANSFER_BATCHES, Call.MAX_BATCH - 1));
+      case RELAYED_PAIRS -> maker.sign(parent, relay(FULL, 1));
+      case MASKED_BATCHES -> fromAnyUsers(parent, TRANSFER_BATCHES, this::maskedBatch);
       case PUT_BATCHES ->
           fromAnyUsers(parent, 900, () -> batch(() -> new Call.Put(bytes(8), bytes(33))));
       case CLEAR_BATCHES ->
@@ -126,17 +133,22 @@ final class CostlyBlocks {
     };
   }
 
-  private List<Order> relay() {
+  private List<Order> relay(int senders, int payments) {
     List<Order> orders = new ArrayList<>();
     SigningKey sender = anyUser();
-    for (int left = TRANSFER_BATCHES; left > 0; left--) {
+    for (int left = senders; left > 0; left--) {
       SigningKey next = SigningKey.fromSeed(bytes(32));
-      List<Call> calls = new ArrayList<>(times(Call.MAX_BATCH - 1, _ -> transfer()));
+      List<Call> calls = new ArrayList<>(times(payments, _ -> transfer()));
       calls.add(new Call.Transfer(next.key(), left * BATCH_COST));
       orders.add(new Order(sender, new Call.Batch(calls)));
       sender = next;
     }
     return orders;
+  }
+
+  private Call maskedBatch() {
+    Call growth = new Call.Compute(0, 0, 0, MASKING_BYTES, 1_000_000);
+    return new Call.Batch(times(Call.MAX_BATCH, i -> i == 0 ? growth : transfer()));
   }
 
   private List<Transaction> oddlySigned(Header parent) {

@@ -40,6 +40,10 @@ final class Timings {
     worst(report);
   }
 
+  synchronized int count() {
+    return millis.size();
+  }
+
   synchronized double meanMillis() {
     return millis.stream().mapToDouble(Double::doubleValue).average().orElseThrow();
   }

@@ -110,7 +110,7 @@ record Workspace(Path path) {
     String tip = chain.headers().getLast().hash().toString();
     if (Files.exists(note)) {
       MadeAftermath made = Json.read(note, MadeAftermath.class);
-      if (made.tip.equals(tip) && made.shape.equals(shape)) {
+      if (made.tip.equals(tip) && made.shape.equals(shape) && made.parts.size() == shape.blocks()) {
         return made;
       }
       Files.delete(note);
