@@ -141,6 +141,10 @@ final class BlockMaker implements AutoCloseable {
         .toList();
   }
 
+  boolean hasAccount(Header at, Key account) {
+    return store.state(at.hash()).contains(Storage.account(account));
+  }
+
   long nonce(Header at, Key account) {
     return importer.nonce(at, account).orElseThrow();
   }

@@ -42,6 +42,11 @@ final class CostlyBlocks {
     RELAYED_PAIRS,
     /** Each first grows its memory past what a node gives to a call that it only tries. */
     MASKED_BATCHES,
+    /**
+     * Each payment fails unless its recipient exists, so the next key depends on the last value.
+     */
+    DUST_BATCHES,
+    RELAYED_DUST_BATCHES,
     PUT_BATCHES,
     CLEAR_BATCHES,
     LARGE_PUTS,
@@ -115,9 +120,14 @@ final class CostlyBlocks {
         yield maker.sign(
             parent, times(TRANSFER_BATCHES, _ -> new Order(sender, batch(this::transfer))));
       }
-      case RELAYED_BATCHES -> maker.sign(parent, relay(TRANSFER_BATCHES, Call.MAX_BATCH - 1));
-      case RELAYED_PAIRS -> maker.sign(parent, relay(FULL, 1));
+      case RELAYED_BATCHES ->
+          maker.sign(parent, relay(TRANSFER_BATCHES, Call.MAX_BATCH - 1, this::transfer));
+      case RELAYED_PAIRS -> maker.sign(parent, relay(FULL, 1, this::transfer));
       case MASKED_BATCHES -> fromAnyUsers(parent, TRANSFER_BATCHES, this::maskedBatch);
+      case DUST_BATCHES ->
+          fromAnyUsers(parent, TRANSFER_BATCHES, () -> batch(() -> dustFor(parent)));
+      case RELAYED_DUST_BATCHES ->
+          maker.sign(parent, relay(TRANSFER_BATCHES, Call.MAX_BATCH - 1, () -> dustFor(parent)));
       case PUT_BATCHES ->
           fromAnyUsers(parent, 900, () -> batch(() -> new Call.Put(bytes(8), bytes(33))));
       case CLEAR_BATCHES ->
@@ -133,12 +143,12 @@ final class CostlyBlocks {
     };
   }
 
-  private List<Order> relay(int senders, int payments) {
+  private List<Order> relay(int senders, int payments, Supplier<Call> payment) {
     List<Order> orders = new ArrayList<>();
     SigningKey sender = anyUser();
     for (int left = senders; left > 0; left--) {
       SigningKey next = SigningKey.fromSeed(bytes(32));
-      List<Call> calls = new ArrayList<>(times(payments, _ -> transfer()));
+      List<Call> calls = new ArrayList<>(times(payments, _ -> payment.get()));
       calls.add(new Call.Transfer(next.key(), left * BATCH_COST));
       orders.add(new Order(sender, new Call.Batch(calls)));
       sender = next;
@@ -212,9 +222,17 @@ final class CostlyBlocks {
   }
 
   private Call transfer() {
-    return new Call.Transfer(
-        Accounts.filler(workload.seed(), random.nextInt(workload.fillers())),
-        Amounts.MINIMUM_BALANCE);
+    return new Call.Transfer(anyFiller(), Amounts.MINIMUM_BALANCE);
+  }
+
+  /** Too little to open an account. An aged state has lost a few fillers, so they are looked up. */
+  private Call dustFor(Header parent) {
+    Key recipient = anyFiller();
+    return maker.hasAccount(parent, recipient) ? new Call.Transfer(recipient, 1) : dustFor(parent);
+  }
+
+  private Key anyFiller() {
+    return Accounts.filler(workload.seed(), random.nextInt(workload.fillers()));
   }
 
   private static Call batch(Supplier<Call> call) {

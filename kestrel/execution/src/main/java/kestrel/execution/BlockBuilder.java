@@ -52,7 +52,7 @@ final class BlockBuilder {
       }
       int half = included.size() / 2;
       included.subList(half, included.size()).forEach(dropped -> leaveOut(dropped, rejection));
-      return build(sessions, Trial.untried(included.subList(0, half)).iterator(), () -> false);
+      return build(sessions, Trial.eachUntried(included.subList(0, half)), () -> false);
     }
   }
 

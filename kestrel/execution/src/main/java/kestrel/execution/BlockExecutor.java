@@ -97,8 +97,8 @@ public final class BlockExecutor {
   }
 
   /** A rejection stands only if a second run, which trusts no cache, ends the same way. */
-  Executed execute(Context context, Block block, Key author, List<Transaction> following) {
-    Executed executed = executeQuickly(context, block, author, following);
+  Executed execute(Context context, Block block, Key author) {
+    Executed executed = executeQuickly(context, block, author);
     if (executed.verdict() instanceof Verdict.Rejected rejected
         && !rejected.equals(executeAfresh(context, block, author).verdict())) {
       throw new LocalFault(
@@ -119,7 +119,7 @@ public final class BlockExecutor {
     BlockBuilder builder = new BlockBuilder(context, slot, rank, author);
     return guarded(() -> {
       if (!options.caches()) {
-        return builder.build(() -> session(context), Trial.untried(candidates).iterator(), stop);
+        return builder.build(() -> session(context), Trial.eachUntried(candidates), stop);
       }
       Scout scout = scouts.forBlock(context, candidates.size());
       try (RunAhead ahead = scouts.aheadOfBuilding(scout, candidates)) {
@@ -142,13 +142,13 @@ public final class BlockExecutor {
     });
   }
 
-  Executed executeQuickly(Context context, Block block, Key author, List<Transaction> following) {
+  Executed executeQuickly(Context context, Block block, Key author) {
     if (!options.caches()) {
       return executeAfresh(context, block, author);
     }
     return guarded(() -> {
       Scout scout = scouts.forBlock(context, block.body().size());
-      try (RunAhead ahead = scouts.aheadOfImporting(scout, block, following)) {
+      try (RunAhead ahead = scouts.aheadOfImporting(scout, block.body().transactions())) {
         return run(context, block, author, new Session(scout), ahead);
       }
     });
@@ -161,7 +161,7 @@ public final class BlockExecutor {
       Program program = Programs.UNCACHED.of(state);
       Session session =
           new Session(program, Signatures.UNCACHED, new Overlay(state), Detail.NOTHING);
-      Iterator<Trial> body = Trial.untried(block.body().transactions()).iterator();
+      Iterator<Trial> body = Trial.eachUntried(block.body().transactions());
       return run(context, block, author, session, body);
     });
   }
@@ -171,7 +171,7 @@ public final class BlockExecutor {
     return guarded(() -> {
       Overlay storage = new Overlay(context.state(), witness);
       Session session = new Session(program(context.state()), signatures, storage, detail);
-      Iterator<Trial> body = Trial.untried(block.body().transactions()).iterator();
+      Iterator<Trial> body = Trial.eachUntried(block.body().transactions());
       return new Report(run(context, block, author, session, body).verdict(), session.calls());
     });
   }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import kestrel.trie.Changes;
 import kestrel.trie.Lookup;
 import kestrel.trie.State;
@@ -35,19 +36,15 @@ final class FetchedState implements State {
     return known != null ? known.orElse(null) : remember(hashed, state.get(key));
   }
 
-  /** If the key's path is not in memory, this gives null, and hands over its lookup. */
-  byte @Nullable [] getIfAtHand(byte[] key, Consumer<Lookup> unfinished) {
+  /** If the key's path is not in memory, the answer is the guesser's, who gets its lookup. */
+  byte @Nullable [] getOrGuess(byte[] key, Function<Lookup, byte @Nullable []> guesser) {
     StorageKey hashed = new StorageKey(key);
     Optional<byte[]> known = values.get(hashed);
     if (known != null) {
       return known.orElse(null);
     }
     Lookup lookup = Lookup.start(state, key);
-    if (lookup.isDone()) {
-      return remember(hashed, lookup.value());
-    }
-    unfinished.accept(lookup);
-    return null;
+    return lookup.isDone() ? remember(hashed, lookup.value()) : guesser.apply(lookup);
   }
 
   /** Brings a key's path into memory, or else hands over its lookup. It needs no value. */

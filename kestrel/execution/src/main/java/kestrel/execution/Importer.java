@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import kestrel.codec.Block;
-import kestrel.codec.Body;
 import kestrel.codec.DecodeException;
 import kestrel.codec.Header;
 import kestrel.codec.Reader;
@@ -62,13 +61,7 @@ public final class Importer {
 
   /** Executes a block (X3). If it is valid, the store has it and its state on return. */
   public Verdict importBlock(Block block, Key author) {
-    return importBlock(block, author, Body.EMPTY);
-  }
-
-  /** While catching up: cores that this block leaves idle get ahead with the body that follows. */
-  public Verdict importBlock(Block block, Key author, Body following) {
-    BlockExecutor.Executed executed =
-        executor.execute(contextOf(block), block, author, following.transactions());
+    BlockExecutor.Executed executed = executor.execute(contextOf(block), block, author);
     if (executed.state() != null) {
       keep(block, executed.state());
     }
@@ -77,7 +70,7 @@ public final class Importer {
 
   /** Executes a block only to warm the JIT and the caches, and keeps nothing. */
   public void rehearse(Block block, Key author) {
-    executor.executeQuickly(contextOf(block), block, author, List.of());
+    executor.executeQuickly(contextOf(block), block, author);
   }
 
   /** Builds on a parent (X5), and stores nothing. It asks {@code stop} before each candidate. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It works in waves. Each transaction goes as far as it can on what is in memory, then the disk
  * is asked for all that they lacked, and those that lacked anything go again.
  *
- * @param context of the block that is expected to hold them. The state may be older than its own.
+ * @param context of the block that is expected to hold them
  * @param refusedFuel what a dispatch gets if admit gives it no limit
  * @param admittedFuel the most that it gets otherwise
  */
@@ -57,9 +57,9 @@ record Scout(
   }
 
   /**
-   * For the block's own thread, when a dispatch has not gone as recorded. It may now name keys that
+   * For the block's own thread, when a dispatch has no recording that holds. It may name keys that
    * no trial reached, as when its sender was funded a moment ago, and they are better fetched
-   * together than one by one.
+   * together than one by one. It has been paid for, so it gets all its fuel and memory.
    */
   @Nullable Recording dispatchAgain(byte[] input, long fuel, Overlay soFar) {
     if (fuel < FUEL_FOR_MANY_KEYS) {
@@ -67,7 +67,7 @@ record Scout(
     }
     List<Lookup> unfinished = new ArrayList<>();
     Sketch sketch = new Sketch(state, soFar, unfinished);
-    Recording recording = record(Entry.DISPATCH, input, Math.min(fuel, admittedFuel), null, sketch);
+    Recording recording = run(program, Entry.DISPATCH, input, fuel, sketch);
     Lookup.finish(state, unfinished);
     return recording;
   }
@@ -88,16 +88,23 @@ record Scout(
         transaction, admit, record(Entry.DISPATCH, input, fuel, earlier.dispatch(), sketch));
   }
 
-  /** Null if the call aborts, as it may for want of the fuel or memory that a block would give. */
   private @Nullable Recording record(
       Entry entry, byte[] input, long fuel, @Nullable Recording earlier, Sketch sketch) {
     if (earlier != null && earlier.replay(program, entry, input, fuel, sketch)) {
       return earlier;
     }
+    Recording recording = run(program.withMaxPages(MAX_PAGES), entry, input, fuel, sketch);
+    return recording != null && recording.heapBytes() <= MAX_RECORDING_BYTES ? recording : null;
+  }
+
+  /** Null if the call aborts, as it may for want of what the real run would give it. */
+  private @Nullable Recording run(
+      Program limited, Entry entry, byte[] input, long fuel, Sketch sketch) {
     int mark = sketch.mark();
     HostFunctions host = new HostFunctions(sketch, signatures, false);
-    CallResult result = program.withMaxPages(MAX_PAGES).call(entry.exportName(), input, fuel, host);
-    Recording recording = new Recording(program, entry, input, sketch.since(mark), result);
-    return result.aborted() || recording.heapBytes() > MAX_RECORDING_BYTES ? null : recording;
+    CallResult result = limited.call(entry.exportName(), input, fuel, host);
+    return result.aborted()
+        ? null
+        : new Recording(program, entry, input, sketch.since(mark), result);
   }
 }

@@ -8,15 +8,14 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Function;
-import kestrel.codec.Block;
 import kestrel.codec.Transaction;
 import kestrel.crypto.Hash;
 import kestrel.sandbox.SandboxThread;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends out a {@link Scout} wherever one may save a block time: as a transaction is pooled, ahead
- * of a block's real run, and into the block after it. It keeps their trials until they are wanted.
+ * Sends out a {@link Scout} as a transaction is pooled, and keeps its trial until a block wants it.
+ * Sends out more ahead of each block's real run.
  */
 final class Scouts {
   /** Enough for dozens of keys. A dispatch that needs more is left to the real run. */
@@ -63,10 +62,7 @@ final class Scouts {
 
   /** For a block of so many transactions. A dispatch with no limit gets its share of the fuel. */
   Scout forBlock(Context context, int transactions) {
-    return forBlock(context, new FetchedState(context.state(), transactions), transactions);
-  }
-
-  private Scout forBlock(Context context, FetchedState state, int transactions) {
+    FetchedState state = new FetchedState(context.state(), transactions);
     int sharers = Math.max(1, Math.min(transactions, context.params().maxTransactions()));
     long share = Math.min(context.params().blockFuel() / sharers, MAX_DISPATCH_FUEL);
     return new Scout(context, state, programs.of(state), signatures, share, MAX_DISPATCH_FUEL);
@@ -81,48 +77,35 @@ final class Scouts {
   /** Once for each transaction. Should the head move first, its paths are still in memory. */
   void tryPooled(Scout scout, Transaction transaction) {
     if (kept.get(transaction.hash()) == null) {
-      keep(scout.explore(Trial.untried(List.of(transaction))));
+      Trial trial = scout.explore(List.of(Trial.untried(transaction))).getFirst();
+      kept.put(transaction.hash(), trial, trial.heapBytes());
     }
   }
 
   /** There may be many more candidates than fit, and another's block may yet take them. */
   RunAhead aheadOfBuilding(Scout scout, List<Transaction> candidates) {
-    RunAhead ahead = new RunAhead(candidates, group -> scout.explore(recall(group, kept::get)));
-    return started(ahead, scout.context().params().maxTransactions());
+    return ahead(scout, candidates, kept::get);
   }
 
-  /**
-   * The following block's transactions are tried on this block's parent, for want of better. Spent
-   * trials are dropped at once, since copying them was most of what the collector paused for.
-   */
-  RunAhead aheadOfImporting(Scout scout, Block block, List<Transaction> following) {
-    Context context = scout.context();
-    RunAhead ahead =
-        new RunAhead(
-            block.body().transactions(), group -> scout.explore(recall(group, kept::take)));
-    Context after = new Context(context.genesis(), block.header(), context.state());
-    Scout next = forBlock(after, scout.state(), following.size());
-    ahead.add(following, group -> keep(next.explore(recall(group, kept::get))));
-    return started(ahead, 2 * context.params().maxTransactions());
+  /** Spent trials are dropped at once, since copying them was half of the collector's pauses. */
+  RunAhead aheadOfImporting(Scout scout, List<Transaction> transactions) {
+    return ahead(scout, transactions, kept::take);
   }
 
-  private RunAhead started(RunAhead ahead, int transactions) {
+  private RunAhead ahead(
+      Scout scout, List<Transaction> transactions, Function<Hash, @Nullable Trial> earlier) {
+    RunAhead ahead = new RunAhead(transactions, group -> scout.explore(recall(group, earlier)));
     if (cores > 1) {
-      ahead.start(workers, workers.getMaximumPoolSize(), transactions);
+      int fitting = scout.context().params().maxTransactions();
+      ahead.start(workers, workers.getMaximumPoolSize(), fitting);
     }
     return ahead;
   }
 
-  private static List<Trial> recall(List<Trial> untried, Function<Hash, @Nullable Trial> earlier) {
-    return untried.stream()
-        .map(trial -> requireNonNullElse(earlier.apply(trial.transaction().hash()), trial))
+  private static List<Trial> recall(
+      List<Transaction> group, Function<Hash, @Nullable Trial> earlier) {
+    return group.stream()
+        .map(each -> requireNonNullElse(earlier.apply(each.hash()), Trial.untried(each)))
         .toList();
-  }
-
-  private List<Trial> keep(List<Trial> trials) {
-    for (Trial trial : trials) {
-      kept.put(trial.transaction().hash(), trial, trial.heapBytes());
-    }
-    return trials;
   }
 }

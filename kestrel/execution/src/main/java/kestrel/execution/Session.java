@@ -69,7 +69,7 @@ final class Session {
       long fuel,
       @Nullable Recording recording) {
     Call call = new Call(entry.exportName(), transaction, input, fuel, storage.mark(), host());
-    CallResult result = recording == null ? null : replay(recording, entry, input, fuel);
+    CallResult result = replay(recording, entry, input, fuel);
     if (result == null) {
       result = program.call(call.entry, input, fuel, call.host);
     }
@@ -79,8 +79,9 @@ final class Session {
     return finish(call, result);
   }
 
-  private @Nullable CallResult replay(Recording recording, Entry entry, byte[] input, long fuel) {
-    if (recording.replay(program, entry, input, fuel, storage)) {
+  private @Nullable CallResult replay(
+      @Nullable Recording recording, Entry entry, byte[] input, long fuel) {
+    if (recording != null && recording.replay(program, entry, input, fuel, storage)) {
       return recording.result();
     }
     Recording again =

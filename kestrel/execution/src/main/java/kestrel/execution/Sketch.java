@@ -5,18 +5,24 @@ import java.util.Arrays;
 import java.util.List;
 import kestrel.execution.Recording.Access;
 import kestrel.execution.Recording.Kind;
+import kestrel.sandbox.Abort;
 import kestrel.trie.Lookup;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Storage for one transaction's trial, which notes every access. It does not wait for a value that
- * is on the disk, but answers that the key has none, and leaves the lookup for its caller.
+ * is on the disk, but guesses it, so that the call goes on to name its other keys, and leaves the
+ * lookup for its caller.
  */
 final class Sketch implements Storage {
+  /** They are searched one by one. A call that makes more is left to the real run. */
+  private static final int MAX_ACCESSES = 512;
+
   private final FetchedState state;
   private final @Nullable Overlay soFar;
   private final List<Lookup> unfinished;
   private final List<Access> accesses = new ArrayList<>();
+  private int callStart;
   private boolean guessed;
 
   /**
@@ -46,12 +52,21 @@ final class Sketch implements Storage {
   private byte @Nullable [] before(byte[] key) {
     return soFar != null && soFar.isWritten(key)
         ? soFar.get(key)
-        : state.getIfAtHand(key, this::guess);
+        : state.getOrGuess(key, lookup -> guess(key, lookup));
   }
 
-  private void guess(Lookup lookup) {
+  /**
+   * Keys of one length tend to hold one kind of value, and a call goes further on one than none.
+   */
+  private byte @Nullable [] guess(byte[] key, Lookup lookup) {
     unfinished.add(lookup);
     guessed = true;
+    for (Access access : accesses) {
+      if (access.kind() == Kind.GET && access.key().length == key.length) {
+        return access.value();
+      }
+    }
+    return null;
   }
 
   @Override
@@ -70,9 +85,11 @@ final class Sketch implements Storage {
     return note(Kind.NEXT_KEY, key, state.nextKey(key));
   }
 
+  /** Each call, run or replayed, starts with this. */
   @Override
   public int mark() {
-    return accesses.size();
+    callStart = accesses.size();
+    return callStart;
   }
 
   @Override
@@ -89,11 +106,11 @@ final class Sketch implements Storage {
   }
 
   private byte @Nullable [] note(Kind kind, byte[] key, byte @Nullable [] value) {
+    Abort.unless(accesses.size() - callStart < MAX_ACCESSES);
     accesses.add(new Access(kind, key, value));
     return value;
   }
 
-  /** A trial has fuel for a few hundred accesses at most. */
   private @Nullable Access lastAccess(byte[] key) {
     for (int i = accesses.size() - 1; i >= 0; i--) {
       Access access = accesses.get(i);

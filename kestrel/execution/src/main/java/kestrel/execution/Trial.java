@@ -1,13 +1,18 @@
 package kestrel.execution;
 
+import java.util.Iterator;
 import java.util.List;
 import kestrel.codec.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction, with whichever of its two calls a {@link Scout} has recorded. */
 record Trial(Transaction transaction, @Nullable Recording admit, @Nullable Recording dispatch) {
-  static List<Trial> untried(List<Transaction> transactions) {
-    return transactions.stream().map(transaction -> new Trial(transaction, null, null)).toList();
+  static Trial untried(Transaction transaction) {
+    return new Trial(transaction, null, null);
+  }
+
+  static Iterator<Trial> eachUntried(List<Transaction> transactions) {
+    return transactions.stream().map(Trial::untried).iterator();
   }
 
   int heapBytes() {

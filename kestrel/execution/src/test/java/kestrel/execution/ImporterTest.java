@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import kestrel.codec.Block;
-import kestrel.codec.Body;
 import kestrel.codec.Header;
 import kestrel.codec.Params;
 import kestrel.codec.Transaction;
@@ -77,12 +76,12 @@ class ImporterTest {
   }
 
   @Test
-  void triesLeaveNothingInTheBlockWhateverFollowsIt() {
+  void trialsLeaveNothingInTheBlock() {
     Build.Draft draft = draft(transactions(8));
     importer.validate(genesis, Scribe.transaction(9));
     importer.rehearse(sealed(draft), AUTHOR);
     assertThat(store.hasState(sealed(draft).hash())).isFalse();
-    assertThat(importer.importBlock(sealed(draft), AUTHOR, new Body(transactions(500))))
+    assertThat(importer.importBlock(sealed(draft), AUTHOR))
         .usingRecursiveComparison()
         .isEqualTo(draft.verdict());
   }
@@ -137,7 +136,7 @@ class ImporterTest {
   void aCorruptCacheIsALocalFaultAndNotARejection() {
     Context context = new Context(genesis, genesis, new Corrupt(store.state(genesis.hash())));
     Block block = sealed(draft(transactions(6)));
-    assertThatThrownBy(() -> executor.execute(context, block, AUTHOR, List.of()))
+    assertThatThrownBy(() -> executor.execute(context, block, AUTHOR))
         .isInstanceOf(LocalFault.class)
         .hasMessageContaining("state_root");
   }

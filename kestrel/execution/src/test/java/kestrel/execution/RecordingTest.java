@@ -111,7 +111,7 @@ class RecordingTest {
             Signatures.UNCACHED,
             0,
             Scribe.FUEL_LIMIT);
-    List<Trial> trials = scout.explore(Trial.untried(List.of(Scribe.transaction(0))));
+    List<Trial> trials = scout.explore(List.of(Trial.untried(Scribe.transaction(0))));
     return requireNonNull(trials.getFirst().dispatch());
   }
 }

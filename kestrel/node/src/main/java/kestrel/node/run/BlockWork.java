@@ -111,7 +111,7 @@ final class BlockWork {
     }
 
     long startedMillis = clock.nowMillis();
-    Verdict verdict = importer.importBlock(block, shelf.authorOf(header), shelf.bodyAfter(header));
+    Verdict verdict = importer.importBlock(block, shelf.authorOf(header));
     if (verdict instanceof Verdict.Rejected rejected) {
       log.warn("Rejected {} by rule {}: {}", header, rejected.rule(), rejected.detail());
       return false;

@@ -2,7 +2,6 @@ package kestrel.node.run;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,7 +11,6 @@ import kestrel.codec.Header;
 import kestrel.codec.Justification;
 import kestrel.codec.Schedule;
 import kestrel.codec.Witness;
-import kestrel.consensus.net.BoundedMap;
 import kestrel.consensus.net.StoredChain;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -25,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** The blocks that the node holds: those in the store, and those still on their way to it. */
 final class Shelf implements StoredChain {
   private static final long RECENT_BYTES = 2 << 20;
-  private static final int REMEMBERED_CHILDREN = 1024;
 
   /** A shorter answer is mostly the upper branches, which are in the cache. */
   private static final int MIN_SCAN_BYTES = 256 << 10;
@@ -42,10 +39,6 @@ final class Shelf implements StoredChain {
           .weigher((Hash _, Block block) -> 1024 + (int) block.body().encodedLength())
           .build();
 
-  /** The child of each parent that arrived last. */
-  private final Map<Hash, Hash> children =
-      Collections.synchronizedMap(new BoundedMap<>(REMEMBERED_CHILDREN));
-
   Shelf(Store store, Importer importer) {
     this.store = store;
     this.importer = importer;
@@ -55,7 +48,7 @@ final class Shelf implements StoredChain {
   Runnable put(Block block) {
     unwritten.put(block.hash(), block);
     recent.put(block.hash(), block);
-    children.put(block.header().parentHash(), block.hash());
+
     return () -> {
       store.blocks().put(block);
       unwritten.remove(block.hash());
@@ -65,13 +58,6 @@ final class Shelf implements StoredChain {
   @Nullable Block block(Hash hash) {
     Block block = inMemory(hash);
     return block != null ? block : store.blocks().block(hash);
-  }
-
-  /** A guess at what will be executed after this block. It is empty unless the node is behind. */
-  Body bodyAfter(Header header) {
-    Hash child = children.get(header.hash());
-    Body body = child == null ? null : body(child);
-    return body == null ? Body.EMPTY : body;
   }
 
   /** The author of a block that passed B3, and whose parent is known. */
