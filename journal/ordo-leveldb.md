@@ -41,3 +41,24 @@ loading genesis:
 No row meets both targets. Closing tables costs a third more time and frees nothing: the same pages
 stay in the kernel's cache, and are only no longer counted. So the target stays missed. Checking each
 entry against its hash, [added later](ordo-review.md), took the chosen row from 694 to 769 ms.
+
+## A third try, with distinct balances
+
+The benchmark's accounts had all shared one value. With distinct balances the database is 296 MB, and the
+peak is about 760 MB. The rows below are from a trial script over the same 30 blocks, each run on one core
+of a VM with a load average of 25 to 40, so times within 20% of each other say little. "Tight heap" is V8's
+`--heap-growing-percent` at 30 to 60.
+
+| Design | Runs | Median, ms | Peak RSS, MB | Own at the end, MB |
+|---|---|---|---|---|
+| **Hash keys, all tables open** | 3 | 860 to 1,047 | 749 to 767 | 298 to 312 |
+| Hash keys, 64 tables open, tight heap | 1 | 1,684 | 339 | 229 |
+| Keys that start with the entry's place in the trie, 96 tables open, tight heap (`0c1584f`) | 3 | 1,145 to 1,176 | 317 to 326 | 210 to 218 |
+| Entries in an append-only file, with their offsets in LevelDB | 1 | 650 | 469 | 252 |
+| The same, tight heap | 2 | 1,045 and 1,057 | 373 and 380 | 169 and 186 |
+
+Keys by place put the end of a path in one table, which wins back most of the cost of closing tables, but
+not all. That design meets the memory target by moving the median past the time target, and three quarters
+of what it saves is still in the kernel's cache. It was undone. The append-only file is the most promising,
+since compaction fell from 6 s to 2 or 3 s. It was only a sketch, never committed, with no syncs. It adds a second
+file to the order of durable writes, which would need the power-cut tests again.

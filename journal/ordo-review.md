@@ -43,10 +43,42 @@ makes a refusal about 25 times dearer than an acceptance, since only the slow ch
 - Requests for witnesses stopped the thread, and delayed everyone's requests for blocks.
 - A new data folder's own directory entry was not synced.
 
+## A second reading
+
+No way to a wrong answer or a second signature was found. These could stop a node or its votes, and each now has a test:
+
+- A peer's 32 MiB answer, asked for or not, could hold 31 million one-byte items, and all were decoded.
+- Justifications that waited for their targets counted toward no budget.
+- Waiting headers were bounded in number, though one can take 40 KB, and every vote saved all that votes named.
+- One RPC call could ask for `:code` 10,000 times, and a batch held the thread to its end.
+- A peer that reconnected got its limits anew. Now all who join in one slot share one allowance.
+
+The test of clients that never read could not fail: it pinged, and the WebSocket library itself drops a
+client with 60 unread pongs. It now sends requests.
+
+`hostile-peers` was then run three times, on a shared machine with a load average of 20 to 50. The first two
+had a profiler on Ordo's victims. With one run each, the gain in votes may be noise.
+
+| | Votes on time, Ordo's victims | Kestrel's | Latency p99 under all attacks, s | Ordo's peak, MB |
+|---|---|---|---|---|
+| Before | 98.7%, 98.0% | 98.2%, 98.2% | 13.6 | 994 |
+| Strangers' reads, writes and handshakes join RPC and the pool in one share of time | 98.7%, 96.9% | 97.1%, 99.8% | 21.9 | 599 |
+| Two shares; light RPC clients go first; transactions are offered less often (`c163e24`) | 99.1%, 98.5% | 100%, 100% | 2.0 | 691 |
+
+The wrong guess was that strangers took the thread. The largest part went to small writes to peers, and
+one queue for everyone only let the attackers starve honest clients.
+
+`crash-loop` failed once, at `9dd0ca9` with seed 18140 and a load average of 84: finality was back after 13.3 s, against 13.
+Ordo's 13 nodes, one short of a quorum, were listening within 3.5 s. The first Kestrel was after 7 s, and had
+20 blocks to catch up. New peers then took 2 to 5 s to connect, and the logs do not say which side was slow. Ordo
+could have been: time spent waiting for a core counted against the strangers' share. That rest is now capped.
+The same seed then took 6.9 s, but at a load average near 50, so the cause is not proved.
+
 ## Left
 
 - S3 asks for all that is held of the blocks that votes name. Of a block that still waits, Ordo saves
   the header and not the body. It has not voted for such a block, and fetches it again.
 - LevelDB does not at once sync the directory entry of a new log file. Ordo relies on the file system
   to do that when the file is synced, as ext4 does.
-- The limits on a peer are for each connection, so one that reconnects gets them anew.
+- A peer that floods in its first slot uses up the allowance of honest newcomers in that slot.
+- A member can seal any number of rival blocks in its own slots, and each that a Status names is stored.
