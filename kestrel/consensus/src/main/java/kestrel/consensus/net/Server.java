@@ -20,7 +20,7 @@ import kestrel.crypto.Hash;
 /** N10: takes peers' requests, and lets a few of each peer's be worked on at a time. */
 final class Server {
   /** An answer is held in memory until it is read, so this bounds what a slow reader costs. */
-  private static final int MAX_RUNNING_PER_PEER = 4;
+  private static final int MAX_RUNNING_PER_PEER = 2;
 
   /** A witness means executing a block. */
   private static final int WITNESSES_PER_SECOND = 2;

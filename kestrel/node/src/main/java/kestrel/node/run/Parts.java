@@ -82,7 +82,7 @@ final class Parts {
             chain.shelf(),
             workers.shared("verify", config.threads()),
             workers.pool("serve", 2),
-            workers.pool("serve-state", Math.clamp(config.threads(), 1, 4)),
+            workers.pool("serve-state", Math.clamp(config.threads() / 2, 1, 4)),
             loop::post);
     BlockWork blocks = new BlockWork(chain, transactions.pool(), clock, workers, loop::post);
     Publisher publisher = Publisher.of(view, follower, api, workers);
