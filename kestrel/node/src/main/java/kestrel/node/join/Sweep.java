@@ -81,7 +81,7 @@ final class Sweep {
   private Changes.Builder unloaded = Changes.builder();
   private long unloadedBytes;
   private int askedInBulk;
-  private int bulkBytes = MAX_BULK_BYTES;
+  private int bulkBytes = MIN_BULK_BYTES;
   private int refusals;
   private long firstRefusalNanos;
 
@@ -175,8 +175,7 @@ final class Sweep {
     asked.remove(part.gap());
     if (isBulk(part.gap())) {
       askedInBulk--;
-      int fitting = part.nanos() > SLOW_NANOS ? bulkBytes / 2 : bulkBytes + bulkBytes / 16;
-      bulkBytes = Math.clamp(fitting, MIN_BULK_BYTES, MAX_BULK_BYTES);
+      fitToLine(part.nanos());
     }
     Repair repair = part.repair();
     if (repair == null) {
@@ -194,6 +193,15 @@ final class Sweep {
       boolean isShort = asked.size() + waiting.size() < BULK_WORKERS;
       boolean cut = isShort && isBulk(part.gap()) && isBulk(gap) && !repair.pairs().isEmpty();
       (cut ? Cuts.of(gap, repair.pairs()) : List.of(gap)).reversed().forEach(waiting::addFirst);
+    }
+  }
+
+  /** Answers grow fourfold before the first larger one is back, so growing stops well short. */
+  private void fitToLine(long answerNanos) {
+    if (answerNanos > SLOW_NANOS) {
+      bulkBytes = Math.max(bulkBytes / 2, MIN_BULK_BYTES);
+    } else if (answerNanos < SLOW_NANOS / 4) {
+      bulkBytes = Math.min(bulkBytes + bulkBytes / 16, MAX_BULK_BYTES);
     }
   }
 
