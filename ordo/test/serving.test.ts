@@ -252,6 +252,7 @@ test("reconnecting does not renew a peer's allowance", async (context) => {
     const { peer, heard } = await dial(victim, { genesisHash: slow.genesis.hash });
     const ids = Array.from({ length: 4096 }, () => toHex(randomBytes(8)));
     peer.send({ type: "haveTransactions", ids });
+    await until("they are sent, and lane 0 cannot overtake them", () => peer.backlogBytes === 0);
     peer.send({ type: "getJustifications", id: 0, setId: 0 });
     await until("it has read them", () => heard.some(({ type }) => type === "justifications"));
     wanted += heard.flatMap((it) => (it.type === "wantTransactions" ? it.ids : [])).length;
