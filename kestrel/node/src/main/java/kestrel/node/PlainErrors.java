@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.FileSystemException;
+import java.util.concurrent.CompletionException;
 import kestrel.node.run.NodeFailure;
 import kestrel.signer.SignerException;
 import kestrel.store.StoreRefused;
@@ -34,7 +35,8 @@ public final class PlainErrors implements CommandLine.IExecutionExceptionHandler
               + failure.getMessage()
               + ". Check the disk and start again. If that fails too, delete the chain folder, but"
               + " not the signing folder, and the node will fetch the chain anew.";
-      case NodeFailure _, UncheckedIOException _ -> adviceFor(requireNonNull(failure.getCause()));
+      case NodeFailure _, UncheckedIOException _, CompletionException _ ->
+          adviceFor(requireNonNull(failure.getCause()));
       case FileSystemException _ ->
           failure.getMessage() + " (" + failure.getClass().getSimpleName() + ")";
       case CharacterCodingException _ ->
