@@ -71,6 +71,9 @@ final class JoinBench implements Callable<Integer> {
   @Option(names = "--pause-seconds", description = "Between the kill and the second run.")
   private long pauseSeconds;
 
+  @Option(names = "--kill-every-seconds", description = "Go on killing it this often; 0 not to.")
+  private long killEverySeconds;
+
   @Option(names = "--verify", description = "At the end, hash the whole joined state again.")
   private boolean verify;
 
@@ -112,7 +115,10 @@ final class JoinBench implements Callable<Integer> {
       String flags = "-Xmx%dm %s".formatted(heapMb, javaOptions);
       try (BenchNode joiner = new BenchNode(plan, homes, genesisFile, coresOf(0), flags)) {
         MeasuredJoin join = new MeasuredJoin(joiner, chain, report);
-        join.fetch(Workspace.size(workspace.base()) / 3, Duration.ofSeconds(pauseSeconds));
+        join.fetch(
+            Workspace.size(workspace.base()) / 3,
+            Duration.ofSeconds(pauseSeconds),
+            Duration.ofSeconds(killEverySeconds));
         join.catchUpAndCheck(workload);
         if (verify) {
           joiner.complete("db", "verify");

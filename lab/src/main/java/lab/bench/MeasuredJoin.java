@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import kestrel.crypto.Hex;
@@ -17,7 +17,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * One node's way from an empty folder to the head. Rates are over the whole life of both processes,
+ * One node's way from an empty folder to the head. Rates are over the whole life of each process,
  * and count only the bytes that each reported at a checkpoint, so the kill's loss lowers them.
  */
 final class MeasuredJoin {
@@ -44,13 +44,16 @@ final class MeasuredJoin {
     this.report = report;
   }
 
-  void fetch(long killAtBytes, Duration pause) throws IOException, InterruptedException {
+  void fetch(long killAtBytes, Duration pause, Duration killEvery)
+      throws IOException, InterruptedException {
     chain.timeFinality("finality_before", report);
     System.err.println("Joining...");
-    boolean killed = join(() -> Workspace.size(node.data()) >= killAtBytes);
-    report.put("kills", killed ? 1 : 0);
+    int kills = join(_ -> Workspace.size(node.data()) >= killAtBytes) ? 1 : 0;
     Thread.sleep(pause);
-    join(() -> false);
+    while (kills > 0 && join(age -> killEvery.isPositive() && age.compareTo(killEvery) > 0)) {
+      kills++;
+    }
+    report.put("kills", kills);
     chain.timeFinality("finality_while_serving", report);
     report.put(
         "pivots", PIVOT.matcher(log).results().map(each -> each.group(1)).distinct().count());
@@ -63,7 +66,7 @@ final class MeasuredJoin {
   /**
    * Runs the command to its end, or until it is time to kill it, and says whether it was killed.
    */
-  private boolean join(BooleanSupplier killNow) throws IOException, InterruptedException {
+  private boolean join(Predicate<Duration> killNow) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     NodeProcess process = node.start("join");
     boolean killed = false;
@@ -74,7 +77,9 @@ final class MeasuredJoin {
           ProcessHandle.of(process.pid())
               .flatMap(own -> own.info().totalCpuDuration())
               .orElse(used);
-      killed = polls % POLLS_PER_LOOK == 0 && killNow.getAsBoolean();
+      killed =
+          polls % POLLS_PER_LOOK == 0
+              && killNow.test(Duration.ofNanos(System.nanoTime() - startNanos));
       if (killed) {
         process.kill();
       } else {

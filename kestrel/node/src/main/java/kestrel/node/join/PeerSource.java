@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
 /** Keeps a few peers connected, only to ask them things. It relays nothing and serves nothing. */
 final class PeerSource implements Source, AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(PeerSource.class);
-  private static final int MAX_PEERS = 8;
+  private static final int MAX_PEERS = 12;
   private static final int MAX_ADDRESSES = 1_024;
 
   /** Below N10's 16, since a server may count an answer as open until it has been read. */

@@ -37,7 +37,7 @@ final class Sweep {
   private static final Logger log = LoggerFactory.getLogger(Sweep.class);
 
   /** Repairs are small and many, so they need the width to hide round trips. */
-  private static final int WORKERS = 64;
+  private static final int WORKERS = 128;
 
   private static final int BULK_WORKERS = 24;
 
