@@ -167,3 +167,19 @@ test("clients that never end their requests share one budget", async () => {
   for (const hoarder of hoarders) hoarder.destroy();
   await node.finalizesMore();
 });
+
+test("answers that wait behind an unread one on an HTTP connection count toward the budget", async () => {
+  const params = [Array(4).fill(CODE_KEY)];
+  const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method: "state_queryStorageAt", params });
+  const request = `POST / HTTP/1.1\r\nHost: ordo\r\nContent-Length: ${body.length}\r\n\r\n${body}`;
+  const answerBytes = 4 * (await node.call("state_getStorage", CODE_KEY)).length;
+  assert.ok(answerBytes < 2 ** 20, "one larger answer would stop the work by itself");
+  const idler = createConnection(parseAddress(node.rpcAddress)!).pause();
+  idler.on("error", () => idler.destroy());
+  idler.write(request.repeat(Math.ceil(200e6 / answerBytes)));
+  await until("it is dropped", () => {
+    idler.write(request);
+    return idler.destroyed;
+  }).finally(() => idler.destroy());
+  await node.finalizesMore();
+});

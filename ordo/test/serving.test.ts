@@ -135,6 +135,16 @@ test("a peer that breaks the protocol is dropped, and the node carries on", asyn
   await node.finalizesMore();
 });
 
+test("a connection that never says Hello is closed, whatever else it sends", async () => {
+  const socket = connect({ ...identityOf(newIdentityKey()).tls, ...parseAddress(node.address)! });
+  await once(socket, "secureConnect");
+  const peer = new Peer(socket, "", node.address, () => {});
+  await until("it is closed", () => {
+    peer.send({ type: "state", id: 0, nodes: [Buffer.alloc(70_000)] });
+    return peer.closedBy;
+  }).finally(() => peer.close("done"));
+});
+
 test("a peer cannot hide an address from the node by claiming it", async (context) => {
   const listener = createServer((socket) => socket.destroy()).listen(0, "127.0.0.1");
   context.after(() => listener.close());

@@ -45,6 +45,7 @@ export class Link {
   private readonly slowLane: Buffer[] = [];
   private slowBytes = 0;
   private isAwaitingTurn = false;
+  private heardMillis = performance.now();
   /** How long its messages have taken since it last gave way. */
   private spentMillis = 0;
 
@@ -66,6 +67,11 @@ export class Link {
   /** With the messages that it has begun, and not ended. */
   get heldBytes(): number {
     return this.backlogBytes + byteLength(this.partial.map(({ bytes }) => bytes));
+  }
+
+  /** N3. A peer whose bytes wait for their turn is not the one that is slow. */
+  get silentMillis(): number {
+    return this.isAwaitingTurn ? 0 : performance.now() - this.heardMillis;
   }
 
   close(reason: string): void {
@@ -127,6 +133,7 @@ export class Link {
   }
 
   private read(): void {
+    this.heardMillis = performance.now();
     const turnMillis = TURN_MILLIS[this.isStranger ? "stranger" : "member"];
     try {
       while (this.unread.length >= HEADER_BYTES && !this.closedBy) {

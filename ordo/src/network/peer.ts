@@ -9,7 +9,7 @@ import { answerId, answerType, Message, type Answers } from "./messages.js";
 
 export const MAX_OUTSTANDING = 16;
 const REQUEST_TIMEOUT_MILLIS = 30_000;
-/** More is flooding (N4): an answer of several blocks has under 8 MiB, or 8 bytes for each of these. */
+/** More is flooding (N4). The 16 bodies that sync asks for just fit, with 65,535 transactions each. */
 const MAX_ITEMS = 2 ** 20;
 /** A longer answer that is late or unwanted is dropped unread. */
 const MAX_UNWANTED_BYTES = 2 ** 16;
@@ -27,7 +27,6 @@ export interface Allowance {
 
 export class Peer extends Link {
   readonly openedMillis = performance.now();
-  heardMillis = performance.now();
   /** From its Hello. */
   greeting?: { address: string; keys: Key[] };
   /** Its last Status, which every peer past the handshake has. */
@@ -57,7 +56,6 @@ export class Peer extends Link {
     receive: (peer: Peer, message: Message) => void,
   ) {
     super(socket, (bytes) => {
-      this.heardMillis = performance.now();
       const id = answerId(bytes);
       const isUnwanted = id !== undefined && !this.outstanding.has(id);
       if (isUnwanted && bytes.length > MAX_UNWANTED_BYTES) return;

@@ -122,8 +122,10 @@ export class Peers {
     const { config, consensus } = this.node;
     const now = performance.now();
     for (const peer of this.all) {
-      const limit = peer.status ? 5 * consensus.slots.millis + 10_000 : 2 * HANDSHAKE_MILLIS;
-      if (now - peer.heardMillis > limit) peer.close("it fell silent");
+      const isSilent = peer.status
+        ? peer.silentMillis > 5 * consensus.slots.millis + 10_000
+        : now - peer.openedMillis > 2 * HANDSHAKE_MILLIS;
+      if (isSilent) peer.close("it fell silent");
     }
     for (const peer of overBudget(this.all, BUDGET_BYTES)) peer.close("it holds too much memory");
     const due = this.unconnected().filter((contact) => contact.notBeforeMillis <= now);

@@ -6,7 +6,7 @@ import { WebSocketServer } from "ws";
 import { DiskFault } from "../disk.js";
 import type { Node } from "../node/node.js";
 import { report } from "../report.js";
-import { Clients, type Work } from "./clients.js";
+import { Clients, type Client, type Work } from "./clients.js";
 import { MAX_ANSWER_BYTES, methods, type Methods } from "./methods.js";
 import { RpcError } from "./params.js";
 import { resultOf, Session } from "./session.js";
@@ -17,6 +17,16 @@ const MAX_REQUEST_BYTES = 2 ** 24;
 const MAX_BATCH = 4096;
 
 type Handler = (params: unknown[], session?: Session) => unknown;
+
+function respond(client: Client, response: ServerResponse, answer = ""): void {
+  // Behind an earlier answer that is still unread, this one waits where the socket cannot count it.
+  if (!response.socket) {
+    const { length } = answer;
+    client.keptBytes += length;
+    response.once("socket", () => (client.keptBytes -= length));
+  }
+  response.writeHead(answer ? 200 : 204, { "content-type": "application/json" }).end(answer);
+}
 
 export class RpcServer {
   private readonly http = createServer((request, response) => this.post(request, response));
@@ -69,10 +79,10 @@ export class RpcServer {
       if (bytes > MAX_REQUEST_BYTES) request.destroy();
       else chunks.push(chunk);
     });
-    const send = (answer?: string) =>
-      response.writeHead(answer ? 200 : 204, { "content-type": "application/json" }).end(answer);
     request.on("end", () => {
-      this.clients.get(request.socket)?.takeRequest(bytes, this.answering(chunks, send));
+      const client = this.clients.get(request.socket);
+      const send = (answer?: string) => respond(client!, response, answer);
+      client?.takeRequest(bytes, this.answering(chunks, send));
     });
   }
 
