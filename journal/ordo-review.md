@@ -74,6 +74,24 @@ Ordo's 13 nodes, one short of a quorum, were listening within 3.5 s. The first K
 could have been: time spent waiting for a core counted against the strangers' share. That rest is now capped.
 The same seed then took 6.9 s, but at a load average near 50, so the cause is not proved.
 
+## Those changes, read by someone else
+
+Again no way to a wrong answer or a second signature was found. Three bounds were wrong, and each now has a test:
+
+- An HTTP client could send many requests at once and read nothing. Answers behind the first unread one
+  wait outside the socket, so no budget counted them.
+- Silence was counted from the last whole message read. A non-member whose bytes waited for the
+  strangers' share, or who was part way through a long answer, could be dropped for Ordo's own delay.
+- Long unwanted answers, which are dropped unread, kept open a connection that never said Hello.
+
+With the deadline for reading removed, alone or with the budget, the new test of clients that never read
+fails. With both removed, the version that pinged still passes.
+
+The test that reconnecting renews nothing failed on a loaded machine, and the fault was the test's. Its
+closing request, in lane 0, overtook its offers, in lane 1. On two cores beside two busy loops it failed
+6 runs of 6. Now that it waits for the offers to leave it passes 6 of 6, and fails if each
+connection gets its own allowance.
+
 ## Left
 
 - S3 asks for all that is held of the blocks that votes name. Of a block that still waits, Ordo saves
@@ -82,3 +100,5 @@ The same seed then took 6.9 s, but at a load average near 50, so the cause is no
   to do that when the file is synced, as ext4 does.
 - A peer that floods in its first slot uses up the allowance of honest newcomers in that slot.
 - A member can seal any number of rival blocks in its own slots, and each that a Status names is stored.
+- Every handshake waits in the strangers' one queue, a member's too, and Ordo checks all proofs, though N4
+  lets it skip a non-member's. Many Hellos of 1,000 proofs could keep new peers out. This was not measured.
