@@ -69,7 +69,7 @@ a batch's keys would come from the disk.
 
 ## Beside other hosts
 
-`npm run side-by-side` in `checks/`, on the same 4 cores: the same 25 blocks of 2,000 transfers over 100,000 accounts, never seen.
+`npm run side-by-side` in `checks/` (since [replaced](measuring-the-real-node.md#smoldot)), on the same 4 cores: the same 25 blocks of 2,000 transfers over 100,000 accounts, never seen.
 
 | ms | First block | Median of the last 15 | Worst of them | Leaves out |
 |---|---|---|---|---|

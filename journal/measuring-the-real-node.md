@@ -1,0 +1,62 @@
+# Measuring the node that operators run
+
+The import benchmark first timed a cut-down process: the node's import threads, pool, store and RPC server, fed from a
+file. It had no peers, TLS, consensus or signing, and it timed itself. Now it starts `bin/kestrel run`, and the lab is
+that node's one peer, the other three validators, and a client.
+
+## The clock was the difficulty
+
+The blocks are made once, for slots of 6 s, and a slot is part of the state. A node tells of heads only when a block of a
+slot after its start is final (S9), and from then on at most one block can come in a slot.
+
+| Option | Against it |
+|---|---|
+| Keep real time | 600 paced blocks take an hour |
+| A genesis with 1 s slots | The builder's deadline falls to 166 ms, so a slow build would be a short block and not a slow one. Every interval needs its own state and blocks |
+| A clock that runs six times as fast | The same deadline, and every time that the node reports is wrong |
+| **Skip the idle rest of each slot** (kept) | One more setting for tests, `test.clock_skips` |
+
+The node's clock starts in the slot of the last block that it must catch up on, so it is caught up, and its key votes again,
+only by S9 and S5. The lab's chain leaves the node's own slots empty. Where the node is first backup, the lab holds its block
+back, the node builds from its pool and signs, and the lab's block then wins by rank. Nobody equivocates. For the forks the
+node runs without its key, or its own blocks would decide between them.
+
+## What changed in the figures
+
+Medians in ms, in three runs of `--accounts 1000000 --blocks 92 --paced 67` at commit 982d157, on 4 cores set aside on a busy VM.
+The node's own time, from a whole block to its stored state, is about what the cut-down process measured.
+
+| | From outside | The node's own |
+|---|---|---|
+| Pooled | 53 to 61 | 44 to 52 |
+| Never seen | 98 to 107 | 79 to 81 |
+| Building | 52 to 63 | 44 to 52 |
+
+So about 9 ms had been left out of a pooled block: rebuilding its body, the seal, the notice and the read. Fetching a body makes it 19 to 27.
+A build gains 8 to 11, which includes recording the slot durably. We did not try to shorten any of these.
+
+- **A fork switch is now made by a block**, an empty one that puts the other fork ahead, and ends when a client has read the new head. The
+  pool's work shows from outside only as its size, which stops changing about a second later.
+- **The page cache is counted.** The data folder is evicted before each start, and sampled with `mincore` every second.
+- **After a restart** the time ends when the node tells its peer of the new head, since it may not yet tell a client.
+
+## What it found
+
+**A node far behind finalized nothing.** Peers kept justifications for 256 blocks and for changes of set, and no others. Served like that, a
+node 897 blocks behind first finalized block 640, and could prune nothing until then. The cut-down process was told what to finalize, so it
+could not show this. F11 now has every node keep one in each 128 blocks, and the lab serves just those that a node would have.
+
+**Running ahead could be defeated.** On a million accounts a block of batches, each of 16 transfers to cold accounts, took 110 ms. From one sender
+it took 380, because a later nonce gets the fuel for only one transfer. With each sender funded by the batch before, it took 407. The reads were then
+made one at a time. (Commit 6800412, the worse of two blocks, on a busy machine.)
+
+Two more kinds were then made against the first remedy, which fetches a batch's keys together: a relay with one cold payment for each sender,
+and batches that first take more memory than a trial may have.
+
+**A full body of deep puts** had only been extrapolated, to 730 ms. With `--deep-keys 4400` it took 762, on 20,000 accounts.
+
+## smoldot
+
+It had been timed on blocks of its own. `--client smoldot` gives it the benchmark's, as the calls that a host makes and the pairs that they read, and the
+lab checks that its writes give each root. Its median was 4.3 to 4.8 s a block. That leaves out fuel, the trie and the disk, but this smoldot is itself
+WebAssembly, and asks JavaScript for each key, so the figure says little about a native one.
