@@ -8,5 +8,8 @@
  * <p>That process is the node that operators run. The lab plays the other validators ({@link
  * lab.bench.Committee}) over the wire ({@link lab.bench.LabPeer}), and a client over RPC, and takes
  * every time from outside ({@link lab.bench.Courier}). Figures named {@code own} are the node's.
+ *
+ * <p>{@link lab.bench.JoinBench} puts real validators on that same state, and times a node that
+ * fetches it from them.
  */
 package lab.bench;
