@@ -44,7 +44,7 @@ and only the last two had reserved cores, so small differences mean nothing:
 | | What the profile had shown | Received, MB/s | Bare | Joining node's processor seconds |
 |---|---|---|---|---|
 | As it was (`24744a7`) | | 15 | 12 | |
-| Servers read ahead, past the cache (`21fbe3e`) | A server made one read for each row: 62% of its time | 45 | 37 | |
+| Servers read ahead, past the cache (`21fbe3e`) | A server made one read for each row: 62% of its time, on 3 million | 45 | 37 | |
 | Answers of 512 KB, not 2 MB (`398fbde`) | Hash maps and the collector, on answers too large for the processor's cache | 48 | 39 | 123 |
 | Subtrees are grafted, and servers keep no map (`dd500d7`) | Each node was hashed to check it, and again to store it | 62 | 50 | 99 |
 | A value is looked up once (`6c8779c`) | | 70 | 56 | 101 |
@@ -54,7 +54,7 @@ The last gained nothing here. We kept it because reading ahead in a file can hel
 a batch also serves one that years have scattered. That was not measured. Ranges also have threads of their own now, so a request for a block's missing transactions never waits behind them.
 
 **Wrong guesses.** The first measurement, by hand (`71de524`: 30 million accounts, VMs of 8 cores), gave 76 to 85 MB/s received, and we suspected
-the one thread that loads. It was the servers. And the same code gave 15 here, with direct reads on a busy disk.
+the one thread that loads. Here it was the servers, and the same code gave 15, with direct reads on a busy disk.
 
 ## When the pivot expires
 
