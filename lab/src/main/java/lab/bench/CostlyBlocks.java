@@ -51,6 +51,8 @@ final class CostlyBlocks {
     CLEAR_BATCHES,
     LARGE_PUTS,
     LOOPS,
+    /** Each runs out of fuel, which no trial may conclude for the real run. */
+    ENDLESS_LOOPS,
     MEMORY,
     /** Transfers with signatures that only ZIP-215 accepts, so each is checked twice. */
     ODD_SIGNATURES,
@@ -135,6 +137,8 @@ final class CostlyBlocks {
       case LARGE_PUTS ->
           fromAnyUsers(parent, 32, () -> new Call.Put(bytes(8), bytes(Call.MAX_VALUE_BYTES)));
       case LOOPS -> fromAnyUsers(parent, FULL, () -> new Call.Compute(36_000, 0, 0, 0, 1_000_000));
+      case ENDLESS_LOOPS ->
+          fromAnyUsers(parent, 250, () -> new Call.Compute(1 << 30, 0, 0, 0, 8_000_000));
       case MEMORY ->
           fromAnyUsers(parent, 250, () -> new Call.Compute(0, 0, 0, 1 << 24, 10_000_000));
       case ODD_SIGNATURES -> oddlySigned(parent);

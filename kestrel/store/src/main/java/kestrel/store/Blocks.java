@@ -76,21 +76,8 @@ public final class Blocks {
     batch.put(RECORDS, Keys.of(UNFINALIZED, header.id()), new Writer(1).bool(whole).toBytes());
   }
 
-  /** Drops a bare header above F (F10). A whole block stays until finality passes it. */
-  public synchronized void forget(Hash hash) {
-    Header header = header(hash);
-    if (header != null && Boolean.FALSE.equals(mark(header.id()))) {
-      database.write(batch -> delete(batch, header.id()));
-    }
-  }
-
   public @Nullable Header header(Hash hash) {
     return database.read(RECORDS, Keys.of(HEADER, hash), Header::read);
-  }
-
-  public @Nullable Body body(Hash hash) {
-    Block block = block(hash);
-    return block == null ? null : block.body();
   }
 
   public @Nullable Block block(Hash hash) {

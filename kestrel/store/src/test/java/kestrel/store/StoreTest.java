@@ -44,13 +44,10 @@ class StoreTest {
     Header valid = chain.grow(chain.genesis);
     Block rejected = chain.child(valid, Hash.ZERO, null);
     Header bare = chain.child(rejected.header(), Hash.ZERO, null).header();
-    Header forgotten = chain.child(bare, Hash.ZERO, null).header();
     Blocks blocks = chain.store.blocks();
     blocks.put(rejected);
     blocks.put(rejected.header());
     blocks.put(bare);
-    blocks.put(forgotten);
-    blocks.forget(forgotten.hash());
     chain.store.saveConsensus(new byte[] {7});
     chain.store.saveDivergence(new byte[] {8});
     chain.reopen();
@@ -156,7 +153,7 @@ class StoreTest {
     assertThat(blocks.endOfSet(firstSet + 1)).isNull();
     assertThat(blocks.justification(change.hash())).isEqualTo(TestChain.justification(change));
     assertThat(blocks.justification(tip.hash())).isEqualTo(TestChain.justification(tip));
-    assertThat(blocks.body(plain.hash())).isNotNull();
+    assertThat(blocks.block(plain.hash())).isNotNull();
     assertThat(chain.store.authorsAfter(plain.hash())).isEqualTo(TestChain.set(0));
     assertThat(chain.store.authorsAfter(unfinalized.hash())).isEqualTo(TestChain.set(1));
   }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Writes to a state, in key order, one for each key. The arrays are shared, never copied. */
@@ -27,13 +26,6 @@ public final class Changes {
 
   public static Builder builder() {
     return new Builder();
-  }
-
-  /** A null value clears its key. */
-  public static Changes of(Map<byte[], byte @Nullable []> writes) {
-    Builder builder = builder();
-    writes.forEach(builder::put);
-    return builder.build();
   }
 
   public static Changes setting(Collection<Pair> pairs) {

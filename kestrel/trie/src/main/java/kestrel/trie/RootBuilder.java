@@ -1,10 +1,7 @@
 package kestrel.trie;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
-import java.util.List;
 import kestrel.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
@@ -30,19 +27,6 @@ public final class RootBuilder {
 
   private final Deque<Open> path = new ArrayDeque<>();
   private byte[] lastKey = new byte[0];
-
-  /**
-   * The root of pairs in any order.
-   *
-   * @throws IllegalArgumentException if a key is given twice
-   */
-  public static Hash rootOf(Collection<Pair> pairs) {
-    List<Pair> sorted = new ArrayList<>(pairs);
-    sorted.sort(Pair.BY_KEY);
-    RootBuilder builder = new RootBuilder();
-    sorted.forEach(pair -> builder.add(pair.key(), pair.value()));
-    return builder.finish();
-  }
 
   /**
    * @throws IllegalArgumentException unless the key is above the last one

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ForkJoinPool;
+import kestrel.crypto.Hash;
 import org.junit.jupiter.api.Test;
 
 class TrieTest {
@@ -22,7 +23,7 @@ class TrieTest {
         model.assertMatches(state, random);
         state = next;
         model = model.apply(changes);
-        assertThat(RootBuilder.rootOf(model.pairs())).isEqualTo(state.root());
+        assertThat(streamedRoot(model.pairs())).isEqualTo(state.root());
       }
     }
   }
@@ -89,13 +90,13 @@ class TrieTest {
     Changes clear = Changes.builder().clear(deepest).build();
 
     assertThat(State.ofProof(state.root(), proof.build()).apply(clear).root())
-        .isEqualTo(RootBuilder.rootOf(Model.empty().apply(changes).apply(clear).pairs()));
+        .isEqualTo(streamedRoot(Model.empty().apply(changes).apply(clear).pairs()));
   }
 
   @Test
   void aRepeatedKeyIsRefused() {
     Pair pair = new Pair(new byte[1], new byte[1]);
-    assertThatThrownBy(() -> RootBuilder.rootOf(List.of(pair, pair)))
+    assertThatThrownBy(() -> streamedRoot(List.of(pair, pair)))
         .isInstanceOf(IllegalArgumentException.class);
     assertThatThrownBy(() -> State.of(List.of(pair, pair)))
         .isInstanceOf(IllegalArgumentException.class);
@@ -103,5 +104,11 @@ class TrieTest {
 
   private static boolean startsWith(byte[] key, byte[] prefix) {
     return key.length >= prefix.length && Arrays.equals(Arrays.copyOf(key, prefix.length), prefix);
+  }
+
+  private static Hash streamedRoot(List<Pair> ascending) {
+    RootBuilder builder = new RootBuilder();
+    ascending.forEach(pair -> builder.add(pair.key(), pair.value()));
+    return builder.finish();
   }
 }
