@@ -48,5 +48,5 @@ two million puts. About 20,000 fuel for each key byte past 80 would close it, bu
 long-key puts a block, and those are how the differential runs reach the trie's odd shapes. So the spec lists it
 as not promised. A program meant for the public would hash its users' keys.
 
-Not measured: these blocks on the 40 GB state, where a read can miss every cache; and blocks full of
+On the 40 GB state a read can miss every cache: [those blocks](replaying-calls.md#blocks-made-to-spoil-it) came later. Not measured: blocks full of
 upgrades, which only the authority can send.

@@ -35,8 +35,7 @@ in a file, and with a mixture. The first 150 power cuts said little about them, 
 was run again with eight times the load on a million accounts, where files are written and rewritten throughout: 130 cuts, and no violation (`1fb2378`).
 
 **A wrong guess.** We expected most of a read's 45 µs to be RocksDB's. A read now takes 24 to 36 µs of processor time, nearly all in the kernel:
-switching threads, and ringing the virtual disk. That is the largest cost left, about a quarter of catching up. Submitting reads in batches
-(io_uring) should cut it, but running ahead would have to stop being plain blocking code. It was not tried.
+switching threads, and ringing the virtual disk. That was a quarter of catching up, until reads went [in batches](replaying-calls.md).
 
 ## The cache and the collector
 
@@ -59,3 +58,21 @@ All but the first row also stop the JIT from inlining recursion, which with two 
 
 On 10 million accounts, on a VM of their own (three runs each), the parallel collector gave reads a p99 of 69 to 104 ms, against
 9 to 36 for G1, and huge pages, a fixed heap and less inlining each moved the processor time by about as much as the noise.
+
+**A second look** (145 million accounts, 330 blocks, one run each, at a load of 25 to 51), since a pause is what makes a pooled block slow:
+
+| | Processor, ms a block | Pooled median, ms | Read p99, ms |
+|---|---|---|---|
+| G1 | 578 | 42 | 12.5 |
+| Generational Shenandoah | 675 | 49 | 7.3 |
+| ZGC | 687 | 56 | 8.8 |
+
+The collectors without pauses left the usual block no room under the aim of 50 ms, so G1 stayed, with less to do:
+
+- A dropped slab was still named by a dead wrapper object, so G1 could free it only after marking the whole heap, which it then did without end. A slab now holds
+  its own number, and goes at the next young collection. Marking starts at 70% of the heap: in a long run's last ten minutes it ran to its end once.
+- Promoting at once, with no survivor space, changed nothing.
+- Rows made together now have neighbouring slots in the cache's index. We did not time that alone.
+
+**Huge pages do matter**, which we had put down as noise on a smaller state. Blocks 150 to 420, alternately: 276 and 350 ms of processor time a block with them, and 336 and 387 without.
+`kestrel run` asks for them where Linux offers them only on request.

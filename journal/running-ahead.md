@@ -1,5 +1,7 @@
 # Doing a block's work before it, and beside it
 
+This is the design up to d49138f. [Replaying calls](replaying-calls.md) replaced its footprints, its blocking reads and its running into the next block.
+
 One thread must execute a block in order. The first version (00e620a) let other threads try each transaction alone on the
 parent's state, to check its signature and warm its keys. A profile of it showed where the time still went:
 
@@ -47,7 +49,7 @@ block arrives at once gains nothing.
 
 **After an upgrade** only the program is cold. A never-seen block on newly compiled code took 163 and 204 ms, so nothing warms it.
 
-**Not built: keeping a try's result** when the values that it read are unchanged. The real run takes about 27 ms of processor time,
+**Not built then: keeping a try's result** when the values that it read are unchanged. The real run takes about 27 ms of processor time,
 part of which is applying writes and would stay, and busy accounts would conflict. For that, a race could reach a root.
 
 ## The costliest blocks
@@ -79,7 +81,3 @@ a batch's keys would come from the disk.
 
 All three reach the same root. This smoldot is itself compiled to WebAssembly, and asks JavaScript for each key, so its figure says
 little about a native build.
-
-## What is left
-
-In catch-up, a block's processor time is now mostly signatures (61 ms), reading rows (71) and, during the first minute, the JIT (74).

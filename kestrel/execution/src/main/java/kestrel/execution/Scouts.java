@@ -87,7 +87,7 @@ final class Scouts {
     return ahead(scout, candidates, kept::get);
   }
 
-  /** Spent trials are dropped at once, since copying them was half of the collector's pauses. */
+  /** Spent trials are dropped at once, or the collector would pause to copy them. */
   RunAhead aheadOfImporting(Scout scout, List<Transaction> transactions) {
     return ahead(scout, transactions, kept::take);
   }
