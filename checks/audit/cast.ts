@@ -5,13 +5,16 @@ import { type Clock, type Genesis, makeGenesis } from "../clients/genesis.js";
 import type { Hex } from "../clients/repository.js";
 import { join } from "../clients/scale.js";
 import { account, type Person, person, stored } from "../clients/wallet.js";
-import { accountKey, accountValue, ENDOWMENT } from "./ledger.js";
+import { accountKey, accountValue, bystander, ENDOWMENT } from "./ledger.js";
 import type { Plan } from "./network.js";
 
 const RANKING = "0x5f3e4907f716ac89b6347d15ececedcab4bc022dd2accb88dfee31e318881f38";
 const USERS = 40;
 const EPOCH_BLOCKS = 20;
 export const STAKE = 10 ** 12;
+
+/** These Kestrel nodes must fetch most rows from the disk. */
+const SMALL_CACHE = ["storage.cache_mib = 1", "storage.direct_reads = true"];
 
 export class Cast {
   readonly users: Person[];
@@ -22,7 +25,10 @@ export class Cast {
   /** Left to polkadot.js. */
   readonly guest: Person;
 
-  constructor(seed: string) {
+  constructor(
+    seed: string,
+    private readonly bystanders = 0,
+  ) {
     const several = (role: string, length: number) =>
       Array.from({ length }, (_, index) => person(`${seed} ${role} ${index}`));
     this.users = several("user", USERS);
@@ -34,12 +40,14 @@ export class Cast {
     const [first, second, third, fourth] = this.validators.map(({ seed }) => seed);
     return [
       { name: "kestrel-0", client: "kestrel", seeds: [first, this.understudy.seed] },
-      { name: "kestrel-1", client: "kestrel", seeds: [second] },
+      { name: "kestrel-1", client: "kestrel", seeds: [second], settings: SMALL_CACHE },
       { name: "ordo-0", client: "ordo", seeds: [third] },
       { name: "ordo-1", client: "ordo", seeds: [fourth] },
-      { name: "kestrel-full", client: "kestrel", seeds: [] },
+      { name: "kestrel-full", client: "kestrel", seeds: [], settings: SMALL_CACHE },
       { name: "ordo-full", client: "ordo", seeds: [] },
-      { name: "kestrel-joined", client: "kestrel", seeds: [] },
+      { name: "kestrel-joined", client: "kestrel", seeds: [], genesis: "header.bin" },
+      // Ordo never prunes, so a pivot expires only among Kestrel's nodes.
+      { name: "kestrel-late", client: "kestrel", seeds: [], settings: SMALL_CACHE, shuns: "ordo" },
     ];
   }
 
@@ -56,6 +64,10 @@ export class Cast {
     const members = this.validators.map(({ id }) => id);
     const pairs = [
       ...funded.map(({ id }) => account(id, ENDOWMENT)),
+      ...Array.from({ length: this.bystanders }, (_, index): [Hex, Hex] => [
+        accountKey(bystander(index)),
+        accountValue(0, ENDOWMENT),
+      ]),
       ...stakes,
       stored("staking.validators", members),
       stored("staking.validatorCount", members.length),

@@ -20,6 +20,8 @@ export interface Block {
   set: { id: number; members: Hex[] };
   /** Transactions that had no right to be here. */
   intruders: Hex[];
+  /** Those whose call failed. */
+  failures: Hex[];
 }
 
 /** A node said, at some time, that a block is final. */
@@ -90,7 +92,7 @@ export class Chain {
     const id = parent ? parent.set.id + 1 : new Reader(hash).unsigned(6);
     const endowed = (user: Hex): [Hex, Hex] => [accountKey(user), accountValue(0, ENDOWMENT)];
     const block: Block = {
-      ...{ hash, number: Number(header.number), header, body, parent, intruders: [] },
+      ...{ hash, number: Number(header.number), header, body, parent, intruders: [], failures: [] },
       state: new Map(parent?.state ?? this.setup.users.map(endowed)),
       version: parent?.version ?? 1,
       upgradeAt: parent?.upgradeAt,
@@ -109,7 +111,7 @@ export class Chain {
       if (signed.deed.at > block.number) block.upgradeAt = signed.deed.at;
     } else if (this.setup.users.includes(signed.sender)) {
       if (signed.nonce !== nonceIn(block.state, signed.sender)) block.intruders.push(hex);
-      apply(block.state, signed, block.version);
+      if (!apply(block.state, signed, block.version)) block.failures.push(hex);
     }
   }
 }

@@ -55,7 +55,10 @@ export class Connection {
       if (this.socket.readyState !== WebSocket.OPEN) return resolve(undefined);
       const id = ++this.ids;
       const sent = Date.now();
-      const timer = setTimeout(resolve, TIMEOUT_MILLIS, undefined);
+      const timer = setTimeout(() => {
+        this.history.probe("protocol", false, `${this.source.node} left ${method} unanswered`);
+        resolve(undefined);
+      }, TIMEOUT_MILLIS);
       this.waiting.set(id, (reply) => {
         clearTimeout(timer);
         this.waiting.delete(id);

@@ -9,7 +9,7 @@ import { join } from "../clients/scale.js";
 import type { Person } from "../clients/wallet.js";
 import type { Connection } from "./connection.js";
 import { hashOf, type Header } from "./formats.js";
-import { accountKey, ITEMS, type Order, signed } from "./ledger.js";
+import { accountKey, bystander, BYSTANDERS, FORTUNE, ITEMS, type Order, signed } from "./ledger.js";
 import type { Node } from "./network.js";
 import type { Deed, History } from "./record.js";
 
@@ -17,12 +17,16 @@ const ITEM_KEYS: Hex[] = ["0x", "0x00", "0x01", "0x0100", "0x0101", "0x10", "0xf
 const VALUE_SIZES = [0, 1, 31, 32, 33, 300];
 const READ_GAP_MILLIS = 25;
 const SPEND_GAP_MILLIS = 2_000;
+const BUSIEST_USERS = 3;
+const BURST_TRANSACTIONS = 12;
+const LONGEST_BATCH = 16;
 
 export class Crowd {
   /** The highest block that any node has announced as final. */
   finalized = 0;
   private readonly hashes: Hex[];
   private readonly fetched = new Set<Hex>();
+  private readonly paid: Hex[] = [bystander(0)];
   private readonly quiet = new AbortController();
   private readonly gone = new AbortController();
 
@@ -71,6 +75,10 @@ export class Crowd {
       if (Number(header.number) === 0) return;
       hash = header.parentHash;
     }
+  }
+
+  async askForEveryJustification(node: Node): Promise<void> {
+    for (const hash of [...this.hashes]) await node.ask("tessera_justification", hash);
   }
 
   private async repeat(stop: AbortSignal, gapMillis: number, act: () => Promise<void>) {
@@ -138,6 +146,11 @@ export class Crowd {
       for (const tip of [5, 9, 9, 1]) await watch({ nonce: nonce + 1, tip });
     }
     const transaction = await watch({ nonce, tip: this.random.below(3) });
+    if (this.users.indexOf(user) < BUSIEST_USERS) {
+      for (let ahead = 1; ahead < BURST_TRANSACTIONS; ahead++) {
+        await watch({ nonce: nonce + ahead, tip: 0 });
+      }
+    }
     if (habit === 2) {
       await sleep(this.random.below(SPEND_GAP_MILLIS));
       const other = this.random.pick(this.nodes).connection;
@@ -147,12 +160,37 @@ export class Crowd {
   }
 
   private deed(): Deed {
-    const key = this.random.pick(ITEM_KEYS);
-    return this.random.pick<Deed>([
-      { op: "transfer", to: this.user().id, amount: 1 + this.random.below(10 ** 9) },
-      { op: "put", key, value: this.random.bytes(this.random.pick(VALUE_SIZES)) },
-      { op: "delete", key },
-    ]);
+    if (this.random.below(4) > 0) return this.call();
+    const length = this.random.below(1 + this.random.below(LONGEST_BATCH + 1));
+    return { op: "batch", deeds: Array.from({ length }, () => this.call()) };
+  }
+
+  /** What a clear or a fortune does depends on the calls just before it, which no pool can foresee. */
+  private call(): Deed {
+    const { random } = this;
+    const key = random.pick(ITEM_KEYS);
+    const amount = 1 + random.below(10 ** 9);
+    const put = (): Deed => ({ op: "put", key, value: random.bytes(random.pick(VALUE_SIZES)) });
+    const busy = random.pick(this.users.slice(0, 2 * BUSIEST_USERS)).id;
+    return random.pick<() => Deed>([
+      () => ({ op: "transfer", to: this.user().id, amount }),
+      () => ({
+        op: "transfer",
+        to: random.pick([busy, random.pick(this.users).id]),
+        amount: FORTUNE,
+      }),
+      () => ({ op: "transfer", to: this.nextToBePaid(), amount }),
+      put,
+      put,
+      put,
+      () => ({ op: "delete", key }),
+      () => ({ op: "clear", prefix: key, count: random.pick([0, 1, 2, 64]) }),
+    ])();
+  }
+
+  private nextToBePaid(): Hex {
+    this.paid.push(bystander(this.random.below(BYSTANDERS)));
+    return this.paid.at(-1)!;
   }
 
   /** A few users are far busier than the rest. */
@@ -162,7 +200,8 @@ export class Crowd {
 
   private keys(): Hex[] {
     const item = () => join(ITEMS, this.user().id, this.random.pick(ITEM_KEYS));
-    return [...new Set([accountKey(this.user().id), item(), item(), item()])];
+    const accounts = [this.user().id, this.random.pick(this.paid)].map(accountKey);
+    return [...new Set([...accounts, item(), item(), item()])];
   }
 
   /** The head, a recent block, any block ever seen, one about to be pruned, or one never made. */

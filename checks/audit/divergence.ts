@@ -6,6 +6,7 @@ import { Cast } from "./cast.js";
 import { accountKey, signed } from "./ledger.js";
 import { found, type Node, type Plan } from "./network.js";
 import { Operator } from "./operator.js";
+import { REJECTION } from "./probes.js";
 import { History } from "./record.js";
 import { eventually } from "./shell.js";
 
@@ -24,9 +25,11 @@ export async function auditDivergence(
     const client = index === 0 ? "kestrel" : "ordo";
     return { name: `${client}-${index}`, client, seeds: [seed] };
   });
+  plans.push({ name: "ordo-sound", client: "ordo", seeds: [] });
   // The checks of the other network would rightly fail this one, so it has a record of its own.
   const { network, genesisHash } = await found(cast, plans, folder, port, new History());
   const [kestrel, ...ordos] = network.nodes;
+  const sound = ordos.pop()!;
   const expect = (holds: unknown, what: string) =>
     history.probe("divergence", Boolean(holds), what);
   const gone = new AbortController();
@@ -71,6 +74,10 @@ export async function auditDivergence(
       await sleep(WATCH_MILLIS);
       const now = await standing(kestrel);
       expect(now === first, `${moment}: it went from ${first} to ${now}`);
+    }
+    // The other network's logs must lack these words, which means something only if they are used.
+    for (const node of [kestrel, sound]) {
+      expect(REJECTION.test(node.log()), `${node.name} logged no rejection`);
     }
     await kestrel.stop();
     await new Operator(kestrel.folder, history).isRefused(

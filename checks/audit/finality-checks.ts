@@ -2,13 +2,14 @@
 
 import type { Hex } from "../clients/repository.js";
 import { join, u32, u64 } from "../clients/scale.js";
-import type { Chain } from "./chain.js";
+import type { Block, Chain } from "./chain.js";
 import { type Check, longest, middle } from "./check.js";
 import { claimOf, hashOf, isSigned, type Justification, justificationOf } from "./formats.js";
-import type { History } from "./record.js";
+import type { Call, History, Source } from "./record.js";
 
 /** Spec S9. */
 const FRESH_MILLIS = 2_000;
+const SPAN_BLOCKS = 128;
 
 function justificationsIn(history: History): Justification[] {
   const asked = history.answers("tessera_justification");
@@ -71,6 +72,42 @@ const realFinality: Check = {
   doctor(history) {
     const notice = middle(longest(history.streams("grandpa_subscribeJustifications")).notices);
     notice.result = `0xffff${notice.result.slice(6)}`;
+  },
+};
+
+/** Spec F11. What a node has shown, it had stored, so its first in that span is that one or an earlier. */
+const keptJustifications: Check = {
+  name: "kept-proofs",
+  judge(history, chain, expect) {
+    const firstShown = new Map<string, Block>();
+    const placeOf = (source: Source, { number }: Block) =>
+      [source.node, chain.startOf(source).disk, Math.floor(number / SPAN_BLOCKS)].join();
+    const note = (source: Source, justification: Hex) => {
+      const block = chain.blocks.get(justificationOf(justification).hash);
+      if (!block) return;
+      const first = firstShown.get(placeOf(source, block)) ?? block;
+      firstShown.set(placeOf(source, block), first.number < block.number ? first : block);
+    };
+    history.answers("tessera_justification").forEach((call) => note(call, call.result));
+    for (const stream of history.streams("grandpa_subscribeJustifications")) {
+      stream.notices.forEach(({ result }) => note(stream, result));
+    }
+
+    // The audit ends by asking each node about every block, so this is the last word on each.
+    const lastAnswers = new Map<string, Call>();
+    for (const call of history.calls("tessera_justification")) {
+      lastAnswers.set(call.node + call.params[0], call);
+    }
+    for (const call of lastAnswers.values()) {
+      const block = chain.blocks.get(call.params[0]);
+      if (!block || chain.endOf(call) < Infinity) continue;
+      if (firstShown.get(placeOf(call, block)) !== block) continue;
+      expect(call.result, { number: block.number, ...call }, "the first of a span is gone");
+    }
+  },
+  doctor(history, chain) {
+    const calls = history.calls("tessera_justification");
+    calls.filter((call) => chain.endOf(call) === Infinity).forEach((call) => (call.result = null));
   },
 };
 
@@ -181,6 +218,7 @@ const gaplessFeeds: Check = {
 export const FINALITY_CHECKS = [
   agreement,
   realFinality,
+  keptJustifications,
   noDoubleSigning,
   neverFalls,
   catchingUp,

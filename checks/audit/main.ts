@@ -4,13 +4,19 @@ import { mkdirSync, mkdtempSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { resolve } from "node:path";
 import { parseArgs } from "node:util";
+import { auditAddresses } from "./addresses.js";
 import { auditCommands } from "./commands.js";
 import { auditDivergence } from "./divergence.js";
 import { auditFaults } from "./faults.js";
 import { History } from "./record.js";
 import { judge, print } from "./verdict.js";
 
-const PARTS = { faults: auditFaults, divergence: auditDivergence, commands: auditCommands };
+const PARTS = {
+  faults: auditFaults,
+  divergence: auditDivergence,
+  addresses: auditAddresses,
+  commands: auditCommands,
+};
 
 /** Joins each flag to its value, since `parseArgs` would take a negative seed for a flag. */
 function readOptions() {
@@ -25,7 +31,7 @@ function readOptions() {
   if (!/^-?\d+$/.test(seed) || !/^\d+$/.test(port))
     throw new Error("--seed and --port take integers");
   if (only && !Object.hasOwn(PARTS, only))
-    throw new Error("--only takes faults, divergence or commands");
+    throw new Error("--only takes faults, divergence, addresses or commands");
   return { ...values, seed, port: Number(port) };
 }
 

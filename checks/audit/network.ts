@@ -2,7 +2,15 @@
 
 import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
-import { closeSync, cpSync, mkdirSync, openSync, rmSync, writeFileSync } from "node:fs";
+import {
+  closeSync,
+  cpSync,
+  mkdirSync,
+  openSync,
+  readFileSync,
+  rmSync,
+  writeFileSync,
+} from "node:fs";
 import { connect, createServer, type Server, type Socket } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import { hexToU8a } from "@polkadot/util";
@@ -14,12 +22,19 @@ import type { History } from "./record.js";
 const SLOT_MILLIS = 500;
 /** Nodes with new logs vote only if they were up before slot 0 (spec S2). */
 const LEAD_MILLIS = 25_000;
+/** All of the genesis file that a node which joins may need (docs/operating.md). */
+const HEADER_BYTES = 64_000;
 const RECONNECT_MILLIS = 20;
 
 export interface Plan {
   name: string;
   client: Client;
   seeds: Hex[];
+  /** Lines of TOML. */
+  settings?: string[];
+  genesis?: "header.bin";
+  /** It has no link to this client's nodes. */
+  shuns?: Client;
 }
 
 export class Node {
@@ -29,9 +44,11 @@ export class Node {
   readonly config: string;
   connection?: Connection;
   joinedAt = 0;
+  /** How many more bytes the relays will bring it. */
+  ration = Infinity;
   private process?: ChildProcess;
   private life = 0;
-  private intact = true;
+  private disk = 0;
 
   constructor(
     readonly plan: Plan,
@@ -50,18 +67,19 @@ export class Node {
     return this.process !== undefined;
   }
 
-  configure(bootPorts: number[]): void {
+  /** One that is not `known` gives out a false address, so that nobody learns a way round the relays. */
+  configure(bootPorts: number[], { discovery = false, known = false } = {}): void {
     const address = (port: number) => `"127.0.0.1:${port}"`;
     const validator = [`[validator]`, `seed_file = "seeds.txt"`, `mirror = "mirror"`];
     const lines = [
       `name = "${this.name}"`,
-      `genesis = "../genesis.bin"`,
+      `genesis = "../${this.plan.genesis ?? "genesis.bin"}"`,
       `data = "data"`,
+      ...(this.plan.settings ?? []),
       `[network]`,
       `listen = ${address(this.port)}`,
-      // Nobody may learn a way round the relays.
-      `advertise = ${address(1)}`,
-      `discovery = false`,
+      `advertise = ${address(known ? this.port : 1)}`,
+      `discovery = ${discovery}`,
       `boot_nodes = [${bootPorts.map(address).join(", ")}]`,
       `[rpc]`,
       `listen = ${address(this.port + 1)}`,
@@ -75,8 +93,17 @@ export class Node {
   }
 
   start(): void {
-    const { name: node, intact, joinedAt } = this;
-    this.history.add({ kind: "start", node, life: ++this.life, at: Date.now(), intact, joinedAt });
+    const { name: node, disk, joinedAt } = this;
+    const intact = disk === 0;
+    this.history.add({
+      kind: "start",
+      node,
+      life: ++this.life,
+      at: Date.now(),
+      intact,
+      disk,
+      joinedAt,
+    });
     const log = openSync(`${this.folder}/node.log`, "a");
     const child = spawn(launcher(this.client), ["run", "--config", this.config], {
       stdio: ["ignore", log, log],
@@ -103,8 +130,12 @@ export class Node {
   }
 
   wipe(part: string): void {
-    this.intact = false;
+    this.disk++;
     rmSync(`${this.folder}/${part}`, { recursive: true, force: true });
+  }
+
+  log(): string {
+    return readFileSync(`${this.folder}/node.log`, "utf8");
   }
 
   backUp(): void {
@@ -146,7 +177,9 @@ export class Network {
     });
     let next = port + 3 * plans.length;
     for (const from of this.nodes) {
-      const others = this.nodes.filter((to) => to !== from);
+      const others = this.nodes.filter(
+        (to) => to !== from && to.plan.shuns !== from.client && from.plan.shuns !== to.client,
+      );
       from.configure(others.map((to) => this.relay(from, to, next++)));
     }
   }
@@ -179,6 +212,10 @@ export class Network {
           far.destroy();
         });
       }
+      far.on("data", (bytes) => {
+        from.ration -= bytes.length;
+        if (from.ration < 0) far.destroy();
+      });
       return near.pipe(far).pipe(near);
     });
     this.relays.push(server.listen(port, "127.0.0.1"));
@@ -198,6 +235,7 @@ export async function found(
   const { file, hash: genesisHash } = await cast.genesis(clock);
   mkdirSync(folder);
   writeFileSync(`${folder}/genesis.bin`, hexToU8a(file));
+  writeFileSync(`${folder}/header.bin`, hexToU8a(file).subarray(0, HEADER_BYTES));
   history.add({ kind: "setup", genesisHash, ...clock, users: cast.users.map(({ id }) => id) });
   const network = new Network(plans, folder, port, history);
   process.once("exit", () => network.stop());

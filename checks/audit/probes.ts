@@ -3,7 +3,8 @@
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { ApiPromise, WsProvider } from "@polkadot/api";
-import { ROOT } from "../clients/repository.js";
+import { CODE } from "../clients/genesis.js";
+import { program, ROOT } from "../clients/repository.js";
 import type { Cast } from "./cast.js";
 import { signed } from "./ledger.js";
 import type { Node } from "./network.js";
@@ -13,6 +14,8 @@ import { describe, hasStackTrace, isPlainRefusal, run } from "./shell.js";
 const DEADLINE_MILLIS = 30_000;
 const QUIET_MILLIS = 1_500;
 const [PARSE, REQUEST, METHOD, PARAMS] = [-32700, -32600, -32601, -32602];
+/** A block that one client builds and the other rejects may leave no other trace: it is just orphaned. */
+export const REJECTION = /.*(reject|invalid).*/i;
 const HASH = `0x${"ab".repeat(32)}`;
 
 function request(method: string, ...params: unknown[]): string {
@@ -32,7 +35,7 @@ const MALFORMED: [string, ...number[]][] = [
   [`{"jsonrpc":"2.0","id":1,"method":7}`, REQUEST],
   [`{"jsonrpc":"2.0","id":{},"method":"system_chain"}`, REQUEST],
   [`{"jsonrpc":"2.0","id":1,"method":"chain_getHeader","params":{"at":1}}`, PARAMS, REQUEST],
-  ...["nothing", "constructor", "__proto__"].map((name): [string, number] => [
+  ...["nothing", "constructor", "__proto__", "test_skipClock"].map((name): [string, number] => [
     request(name),
     METHOD,
   ]),
@@ -100,6 +103,7 @@ export async function probeNode(node: Node, cast: Cast, history: History): Promi
     expect(text, await overWebSocket(node.url, text), wanted);
   }
   for (const [text, wanted] of AWKWARD) expect(text, await overHttp(text), wanted);
+  await askForTooMuch(node, overHttp, history);
 
   const outcome = await Promise.race([
     transferWithPolkadotJs(node, cast, history).catch(String),
@@ -115,6 +119,23 @@ export async function probeNode(node: Node, cast: Cast, history: History): Promi
   const answers = await Promise.all(methods.map((name: string) => overHttp(request(name))));
   await huntSecrets(node, answers, history);
   await refuseTheFolder(node, history);
+}
+
+/** Spec R1: an answer within 16 MiB is owed. A larger one may be refused, but not cut short. */
+async function askForTooMuch(
+  node: Node,
+  post: (body: string) => Promise<string>,
+  history: History,
+) {
+  const code = program(2);
+  for (const mebibytes of [15, 48]) {
+    const keys = Array(Math.floor((mebibytes * 2 ** 20) / code.length)).fill(CODE);
+    const answer = await post(request("state_queryStorageAt", keys));
+    const isWhole = answer.split(code).length === keys.length + 1;
+    const isRefused = mebibytes > 16 && /"error":\{/.test(answer);
+    const what = `${node.name} answered for ${mebibytes} MiB with ${answer.slice(0, 200)}`;
+    history.probe("protocol", isWhole || isRefused, what);
+  }
 }
 
 function documentedMethods(): string[] {
@@ -165,7 +186,8 @@ async function transferWithPolkadotJs(node: Node, cast: Cast, history: History):
 }
 
 async function huntSecrets(node: Node, answers: string[], history: History): Promise<void> {
-  const log = readFileSync(`${node.folder}/node.log`, "utf8");
+  const log = node.log();
+  history.probe("logs", !REJECTION.test(log), `${node.name} logged: ${REJECTION.exec(log)}`);
   history.probe("logs", !hasStackTrace(log), `${node.name} logged a stack trace`);
   const shown = [log, ...answers];
   for (const page of node.client === "kestrel" ? ["", "metrics", "health"] : []) {

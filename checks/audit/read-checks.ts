@@ -6,6 +6,7 @@ import { join } from "../clients/scale.js";
 import type { Block, Chain } from "./chain.js";
 import { type Check, longest, middle } from "./check.js";
 import { claimOf, hash, hashOf, proven } from "./formats.js";
+import { read } from "./ledger.js";
 import type { Call } from "./record.js";
 
 const STATES_KEPT = 256;
@@ -24,7 +25,7 @@ const AT: Record<string, number> = {
 const STATE_METHODS = Object.keys(AT).filter((method) => method.startsWith("state_"));
 
 function valueIn(block: Block, key: Hex): Hex | null {
-  return block.state.get(key) ?? null;
+  return read(block.state, key);
 }
 
 function blockNamedBy({ method, result }: Call): Hex | undefined {

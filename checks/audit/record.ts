@@ -32,6 +32,8 @@ export interface Start extends Source {
   at: number;
   /** False if its chain was wiped or rolled back. */
   intact: boolean;
+  /** How many times that was done. */
+  disk: number;
   /** The block below which it holds no history, if it joined (spec N11). */
   joinedAt: number;
 }
@@ -40,6 +42,8 @@ export type Deed =
   | { op: "transfer"; to: Hex; amount: number }
   | { op: "put"; key: Hex; value: Hex }
   | { op: "delete"; key: Hex }
+  | { op: "clear"; prefix: Hex; count: number }
+  | { op: "batch"; deeds: Deed[] }
   | { op: "bond" | "unbond"; amount: number }
   | { op: "upgrade"; at: number };
 

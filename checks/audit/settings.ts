@@ -88,6 +88,10 @@ export async function auditSettings(operator: Operator, seed: string, port: numb
     await operator.isRefused(`${client} history import ${used} --file genesis.bin`, /text|history/);
     await isRefused(client, ["used", { genesis: `"../other.bin"` }, /chain|genesis/]);
   }
+  for (const host of ["0.0.0.0", "[::]"]) {
+    const settings = { "test.clock_skips": "true", "rpc.listen": `"${host}:${port + 1}"` };
+    await isRefused("kestrel", ["public-clock", settings, /clock_skips/]);
+  }
   for (const [client, other] of [CLIENTS, CLIENTS.toReversed()]) {
     await isRefused(client, ["stranger", { data: `"../${other}-used/data"` }, /chain|data/]);
   }

@@ -1,22 +1,30 @@
 // What befalls the network. After each mishap, finality must return within a deadline.
 
+import { appendFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Random } from "../clients/random.js";
 import type { Person } from "../clients/wallet.js";
 import { type Cast, STAKE } from "./cast.js";
 import type { Crowd } from "./crowd.js";
 import type { Network, Node } from "./network.js";
+import { Operator } from "./operator.js";
 import type { Deed, History } from "./record.js";
 import { describe, eventually, launch, run } from "./shell.js";
 
 const RECOVERY_MILLIS = 90_000;
 /** Past the 256 finalized states that a node must keep (spec N11). */
 export const PRUNING_BLOCK = 330;
+const HALF_STATE_BYTES = 3_000_000;
+/** An interrupted join loses only "a few seconds' work". */
+const CHECKPOINT_MILLIS = 8_000;
 
 export class Story {
   private readonly validators: Node[];
   private readonly founders: Node[];
   private readonly joiner: Node;
+  private readonly latecomer: Node;
+  /** No block that the latecomer's first join could have begun with is above this. */
+  private firstPivot = 0;
   private understudyIsSeated = false;
 
   constructor(
@@ -27,8 +35,8 @@ export class Story {
     private readonly random: Random,
   ) {
     this.validators = network.nodes.slice(0, 4);
-    this.founders = network.nodes.slice(0, -1);
-    this.joiner = network.nodes.at(-1)!;
+    this.founders = network.nodes.slice(0, -2);
+    [this.joiner, this.latecomer] = network.nodes.slice(-2);
   }
 
   async play(): Promise<void> {
@@ -41,6 +49,7 @@ export class Story {
       ["the start", () => this.founders.forEach((node) => node.start())],
       ["a backup", () => this.restart(restored, (node) => node.backUp())],
       ["an election", () => this.swapSeat()],
+      ["half a join", () => this.beginJoining()],
       ["a split", () => this.split([...oneOfEach(), kestrelFull], 35_000)],
       ["a pause", () => Promise.all(oneOfEach().map((node) => node.pause(6_000)))],
       ["an upgrade", () => this.upgrade([kestrel[1], kestrelFull, ordoFull])],
@@ -54,8 +63,9 @@ export class Story {
       ["a wiped Kestrel", () => this.restart([kestrel[0]], (node) => node.wipe("data"))],
       ["lost chains", () => this.restart(oneOfEach(), (node) => node.wipe("data/chain"))],
       ["a wiped Ordo", () => this.restart([ordo[0]], (node) => node.wipe("data"))],
-      ["a kill of every node", () => this.restart(network.nodes)],
+      ["a kill of every node", () => this.restart([...this.founders, this.joiner])],
       ["pruning", () => eventually(300_000, () => this.crowd.finalized > PRUNING_BLOCK)],
+      ["the rest of that join", () => this.finishJoining()],
       ["a second join, over old history", () => this.rejoin(kestrelFull)],
       ["an orderly stop", () => this.restart(network.nodes, () => {}, "SIGTERM")],
       ["the last transactions", () => this.crowd.stopSpending()],
@@ -133,13 +143,42 @@ export class Story {
 
   /** The first try is killed part way. */
   private async join(node = this.joiner): Promise<void> {
-    const command = ["kestrel", "join", "--config", node.config];
-    const first = launch(node.folder, command);
+    const first = launch(node.folder, ["kestrel", "join", "--config", node.config]);
     await sleep(1_000 + this.random.below(3_000));
     first.child.kill("SIGKILL");
     await first.exit;
+    await this.joinAndStart(node);
+  }
+
+  /** The line goes dead part way through the state, and the join is killed some seconds later. */
+  private async beginJoining(): Promise<void> {
+    const node = this.latecomer;
+    node.ration = HALF_STATE_BYTES;
+    const { child, exit } = launch(node.folder, ["kestrel", "join", "--config", node.config]);
+    await eventually(RECOVERY_MILLIS, () => node.ration < 0);
+    this.firstPivot = this.crowd.finalized;
+    await sleep(CHECKPOINT_MILLIS);
+    child.kill("SIGKILL");
+    const left = await exit;
+    const operator = new Operator(node.folder, this.history);
+    operator.expect(node.ration < 0 && left.code === null, describe(["half a join"], left));
+    node.ration = Infinity;
+    await operator.isRefused("kestrel run --config node.toml", /join/);
+  }
+
+  private async finishJoining(): Promise<void> {
+    const expiry = this.firstPivot + PRUNING_BLOCK;
+    await eventually(RECOVERY_MILLIS, () => this.crowd.finalized > expiry);
+    await this.joinAndStart(this.latecomer);
+    const { joinedAt } = this.latecomer;
+    this.history.probe("commands", joinedAt > this.firstPivot, `joined at #${joinedAt}`);
+  }
+
+  private async joinAndStart(node: Node): Promise<void> {
+    const command = ["kestrel", "join", "--config", node.config];
     const exit = await run(node.folder, command, "", RECOVERY_MILLIS);
     this.history.probe("commands", exit.code === 0, describe(command, exit));
+    appendFileSync(`${node.folder}/node.log`, exit.output);
     node.joinedAt = Number(/Ready to run from #(\d+)/.exec(exit.output)?.[1] ?? 0);
     node.start();
   }

@@ -1,10 +1,11 @@
 // Judges a record, and then proves each check on a doctored copy of it.
 
+import type { Hex } from "../clients/repository.js";
 import { Chain } from "./chain.js";
 import { type Check, type Finding, findingOf } from "./check.js";
 import { FINALITY_CHECKS } from "./finality-checks.js";
 import { READ_CHECKS } from "./read-checks.js";
-import { History } from "./record.js";
+import { type Deed, History } from "./record.js";
 import { PRUNING_BLOCK } from "./story.js";
 import { WALLET_CHECKS } from "./wallet-checks.js";
 
@@ -14,6 +15,8 @@ const LEAST_SEEN = {
   finalized_blocks: PRUNING_BLOCK,
   finalized_transactions: 1,
   orphans: 1,
+  failed_batches: 1,
+  orphaned_clears: 1,
   sets: 3,
   last_version: 2,
 };
@@ -83,11 +86,21 @@ function shortfalls(seen: Verdict["seen"]): Finding {
 }
 
 function coverage(history: History, chain: Chain): Record<string, number> {
+  const orphans = [...chain.blocks.values()].filter((block) => !chain.isFinal(block));
+  const among = (transactions: Hex[], op: Deed["op"]) =>
+    transactions.filter((hex) => chain.transactions.get(hex)?.deed.op === op).length;
+  const failures = chain.final.flatMap((block) => block.failures);
   const seen: Record<string, number> = {
     calls: history.all("call").length,
     starts: history.all("start").length,
     finalized_blocks: chain.final.length - 1,
-    orphans: [...chain.blocks.values()].filter((block) => !chain.isFinal(block)).length,
+    orphans: orphans.length,
+    orphaned_clears: among(
+      orphans.flatMap(({ body }) => body),
+      "clear",
+    ),
+    failed_transfers: among(failures, "transfer"),
+    failed_batches: among(failures, "batch"),
     finalized_transactions: chain.final.flatMap(({ body }) => body).length,
     sets: new Set(chain.final.map(({ set }) => set)).size,
     last_version: chain.final.at(-1)!.version,
