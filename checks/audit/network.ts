@@ -12,6 +12,7 @@ import {
   writeFileSync,
 } from "node:fs";
 import { connect, createServer, type Server, type Socket } from "node:net";
+import { Transform } from "node:stream";
 import { setTimeout as sleep } from "node:timers/promises";
 import { hexToU8a } from "@polkadot/util";
 import { type Client, type Hex, launcher } from "../clients/repository.js";
@@ -46,6 +47,8 @@ export class Node {
   joinedAt = 0;
   /** How many more bytes the relays will bring it. */
   ration = Infinity;
+  /** Of each link that it dials. */
+  bytesPerSecond = Infinity;
   private process?: ChildProcess;
   private life = 0;
   private disk = 0;
@@ -212,11 +215,15 @@ export class Network {
           far.destroy();
         });
       }
-      far.on("data", (bytes) => {
-        from.ration -= bytes.length;
-        if (from.ration < 0) far.destroy();
+      const line = new Transform({
+        transform(bytes, _, pass) {
+          from.ration -= bytes.length;
+          if (from.ration < 0) far.destroy();
+          else if (from.bytesPerSecond === Infinity) pass(null, bytes);
+          else setTimeout(pass, (1000 * bytes.length) / from.bytesPerSecond, null, bytes);
+        },
       });
-      return near.pipe(far).pipe(near);
+      return near.pipe(far).pipe(line).pipe(near);
     });
     this.relays.push(server.listen(port, "127.0.0.1"));
     return port;

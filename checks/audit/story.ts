@@ -14,7 +14,9 @@ import { describe, eventually, launch, run } from "./shell.js";
 const RECOVERY_MILLIS = 90_000;
 /** Past the 256 finalized states that a node must keep (spec N11). */
 export const PRUNING_BLOCK = 330;
-const HALF_STATE_BYTES = 3_000_000;
+const PART_OF_STATE_BYTES = 3_000_000;
+/** Slow enough that the join must have saved some of its work. */
+const SLOW_BYTES_PER_SECOND = 60_000;
 /** An interrupted join loses only "a few seconds' work". */
 const CHECKPOINT_MILLIS = 8_000;
 
@@ -49,7 +51,8 @@ export class Story {
       ["the start", () => this.founders.forEach((node) => node.start())],
       ["a backup", () => this.restart(restored, (node) => node.backUp())],
       ["an election", () => this.swapSeat()],
-      ["half a join", () => this.beginJoining()],
+      ["half a join", () => this.beginJoining(Infinity)],
+      ["half a join, slowly", () => this.beginJoining(SLOW_BYTES_PER_SECOND)],
       ["a split", () => this.split([...oneOfEach(), kestrelFull], 35_000)],
       ["a pause", () => Promise.all(oneOfEach().map((node) => node.pause(6_000)))],
       ["an upgrade", () => this.upgrade([kestrel[1], kestrelFull, ordoFull])],
@@ -151,9 +154,10 @@ export class Story {
   }
 
   /** The line goes dead part way through the state, and the join is killed some seconds later. */
-  private async beginJoining(): Promise<void> {
+  private async beginJoining(bytesPerSecond: number): Promise<void> {
     const node = this.latecomer;
-    node.ration = HALF_STATE_BYTES;
+    node.wipe("data");
+    Object.assign(node, { ration: PART_OF_STATE_BYTES, bytesPerSecond });
     const { child, exit } = launch(node.folder, ["kestrel", "join", "--config", node.config]);
     await eventually(RECOVERY_MILLIS, () => node.ration < 0);
     this.firstPivot = this.crowd.finalized;
@@ -162,7 +166,7 @@ export class Story {
     const left = await exit;
     const operator = new Operator(node.folder, this.history);
     operator.expect(node.ration < 0 && left.code === null, describe(["half a join"], left));
-    node.ration = Infinity;
+    Object.assign(node, { ration: Infinity, bytesPerSecond: Infinity });
     await operator.isRefused("kestrel run --config node.toml", /join/);
   }
 
