@@ -82,7 +82,7 @@ final class Aftermath {
     }
     for (int i = 0; i < shape.costly; i++) {
       for (CostlyBlocks.Kind kind : CostlyBlocks.Kind.values()) {
-        tip = maker.fill(tip, nextSlot(), costly.candidates(kind, tip));
+        tip = maker.fill(tip, nextSlot(), costly.candidates(kind, tip), kind.outcome());
         parts.add(new Part(Role.TIMED, "costly_" + kind));
       }
     }

@@ -92,13 +92,15 @@ final class BlockMaker implements AutoCloseable {
     return keep(draft);
   }
 
-  /** A block of as many of these as fit. If one failed, it would not cost what was meant. */
-  Header fill(Header parent, long slot, List<Transaction> candidates) throws IOException {
+  /**
+   * A block of as many of these as fit. If one ended otherwise, it would not cost what was meant.
+   */
+  Header fill(Header parent, long slot, List<Transaction> candidates, Receipt.Outcome meant)
+      throws IOException {
     Build.Draft draft = draft(parent, slot, candidates);
     List<Receipt> receipts = draft.verdict().receipts();
-    if (receipts.isEmpty()
-        || receipts.stream().anyMatch(each -> each.outcome() != Receipt.Outcome.SUCCEEDED)) {
-      throw new IllegalStateException("a call failed in the block after " + parent);
+    if (receipts.isEmpty() || receipts.stream().anyMatch(each -> each.outcome() != meant)) {
+      throw new IllegalStateException("a call did not end as meant in the block after " + parent);
     }
     return keep(draft);
   }

@@ -18,6 +18,7 @@ import kestrel.codec.Writer;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
+import kestrel.execution.Receipt;
 import lab.bench.BlockMaker.Order;
 import lab.ledger.Accounts;
 import lab.ledger.Amounts;
@@ -58,6 +59,10 @@ final class CostlyBlocks {
     ODD_SIGNATURES,
     /** Each put is under a comb: 448 keys that each extend the last, and so as many branches. */
     DEEP_PUTS;
+
+    Receipt.Outcome outcome() {
+      return this == ENDLESS_LOOPS ? Receipt.Outcome.ABORTED : Receipt.Outcome.SUCCEEDED;
+    }
 
     @Override
     public String toString() {

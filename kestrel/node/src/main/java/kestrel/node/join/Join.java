@@ -76,6 +76,8 @@ record Join(Store store, Source source, SetTrail trail, Pacing pacing) {
 
   /** Sweeps until the loader holds some proven block's state, and gives that block. */
   private FinalHeader fetch(StateLoader loader, Plan first) throws InterruptedException {
+    // From here on, a node that is started by mistake does not load genesis over the join.
+    loader.checkpoint(first.encode());
     Progress progress = new Progress();
     for (Plan plan = first; ; ) {
       FinalHeader pivot = plan.pivot();

@@ -96,7 +96,12 @@ final class Parts {
           effects.handled(event, engine);
           addresses.saveIfDue(engine, clock.nowMillis());
         };
-    workers.pool("consensus", 1).execute(() -> loop.run(effects::carryOut, handled));
+    workers
+        .pool("consensus", 1)
+        .execute(() -> {
+          loop.run(effects::carryOut, handled);
+          addresses.saveNow(engine);
+        });
   }
 
   /** Starts the consensus thread only to answer questions. */

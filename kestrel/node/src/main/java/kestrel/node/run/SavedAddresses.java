@@ -65,7 +65,12 @@ final class SavedAddresses {
     }
   }
 
-  private void write(Peers addresses) {
+  /** Call on the consensus thread, as it ends. */
+  void saveNow(Engine engine) {
+    write(engine.addresses());
+  }
+
+  private synchronized void write(Peers addresses) {
     try {
       Path next = Files.write(Path.of(file + ".new"), addresses.encode());
       Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
