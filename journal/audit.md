@@ -13,6 +13,8 @@ its own client, model and checks. It found no wrong value, root or signature. It
 | A binary file in place of a text one gave "Input length = 3" | Kestrel | A plain message |
 | A seed beyond 64 bits was refused; a report in a new folder lost the run's result; `diff --transactions -5` passed on an empty chain | The lab | Each fixed |
 | A misspelt `auto_resume`, a mirror inside the data folder and a negative `max_peers` were accepted; a seed file given as the configuration was echoed | Ordo | Each refused, with no excerpt |
+| `kestrel run` synced from genesis over a join that was killed on a dead line. Only a checkpoint marked the folder, and none had been made | Kestrel | The folder is marked before the first request for state |
+| A node stopped within seconds of meeting a peer had none once its boot node was down: addresses were saved only now and then | Kestrel | They are also saved on stopping |
 
 The audit was wrong four times itself. It took genesis for a block from the future before slot 0. It
 mistook `Array.prototype.at` for a proof's `at`, which raised false alarms and silently skipped most reads at
