@@ -60,3 +60,11 @@ and batches that first take more memory than a trial may have.
 It had been timed on blocks of its own. `--client smoldot` gives it the benchmark's, as the calls that a host makes and the pairs that they read, and the
 lab checks that its writes give each root. Its median was 4.3 to 4.8 s a block. That leaves out fuel, the trie and the disk, but this smoldot is itself
 WebAssembly, and asks JavaScript for each key, so the figure says little about a native one.
+
+## A stall that was the benchmark's
+
+Two short runs each had one build of over 550 ms, from a pool that was not full, and a second connection. Both came at block 250, which follows six empty
+slots. Skipping 42 s made the lab a silent peer (N3), so the node dropped it, and the block's transactions with it. One block in 4,096 is like that, and it is no longer timed.
+
+Those two runs were to test another idea: giving the threads that work in bulk a longer time slice than Linux's default, so that a waking RPC thread takes a core from them at once.
+Reads had a p99 of 7.4 ms with it and 8.7 without, which one run each cannot tell from noise, and neither is the 5 that we want. It was not built in.

@@ -18,6 +18,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class ChainRun {
   private static final long POOL_POLL_MILLIS = 40;
   private static final long POOL_PATIENCE_MILLIS = 1500;
+  private static final long MAX_SLOTS_SKIPPED = 6;
 
   private final Stage stage;
   private final MeasuredNode node;
@@ -90,7 +91,10 @@ final class ChainRun {
     for (Header block : blocks) {
       Announce announcement = courier.prepare(block);
       peer.finalizeBehind(stage.library().ancestor(block, 1));
-      if (unseen.count() > 0 && canBuildInPlaceOf(block)) {
+      if (followsALongSkip(block)) {
+        courier.deliver(announcement);
+        pace = new Pace(MILLISECONDS.toNanos(intervalMillis));
+      } else if (unseen.count() > 0 && canBuildInPlaceOf(block)) {
         fillPool(block);
         timeBuild(block, pace);
         courier.deliver(announcement);
@@ -119,6 +123,14 @@ final class ChainRun {
   /** The node may have authored on top of the block before it told of it. */
   private boolean hasReached(Header block) {
     return peer.headNanos(block) != null || peer.heard().head().number() > block.number();
+  }
+
+  /**
+   * One block in 4,096 follows so many empty slots that skipping them makes the lab seem silent
+   * (N3). The node then drops it and dials again, which is no part of importing.
+   */
+  private boolean followsALongSkip(Header block) {
+    return block.slot() - stage.library().ancestor(block, 1).slot() > MAX_SLOTS_SKIPPED;
   }
 
   private boolean canBuildInPlaceOf(Header block) {
