@@ -83,7 +83,7 @@ Each remedy was attacked in turn, and each attack is now a block in the benchmar
 | Payments too small to open an account | We guessed "absent", which ends the batch at its first key | Guess that a key is like the last one of its length |
 | Each sender funded by the last, with one cold payment | No two reads can be made together | **None** |
 
-The last is the costliest block that we know, at 739 ms on 145 million accounts: some 1,900 lookups in a row, each waiting for about two reads. That is the disk's latency, and only a
+The last took 506 to 739 ms on 145 million accounts, and no other block that we know takes over 750. It is some 1,900 lookups in a row, each waiting for about two reads. That is the disk's latency, and only a
 higher price for a read would lower it. It is well inside the 2 s that is required, so the prices stay.
 
 ## What is left
