@@ -1,7 +1,7 @@
 # Replaying a call in place of running it
 
 **Problem.** On 145 million accounts, d49138f caught up at 6.6 blocks a second against an aim of 10, and a pooled block took 49 to 56 ms
-where the aim for the *slowest* was 50. A profile of catching up gave 546 ms of processor time a block:
+where the aim for the *slowest* was 50. A profile of catching up, over a count of blocks that we estimated from the rate, gave about 550 ms of processor time a block:
 
 | | ms |
 |---|---|
@@ -32,11 +32,11 @@ keys. Then the reads of 48 trials go to the disk together, and those that guesse
 | Batches of 16 | 6.3 | 23.7 |
 | **Batches of 64** | **4.4** | **13.8** |
 
-In the node a read went from 33 µs to between 10 and 16. The calls are Linux's `io_submit`, since containers forbid io_uring. Through the page cache
+By such profiles, a read in the node went from 33 µs to between 10 and 16. The calls are Linux's `io_submit`, since containers forbid io_uring. Through the page cache
 the same batch becomes `fadvise`, and on other systems nothing. A batch is only a head start: whatever it misses, the ordinary read finds or reports.
 
 **Not built.** Virtual threads would have kept a trial plain blocking code, but each parked one holds 64 KiB of memory, and none has the stack that P10 needs.
-A scheduler that re-executes conflicts in parallel could save only the 730 calls, about 4 ms, and must itself be right for a root to be.
+A scheduler that re-executes conflicts in parallel could save only the 730 calls, which we put at 4 ms, and must itself be right for a root to be.
 
 ## Before and after
 
@@ -56,7 +56,7 @@ and the three set-ups ran side by side. Each cell is the range over the runs: c1
 
 That includes the [flags](row-files.md#the-cache-and-the-collector) changed meanwhile. With `--page-cache` nothing bounds the cache, and four of those six runs went over 8 GB.
 
-**What it costs.** A trial is 1.5 KB in some 25 objects, and the collector must copy the pool's. An import drops those that it has used, which with a change to the cache took pauses from 25–39 ms to 12–25.
+**What it costs.** We estimate a trial at 1.5 KB in some 25 objects, and the collector must copy the pool's. An import drops those that it has used, which with a change to the cache took pauses from 25–39 ms to 12–25.
 A call that has fuel for many keys and then aborts is run twice on the block's thread.
 
 ## A wrong guess: running into the next block
@@ -83,7 +83,7 @@ Each remedy was attacked in turn, and each attack is now a block in the benchmar
 | Payments too small to open an account | We guessed "absent", which ends the batch at its first key | Guess that a key is like the last one of its length |
 | Each sender funded by the last, with one cold payment | No two reads can be made together | **None** |
 
-The last took 506 to 739 ms on 145 million accounts, and no other block that we know takes over 750. It is some 1,900 lookups in a row, each waiting for about two reads. That is the disk's latency, and only a
+The last took 506 to 739 ms on 145 million accounts, and no other block that we know takes over 750. By our count it is some 1,900 lookups in a row, each waiting for about two reads. That is the disk's latency, and only a
 higher price for a read would lower it. It is well inside the 2 s that is required, so the prices stay.
 
 ## What is left
