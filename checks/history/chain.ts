@@ -27,6 +27,11 @@ export interface Block extends Recorded {
   nextSet: ValidatorSet;
   /** The scheduled author, if the seal is really its. */
   author?: Hex;
+  /**
+   * It cannot have been made before this, when the last transaction of its chain was first sent.
+   * Its slot would not do: wrong clocks can take a chain's slots far ahead of the time.
+   */
+  madeAfter: number;
   /** This block's descendants are those whose `order` is from its own to `lastOrder`. */
   order: number;
   lastOrder: number;
@@ -36,6 +41,7 @@ export class Chain {
   /** Parents come before their children. */
   readonly blocks = new Map<Hex, Block>();
   readonly root: Block;
+  private readonly submissions: Map<Hex, Lines["transaction"]>;
 
   constructor(
     readonly genesis: Genesis,
@@ -43,7 +49,15 @@ export class Chain {
   ) {
     const firstId = Number(toUint(unhex(genesis.header.hash).subarray(0, 6)));
     const nextSet = validatorSet(firstId, genesis.header.announced!);
-    this.root = { ...genesis.header, body: [], nextSet, order: 0, lastOrder: 0 };
+    this.root = {
+      ...genesis.header,
+      body: [],
+      nextSet,
+      madeAfter: -Infinity,
+      order: 0,
+      lastOrder: 0,
+    };
+    this.submissions = groupBy(lines.transaction, ({ hash }) => hash);
 
     const children = groupBy(decodeAll(lines), (header) => header.parentHash);
     const pending = [this.root];
@@ -69,11 +83,16 @@ export class Chain {
     const set = parent.nextSet;
     const scheduled = this.scheduledAuthor(set, header.slot, header.rank);
     const { message, signature } = header.seal!;
+    const firstSent = (header.body ?? []).flatMap(({ hash }) => {
+      const lines = this.submissions.get(hash);
+      return lines ? [Math.min(...lines.map(({ sent }) => sent))] : [];
+    });
     return {
       ...header,
       parent,
       nextSet: header.announced ? validatorSet(set.id + 1, header.announced) : set,
       author: scheduled && isSigned(scheduled, message, signature) ? scheduled : undefined,
+      madeAfter: Math.max(parent.madeAfter, ...firstSent),
       order: 0,
       lastOrder: 0,
     };

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { Key } from "./ledger/state.js";
 import { checkRecord, CHECKS, describeReport } from "./report.js";
+import type { Hex } from "./scale.js";
 import { justify, reseal, transactionHash, vote } from "./stories/blocks.js";
 import { BALANCE, fork, FORK_POINT, LAST, main, SET_CHANGE, validators } from "./stories/chains.js";
 import {
@@ -19,7 +20,9 @@ import {
 
 type Doctor = (story: Story) => unknown;
 
+const HOUR_MILLIS = 3_600_000;
 const OTHER = `0x${"ee".repeat(32)}` as const;
+const ECHO = [`0x${"01".repeat(16)}`, `0x${"02".repeat(16)}`] as Hex[];
 const rival = fork[FORK_POINT + 1];
 
 function drop<T>(lines: T[], unwanted: (line: T) => boolean): void {
@@ -85,6 +88,7 @@ const LIES: Record<string, Record<string, Doctor>> = {
   },
   "no-double-block": {
     "an author seals twice": (story) => story.publish(reseal(main[9], { transactions: [] })),
+    "two blocks differ only in an echo": (story) => story.publish(reseal(main[9], { echo: ECHO })),
   },
   "no-double-vote": {
     "a key prevotes twice": ({ lines }) =>
@@ -146,6 +150,8 @@ const LIES: Record<string, Record<string, Doctor>> = {
       const next = story.publish(
         reseal(wrong, { parentHash: wrong.hash, number: LAST + 1, slot: wrong.slot + 2 }),
       );
+      const [hash, t] = [transactionHash(next.transactions[0]), time(LAST + 1)];
+      story.lines.transaction.push({ node: "ordo-2", sent: t, t, hash, outcome: "lost" });
       story.lines.vote.push({
         t: time(LAST + 1, 200),
         vote: vote(voters[0], 0, next, positionOf(LAST + 1)),
@@ -259,6 +265,24 @@ const ALIBIS: Record<string, Doctor> = {
   },
   "a block's fuel figures were not recorded": ({ lines }) => delete lines.block[HEALED].last_block,
   "the last block is resealed with no change": (story) => story.replaceLast({}),
+  "the last block echoes challenges": (story) => story.replaceLast({ echo: ECHO }),
+  "a log lists its slots above a low floor": (story) =>
+    Object.assign(logAfterCut(story), {
+      last_slot: 0,
+      slots: [...main, ...fork].flatMap((block) => block?.slot ?? []),
+    }),
+  "the slots run an hour ahead of the time": (story) => {
+    story.diverge();
+    for (const line of Object.values(story.lines).flat() as { t: number; sent: number }[]) {
+      line.t -= HOUR_MILLIS;
+      line.sent -= HOUR_MILLIS;
+    }
+  },
+  "a head falls back when its node's clock does": ({ lines }) => {
+    const [node, { hash, number }] = ["ordo-3", main[8]];
+    lines.fault.push({ name: "clock", nodes: [node], t: time(9), until: time(9, 150) });
+    lines.head.push({ node, t: time(9, 200), hash, number });
+  },
   "every line is there twice": ({ lines }) =>
     Object.values(lines).forEach((all: unknown[]) => all.push(...all)),
 };

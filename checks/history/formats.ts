@@ -6,10 +6,13 @@ import { compact, concat, Cursor, hex, type Hex, uint, unhex } from "./scale.js"
 const item = (tag: number, engine: string) => concat(uint(1, tag), Buffer.from(engine));
 const PARAMS = item(4, "TSRA");
 const SLOT = item(6, "TSRA");
+const ECHO = item(6, "TSRC");
 const ANNOUNCEMENT = item(4, "FRNK");
 const SEAL = item(5, "TSRA");
 
 export const PRECOMMIT = 1;
+const CHALLENGE_SIZE = 16;
+const MAX_ECHOES = 2000;
 
 export interface Header {
   hash: Hex;
@@ -82,17 +85,28 @@ function readAnnouncement(cursor: Cursor): Hex[] {
   });
 }
 
+/** Says whether an echo was next. Nothing here needs its challenges. */
+function skipEcho(cursor: Cursor): boolean {
+  if (!cursor.skip(ECHO)) return false;
+  const echo = new Cursor(cursor.bytes());
+  const challenges = echo.vec(() => echo.take(CHALLENGE_SIZE), MAX_ECHOES);
+  const ascend = challenges.slice(1).every((one, index) => one.compare(challenges[index]) > 0);
+  cursor.require(echo.isAtEnd() && challenges.length > 0 && ascend);
+  return true;
+}
+
 export function readHeader(cursor: Cursor): Header {
   const start = cursor.at;
   const roots = readRoots(cursor);
   const beforeDigest = cursor.since(start);
-  const items = cursor.count(3);
-  cursor.require(items >= 2);
+  const items = cursor.count();
 
   const digestStart = cursor.at;
   const claim = readItem(cursor, SLOT);
   const [slot, rank] = [claim.number(8), claim.number(1)];
-  const announced = items === 3 ? readAnnouncement(cursor) : undefined;
+  const announcements = items - (skipEcho(cursor) ? 3 : 2);
+  cursor.require(announcements === 0 || announcements === 1);
+  const announced = announcements ? readAnnouncement(cursor) : undefined;
   const unsealed = concat(beforeDigest, compact(items - 1), cursor.since(digestStart));
   const seal = {
     message: concat(Buffer.from("tessera/seal"), blake256(unsealed)),

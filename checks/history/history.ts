@@ -101,7 +101,7 @@ export class History {
     for (const { node, status } of this.statuses) {
       const block = status.divergence && this.chain.get(status.divergence.hash);
       if (!block?.author) continue;
-      const during = this.chain.slotStart(block.slot + 1) - 1;
+      const during = block.seen ?? block.madeAfter;
       if (
         this.holders.get(block.author)?.some(({ name }) => !this.timeline.isHonest(name, during))
       ) {

@@ -45,7 +45,9 @@ export interface Status {
 /** Spec S11. */
 export interface SigningLog {
   key: Hex;
+  /** The slot floor. */
   last_slot: number;
+  slots?: number[];
   floor: { set: number; round: number };
   votes: (Named & { set: number; round: number; kind: number })[];
 }

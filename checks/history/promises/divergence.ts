@@ -1,6 +1,6 @@
 // Promises 11 and 12: a node stops for a justified block that is invalid, and for nothing else.
 
-import { descends, label } from "../chain.js";
+import { type Block, descends, label } from "../chain.js";
 import { groupBy } from "../collections.js";
 import type { Check, Findings } from "../findings.js";
 import { isGenuine } from "../formats.js";
@@ -68,16 +68,16 @@ function expectNoAdvance(history: History, findings: Findings, reports: Map<stri
   }
 }
 
-/** A signature may be seen long after it was made, but not made before its block's slot began. */
+/** A signature may be seen long after it was made, but not made before its block was. */
 function expectNoSignature(history: History, findings: Findings, reports: Map<string, StatusLine>) {
   const { chain, manifest } = history;
   const [votes, blocks] = [seenVotes(history), sealedBlocks(history)];
   for (const [node, report] of reports) {
     const stopped = report.t + (manifest.clock_error_millis ?? 0);
-    const isLate = (slot = 0) => chain.slotStart(slot) > stopped;
+    const isLate = (block?: Block) => block !== undefined && block.madeAfter > stopped;
     for (const key of history.timeline.at(node, report.t)!.node.keys ?? []) {
-      const lateVotes = votes.get(key)?.filter(({ hash }) => isLate(chain.get(hash)?.slot));
-      const late = blocks.get(key)?.find(({ slot }) => isLate(slot)) ?? lateVotes?.find(isGenuine);
+      const lateVotes = votes.get(key)?.filter(({ hash }) => isLate(chain.get(hash)));
+      const late = blocks.get(key)?.find(isLate) ?? lateVotes?.find(isGenuine);
       findings.expect(
         !late,
         () => `${node} diverged by ${report.t}, but later signed ${label(late!)}`,

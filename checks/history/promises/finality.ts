@@ -125,8 +125,8 @@ export const sameForkChoice: Check = {
   run(history, findings) {
     // A record does not say which blocks a node held. But a head that is never dropped by finality
     // can give way only to a better one (spec B6).
-    for (const { node, t, from, to, restarted } of headChanges(history)) {
-      if (restarted || !history.isFinal(from.hash)) continue;
+    for (const { node, t, from, to, disturbed } of headChanges(history)) {
+      if (disturbed || !history.isFinal(from.hash)) continue;
       const order = to.number - from.number || from.slot - to.slot || from.rank - to.rank;
       findings.expect(
         order > 0 || (order === 0 && to.hash < from.hash),

@@ -7,7 +7,8 @@ export interface HeadChange {
   t: number;
   from: Block;
   to: Block;
-  restarted: boolean;
+  /** Whether a restart or a fault, such as a clock that was set back, may have caused it. */
+  disturbed: boolean;
 }
 
 /** Each honest node's moves from one recorded head to the next. */
@@ -17,8 +18,8 @@ export function* headChanges({ heads, chain, timeline }: History): Generator<Hea
     for (const [index, { t, hash }] of notices.slice(1).entries()) {
       const earlier = notices[index];
       const [from, to] = [chain.get(earlier.hash), chain.get(hash)];
-      const restarted = timeline.at(node, earlier.t) !== timeline.at(node, t);
-      if (from && to && from !== to) yield { node, t, from, to, restarted };
+      const disturbed = !timeline.isUndisturbed(node, earlier.t - chain.genesis.slotMillis, t);
+      if (from && to && from !== to) yield { node, t, from, to, disturbed };
     }
   }
 }

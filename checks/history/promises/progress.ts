@@ -6,8 +6,6 @@ import type { History } from "../history.js";
 import type { LineTypes, NodeEntry } from "../record.js";
 import type { Incarnation } from "../timeline.js";
 
-/** Spec S2. */
-const FRESH_MILLIS = 2000;
 /** A silent key votes a round after it finalizes a fresh block (spec S5); this leaves slack. */
 const BLOCKS_TO_REJOIN = 3;
 
@@ -108,7 +106,8 @@ class Pauses {
   }
 
   private startsUntrusted({ node, start, lost, previous }: Incarnation): boolean {
-    if (start + FRESH_MILLIS < this.history.chain.slotStart(0)) return false;
+    // A first start before slot 0 is taken for a launch (spec S2).
+    if (!previous && start < this.history.chain.slotStart(0)) return false;
     return (
       !previous || node.auto_resume === false || lost.includes("log") || lost.includes("mirror")
     );

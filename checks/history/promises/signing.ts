@@ -85,11 +85,11 @@ export const durableBeforeSent: Check = {
     for (const { node, sent, t, history: file } of history.lines.signing_history) {
       const incarnation = timeline.at(node, t);
       if (!incarnation?.previous) continue;
-      const seenBy = sent - (manifest.clock_error_millis ?? 0);
+      const clockError = manifest.clock_error_millis ?? 0;
+      const seenBy = sent - clockError;
       const logSince = timeline.lastLoss(node, "log", t);
       const isOwed = (seen: number | undefined, block: Block | undefined) =>
-        (seen ?? Infinity) < seenBy &&
-        (block ? chain.slotStart(block.slot) : -Infinity) >= logSince;
+        (seen ?? Infinity) < seenBy && (block?.madeAfter ?? -Infinity) >= logSince + clockError;
       const evidenceBefore = findings.evidence;
 
       // Of a key that has moved between nodes, the record cannot say who signed what.
@@ -107,7 +107,7 @@ export const durableBeforeSent: Check = {
         for (const block of blocks.get(key) ?? []) {
           if (!isOwed(block.seen, block)) continue;
           findings.expect(
-            block.slot <= (log?.last_slot ?? -1),
+            block.slot <= (log?.last_slot ?? -1) || Boolean(log?.slots?.includes(block.slot)),
             () =>
               `${node}'s log at ${t} lacks slot ${block.slot}, whose block was seen at ${block.seen}`,
           );

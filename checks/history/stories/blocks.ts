@@ -15,6 +15,7 @@ export interface StoryBlock extends Header {
   transactions: Hex[];
   author: Person;
   result: Result;
+  echo?: Hex[];
   /** The values of the story's watched keys. */
   values: (Hex | null)[];
 }
@@ -69,13 +70,14 @@ function sign({ pair }: Person, message: Buffer): Buffer {
 /** A block that no honest node would build: this one with changes, sealed by its author. */
 export function reseal(original: StoryBlock, changes: Partial<StoryBlock>): StoryBlock {
   const block = { ...original, ...changes };
-  const item = (tag: Hex, contents: Buffer) =>
-    concat(tag, Buffer.from("TSRA"), compact(contents.length), contents);
+  const item = (tag: Hex, contents: Buffer, engine = "TSRA") =>
+    concat(tag, Buffer.from(engine), compact(contents.length), contents);
   const bodyRoot = blake256(concat(...block.transactions.map(transactionHash)));
   const roots = concat(block.parentHash, compact(block.number), block.stateRoot, bodyRoot);
   const claim = item("0x06", concat(uint(8, block.slot), uint(1, block.rank)));
-  const message = concat(Buffer.from("tessera/seal"), blake256(concat(roots, vec([claim]))));
-  const digest = vec([claim, item("0x05", sign(block.author, message))]);
+  const items = block.echo ? [claim, item("0x06", vec(block.echo.map(unhex)), "TSRC")] : [claim];
+  const message = concat(Buffer.from("tessera/seal"), blake256(concat(roots, vec(items))));
+  const digest = vec([...items, item("0x05", sign(block.author, message))]);
   const encoded = hex(concat(roots, digest, vec(block.transactions.map(unhex))));
   return { ...block, ...decode(encoded), line: { ...block.line, block: encoded } };
 }
