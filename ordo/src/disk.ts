@@ -69,6 +69,12 @@ export async function replaceFile(path: string, contents: string | Buffer): Prom
   await sync(dirname(path), "r");
 }
 
+/** Makes an empty file, and fails if there is one. */
+export async function createFile(path: string): Promise<void> {
+  await sync(path, "wx");
+  await sync(dirname(path), "r");
+}
+
 /** One sync instead of two, for a file that exists and keeps its length. A crash may tear it. */
 export function overwriteFile(path: string, contents: Buffer): Promise<void> {
   return sync(path, "r+", contents);

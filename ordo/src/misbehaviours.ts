@@ -44,8 +44,8 @@ export const MISBEHAVIOURS: Record<string, Plant> = {
   "no-silence": {
     about: "every key votes as soon as the node starts, whatever its log",
     apply: () =>
-      patch(Consensus.prototype, "startKeys", (honest, { signers }) => {
-        honest();
+      patch(Consensus.prototype, "startKeys", (honest, { signers }, isLaunch) => {
+        honest(isLaunch);
         for (const signer of signers) signer.startVoting();
       }),
   },
@@ -107,6 +107,7 @@ function authorOf({ chain, consensus }: Node, header: Header) {
 }
 
 function equivocateBlocks(): void {
+  patch(BlockTree.prototype, "add", (honest, _, header, status) => honest(header, status, true));
   patch(Node.prototype, "carryOut", async (honest, node, effect) => {
     await honest(effect);
     if (effect.type !== "sealed") return;
@@ -122,8 +123,9 @@ function equivocateBlocks(): void {
 
 /** The node then executes its own block, and rejects it like everyone else. */
 function authorBadBlocks(): void {
-  patch(BlockTree.prototype, "add", (honest, _, header, status) => {
-    honest(header, header.stateRoot === ZERO_HASH && status === "valid" ? "whole" : status);
+  patch(BlockTree.prototype, "add", (honest, _, header, status, isOwn) => {
+    const isBad = header.stateRoot === ZERO_HASH;
+    honest(header, isBad && status === "valid" ? "whole" : status, isOwn || isBad);
   });
   patch(Chain.prototype, "building", function* (honest, _, ...args) {
     const draft = yield* honest(...args);

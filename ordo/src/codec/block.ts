@@ -12,7 +12,10 @@ export const Key = scale.fixedHex(32);
 /** A copy, so that a header or a vote does not keep alive the message that it came in. */
 export const Signature = mapped<Buffer, Buffer>(scale.fixed(64), Buffer.from, (bytes) => bytes);
 export const Slot = ranged(u64, 0, 2 ** 48 - 1);
+export type Challenge = Hex;
+export const Challenge = scale.fixedHex(16);
 
+export const ZERO_CHALLENGE: Challenge = scale.toHex(Buffer.alloc(16));
 export const ZERO_HASH: Hash = scale.toHex(Buffer.alloc(32));
 export const EMPTY_BODY_ROOT = bodyRoot([]);
 
@@ -46,6 +49,8 @@ const SetChange = mapped(
 );
 const AnnouncementItem = prefixed("\x04FRNK", wrapped(prefixed("\x01", SetChange)));
 const SlotItem = prefixed("\x06TSRA", wrapped(struct({ slot: Slot, rank: u8 })));
+const ECHO_TAG = "\x06TSRC";
+const EchoItem = prefixed(ECHO_TAG, wrapped(scale.ascending(scale.nonEmpty(vec(Challenge, 2000)))));
 const SealItem = prefixed("\x05TSRA", wrapped(Signature));
 const ParamsItem = prefixed("\x04TSRA", wrapped(Params));
 const Preamble = struct({
@@ -59,6 +64,7 @@ const Preamble = struct({
 export interface UnsealedHeader extends Decoded<typeof Preamble> {
   readonly slot: number;
   readonly rank: number;
+  readonly echo?: Challenge[];
   readonly announcement: Key[] | null;
 }
 
@@ -88,10 +94,14 @@ export const Header: Codec<Header> = {
 };
 
 function readDigest(reader: scale.Reader) {
-  const items = ranged(scale.compact, 2, 3).read(reader);
+  const items = reader.compact();
   const { slot, rank } = SlotItem.read(reader);
-  const announcement = items === 3 ? AnnouncementItem.read(reader) : null;
-  return { slot, rank, announcement, seal: SealItem.read(reader), params: null };
+  const tag = reader.source.toString("latin1", reader.offset, reader.offset + ECHO_TAG.length);
+  const echo = tag === ECHO_TAG ? EchoItem.read(reader) : undefined;
+  const others = echo ? 3 : 2;
+  ensure(items === others || items === others + 1, "a digest has the wrong number of items");
+  const announcement = items > others ? AnnouncementItem.read(reader) : null;
+  return { slot, rank, echo, announcement, seal: SealItem.read(reader), params: null };
 }
 
 function readGenesisDigest(reader: scale.Reader) {
@@ -102,8 +112,9 @@ function readGenesisDigest(reader: scale.Reader) {
 
 /** The whole encoding of each digest item. */
 export function digestItems(header: HeaderFields): Buffer[] {
-  const { params, announcement, seal } = header;
+  const { params, echo, announcement, seal } = header;
   const items = [params ? scale.encode(ParamsItem, params) : scale.encode(SlotItem, header)];
+  if (echo?.length) items.push(scale.encode(EchoItem, echo));
   if (announcement) items.push(scale.encode(AnnouncementItem, announcement));
   if (seal) items.push(scale.encode(SealItem, seal));
   return items;

@@ -186,6 +186,15 @@ export function checked<T>(codec: Codec<T>, ok: (value: T) => boolean, problem: 
   return { read: (reader) => check(codec.read(reader)), write: codec.write };
 }
 
+export function ascending<T>(codec: Codec<T[]>): Codec<T[]> {
+  const ascends = (list: T[]) => list.every((item, i) => i === 0 || list[i - 1] < item);
+  return checked(codec, ascends, "a list does not strictly ascend");
+}
+
+export function nonEmpty<T>(codec: Codec<T[]>): Codec<T[]> {
+  return checked(codec, (list) => list.length > 0, "a list is empty");
+}
+
 /** Both ends are included. */
 export function ranged(codec: Codec<number>, least: number, most: number): Codec<number> {
   return checked(codec, (value) => value >= least && value <= most, "a number is out of range");

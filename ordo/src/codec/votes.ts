@@ -1,11 +1,16 @@
 /** Votes, heartbeats and justifications, and the messages that are signed for them (E8). */
 
-import { Hash, Header, Key, Signature, Slot } from "./block.js";
+import { Challenge, Hash, Header, Key, Signature, Slot } from "./block.js";
 import { encode, prefixed, ranged, struct, u32, u64, u8, vec, type Decoded } from "./scale.js";
 
 export const PREVOTE = 0;
 export const PRECOMMIT = 1;
 export const PROPOSAL = 2;
+
+/** A key's standing, as its heartbeat gives it. A trusted one is still silent. */
+export const UNTRUSTED = 0;
+export const TRUSTED = 1;
+export const VOTING = 2;
 
 export const Kind = ranged(u8, PREVOTE, PROPOSAL);
 export const Round = ranged(u64, 1, 2 ** 48 - 1);
@@ -20,7 +25,17 @@ export const Ballot = struct(ballot);
 export type Vote = Decoded<typeof Vote>;
 export const Vote = struct({ ...ballot, key: Key, signature: Signature });
 
-const beat = { setId: SetId, round: Round, slot: Slot };
+const beat = {
+  setId: SetId,
+  round: Round,
+  slot: Slot,
+  head: Hash,
+  challenge: Challenge,
+  standing: ranged(u8, UNTRUSTED, VOTING),
+};
+
+export type Beat = Decoded<typeof Beat>;
+export const Beat = struct(beat);
 
 export type Heartbeat = Decoded<typeof Heartbeat>;
 export const Heartbeat = struct({ ...beat, key: Key, signature: Signature });
@@ -41,7 +56,7 @@ export function voteMessage(vote: Ballot): Buffer {
   return encode(Ballot, vote);
 }
 
-export function heartbeatMessage(genesisHash: Hash, beat: Omit<Heartbeat, "key" | "signature">) {
+export function heartbeatMessage(genesisHash: Hash, beat: Beat) {
   return encode(BeatMessage, { genesisHash, ...beat });
 }
 

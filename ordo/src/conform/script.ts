@@ -1,6 +1,6 @@
 /** The op `script` (C5, C6): the node's own state machine, with no disk and no execution. */
 
-import { EMPTY_BODY_ROOT, Header } from "../codec/block.js";
+import { Challenge, EMPTY_BODY_ROOT, Header } from "../codec/block.js";
 import { decode, encode, fromHex, toHex, tryDecode, type Codec, type Hex } from "../codec/scale.js";
 import { Heartbeat, Justification, Vote } from "../codec/votes.js";
 import { Consensus, nothingSaved, type Duty, type Saved } from "../consensus/consensus.js";
@@ -12,17 +12,20 @@ import { Signer } from "../signing/signer.js";
 
 export type Step =
   | { tick: number }
+  | { jump: number }
   | { block: Hex; status: Status }
   | { votes: Hex[] }
   | { heartbeats: Hex[] }
   | { justification: Hex }
-  | { restart: number; chain?: "empty"; logs?: LogJson[] };
+  | { restart: number; challenge: Hex; chain?: "empty"; logs?: LogJson[] };
 
 export interface Script {
   genesis: Hex;
   seeds: Hex[];
   logs?: LogJson[];
   auto_resume?: boolean;
+  launch?: boolean;
+  challenge: Hex;
   now: number;
   steps: Step[];
 }
@@ -35,31 +38,34 @@ export function runScript(script: Script) {
 class ScriptedNode {
   private readonly genesis: Header;
   private node: Consensus;
-  private now = 0;
+  private wall = 0;
 
   constructor(private readonly script: Omit<Script, "steps">) {
     this.genesis = decode(Header, fromHex(script.genesis));
     if (!this.genesis.params) throw new Error("genesis is not a genesis header");
-    this.setClock(script.now);
-    this.node = this.start(nothingSaved(this.genesis), script.logs ?? []);
+    this.setWall(script.now);
+    const { logs = [], challenge, launch } = script;
+    this.node = this.start(nothingSaved(this.genesis), logs, challenge, launch === true);
   }
 
   take(step: Step) {
-    if ("tick" in step) this.setClock(step.tick);
-    if ("restart" in step) this.setClock(step.restart);
+    if ("tick" in step) this.setWall(step.tick, this.wall);
+    if ("jump" in step) this.setWall(step.jump);
+    if ("restart" in step) this.setWall(step.restart);
     if (!this.node.diverged) this.apply(step);
     return this.settle();
   }
 
-  private setClock(now: number): void {
-    if (!Number.isSafeInteger(now) || now < this.now) throw new Error(`the clock cannot be ${now}`);
-    this.now = now;
+  private setWall(wall: number, least = 0): void {
+    if (!Number.isSafeInteger(wall) || wall < least) throw new Error(`the clock cannot be ${wall}`);
+    this.wall = wall;
   }
 
   private apply(step: Step): void {
     const { node } = this;
-    if ("tick" in step) {
-      node.now = this.now;
+    if ("tick" in step || "jump" in step) {
+      if ("tick" in step) node.clock.timer += this.wall - node.clock.wall;
+      node.clock.wall = this.wall;
     } else if ("block" in step) {
       if (!["header", "whole", "valid", "rejected"].includes(step.status)) {
         throw new Error(`unknown status ${step.status}`);
@@ -73,21 +79,27 @@ class ScriptedNode {
       for (const one of decodable(Justification, [step.justification])) node.takeJustification(one);
     } else if ("restart" in step) {
       const saved = step.chain === "empty" ? nothingSaved(this.genesis) : survivors(node);
-      this.node = this.start(saved, step.logs ?? node.signers.map(({ log }) => log.toJSON()));
+      const logs = step.logs ?? node.signers.map(({ log }) => log.toJSON());
+      this.node = this.start(saved, logs, step.challenge);
     } else {
       throw new Error("unknown step");
     }
   }
 
-  private start(saved: Saved, logs: LogJson[]): Consensus {
+  private start(saved: Saved, logs: LogJson[], challenge: Hex, isLaunch = false): Consensus {
     const installed = new Map(logs.map(SigningLog.fromJSON).map((log) => [log.key, log]));
     const pairs = this.script.seeds.map((seed) => new KeyPair(fromHex(seed)));
     const signers = [...new Map(pairs.map((pair) => [pair.key, pair])).values()].map((pair) => {
       const log = installed.get(pair.key) ?? new SigningLog(pair.key);
       if (this.script.auto_resume === false) log.trusted = false;
-      return new Signer(pair, log, this.now);
+      return new Signer(pair, log);
     });
-    return new Consensus(this.genesis, saved, signers, this.now);
+    const start = {
+      wallMillis: this.wall,
+      challenge: decode(Challenge, fromHex(challenge)),
+      isLaunch,
+    };
+    return new Consensus(this.genesis, saved, signers, start);
   }
 
   settle() {
@@ -109,6 +121,7 @@ class ScriptedNode {
       caught_up: node.caughtUp,
       diverged: node.diverged,
       voting: node.signers.filter(({ voting }) => voting).map(({ key }) => key),
+      contested: node.signers.filter(({ contested }) => contested).map(({ key }) => key),
       signed,
     };
   }

@@ -3,19 +3,25 @@
  * or socket. After an input, the caller runs `fire` in rules.ts and carries out the effects.
  */
 
-import type { Header, Key, UnsealedHeader } from "../codec/block.js";
+import type { Challenge, Header, UnsealedHeader } from "../codec/block.js";
 import { heartbeatMessage, voteMessage } from "../codec/votes.js";
 import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
 import { verify } from "../crypto.js";
 import type { Signer } from "../signing/signer.js";
+import { Clock } from "./clock.js";
+import { Heartbeats } from "./heartbeats.js";
 import { isValidJustification } from "./justification.js";
 import { Rounds } from "./rounds.js";
 import { ValidatorSet, type Position } from "./set.js";
 import { Slots, STALL_SLOTS } from "./slots.js";
 import { BlockTree, type Status, type TreeBlock } from "./tree.js";
 
-/** How far apart two honest clocks may be (S7). */
-const CLOCK_SPREAD_MILLIS = 1000;
+/** What sets one start apart from another (S2). */
+export interface Start {
+  wallMillis: number;
+  challenge: Challenge;
+  isLaunch: boolean;
+}
 
 /** What a node finds on its disk when it starts. */
 export interface Saved {
@@ -42,15 +48,16 @@ export interface Duty {
 
 export class Consensus {
   readonly slots: Slots;
+  readonly clock: Clock;
+  readonly challenge: Challenge;
   readonly tree: BlockTree;
   /** In ascending key order. */
   readonly signers: Signer[];
-  readonly heartbeats = new Map<Key, Heartbeat>();
+  heartbeats: Heartbeats;
   rounds: Rounds;
-  now: number;
   /** F6 */
   heights = { h0: 0, h1: -1, h2: -1 };
-  wakeMillis?: number;
+  wakeTimer?: number;
   duty?: Duty;
   caughtUp = false;
   diverged = false;
@@ -61,23 +68,31 @@ export class Consensus {
     readonly genesis: Header,
     saved: Saved,
     signers: Signer[],
-    readonly startMillis: number,
+    start: Start,
   ) {
-    this.now = Math.max(startMillis, ...signers.map((signer) => signer.since));
     this.slots = new Slots(genesis.params!);
+    this.clock = new Clock(this.slots, start.wallMillis);
+    this.challenge = start.challenge;
     this.signers = signers.toSorted((a, b) => (a.key < b.key ? -1 : 1));
-    this.tree = new BlockTree(genesis, this.slots, saved.finalized, saved.set.keys);
+    this.tree = new BlockTree(genesis, this.clock, saved.finalized, saved.set.keys);
     this.rounds = new Rounds(this.tree, saved.set, saved.round);
-    this.startKeys();
+    this.heartbeats = new Heartbeats(this.clock, saved.set);
+    this.startKeys(start.isLaunch);
     for (const { header, status } of saved.blocks) this.tree.add(header, status);
+    // Before the challenge is known to the tree, since no reloaded block is fresh.
+    this.tree.place();
+    this.tree.freshValues.add(start.challenge);
     for (const vote of saved.votes) this.hold(vote);
     this.openSet();
   }
 
   /** S2 */
-  startKeys(): void {
-    if (!this.slots.isFresh(0, this.now)) return;
-    this.caughtUp = this.logsChanged = true;
+  startKeys(isLaunch: boolean): void {
+    if (!isLaunch) return;
+    for (const { log } of this.signers) log.trusted = true;
+    this.logsChanged = true;
+    if (this.slot >= 0) return;
+    this.caughtUp = true;
     for (const signer of this.signers) signer.startVoting();
   }
 
@@ -90,20 +105,25 @@ export class Consensus {
   }
 
   get slot(): number {
-    return this.slots.at(this.now);
+    return this.clock.slot;
   }
 
   get isStalled(): boolean {
     return this.slot >= this.tree.finalized.header.slot + STALL_SLOTS;
   }
 
-  /** The next time at which a rule may fire with no other input. */
-  get nextTickMillis(): number {
-    const { slots, slot, wakeMillis = -Infinity } = this;
-    const windows = [1, 2, 3].map((rank) => slots.window(slot, rank));
-    const timers = [slots.start(slot), wakeMillis, wakeMillis + 2 * slots.T];
-    const times = [...windows, ...timers.map((time) => time + 2 * slots.T)];
-    return Math.min(...times.filter((time) => time > this.now));
+  /** The keys that may sign heartbeats. */
+  get beaters(): Signer[] {
+    return this.signers.filter(({ key, contested }) => !contested && this.set.has(key));
+  }
+
+  /** How long until a window opens, half of the slot has passed, or a round's wait ends. */
+  get restMillis(): number {
+    const { slots, slot, clock, wakeTimer = -Infinity } = this;
+    const windows = [1, 2, 3].map((rank) => slots.window(slot, rank) - clock.now);
+    const waits = [2, 4].map((periods) => wakeTimer + periods * slots.T - clock.timer);
+    const rests = [...windows, ...waits, slots.half - clock.millisIntoSlot];
+    return Math.min(...rests.filter((millis) => millis > 0));
   }
 
   /** Returns false for a bad signature. */
@@ -116,12 +136,9 @@ export class Consensus {
 
   /** S7. Returns false for a bad signature. */
   takeHeartbeat(beat: Heartbeat): boolean {
-    const heldSlot = this.heartbeats.get(beat.key)?.slot ?? -1;
-    const lastSlot = this.slots.at(this.now + CLOCK_SPREAD_MILLIS) + 1;
-    const isTimely = this.slot >= 0 && beat.slot > heldSlot && beat.slot <= lastSlot;
-    if (!isTimely || !this.set.has(beat.key)) return true;
+    if (!this.heartbeats.wants(beat)) return true;
     if (!verify(beat.key, heartbeatMessage(this.genesis.hash, beat), beat.signature)) return false;
-    this.heartbeats.set(beat.key, beat);
+    this.heartbeats.hold(beat);
     return true;
   }
 
@@ -140,7 +157,7 @@ export class Consensus {
     if (!this.rounds.wants(vote)) return;
     this.rounds.hold(vote);
     const own = this.signers.find((signer) => signer.key === vote.key);
-    if (own?.notice(vote, this.now)) this.logsChanged = true;
+    if (own?.notice(vote)) this.logsChanged = true;
   }
 
   /** F6 */
@@ -148,21 +165,21 @@ export class Consensus {
     this.rounds.enter(round);
     const { h0, h1 } = this.heights;
     this.heights = { h0: this.tree.finalized.header.number, h1: h0, h2: h1 };
-    this.wakeMillis = undefined;
+    this.wakeTimer = undefined;
   }
 
   /** The rule Finalize, with what follows from it by S5 and S9. */
   finalize(block: TreeBlock): void {
-    const { slot, announcement } = block.header;
+    const { announcement } = block.header;
     const mark = { setId: this.set.id, round: this.tree.marks.get(block)!.round };
     this.tree.finalize(block);
-    this.caughtUp ||= this.slots.isFresh(slot, this.startMillis);
+    this.caughtUp ||= block.isFresh;
     for (const signer of this.signers) {
-      if (!signer.voting && this.slots.isFresh(slot, signer.since)) signer.anchor ??= mark;
+      if (block.isFresh && !signer.voting && !signer.contested) signer.anchor ??= mark;
     }
     if (announcement) {
       this.rounds = new Rounds(this.tree, new ValidatorSet(mark.setId + 1, announcement), 1);
-      this.heartbeats.clear();
+      this.heartbeats = new Heartbeats(this.clock, this.set);
       this.openSet();
     }
   }
@@ -170,7 +187,7 @@ export class Consensus {
   /** On starting, and on changing set (F6, S3). */
   private openSet(): void {
     this.heights = { h0: this.tree.finalized.header.number, h1: -1, h2: -1 };
-    this.wakeMillis = undefined;
+    this.wakeTimer = undefined;
     for (const signer of this.signers) {
       const ballots = signer.log.votes.filter(({ setId, round }) => {
         return setId === this.set.id && round > 0;

@@ -5,13 +5,13 @@
  */
 
 import { authors } from "../chain/schedule.js";
-import { sealHeader, type Header } from "../codec/block.js";
-import { heartbeatMessage, PRECOMMIT, PREVOTE, PROPOSAL } from "../codec/votes.js";
+import { sealHeader, ZERO_CHALLENGE, type Header, type Key } from "../codec/block.js";
+import { PRECOMMIT, PREVOTE, PROPOSAL } from "../codec/votes.js";
 import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
 import type { Consensus, Duty } from "./consensus.js";
 import { justify } from "./justification.js";
-import { comparePositions } from "./set.js";
+import { beat, contest, rejoin, resume, SEAL_AHEAD_SLOTS } from "./returning.js";
 import type { TreeBlock } from "./tree.js";
 
 export type Effect =
@@ -24,23 +24,37 @@ export type Effect =
   | { type: "diverged"; rejected: TreeBlock; justification: Justification }
   /** The caller sets `duty.built`, now or later. */
   | { type: "build"; duty: Duty }
+  | { type: "contested"; key: Key }
   | { type: "sealed"; header: Header }
   | { type: "voted"; vote: Vote }
   | { type: "beat"; heartbeat: Heartbeat };
 
-type Firing = Iterable<Effect>;
+export type Firing = Iterable<Effect>;
 type Rule = (node: Consensus) => Firing | undefined;
 
 const FIRED: Firing = [];
 const FINALITY: Rule[] = [mark, diverge, finalize, jump];
 const COMING_BACK: Rule[] = [rejoin, beat, resume];
-const RULES = [...FINALITY, ...COMING_BACK, author, wake, propose, prevote, precommit, leave];
+const RULES = [
+  contest,
+  ...FINALITY,
+  ...COMING_BACK,
+  author,
+  wake,
+  propose,
+  prevote,
+  precommit,
+  leave,
+];
 
 /** Fires the first rule that applies, again and again, until none does. */
 export function* fire(node: Consensus): Generator<Effect> {
   while (!node.diverged) {
     while (node.logsChanged) yield* saveLogs(node);
-    node.tree.place(node.now);
+    node.tree.keepTime();
+    node.tree.place();
+    node.heartbeats.keepTime();
+    node.tree.keepTime();
     let firing: Firing | undefined;
     for (const rule of RULES) firing ??= rule(node);
     if (!firing) return;
@@ -91,52 +105,6 @@ function jump(node: Consensus): Firing | undefined {
   return FIRED;
 }
 
-/** S5 */
-function rejoin(node: Consensus): Firing | undefined {
-  const isDue = ({ anchor }: Signer) => !!anchor && comparePositions(node.position, anchor) > 0;
-  function* firing(): Firing {
-    yield { type: "saveProgress" };
-    for (const signer of node.signers.filter(isDue)) {
-      signer.log.raiseFloor(signer.anchor!);
-      signer.startVoting();
-    }
-    yield* saveLogs(node);
-  }
-  return node.signers.some(isDue) ? firing() : undefined;
-}
-
-/** S7 */
-function beat(node: Consensus): Firing | undefined {
-  if (!node.isStalled) return undefined;
-  const fields = { ...node.position, slot: node.slot };
-  const due = node.signers.filter(({ key, log, lastBeatSlot }) => {
-    return node.set.has(key) && log.trusted && lastBeatSlot < fields.slot;
-  });
-  if (due.length === 0) return undefined;
-  return due.map((signer) => {
-    const signature = signer.pair.sign(heartbeatMessage(node.genesis.hash, fields));
-    const heartbeat = { ...fields, key: signer.key, signature };
-    signer.lastBeatSlot = fields.slot;
-    node.takeHeartbeat(heartbeat);
-    return { type: "beat", heartbeat };
-  });
-}
-
-/** S8 */
-function resume(node: Consensus): Firing | undefined {
-  const { slots, slot, position } = node;
-  if (slot < 0 || node.now < slots.start(slot) + 2 * slots.T) return undefined;
-  const due = node.signers.filter(({ voting, log, since }) => {
-    if (voting || !log.trusted) return false;
-    const reassuring = [...node.heartbeats.values()].filter((heartbeat) => {
-      return slots.isFresh(heartbeat.slot, since) && comparePositions(heartbeat, position) <= 0;
-    });
-    return reassuring.length >= node.set.t;
-  });
-  for (const signer of due) signer.startVoting();
-  return due.length > 0 ? FIRED : undefined;
-}
-
 /** B7, in two firings: one asks for a block, and the other seals it. */
 function author(node: Consensus): Firing | undefined {
   if (node.duty?.built) return seal(node, node.duty);
@@ -152,35 +120,52 @@ function author(node: Consensus): Firing | undefined {
   }
 }
 
-function mayAuthor({ tree, slots, now }: Consensus, { signer, slot, rank }: Duty): boolean {
+function mayAuthor(node: Consensus, duty: Duty): boolean {
+  const { tree, clock } = node;
   const head = tree.head.header;
-  const isRival = (block: TreeBlock) =>
-    block.header.slot === slot && tree.isBetter(block.header, head) && block.isReady;
+  const isRival = (block: TreeBlock) => {
+    const { header } = block;
+    const isBetter = header.slot === duty.slot && tree.isBetter(header, head);
+    return isBetter && !clock.isEarly(header) && block.isReady;
+  };
   return (
-    slot === slots.at(now) &&
-    now >= slots.window(slot, rank) &&
-    slots.isFresh(slot, signer.since) &&
-    slot > signer.log.lastSlot &&
-    head.slot < slot &&
+    head.slot < duty.slot &&
+    !clock.isEarly(duty) &&
+    maySeal(node, duty) &&
     ![...tree.unexecuted].some(isRival)
   );
 }
 
+/** S4 */
+function maySeal({ tree, clock, heartbeats, set }: Consensus, { signer, slot }: Duty): boolean {
+  if (slot !== clock.slot || !signer.log.allowsSlot(slot)) return false;
+  const reach = tree.head.header.slot + SEAL_AHEAD_SLOTS + clock.slotsSince(tree.headAtTimer);
+  return (
+    (signer.voting && slot <= reach) || (signer.log.trusted && heartbeats.byMember.size >= set.t)
+  );
+}
+
 function* seal(node: Consensus, duty: Duty): Firing {
+  const { signer, parent } = duty;
   node.duty = undefined;
-  if (!mayAuthor(node, duty) || !node.tree.get(duty.parent.header.hash)) return;
-  duty.signer.log.lastSlot = duty.slot;
+  if (!mayAuthor(node, duty) || !node.tree.get(parent.header.hash)) return;
+  signer.log.slots.push(duty.slot);
+  signer.log.raiseSlotFloor(node.tree.finalized.header.slot);
+  signer.noteSigning();
   yield* saveLogs(node);
-  const header = sealHeader(duty.built!, duty.signer.pair);
+  const recent = node.heartbeats.all.filter(({ slot }) => slot >= parent.header.slot);
+  const challenges = new Set(recent.map(({ challenge }) => challenge));
+  challenges.delete(ZERO_CHALLENGE);
+  const header = sealHeader({ ...duty.built!, echo: [...challenges].sort() }, signer.pair);
   yield { type: "sealed", header };
-  node.tree.add(header, "valid");
+  node.tree.add(header, "valid", true);
 }
 
 function wake(node: Consensus): Firing | undefined {
-  if (node.wakeMillis !== undefined) return undefined;
+  if (node.wakeTimer !== undefined) return undefined;
   const candidate = node.rounds.candidate();
   if (!candidate || candidate === node.tree.finalized) return undefined;
-  node.wakeMillis = node.now;
+  node.wakeTimer = node.clock.timer;
   return FIRED;
 }
 
@@ -189,7 +174,7 @@ function propose(node: Consensus): Firing | undefined {
   const primary = voters(node, PROPOSAL).filter((signer) => {
     return signer.key === node.set.primary(rounds.current) && !hasPrevoted(node, signer);
   });
-  if (primary.length === 0 || node.wakeMillis === undefined) return undefined;
+  if (primary.length === 0 || node.wakeTimer === undefined) return undefined;
   const estimate = rounds.estimate(rounds.current - 1);
   if (estimate === tree.finalized || estimate.status !== "valid") return undefined;
   return vote(node, primary, PROPOSAL, estimate);
@@ -229,7 +214,8 @@ function leave(node: Consensus): Firing | undefined {
   return FIRED;
 }
 
-function voters({ signers, set, position }: Consensus, kind: number): Signer[] {
+function voters({ signers, set, position, slot }: Consensus, kind: number): Signer[] {
+  if (slot < 0) return [];
   const next = { ...position, kind };
   return signers.filter(({ key, voting, log }) => voting && set.has(key) && log.allows(next));
 }
@@ -238,8 +224,8 @@ function hasPrevoted(node: Consensus, signer: Signer): boolean {
   return !!signer.log.find({ ...node.position, kind: PREVOTE });
 }
 
-function hasWaited({ now, wakeMillis, slots }: Consensus, periods: number): boolean {
-  return wakeMillis !== undefined && now >= wakeMillis + periods * slots.T;
+function hasWaited({ clock, wakeTimer, slots }: Consensus, periods: number): boolean {
+  return wakeTimer !== undefined && clock.timer >= wakeTimer + periods * slots.T;
 }
 
 /** S3, in its order. S6 may silence a key during either wait. */
@@ -247,7 +233,10 @@ function* vote(node: Consensus, signers: Signer[], kind: number, target: TreeBlo
   const { hash: targetHash, number: targetNumber } = target.header;
   const ballot = { kind, targetHash, targetNumber, ...node.position };
   yield { type: "saveProgress" };
-  for (const signer of signers) if (signer.voting) signer.log.record(ballot);
+  for (const signer of signers.filter(({ voting }) => voting)) {
+    signer.log.record(ballot);
+    signer.noteSigning();
+  }
   yield* saveLogs(node);
   const votes = signers.filter(({ voting }) => voting).map((signer) => signer.sign(ballot));
   for (const signed of votes) node.hold(signed);

@@ -1,18 +1,18 @@
-/** Slots and windows (B1), the timer unit T (F1) and freshness (S2). */
+/** Slots and windows (B1), and the timer unit T (F1). */
 
 import type { Params } from "../codec/block.js";
 
-const FRESH_MILLIS = 2000;
-
-/** F is stale, and the chain stalled, once F is this many slots old (S7, N5). */
+/** F is stale, and the chain stalled, once F is this many slots old (N5). */
 export const STALL_SLOTS = 5;
 
 export class Slots {
   readonly millis: number;
+  readonly half: number;
   readonly T: number;
 
   constructor(private readonly params: Params) {
     this.millis = params.slotMillis;
+    this.half = Math.floor(this.millis / 2);
     this.T = Math.floor(this.millis / 6);
   }
 
@@ -27,9 +27,5 @@ export class Slots {
 
   window(slot: number, rank: number): number {
     return this.start(slot) + Math.floor((rank * this.millis) / 3);
-  }
-
-  isFresh(slot: number, since: number): boolean {
-    return this.start(slot) > since + FRESH_MILLIS;
   }
 }

@@ -1,10 +1,10 @@
 /** The blocks above F: where each header belongs (B4), its status (B5) and fork choice (B6). */
 
 import { authorIfPasses } from "../chain/schedule.js";
-import type { Hash, Header, Key } from "../codec/block.js";
+import type { Challenge, Hash, Header, Key } from "../codec/block.js";
 import { byteLength } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
-import type { Slots } from "./slots.js";
+import type { Clock } from "./clock.js";
 
 export type Status = "header" | "whole" | "valid" | "rejected";
 
@@ -15,7 +15,10 @@ export class TreeBlock {
   /** Absent in F, and while the header waits. */
   parent?: TreeBlock;
   children: TreeBlock[] = [];
-  author: Key = "";
+  /** S2. Settled when the block becomes live. */
+  isFresh = false;
+  /** This process sealed it. */
+  isOwn = false;
   /** The set that authors this block's children (B2). */
   nextAuthors: Key[] = [];
   /** The highest votable block on this block's chain (F3). */
@@ -65,18 +68,27 @@ export class BlockTree {
   readonly marks = new Map<TreeBlock, Justification>();
   /** Grows whenever a vote might come to stand for another block. */
   version = 0;
-  /** No waiting header can be placed before this time. */
-  private nextPlaceMillis = Infinity;
+  /** The process's challenge, and the values that fold it (S2). */
+  readonly freshValues = new Set<Challenge>();
+  /** Who sealed the fresh blocks that have come from elsewhere, until S6 has looked. */
+  readonly freshAuthors = new Set<Key>();
+  /** When the head last changed, and when F last moved. */
+  headAtTimer = 0;
+  finalizedAtTimer = 0;
+  private mayPlace = false;
+  /** No valid block that is early can become the head before this time. */
+  private nextWindowMillis = Infinity;
 
   constructor(
     private readonly genesis: Header,
-    private readonly slots: Slots,
+    private readonly clock: Clock,
     finalized: Header,
     set: Key[],
   ) {
     this.head = this.finalized = new TreeBlock(finalized);
     this.finalized.status = "valid";
     this.finalized.nextAuthors = set;
+    if (finalized.number > 0) clock.leadTo(finalized.slot);
   }
 
   /** F or a live block. */
@@ -84,33 +96,38 @@ export class BlockTree {
     return hash === this.finalized.header.hash ? this.finalized : this.live.get(hash);
   }
 
+  isFresh(hash: Hash): boolean {
+    return !!this.get(hash)?.isFresh;
+  }
+
   header(hash: Hash): Header | undefined {
     return (this.get(hash) ?? this.waiting.get(hash))?.header ?? this.dead.get(hash);
   }
 
   /** Takes in a header, or moves on the status of one that is already here. */
-  add(header: Header, status: Status): void {
+  add(header: Header, status: Status, isOwn = false): void {
     if (header.number <= this.finalized.header.number || this.dead.has(header.hash)) return;
     let block = this.live.get(header.hash) ?? this.waiting.get(header.hash);
     if (!block) {
       block = new TreeBlock(header);
       this.waiting.set(header.hash, block);
-      this.nextPlaceMillis = -Infinity;
+      this.mayPlace = true;
     }
+    block.isOwn ||= isOwn;
     if (status !== "header" && block.status === "header") block.status = "whole";
     if (status === "valid" || status === "rejected") block.verdict ??= status;
     this.applyVerdicts(block);
   }
 
   /** B4, for every waiting header. Lowest first, so that one pass places a whole chain. */
-  place(now: number): void {
-    while (now >= this.nextPlaceMillis) {
-      this.nextPlaceMillis = Infinity;
+  place(): void {
+    while (this.mayPlace) {
+      this.mayPlace = false;
       const waiting = [...this.waiting.values()].sort((a, b) => a.header.number - b.header.number);
       for (const block of waiting) {
-        if (this.discardOrBury(block.header) || this.attach(block, now)) {
+        if (this.discardOrBury(block.header) || this.attach(block)) {
           this.waiting.delete(block.header.hash);
-          this.nextPlaceMillis = -Infinity;
+          this.mayPlace = true;
         }
       }
     }
@@ -144,17 +161,14 @@ export class BlockTree {
   }
 
   /** Cases 3 and 4 of B4. Returns false if the header still waits. */
-  private attach(block: TreeBlock, now: number): boolean {
+  private attach(block: TreeBlock): boolean {
     const { header } = block;
     const parent = this.get(header.parentHash);
     if (!parent) return false;
-    block.author ||= authorIfPasses(this.genesis, parent.nextAuthors, parent.header, header) ?? "";
-    if (!block.author) return true;
-    const opens = this.slots.window(header.slot, header.rank);
-    if (now < opens) {
-      this.nextPlaceMillis = Math.min(this.nextPlaceMillis, opens);
-      return false;
-    }
+    const author = authorIfPasses(this.genesis, parent.nextAuthors, parent.header, header);
+    if (!author) return true;
+    block.isFresh = parent.isFresh || !!header.echo?.some((value) => this.freshValues.has(value));
+    if (block.isFresh && !block.isOwn) this.freshAuthors.add(author);
     block.parent = parent;
     block.nextAuthors = header.announcement ?? parent.nextAuthors;
     block.votable = this.highestVotable(block);
@@ -178,11 +192,34 @@ export class BlockTree {
       if (block.status !== "whole" || !block.verdict || block.parent?.status !== "valid") continue;
       block.status = block.verdict;
       this.unexecuted.delete(block);
-      if (block.status === "valid" && this.isBetter(block.header, this.head.header)) {
-        this.head = block;
-      }
+      const mayLead = block.status === "valid" && this.hasOpened(block);
+      if (mayLead && this.isBetter(block.header, this.head.header)) this.setHead(block);
       pending.push(...block.children);
     }
+  }
+
+  /** Chooses the head again if time has made a block early, or no longer so. */
+  keepTime(): void {
+    const isHeadEarly = this.head !== this.finalized && this.clock.isEarly(this.head.header);
+    if (isHeadEarly || this.clock.now >= this.nextWindowMillis) this.chooseHead();
+  }
+
+  private chooseHead(): void {
+    this.nextWindowMillis = Infinity;
+    this.setHead(this.bestValidFrom(this.finalized));
+  }
+
+  private setHead(block: TreeBlock): void {
+    if (block !== this.head) this.headAtTimer = this.clock.timer;
+    this.head = block;
+  }
+
+  /** Whether a block is not early. If it is, `keepTime` looks again when its window opens. */
+  private hasOpened({ header }: TreeBlock): boolean {
+    if (!this.clock.isEarly(header)) return true;
+    const opens = this.clock.slots.window(header.slot, header.rank);
+    this.nextWindowMillis = Math.min(this.nextWindowMillis, opens);
+    return false;
   }
 
   /** B6 */
@@ -199,11 +236,13 @@ export class BlockTree {
     return best;
   }
 
-  /** The best valid block at or above `base`, which is valid. */
+  /** The best among `base`, which is valid, and its valid descendants that are not early. */
   bestValidFrom(base: TreeBlock): TreeBlock {
     const valid = [base];
     for (const block of valid) {
-      for (const child of block.children) if (child.status === "valid") valid.push(child);
+      for (const child of block.children) {
+        if (child.status === "valid" && this.hasOpened(child)) valid.push(child);
+      }
     }
     return this.best(valid, () => true)!;
   }
@@ -238,8 +277,10 @@ export class BlockTree {
       }
     }
     for (const header of dead.sort((a, b) => a.number - b.number)) this.discardOrBury(header);
-    this.head = this.bestValidFrom(target);
-    this.nextPlaceMillis = -Infinity;
+    this.finalizedAtTimer = this.clock.timer;
+    this.clock.leadTo(target.header.slot);
+    this.chooseHead();
+    this.mayPlace = true;
     this.version++;
   }
 }

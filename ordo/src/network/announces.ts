@@ -72,7 +72,8 @@ export class Announces {
   }
 
   private hasRoom(header: Header): boolean {
-    const { tree } = this.node;
+    const { tree, consensus } = this.node;
+    if (header.slot > consensus.slot + STALL_SLOTS) return false;
     const parent = tree.get(header.parentHash);
     if (!parent) return this.sync.isWithinReach(header.number) && tree.waiting.size < MAX_WAITING;
     return parent.children.filter((child) => child.header.slot === header.slot).length < MAX_RIVALS;

@@ -1,7 +1,25 @@
 /** The messages of the wire protocol (N2). */
 
-import { Body, Hash, Header, Key, Signature, Transaction, Witness } from "../codec/block.js";
-import { bool, bytes, checked, ensure, fixedHex, option, ranged } from "../codec/scale.js";
+import {
+  Body,
+  Challenge,
+  Hash,
+  Header,
+  Key,
+  Signature,
+  Transaction,
+  Witness,
+} from "../codec/block.js";
+import {
+  ascending,
+  bool,
+  bytes,
+  ensure,
+  fixedHex,
+  nonEmpty,
+  option,
+  ranged,
+} from "../codec/scale.js";
 import { struct, u16, u32, u64, u8, vec, type Codec, type Decoded } from "../codec/scale.js";
 import { Heartbeat, Justification, Kind, Round, SetId } from "../codec/votes.js";
 
@@ -11,6 +29,8 @@ export const MAX_TRANSACTIONS = 4096;
 export const MAX_BLOCKS = 256;
 export const MAX_JUSTIFICATIONS = 64;
 export const MAX_ADDRESSES = 128;
+export const MAX_HOPS = 4;
+export const MAX_FOLDED = 256;
 
 /** Tag 0 then A, or tag 1 then B. */
 function either<A, B>(a: Codec<A>, b: Codec<B>, isA: (value: A | B) => boolean): Codec<A | B> {
@@ -25,10 +45,10 @@ function either<A, B>(a: Codec<A>, b: Codec<B>, isA: (value: A | B) => boolean):
 }
 
 const isHex = (value: unknown) => typeof value === "string";
-const isAscending = (list: number[]) => list.every((item, i) => i === 0 || list[i - 1] < item);
 
 const ShortId = fixedHex(8);
 const Address = bytes(128);
+export const FoldedList = nonEmpty(vec(Challenge, MAX_FOLDED));
 
 /** In the order of their tags. */
 const FIELDS = {
@@ -46,6 +66,7 @@ const FIELDS = {
     finalizedNumber: u32,
     setId: SetId,
     round: ranged(u64, 0, 2 ** 48 - 1),
+    wallMillis: u64,
   }),
   announce: struct({
     header: Header,
@@ -84,7 +105,7 @@ const FIELDS = {
   getMissing: struct({
     id: u32,
     block: Hash,
-    indices: checked(vec(u16), isAscending, "indices do not ascend"),
+    indices: ascending(vec(u16)),
   }),
   missing: struct({ id: u32, transactions: vec(Transaction) }),
   getJustifications: struct({ id: u32, setId: SetId }),
@@ -102,6 +123,8 @@ const FIELDS = {
   state: struct({ id: u32, nodes: vec(bytes()) }),
   getWitness: struct({ id: u32, block: Hash }),
   witness: struct({ id: u32, witness: option(Witness) }),
+  challenge: struct({ challenge: Challenge, hops: ranged(u8, 0, MAX_HOPS) }),
+  folded: struct({ list: FoldedList }),
 };
 
 export type MessageType = keyof typeof FIELDS;

@@ -5,6 +5,7 @@ import type { Node } from "../node/node.js";
 import { SHARES } from "../steps.js";
 import { Announces } from "./announces.js";
 import { Answerer } from "./answers.js";
+import { Folding } from "./folding.js";
 import type { Identity } from "./identity.js";
 import { frame } from "./link.js";
 import type { Message } from "./messages.js";
@@ -20,6 +21,7 @@ export class Network implements PeerListener {
   readonly peers: Peers;
   private readonly votes: VoteGossip;
   private readonly transactions: TransactionGossip;
+  private readonly folding: Folding;
   private readonly sync: Sync;
   private readonly announces: Announces;
   private readonly answerer: Answerer;
@@ -37,6 +39,7 @@ export class Network implements PeerListener {
     const { connected } = this.peers;
     this.votes = new VoteGossip(node, connected);
     this.transactions = new TransactionGossip(node, connected);
+    this.folding = new Folding(node, connected);
     this.sync = new Sync(node, connected);
     this.announces = new Announces(node, connected, this.transactions, this.sync);
     this.answerer = new Answerer(node);
@@ -64,22 +67,32 @@ export class Network implements PeerListener {
     const { hash: head, number: headNumber } = tree.head.header;
     const { hash: finalized, number: finalizedNumber } = tree.finalized.header;
     const blocks = { head, headNumber, finalized, finalizedNumber };
-    return { type: "status", ...blocks, ...position, round: diverged ? 0 : position.round };
+    const round = diverged ? 0 : position.round;
+    return {
+      type: "status",
+      ...blocks,
+      ...position,
+      round,
+      wallMillis: Math.max(this.node.now(), 0),
+    };
   }
 
   joined(peer: Peer): void {
     peer.send(this.status());
+    peer.leadMillis = peer.status.wallMillis - this.node.now();
+    this.folding.joined(peer);
     this.votes.onStatus(peer);
     this.transactions.joined(peer);
     this.onChange();
   }
 
   receive(peer: Peer, message: Message): void {
-    this.node.now();
+    const wallMillis = this.node.now();
     switch (message.type) {
       case "status":
         const earlier = peer.status;
         peer.status = message;
+        peer.leadMillis = message.wallMillis - wallMillis;
         this.votes.onStatus(peer, earlier);
         return this.onChange();
       case "announce":
@@ -88,6 +101,10 @@ export class Network implements PeerListener {
         return this.votes.takeVotes(peer, message);
       case "heartbeats":
         return this.votes.takeHeartbeats(peer, message);
+      case "challenge":
+        return this.folding.takeChallenge(peer, message);
+      case "folded":
+        return this.folding.takeFolded(peer, message);
       case "haveTransactions":
         return this.transactions.takeOffer(peer, message);
       case "wantTransactions":
@@ -120,8 +137,8 @@ export class Network implements PeerListener {
 
   private flushVotes(arePrompt = true): void {
     const status = this.status();
-    if (!isDeepStrictEqual(status, this.sentStatus)) {
-      this.sentStatus = status;
+    if (!isDeepStrictEqual({ ...status, wallMillis: 0 }, this.sentStatus)) {
+      this.sentStatus = { ...status, wallMillis: 0 };
       const frames = frame(status);
       for (const peer of this.peers.connected) peer.send(frames);
     }
@@ -138,12 +155,15 @@ export class Network implements PeerListener {
   }
 
   private tick(): void {
-    const slot = this.node.consensus.slots.at(this.node.now());
+    this.node.now();
+    const slot = this.node.consensus.clock.timerSlot;
     if (slot !== this.slot) {
       this.slot = slot;
       this.sentStatus = undefined;
       this.peers.onSlot();
       this.votes.onSlot();
+      this.folding.onSlot();
+      this.node.time.compare([...this.peers.connected].map(({ leadMillis }) => leadMillis));
       this.transactions.onSlot(slot);
     }
     this.transactions.flush();

@@ -31,6 +31,8 @@ export class Peer extends Link {
   greeting?: { address: string; keys: Key[] };
   /** Its last Status, which every peer past the handshake has. */
   status!: Message<"status">;
+  /** How far its wall clock was ahead of this node's, by that Status. */
+  leadMillis = 0;
 
   /** The last blocks that it announced. */
   announced: Hash[] = [];

@@ -161,16 +161,16 @@ export class Peers {
 
   /** Both sides of a partition may be full of their own peers, so a stalled node looks further. */
   onSlot(): void {
-    const { position, slot } = this.node.consensus;
+    const { position, clock } = this.node.consensus;
     const hasMoved = comparePositions(position, this.lastPosition) !== 0;
-    if (hasMoved) this.lastPosition = { ...position, slot };
+    if (hasMoved) this.lastPosition = { ...position, slot: clock.timerSlot };
     if (this.isCutOff) sample(this.unconnected(), 1).forEach((one) => this.dial(one));
   }
 
   /** N5: F is old, or this node is a member whose position has stood still. */
   private get isCutOff(): boolean {
-    const { isStalled, slot, signers, set } = this.node.consensus;
-    const isStuck = slot >= Math.max(this.lastPosition.slot, 0) + STALL_SLOTS;
+    const { isStalled, slot, clock, signers, set } = this.node.consensus;
+    const isStuck = slot >= STALL_SLOTS && clock.timerSlot >= this.lastPosition.slot + STALL_SLOTS;
     return isStalled || (isStuck && signers.some(({ key }) => set.has(key)));
   }
 
@@ -303,8 +303,8 @@ export class Peers {
     const { consensus, config } = this.node;
     if (this.overflow([...this.connected, peer]) <= 0) return true;
     if (peer.dialled && !config.discovery) return true;
-    if (!this.isCutOff || this.madeRoomInSlot === consensus.slot) return false;
-    this.madeRoomInSlot = consensus.slot;
+    if (!this.isCutOff || this.madeRoomInSlot === consensus.clock.timerSlot) return false;
+    this.madeRoomInSlot = consensus.clock.timerSlot;
     sample(this.connected, 1)[0]?.close("making room");
     return true;
   }

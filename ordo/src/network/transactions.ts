@@ -49,7 +49,7 @@ export class TransactionGossip {
   private sight(id: string): Sighting {
     let sighting = this.sightings.get(id);
     if (!sighting) {
-      sighting = { slot: this.node.consensus.slot, holders: [], askedMillis: -Infinity };
+      sighting = { slot: this.node.consensus.clock.timerSlot, holders: [], askedMillis: -Infinity };
       if (this.sightings.size < MAX_SIGHTINGS) this.sightings.set(id, sighting);
     }
     return sighting;

@@ -51,16 +51,16 @@ export class VoteGossip {
   onStatus(peer: Peer, earlier?: Message<"status">): void {
     if (earlier && earlier.round > 0 && earlier.setId === peer.status.setId) return;
     peer.knownVotes.clear();
-    this.sendHeartbeats(peer, [...this.node.consensus.heartbeats.values()]);
+    this.sendHeartbeats(peer, this.node.consensus.heartbeats.all);
   }
 
   onSlot(): void {
-    const { rounds, slot } = this.node.consensus;
+    const { rounds, clock } = this.node.consensus;
     for (const round of rounds.held) {
       if (!this.isKept(round) && !this.isLogged(round)) rounds.polls.delete(round);
     }
-    if (slot < this.since.slot + STALL_SLOTS) return;
-    this.since.slot = slot;
+    if (clock.timerSlot < this.since.slot + STALL_SLOTS) return;
+    this.since.slot = clock.timerSlot;
     for (const peer of this.peers) peer.knownVotes.clear();
   }
 
@@ -110,7 +110,7 @@ export class VoteGossip {
     const { consensus } = this.node;
     for (const heartbeat of heartbeats) {
       ensure(consensus.takeHeartbeat(heartbeat), "a heartbeat has a bad signature");
-      if (consensus.heartbeats.get(heartbeat.key) !== heartbeat) continue;
+      if (!consensus.heartbeats.of(heartbeat.key).includes(heartbeat)) continue;
       this.newHeartbeats.push({ heartbeat, from: peer });
       this.node.wake();
     }
@@ -118,10 +118,10 @@ export class VoteGossip {
 
   /** Sends these peers the votes that they may lack. The caller has sent the node's Status. */
   flush(peers: Peer[]): void {
-    const { rounds, position, slot } = this.node.consensus;
+    const { rounds, position, clock } = this.node.consensus;
     if (position.round !== this.since.round || position.setId !== this.since.setId) {
       this.forgetOldRounds();
-      this.since = { ...position, slot };
+      this.since = { ...position, slot: clock.timerSlot };
     }
     for (const round of [position.round - 1, position.round, position.round + 1]) {
       for (const [kind, poll] of (rounds.polls.get(round) ?? []).entries()) {

@@ -43,7 +43,7 @@ export class Blocks {
     if (!this.lacks(header)) return true;
     tree.add(header, "header");
     // At once, so that checking the seal takes the sender's turn, and only live blocks are exempt.
-    if (tree.get(header.parentHash)) tree.place(this.node.now());
+    if (tree.get(header.parentHash)) tree.place();
     if (!tree.header(header.hash)) return false;
     const matches = !body || bodyRoot(body) === header.bodyRoot;
     const bytes = byteLength(body ?? []);

@@ -13,6 +13,7 @@ import { loadIdentity } from "../network/identity.js";
 import { Network } from "../network/network.js";
 import { RpcServer } from "../rpc/server.js";
 import { SigningFolder } from "../signing/folder.js";
+import { claimLaunch, endLaunch } from "../signing/launch.js";
 import type { Config } from "./config.js";
 import { Node } from "./node.js";
 import { describe, report } from "../report.js";
@@ -46,11 +47,16 @@ export async function init(config: Config): Promise<void> {
 }
 
 export async function run(config: Config): Promise<void> {
-  const startMillis = Math.ceil(performance.timeOrigin) + config.clockOffsetMillis;
   const stopSignal = Promise.race([once(process, "SIGTERM"), once(process, "SIGINT")]);
   const store = await openStore(config);
   const signing = config.pairs.length > 0 ? await openSigning(config, store.genesis) : undefined;
-  const node = new Node(config, store, signing, startMillis);
+  const isAtGenesis = store.finalized.number === 0;
+  const keys = config.pairs.map(({ key }) => key);
+  const isLaunch = (await claimLaunch(config.genesis, config.data, keys)) && isAtGenesis;
+  if (isLaunch) report("this start is the launch of a new network");
+  const node = new Node(config, store, signing, isLaunch);
+  if (isAtGenesis) node.once("finalized", () => endLaunch(config.genesis));
+  else endLaunch(config.genesis);
   const network = new Network(node, await loadIdentity(config.data));
   const rpc = new RpcServer(node);
   report(`${config.name} starts from ${describe(store.finalized)}, ${config.pairs.length} keys`);

@@ -70,6 +70,7 @@ export function readConfig(file: string) {
     mirror,
     autoResume: setting("validator.auto_resume", true),
     clockOffsetMillis: setting("test.clock_offset_millis", 0),
+    clockOffsetFile: setting("test.clock_offset_file", "") && path("test.clock_offset_file"),
     plant: setting("test.plant", ""),
   };
 }

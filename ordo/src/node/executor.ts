@@ -49,11 +49,11 @@ export class Executor {
   }
 
   private async import(block: TreeBlock): Promise<void> {
-    const startMillis = this.node.now();
+    const startMillis = performance.now();
     const rejection = await this.execute(block.header);
     if (this.node.consensus.diverged) return;
     if (rejection) this.rejections.set(block, rejection);
-    else this.imported("imported", block.header, this.node.now() - startMillis);
+    else this.imported("imported", block.header, Math.round(performance.now() - startMillis));
     this.node.tree.add(block.header, rejection ? "rejected" : "valid");
     this.node.wake();
     await this.node.store.keepUp();
@@ -66,7 +66,7 @@ export class Executor {
       return;
     }
     const startMillis = this.node.now();
-    const candidates = this.until(startMillis + consensus.slots.T, pool.ready());
+    const candidates = this.until(performance.now() + consensus.slots.T, pool.ready());
     const { parent, slot, rank, signer } = duty;
     const draft = await inSlices(chain.building(parent.header, slot, rank, signer.key, candidates));
     if (draft.verdict !== "valid") {
@@ -83,7 +83,7 @@ export class Executor {
   private *until(deadlineMillis: number, candidates: Iterable<Transaction>) {
     for (const candidate of candidates) {
       yield candidate;
-      if (this.node.now() > deadlineMillis) return;
+      if (performance.now() > deadlineMillis) return;
     }
   }
 

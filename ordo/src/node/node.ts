@@ -3,10 +3,12 @@
  * RPC server sit outside it. They give inputs, call `wake`, and listen to its events.
  */
 
+import { randomBytes } from "node:crypto";
 import { EventEmitter } from "node:events";
 import { Chain } from "../chain/chain.js";
 import type { ChainStore } from "../chain/store.js";
 import type { Body, Header } from "../codec/block.js";
+import { toHex } from "../codec/scale.js";
 import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
 import { Consensus } from "../consensus/consensus.js";
 import { fire, type Effect } from "../consensus/rules.js";
@@ -18,9 +20,13 @@ import { Blocks } from "./blocks.js";
 import type { Config } from "./config.js";
 import { Executor } from "./executor.js";
 import { Records, type Divergence } from "./records.js";
+import { Time } from "./time.js";
 import { describe, report } from "../report.js";
 
 export const CLIENT = { name: "ordo", version: "1.0.0" };
+
+/** So that a jump of the wall clock is soon noticed. */
+const LONGEST_REST_MILLIS = 50;
 
 interface Events {
   /** A block is live and whole, and not yet executed unless it is the node's own. */
@@ -37,6 +43,7 @@ interface Events {
 export class Node extends EventEmitter<Events> {
   readonly chain: Chain;
   readonly records: Records;
+  readonly time: Time;
   readonly consensus: Consensus;
   readonly tree: BlockTree;
   readonly pool: Pool;
@@ -52,34 +59,34 @@ export class Node extends EventEmitter<Events> {
   private hasInput = false;
   private timer?: NodeJS.Timeout;
 
-  /** `signing` is already locked, so that now is no earlier than S2's `since`. */
+  /** `signing` is already locked, as it must be before the challenge is drawn (S2). */
   constructor(
     readonly config: Config,
     readonly store: ChainStore,
     readonly signing: SigningFolder | undefined,
-    startMillis: number,
+    isLaunch: boolean,
   ) {
     super();
     this.chain = new Chain(store);
     this.records = new Records(store);
-    const since = Date.now() + config.clockOffsetMillis;
-    const signers = config.pairs.map((pair) => new Signer(pair, signing!.log(pair.key), since));
+    this.time = new Time(config);
+    const signers = config.pairs.map((pair) => new Signer(pair, signing!.log(pair.key)));
     for (const { key, log } of signers) {
       if (log.retired) report(`key ${key} was exported, and signs nothing here`);
     }
     const active = signers.filter(({ log }) => !log.retired);
-    this.consensus = new Consensus(store.genesis, this.records.load(), active, startMillis);
+    const start = { wallMillis: this.time.wall, challenge: toHex(randomBytes(16)), isLaunch };
+    this.consensus = new Consensus(store.genesis, this.records.load(), active, start);
     this.tree = this.consensus.tree;
-    this.tree.place(this.now());
     const { head, finalized } = this.tree;
     this.told = { head: head.header, finalized: finalized.header, voting: 0, alarm: false };
     this.pool = new Pool(this.chain, head.header);
   }
 
-  /** Reads the clock into the state machine, which never sees it go back. */
+  /** Reads the clocks into the state machine, and gives the wall clock's time. */
   now(): number {
-    const { consensus, config } = this;
-    return (consensus.now = Math.max(consensus.now, Date.now() + config.clockOffsetMillis));
+    this.time.readInto(this.consensus.clock);
+    return this.consensus.clock.wall;
   }
 
   async start(): Promise<void> {
@@ -129,7 +136,7 @@ export class Node extends EventEmitter<Events> {
         this.now();
       }
       clearTimeout(this.timer);
-      const sleepMillis = this.consensus.nextTickMillis - this.consensus.now;
+      const sleepMillis = Math.min(this.consensus.restMillis, LONGEST_REST_MILLIS);
       this.timer = setTimeout(() => this.wake(), sleepMillis);
       this.publish();
       this.executor.startNext();
@@ -153,6 +160,11 @@ export class Node extends EventEmitter<Events> {
         return this.reportDivergence();
       case "build":
         return this.executor.startNext();
+      case "contested":
+        return report(
+          `CONTESTED: key ${effect.key} is in use by another process, and signs nothing more ` +
+            `here. Stop one of the two, then restart this node if it is the one to keep`,
+        );
       case "sealed":
         return this.executor.commit(effect.header);
       case "voted":

@@ -152,7 +152,8 @@ export class SigningFolder {
       const isLatest = known.every((progress) => compareProgress(progress, theirs.progress) <= 0);
       log.trusted = theirs.trusted && theirs.retired && isLatest;
       log.retired = false;
-      log.lastSlot = Math.max(log.lastSlot, theirs.lastSlot);
+      log.slots = log.slots.concat(theirs.slots);
+      log.raiseSlotFloor(theirs.slotFloor);
       log.votes.push(...theirs.votes.filter((vote) => !log.holds(vote)));
       log.raiseFloor(theirs.floor);
     }

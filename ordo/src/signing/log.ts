@@ -21,6 +21,7 @@ export interface LogJson {
   trusted: boolean;
   retired: boolean;
   last_slot: number;
+  slots?: number[];
   floor: { set: number; round: number };
   votes: { set: number; round: number; kind: number; hash: Hash; number: number }[];
 }
@@ -28,7 +29,9 @@ export interface LogJson {
 export class SigningLog {
   trusted = false;
   retired = false;
-  lastSlot = 0;
+  slotFloor = 0;
+  /** Those that it sealed, above the slot floor. */
+  slots: number[] = [];
   floor: Position = { setId: 0, round: 0 };
   votes: Ballot[] = [];
 
@@ -64,6 +67,16 @@ export class SigningLog {
     this.votes = this.votes.filter((vote) => this.isAboveFloor(vote));
   }
 
+  /** S4 */
+  allowsSlot(slot: number): boolean {
+    return slot > this.slotFloor && !this.slots.includes(slot);
+  }
+
+  raiseSlotFloor(floor: number): void {
+    this.slotFloor = Math.max(this.slotFloor, floor);
+    this.slots = [...new Set(this.slots)].filter((it) => it > this.slotFloor).sort((a, b) => a - b);
+  }
+
   /** The floor bars every vote at its position, so it counts as the last stage there. */
   get progress(): Progress {
     return this.votes
@@ -76,7 +89,8 @@ export class SigningLog {
       key: this.key,
       trusted: this.trusted,
       retired: this.retired,
-      last_slot: this.lastSlot,
+      last_slot: this.slotFloor,
+      slots: this.slots,
       floor: { set: this.floor.setId, round: this.floor.round },
       votes: this.votes.map(({ setId, round, kind, targetHash, targetNumber }) => {
         return { set: setId, round, kind, hash: targetHash, number: targetNumber };
@@ -88,7 +102,8 @@ export class SigningLog {
     const log = new SigningLog(decode(Key, fromHex(json.key)));
     log.trusted = json.trusted === true;
     log.retired = json.retired === true;
-    log.lastSlot = natural(json.last_slot, 2 ** 48);
+    log.slots = (json.slots ?? []).map((slot) => natural(slot, 2 ** 48));
+    log.raiseSlotFloor(natural(json.last_slot, 2 ** 48));
     log.votes = json.votes.map((vote) => ({
       ...position(vote),
       kind: natural(vote.kind, STAGES.length),

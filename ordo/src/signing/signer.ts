@@ -1,7 +1,9 @@
 /** One of the node's keys, with its log and its way back from silence (S2, S5, S6). */
 
-import type { Key } from "../codec/block.js";
-import { voteMessage, type Ballot, type Vote } from "../codec/votes.js";
+import type { Challenge, Hash, Key } from "../codec/block.js";
+import { toHex, type Hex } from "../codec/scale.js";
+import { heartbeatMessage, TRUSTED, UNTRUSTED, VOTING, voteMessage } from "../codec/votes.js";
+import type { Ballot, Beat, Heartbeat, Vote } from "../codec/votes.js";
 import type { Position } from "../consensus/set.js";
 import type { KeyPair } from "../crypto.js";
 import type { SigningLog } from "./log.js";
@@ -9,19 +11,46 @@ import type { SigningLog } from "./log.js";
 export class Signer {
   readonly key: Key;
   voting = false;
+  contested = false;
   anchor?: Position;
-  lastBeatSlot = -1;
+  lastBeatSlot?: number;
+  /** For its next heartbeat to carry (N12). */
+  fold?: Challenge;
+  /** Held votes of this key that its log did not know. */
+  unknownVotes: Vote[] = [];
+  /** The signatures of this process's heartbeats, kept until it signs a vote or a seal. */
+  private ownBeats? = new Set<Hex>();
 
   constructor(
     readonly pair: KeyPair,
     readonly log: SigningLog,
-    public since: number,
   ) {
     this.key = pair.key;
   }
 
+  get standing(): number {
+    return this.voting ? VOTING : this.log.trusted ? TRUSTED : UNTRUSTED;
+  }
+
   sign(ballot: Ballot): Vote {
     return { ...ballot, key: this.key, signature: this.pair.sign(voteMessage(ballot)) };
+  }
+
+  beat(genesis: Hash, beat: Beat): Heartbeat {
+    const signature = this.pair.sign(heartbeatMessage(genesis, beat));
+    this.ownBeats?.add(toHex(signature));
+    this.lastBeatSlot = beat.slot;
+    this.fold = undefined;
+    return { ...beat, key: this.key, signature };
+  }
+
+  /** From its first vote or seal on, it is the other process that must give way (S6). */
+  noteSigning(): void {
+    this.ownBeats = undefined;
+  }
+
+  yieldsTo({ signature }: Heartbeat): boolean {
+    return !!this.ownBeats && !this.ownBeats.has(toHex(signature));
   }
 
   startVoting(): void {
@@ -31,13 +60,22 @@ export class Signer {
   }
 
   /** S6: a vote of this key that the log does not know shows that the log is old. */
-  notice(vote: Vote, now: number): boolean {
+  notice(vote: Vote): boolean {
     if (!this.log.isAboveFloor(vote) || this.log.holds(vote)) return false;
     if (!this.log.find(vote)) this.log.record(vote);
+    this.unknownVotes.push(vote);
+    this.silence();
+    return true;
+  }
+
+  contest(): void {
+    this.contested = true;
+    this.silence();
+  }
+
+  private silence(): void {
     this.log.trusted = false;
     this.voting = false;
     this.anchor = undefined;
-    this.since = now;
-    return true;
   }
 }

@@ -1,0 +1,59 @@
+/** The held heartbeats of the current set, and how they lead the chain clock (S7). */
+
+import type { Key } from "../codec/block.js";
+import { encode } from "../codec/scale.js";
+import { Beat, type Heartbeat } from "../codec/votes.js";
+import type { Clock } from "./clock.js";
+import type { ValidatorSet } from "./set.js";
+
+/** How far apart two good clocks may be. */
+export const CLOCK_SPREAD_MILLIS = 1000;
+
+export class Heartbeats {
+  /** Each member's one or two, which are of one slot. */
+  readonly byMember = new Map<Key, Heartbeat[]>();
+
+  constructor(
+    private readonly clock: Clock,
+    private readonly set: ValidatorSet,
+  ) {}
+
+  get all(): Heartbeat[] {
+    return [...this.byMember.values()].flat();
+  }
+
+  of(key: Key): Heartbeat[] {
+    return this.byMember.get(key) ?? [];
+  }
+
+  /** All but the signature, so that a heartbeat that is already held costs no check. */
+  wants(beat: Heartbeat): boolean {
+    if (!this.set.has(beat.key) || !this.isNear(beat)) return false;
+    const [first, second] = this.of(beat.key);
+    if (!first || beat.slot > first.slot) return true;
+    return beat.slot === first.slot && !second && !encode(Beat, beat).equals(encode(Beat, first));
+  }
+
+  hold(beat: Heartbeat): void {
+    if (!this.wants(beat)) return;
+    this.byMember.set(beat.key, [...this.of(beat.key).filter((it) => it.slot === beat.slot), beat]);
+  }
+
+  /** Drops those that are no longer near, and lets the others lead a node that is led. */
+  keepTime(): void {
+    const { clock } = this;
+    for (const [key, [beat]] of this.byMember) if (!this.isNear(beat)) this.byMember.delete(key);
+    if (!clock.isLed) return;
+    const slots = [...this.byMember.values()].map(([{ slot }]) => slot).sort((a, b) => b - a);
+    const reached = slots.at(this.set.f) ?? -1;
+    if (reached <= clock.slot) return;
+    clock.leadTo(reached);
+    this.keepTime();
+  }
+
+  private isNear(beat: Heartbeat): boolean {
+    const { slot, slots, isLed } = this.clock;
+    const reach = 2 + Math.floor(CLOCK_SPREAD_MILLIS / slots.millis);
+    return slot >= 0 && beat.slot >= slot - reach && (isLed || beat.slot <= slot + reach);
+  }
+}
