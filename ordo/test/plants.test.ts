@@ -24,7 +24,7 @@ const CAUGHT_BY = {
   "tie-break": ["forks", "B6: number, then slot, then rank"],
   "vote-target": ["finality", "F5: the vote stays on the estimate's chain"],
   "no-cap-at-change": ["finality", "F3: the old set votes no further"],
-  "no-silence": ["restarts", "S2: a start 2,000 ms before genesis"],
+  "no-silence": ["restarts", "S2: a start before genesis is silent"],
 };
 
 for (const [name, [file, vector]] of Object.entries(CAUGHT_BY)) {

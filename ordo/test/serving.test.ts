@@ -45,7 +45,7 @@ async function dial(target: TestNode, hello: Partial<Message<"hello">> = {}) {
   const greeting = { version: 1, genesisHash: genesis.hash, client: EMPTY, address: EMPTY };
   peer.send({ type: "hello", ...greeting, proofs: [], ...hello });
   const blocks = { head: genesis.hash, headNumber: 0, finalized: genesis.hash, finalizedNumber: 0 };
-  peer.send({ type: "status", ...blocks, setId: set.id, round: 1 });
+  peer.send({ type: "status", ...blocks, setId: set.id, round: 1, wallMillis: Date.now() });
   return { peer, socket, heard };
 }
 
@@ -185,10 +185,12 @@ test("a logged vote is sent once its round is reached, however far ahead it was"
   const file = join(heir.folder, "history.json");
   writeFileSync(file, JSON.stringify({ format: "tessera-history-1", genesis: hash, logs: [log] }));
   assert.equal(heir.command("history", "import", "--file", file).status, 0);
-  await heir.start().reaches("some slots have passed", ({ head }) => head.number >= 3);
+  await heir.start().reaches("it answers", () => true);
 
   const { peer, heard } = await dial(heir, { genesisHash: hash });
-  const status = await until("it greets", () => heard.find((it) => it.type === "status"));
+  // Nothing changes here, so each Status after the first two marks a new slot.
+  const statuses = () => heard.filter((it) => it.type === "status");
+  const status = await until("some slots have passed", () => statuses()[6]);
   peer.send({ ...status, round: 50 });
   for (const kind of [PREVOTE, PRECOMMIT]) {
     const ballot = { setId, round: 49, kind, targetHash: hash, targetNumber: 0 };

@@ -142,6 +142,7 @@ export class Testnet {
       network: { listen: node.address, boot_nodes: bootNodes, ...network },
       rpc: { listen: node.rpcAddress },
       validator: { seed_file: "seeds.txt", mirror: "mirror" },
+      test: { clock_offset_file: "clock" },
     };
     fs.mkdirSync(folder);
     fs.writeFileSync(node.config, stringify(config));

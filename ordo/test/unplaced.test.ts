@@ -3,7 +3,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { ChainStore } from "../src/chain/store.js";
-import { genesisHeader, sealHeader, ZERO_HASH, type Header } from "../src/codec/block.js";
+import {
+  genesisHeader,
+  sealHeader,
+  ZERO_CHALLENGE,
+  ZERO_HASH,
+  type Header,
+} from "../src/codec/block.js";
 import { PREVOTE, voteMessage } from "../src/codec/votes.js";
 import { Consensus, nothingSaved } from "../src/consensus/consensus.js";
 import { hashOf } from "../src/crypto.js";
@@ -11,6 +17,7 @@ import { Records } from "../src/node/records.js";
 import { FULL_PRESET } from "./program.js";
 import { member } from "./testnet.js";
 
+const START = { wallMillis: 0, challenge: ZERO_CHALLENGE, isLaunch: false };
 const members = [0, 1, 2, 3].map(member);
 const genesis = genesisHeader(
   FULL_PRESET,
@@ -37,7 +44,7 @@ function prevote(node: Consensus, index: number, { hash, number }: Header): void
 }
 
 test("waiting headers are bounded in bytes, not only in number", () => {
-  const node = new Consensus(genesis, nothingSaved(genesis), [], 0);
+  const node = new Consensus(genesis, nothingSaved(genesis), [], START);
   addMadeUpChain(node, 10, 1);
   node.tree.shed(1000, 500_000);
   assert.equal(node.tree.waiting.size, 10);
@@ -47,7 +54,7 @@ test("waiting headers are bounded in bytes, not only in number", () => {
 });
 
 test("a vote for a long made-up chain is saved with little of it, and crowds out no other", async () => {
-  const node = new Consensus(genesis, nothingSaved(genesis), [], 0);
+  const node = new Consensus(genesis, nothingSaved(genesis), [], START);
   prevote(node, 0, addMadeUpChain(node, 100, 1));
   const other = addMadeUpChain(node, 2, 2);
   prevote(node, 1, other);

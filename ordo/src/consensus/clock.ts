@@ -49,9 +49,9 @@ export class Clock {
     return this.now < this.slots.window(slot, rank);
   }
 
-  /** Sets the chain clock to the start of a slot, unless it already reads as much. */
+  /** Sets the chain clock to the start of a slot. A slot in the future never sets it back. */
   leadTo(slot: number): void {
     const setTo = this.slots.start(slot);
-    if (setTo > this.chainMillis) this.chain = { setTo, atTimer: this.timer };
+    if (setTo <= this.wall || setTo > this.chainMillis) this.chain = { setTo, atTimer: this.timer };
   }
 }

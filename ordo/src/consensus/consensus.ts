@@ -112,6 +112,11 @@ export class Consensus {
     return this.slot >= this.tree.finalized.header.slot + STALL_SLOTS;
   }
 
+  /** Whether the node still has to get its challenge into a block (S7, N12). */
+  get needsEcho(): boolean {
+    return !this.caughtUp && !this.tree.head.isFresh;
+  }
+
   /** The keys that may sign heartbeats. */
   get beaters(): Signer[] {
     return this.signers.filter(({ key, contested }) => !contested && this.set.has(key));

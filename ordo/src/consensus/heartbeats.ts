@@ -8,10 +8,13 @@ import type { ValidatorSet } from "./set.js";
 
 /** How far apart two good clocks may be. */
 export const CLOCK_SPREAD_MILLIS = 1000;
+const HELD_SLOTS = 4;
+
+type Held = Heartbeat & { atTimer: number };
 
 export class Heartbeats {
   /** Each member's one or two, which are of one slot. */
-  readonly byMember = new Map<Key, Heartbeat[]>();
+  readonly byMember = new Map<Key, Held[]>();
 
   constructor(
     private readonly clock: Clock,
@@ -22,7 +25,7 @@ export class Heartbeats {
     return [...this.byMember.values()].flat();
   }
 
-  of(key: Key): Heartbeat[] {
+  of(key: Key): Held[] {
     return this.byMember.get(key) ?? [];
   }
 
@@ -36,13 +39,20 @@ export class Heartbeats {
 
   hold(beat: Heartbeat): void {
     if (!this.wants(beat)) return;
-    this.byMember.set(beat.key, [...this.of(beat.key).filter((it) => it.slot === beat.slot), beat]);
+    const kept = this.of(beat.key).filter(({ slot }) => slot === beat.slot);
+    this.byMember.set(beat.key, [...kept, { ...beat, atTimer: this.clock.timer }]);
   }
 
-  /** Drops those that are no longer near, and lets the others lead a node that is led. */
+  /** Drops those that are old or no longer near, and lets the others lead a node that is led. */
   keepTime(): void {
     const { clock } = this;
-    for (const [key, [beat]] of this.byMember) if (!this.isNear(beat)) this.byMember.delete(key);
+    for (const [key, held] of this.byMember) {
+      const kept = held.filter(
+        (it) => this.isNear(it) && clock.slotsSince(it.atTimer) < HELD_SLOTS,
+      );
+      if (kept.length > 0) this.byMember.set(key, kept);
+      else this.byMember.delete(key);
+    }
     if (!clock.isLed) return;
     const slots = [...this.byMember.values()].map(([{ slot }]) => slot).sort((a, b) => b - a);
     const reached = slots.at(this.set.f) ?? -1;

@@ -39,7 +39,7 @@ export function rejoin(node: Consensus): Firing | undefined {
     for (const signer of node.signers.filter(isDue)) {
       const { log } = signer;
       log.raiseFloor(signer.anchor!);
-      if (!log.trusted) log.raiseSlotFloor(node.tree.finalized.header.slot + SEAL_AHEAD_SLOTS);
+      if (!log.trusted) log.recordSlots([], node.tree.finalized.header.slot + SEAL_AHEAD_SLOTS);
       signer.startVoting();
     }
     node.logsChanged = true;
@@ -58,11 +58,14 @@ export function beat(node: Consensus): Firing | undefined {
   const isTime = tree.head.header.slot === slot || clock.millisIntoSlot >= clock.slots.half;
   const due = node.beaters.filter(({ voting, lastBeatSlot, fold }) => {
     const hasWaited = isTime || lastBeatSlot === undefined;
-    return lastBeatSlot !== slot && (!!fold || (hasWaited && (!voting || isWanted)));
+    return (
+      lastBeatSlot !== slot && (!!fold || (hasWaited && (!voting || node.needsEcho || isWanted)))
+    );
   });
   if (due.length === 0) return undefined;
   return due.map((signer) => {
-    const challenge = signer.fold ?? (signer.voting ? ZERO_CHALLENGE : node.challenge);
+    const challenge =
+      signer.fold ?? (signer.voting && !node.needsEcho ? ZERO_CHALLENGE : node.challenge);
     const view = { ...node.position, slot, head: tree.head.header.hash };
     const heartbeat = signer.beat(node.genesis.hash, {
       ...view,

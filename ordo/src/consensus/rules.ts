@@ -149,8 +149,7 @@ function* seal(node: Consensus, duty: Duty): Firing {
   const { signer, parent } = duty;
   node.duty = undefined;
   if (!mayAuthor(node, duty) || !node.tree.get(parent.header.hash)) return;
-  signer.log.slots.push(duty.slot);
-  signer.log.raiseSlotFloor(node.tree.finalized.header.slot);
+  signer.log.recordSlots([duty.slot], node.tree.finalized.header.slot);
   signer.noteSigning();
   yield* saveLogs(node);
   const recent = node.heartbeats.all.filter(({ slot }) => slot >= parent.header.slot);

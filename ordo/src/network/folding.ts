@@ -77,8 +77,8 @@ export class Folding {
   }
 
   private ask(peers: Peer[]): void {
-    const { caughtUp, tree, challenge } = this.node.consensus;
-    if (caughtUp || tree.head.isFresh) return;
+    const { needsEcho, challenge } = this.node.consensus;
+    if (!needsEcho) return;
     for (const peer of peers) peer.send({ type: "challenge", challenge, hops: MAX_HOPS });
   }
 

@@ -109,8 +109,8 @@ export class VoteGossip {
   takeHeartbeats(peer: Peer, { heartbeats }: Message<"heartbeats">): void {
     const { consensus } = this.node;
     for (const heartbeat of heartbeats) {
+      if (!consensus.heartbeats.wants(heartbeat)) continue;
       ensure(consensus.takeHeartbeat(heartbeat), "a heartbeat has a bad signature");
-      if (!consensus.heartbeats.of(heartbeat.key).includes(heartbeat)) continue;
       this.newHeartbeats.push({ heartbeat, from: peer });
       this.node.wake();
     }

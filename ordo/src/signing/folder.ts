@@ -8,10 +8,11 @@ import { encode, struct, tryDecode, u64, u8 } from "../codec/scale.js";
 import { ifIntact, makeFolder, overwriteFile, readIfPresent } from "../disk.js";
 import { replaceFile, withChecksum } from "../disk.js";
 import { report } from "../report.js";
-import { compareProgress, SigningLog, type LogJson, type Progress } from "./log.js";
+import { compareProgress, SigningLog, type LogJson, type Reach } from "./log.js";
 
 const FORMAT = "tessera-history-1";
-const MirrorRecord = struct({ genesis: Hash, setId: u64, round: u64, stage: u8 });
+const MirrorRecord = struct({ genesis: Hash, setId: u64, round: u64, stage: u8, slot: u64 });
+const MIRROR_BYTES = 57;
 
 export interface History {
   format: string;
@@ -45,7 +46,7 @@ export interface FolderOptions {
 export class SigningFolder {
   /** Also those of keys that the node no longer has, which are kept as they are. */
   private readonly logs = new Map<Key, SigningLog>();
-  private readonly mirrored = new Map<Key, Progress>();
+  private readonly mirrored = new Map<Key, Reach>();
   private readonly file: string;
 
   private constructor(
@@ -78,11 +79,12 @@ export class SigningFolder {
     for (const key of keys) {
       const log = this.log(key);
       const mirror = await this.readMirror(key);
-      const isBehind = !mirror || compareProgress(mirror, log.progress) > 0;
+      const isBehind = !mirror || log.isBehind(mirror);
       if (isBehind && log.trusted) {
         const why = mirror ? "ahead of it" : "missing or unreadable";
         report(`the log of ${key} is now untrusted: ${this.mirrorFile(key)} is ${why}`);
       }
+      if (mirror) log.recordSlots([mirror.slot]);
       if (isBehind || !autoResume) log.trusted = false;
     }
     await this.save();
@@ -108,30 +110,33 @@ export class SigningFolder {
   /** Steps 2 and 3 of S3. All keys share one file, so twenty keys cost one write. */
   async save(): Promise<void> {
     const text = JSON.stringify(history(this.options.genesis, this.logs.values()));
-    const reached = this.own.map(({ key, progress }) => ({ key, progress }));
+    const reached = this.own.map(({ key, reach }) => ({ key, reach }));
     await replaceFile(this.file, withChecksum(FORMAT, Buffer.from(text)));
-    await Promise.all(reached.map(({ key, progress }) => this.raiseMirror(key, progress)));
+    await Promise.all(reached.map(({ key, reach }) => this.raiseMirror(key, reach)));
   }
 
   private mirrorFile(key: Key): string {
     return join(this.options.mirror, `${this.options.genesis.slice(2, 18)}-${key.slice(2)}`);
   }
 
-  private async readMirror(key: Key): Promise<Progress | undefined> {
+  private async readMirror(key: Key): Promise<Reach | undefined> {
     const file = await readFile(this.mirrorFile(key)).catch(() => Buffer.alloc(0));
     const record = ifIntact("", file);
-    const progress = record && tryDecode(MirrorRecord, record);
-    if (progress) this.mirrored.set(key, progress);
-    return progress;
+    // An older mirror has no slot, which reads as 0.
+    const reach = record && tryDecode(MirrorRecord, Buffer.concat([record], MIRROR_BYTES));
+    if (reach) this.mirrored.set(key, reach);
+    return reach;
   }
 
   /** Overwrites in place. A torn write fails its checksum, which only makes the log untrusted. */
-  private async raiseMirror(key: Key, progress: Progress): Promise<void> {
+  private async raiseMirror(key: Key, reach: Reach): Promise<void> {
     const earlier = this.mirrored.get(key);
-    if (earlier && compareProgress(earlier, progress) >= 0) return;
-    const record = encode(MirrorRecord, { genesis: this.options.genesis, ...progress });
+    const progress = earlier && compareProgress(earlier, reach) >= 0 ? earlier : reach;
+    if (progress === earlier && earlier.slot >= reach.slot) return;
+    const raised = { ...progress, slot: Math.max(reach.slot, earlier?.slot ?? 0) };
+    const record = encode(MirrorRecord, { genesis: this.options.genesis, ...raised });
     await (earlier ? overwriteFile : replaceFile)(this.mirrorFile(key), withChecksum("", record));
-    this.mirrored.set(key, progress);
+    this.mirrored.set(key, raised);
   }
 
   async exportTo(path: string): Promise<void> {
@@ -148,12 +153,11 @@ export class SigningFolder {
         const where = `set ${conflict.setId}, round ${conflict.round}`;
         throw new Error(`${path} conflicts with the log of ${log.key} in ${where}`);
       }
-      const known = [log.progress, (await this.readMirror(log.key)) ?? log.progress];
-      const isLatest = known.every((progress) => compareProgress(progress, theirs.progress) <= 0);
+      const known = [log.reach, (await this.readMirror(log.key)) ?? log.reach];
+      const isLatest = !known.some((reach) => theirs.isBehind(reach));
       log.trusted = theirs.trusted && theirs.retired && isLatest;
       log.retired = false;
-      log.slots = log.slots.concat(theirs.slots);
-      log.raiseSlotFloor(theirs.slotFloor);
+      log.recordSlots(theirs.slots, theirs.slotFloor);
       log.votes.push(...theirs.votes.filter((vote) => !log.holds(vote)));
       log.raiseFloor(theirs.floor);
     }

@@ -12,6 +12,11 @@ export interface Progress extends Position {
   readonly stage: number;
 }
 
+export interface Reach extends Progress {
+  /** The highest that it has sealed. */
+  readonly slot: number;
+}
+
 export function compareProgress(a: Progress, b: Progress): number {
   return comparePositions(a, b) || a.stage - b.stage;
 }
@@ -72,9 +77,11 @@ export class SigningLog {
     return slot > this.slotFloor && !this.slots.includes(slot);
   }
 
-  raiseSlotFloor(floor: number): void {
+  /** Records sealed slots, and raises the slot floor to at least `floor`. */
+  recordSlots(slots: number[], floor = 0): void {
     this.slotFloor = Math.max(this.slotFloor, floor);
-    this.slots = [...new Set(this.slots)].filter((it) => it > this.slotFloor).sort((a, b) => a - b);
+    const all = new Set([...this.slots, ...slots]);
+    this.slots = [...all].filter((it) => it > this.slotFloor).sort((a, b) => a - b);
   }
 
   /** The floor bars every vote at its position, so it counts as the last stage there. */
@@ -82,6 +89,15 @@ export class SigningLog {
     return this.votes
       .map(({ setId, round, kind }) => ({ setId, round, stage: STAGES.indexOf(kind) }))
       .reduce((a, b) => (compareProgress(a, b) > 0 ? a : b), { ...this.floor, stage: 2 });
+  }
+
+  get reach(): Reach {
+    return { ...this.progress, slot: this.slots.at(-1) ?? 0 };
+  }
+
+  /** Whether a mirror, or another log, is ahead of this one (S10). */
+  isBehind(other: Reach): boolean {
+    return compareProgress(other, this.progress) > 0 || this.allowsSlot(other.slot);
   }
 
   toJSON(): LogJson {
@@ -102,8 +118,8 @@ export class SigningLog {
     const log = new SigningLog(decode(Key, fromHex(json.key)));
     log.trusted = json.trusted === true;
     log.retired = json.retired === true;
-    log.slots = (json.slots ?? []).map((slot) => natural(slot, 2 ** 48));
-    log.raiseSlotFloor(natural(json.last_slot, 2 ** 48));
+    const slots = (json.slots ?? []).map((slot) => natural(slot, 2 ** 48));
+    log.recordSlots(slots, natural(json.last_slot, 2 ** 48));
     log.votes = json.votes.map((vote) => ({
       ...position(vote),
       kind: natural(vote.kind, STAGES.length),

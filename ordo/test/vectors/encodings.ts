@@ -1,6 +1,16 @@
 /** E1 to E8, and the header of X9. */
 
-import { announcement, bytes, compact, ERROR, filled, FULL_PRESET, header, hex } from "./vector.js";
+import {
+  announcement,
+  bytes,
+  compact,
+  echo,
+  ERROR,
+  filled,
+  FULL_PRESET,
+  header,
+  hex,
+} from "./vector.js";
 import { join, noise, paramsItem, preDigest, range, seal, uint, vec } from "./vector.js";
 import type { Params, Part, Vector } from "./vector.js";
 
@@ -10,6 +20,9 @@ const SLOT = preDigest(7, 0);
 const SEAL = seal(SIGNATURE);
 const keys = (count: number) => range(count).map((i) => noise(`key ${i}`, 32));
 const SET = announcement(keys(2));
+const challenges = (count: number) =>
+  range(count).map((i) => join(filled(14), uint(i, 2).reverse()));
+const ECHO = echo(challenges(2));
 const withItems = (...items: Buffer[]) => header(HASH, 5, HASH, [], items);
 const HEADER = withItems(SLOT, SEAL);
 
@@ -63,6 +76,20 @@ function* headers() {
   yield good("greatest slot and rank", preDigest(2 ** 48 - 1, 255), SEAL);
   yield good("slot 0", preDigest(0, 0), SEAL);
   yield good("1,000 keys", SLOT, announcement(keys(1000)), SEAL);
+  yield* exactly("header", "an echo", withItems(SLOT, ECHO, SEAL));
+  yield good("an echo and an announcement", SLOT, ECHO, SET, SEAL);
+  yield good("an echo of the zero challenge", SLOT, echo(challenges(1)), SEAL);
+  yield good("2,000 challenges", SLOT, echo(challenges(2000)), SEAL);
+  yield bad("2,001 challenges", SLOT, echo(challenges(2001)), SEAL);
+  yield bad("no challenges", SLOT, echo([]), SEAL);
+  yield bad("challenges that descend", SLOT, echo(challenges(2).reverse()), SEAL);
+  yield bad("challenges in signed order", SLOT, echo([filled(16, 128), filled(16, 127)]), SEAL);
+  yield bad("a challenge twice", SLOT, echo([filled(16, 1), filled(16, 1)]), SEAL);
+  yield bad("a challenge of 17 bytes", SLOT, echo([filled(17, 1)]), SEAL);
+  yield bad("an echo first", ECHO, SLOT, SEAL);
+  yield bad("an echo after the announcement", SLOT, SET, ECHO, SEAL);
+  yield bad("two echoes", SLOT, ECHO, ECHO, SEAL);
+  yield bad("an echo in place of the seal", SLOT, ECHO);
   yield bad("slot 2^48", preDigest(2 ** 48, 0), SEAL);
   yield bad("no items");
   yield bad("no seal", SLOT);
@@ -99,6 +126,7 @@ function* genesisHeaders() {
     genesis(items({}), filled(32), [bytes()]),
   );
   yield decodes("header", false, "X9 genesis with a seal", genesis([...items({}), SEAL]));
+  yield decodes("header", false, "X9 genesis with an echo", genesis([items({})[0], ECHO, SET]));
   yield decodes("header", false, "X9 genesis with no set", genesis(items({}).slice(0, 1)));
   yield decodes("header", false, "X9 genesis with its items swapped", genesis(items({}).reverse()));
   yield decodes("header", false, "X9 an ordinary header numbered 0", genesis([SLOT, SEAL]));
@@ -153,8 +181,17 @@ function* blocks() {
 function* signed() {
   const vote = (kind: number, round: number, set: number) =>
     join(kind, HASH, uint(2 ** 32 - 1, 4), uint(round, 8), uint(set, 8), HASH, SIGNATURE);
-  const beat = (set: number, round: number, slot: number) =>
-    join(uint(set, 8), uint(round, 8), uint(slot, 8), HASH, SIGNATURE);
+  const beat = (set: number, round: number, slot: number, standing = 0) =>
+    join(
+      uint(set, 8),
+      uint(round, 8),
+      uint(slot, 8),
+      HASH,
+      filled(16, 1),
+      standing,
+      HASH,
+      SIGNATURE,
+    );
   const precommit = join(HASH, uint(5, 4), SIGNATURE, HASH);
   const justification = (round: number, precommits: Buffer[], ancestry: Buffer[]) =>
     join(uint(round, 8), HASH, uint(5, 4), vec(precommits), vec(ancestry));
@@ -173,6 +210,8 @@ function* signed() {
     "E4 a bad ancestor",
     justification(1, [], [withItems(SLOT)]),
   );
+  for (const standing of [1, 2, 3])
+    yield decodes("heartbeat", standing < 3, `E8 standing ${standing}`, beat(0, 1, 0, standing));
   for (const kind of [1, 2, 3])
     yield decodes("vote", kind < 3, `E8 kind ${kind}`, vote(kind, 1, 0));
   for (const round of [0, 2 ** 48 - 1, 2 ** 48, 2 ** 63]) {

@@ -2,6 +2,7 @@
 
 import { calls } from "./calls.js";
 import { chains } from "./chains.js";
+import { clocks } from "./clocks.js";
 import { encodings } from "./encodings.js";
 import { finality } from "./finality.js";
 import { forks } from "./forks.js";
@@ -27,6 +28,7 @@ export const FILES: Record<string, () => Iterable<Vector>> = {
   forks,
   finality,
   restarts,
+  clocks,
   messages,
 };
 

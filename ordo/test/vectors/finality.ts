@@ -52,7 +52,8 @@ const ROUNDS: Stories = {
     return s;
   },
 
-  "F9: with no new block, a round sleeps": (s) => s.start({ own: [0] }).tick(4, 0, { round: 1 }),
+  "F9: with no new block, a round sleeps": (s) =>
+    s.start({ own: [0] }).tick(2, 5 * T, { round: 1 }),
 
   "F2: votes that do not count": (s, genesis, a) => {
     const [{ vote }] = s.precommits([3], 1, a);

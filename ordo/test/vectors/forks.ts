@@ -1,14 +1,10 @@
 /** Scripts about the tree, fork choice and authoring (B1 to B7). */
 
-import { Story, T, tell, timeOf, type Block, type Stories } from "./story.js";
-import { ERROR, type Vector } from "./vector.js";
-
-/** Too late for its keys to vote, and with no log, so all that they sign is blocks. */
-const authorOnly = (...own: number[]) => ({ own, now: timeOf(0), log: null });
-const authored = (block: Block) => ({ head: block, signed: [{ header: block.bytes }] });
+import { authored, authorOnly, Story, T, tell, type Stories } from "./story.js";
+import type { Vector } from "./vector.js";
 
 const STORIES: Stories = {
-  "B4: an early block waits for its slot": (s, genesis, a) =>
+  "B4: an early block is not the head until its slot": (s, genesis, a) =>
     s.give(a, "valid", { head: genesis }).tick(1, -1, { head: genesis }).tick(1, 0, { head: a }),
 
   "B4: each backup waits for its window": (s, genesis) => {
@@ -119,34 +115,15 @@ const STORIES: Stories = {
   },
 
   "B7: a block of this slot on a shorter fork does not hold a backup back": (s, genesis, a) => {
-    s.start({ ...authorOnly(s.author(2, 1)), now: timeOf(1) }).valid(a);
+    s.start(authorOnly(s.author(2, 1))).valid(a);
     s.tick(2).give(s.child(genesis, 2), "whole");
     return s.tick(2, 2 * T, authored(s.child(a, 2, { rank: 1 })));
   },
 
   "B7: of several keys the lowest rank signs, and missed slots stay empty": (s, genesis) =>
-    s.start(authorOnly(0, 1, 2, 3)).tick(3, 5 * T, authored(s.child(genesis, 3))),
-
-  "S4: a slot that starts 2,000 ms after the process is not fresh": (s, genesis) => {
-    s.start({ ...authorOnly(0, 1, 2, 3), now: timeOf(1, -2000) }).tick(1, 5 * T);
-    return s.tick(2, 0, authored(s.child(genesis, 2)));
-  },
-
-  "S4: a slot that starts 2,001 ms after the process is fresh": (s, _, a) =>
-    s.start({ ...authorOnly(s.author(1)), now: timeOf(1, -2001) }).tick(1, 0, authored(a)),
-
-  "S4: the log's last slot is not used again": (s, genesis) => {
-    s.start({ ...authorOnly(0, 1, 2, 3), log: { lastSlot: 1 } }).tick(1, 5 * T);
-    return s.tick(2, 0, authored(s.child(genesis, 2)));
-  },
-
-  "S4: a node that loses everything does not author its slot twice": (s, genesis, a) => {
-    s.start(authorOnly(0, 1, 2, 3)).tick(1, 0, authored(a));
-    return s.restart(timeOf(1, 1), { chain: "empty", log: null }, { head: genesis }).tick(1, 5 * T);
-  },
+    s.start(authorOnly(0, 1, 2, 3)).tick(2, 5 * T, authored(s.child(genesis, 2))),
 };
 
-export function* forks(): Iterable<Vector> {
-  yield* tell(STORIES);
-  yield { ...new Story().tick(2).tick(1).told("C5: the clock cannot go back"), expect: ERROR };
+export function forks(): Iterable<Vector> {
+  return tell(STORIES);
 }

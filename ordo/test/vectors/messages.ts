@@ -21,7 +21,8 @@ const hello = (client: number, address: number, proofs = 1) =>
     many(proofs, [key, signature]),
   );
 const status = (setId: number, round: number) =>
-  join(1, hash, uint(2, 4), hash, uint(1, 4), uint(setId, 8), uint(round, 8));
+  join(1, hash, uint(2, 4), hash, uint(1, 4), uint(setId, 8), uint(round, 8), filled(8, 255));
+const challenge = filled(16, 3);
 const votes = (round: number, kind: number, signatures = 1) =>
   join(
     3,
@@ -96,6 +97,8 @@ const TYPICAL: Record<string, Buffer> = {
     key,
     vec([bytes(0)]),
   ),
+  Challenge: join(20, challenge, 0),
+  Folded: join(21, vec([challenge, filled(16)])),
 };
 
 /** The last that decodes, and the first that does not. */
@@ -127,7 +130,10 @@ const LIMITS: Record<string, [Buffer, Buffer]> = {
   "GetState's from": [getState(513, 0), getState(514, 0)],
   "GetState's until": [getState(0, [1, bytes(filled(513))]), getState(0, [1, bytes(filled(514))])],
   "a count's shortest form": [join(17, id, 0), join(17, id, 1, 0)],
-  "the tag": [join(19, id, 0), join(20, id, 0)],
+  "Challenge's hops": [join(20, challenge, 4), join(20, challenge, 5)],
+  "Folded's least count": [join(21, many(1, challenge)), join(21, many(0, challenge))],
+  "Folded's greatest count": [join(21, many(256, challenge)), join(21, many(257, challenge))],
+  "the tag": [join(21, many(1, challenge)), join(22, many(1, challenge))],
 };
 
 function vector(name: string, bytes: Buffer, valid: boolean): Vector {

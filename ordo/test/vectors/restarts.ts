@@ -1,17 +1,31 @@
 /** Scripts about the signing log and coming back (S1 to S10). */
 
-import { byKey, PRECOMMIT, PREVOTE, T, tell, timeOf, unknown } from "./story.js";
-import type { Block, Log, Stories, Story } from "./story.js";
+import { byKey, FIRST, PRECOMMIT, PREVOTE, SECOND, Story, T, tell, timeOf } from "./story.js";
+import { TRUSTED, unknown, UNTRUSTED, type Block, type Log, type Stories } from "./story.js";
 import { H, type Vector } from "./vector.js";
 
 const OTHERS = [1, 2, 3];
-const SILENT = { voting: [] };
-const VOTING = { voting: [0] };
+const SILENT = { voting: [], contested: [] };
+const VOTING = { voting: [0], contested: [] };
+const CONTESTED = { voting: [], contested: [0] };
+const LOST = { standing: UNTRUSTED };
 
-/** Member 0 starts in slot 1, with nothing finalized, and beats in slot 5. */
-function stalled(s: Story, log: Log = {}): Story {
-  s.start({ own: [0], now: timeOf(1), log }, SILENT).tick(5, -1);
-  return s.tick(5, 0, { signed: s.beats([0], 5) });
+/** Member 0 starts in slot 1, and beats at once. */
+function silent(s: Story, log: Log | null = {}): Story {
+  const standing = log && log.trusted !== false ? TRUSTED : UNTRUSTED;
+  return s.start(
+    { own: [0], now: timeOf(1), log },
+    { ...SILENT, signed: s.asks([0], 1, { standing }) },
+  );
+}
+
+/** Member 0 is silent, 2T into slot 1, and its head is fresh. Its own heartbeat names genesis. */
+function waiting(s: Story, log: Log = {}): Block {
+  const head = s.fresh(s.genesis, 1);
+  silent(s, log)
+    .valid(head)
+    .tick(1, 2 * T, SILENT);
+  return head;
 }
 
 function prevoted(s: Story, a: Block): Story {
@@ -19,14 +33,41 @@ function prevoted(s: Story, a: Block): Story {
   return s.give(a, "valid", { signed: s.prevotes([0], 1, a) });
 }
 
-const STORIES: Stories = {
-  "S2: a start 2,001 ms before genesis votes, even with no log": (s) =>
-    s.start({ own: [0], now: timeOf(0, -2001), log: null }, { ...VOTING, caught_up: true }),
+const STARTS: Stories = {
+  "S2: a launch before genesis votes, even with no log": (s) =>
+    s.start({ own: [0], log: null }, { ...VOTING, caught_up: true }),
 
-  "S2: a start 2,000 ms before genesis is silent, even with a trusted log": (s, _, a) => {
-    s.start({ own: [0], now: timeOf(0, -2000) }, { ...SILENT, caught_up: false });
-    return s.tick(1).give(a, "valid", { head: a }).tick(2, 0, SILENT);
+  "S2: a launch in slot 0 trusts the log, but is silent": (s) => {
+    const outcome = { ...SILENT, caught_up: false, signed: s.asks([0], 0) };
+    return s.start({ own: [0], now: timeOf(0), launch: true, log: null }, outcome);
   },
+
+  "S2: a start before genesis is silent, unless it is a launch": (s, _, a) => {
+    s.start({ own: [0], now: timeOf(-10) }, { ...SILENT, caught_up: false }).tick(0, -1);
+    s.tick(0, 0, { signed: s.asks([0], 0) }).tick(1);
+    return s.give(a, "valid", { ...SILENT, signed: s.asks([0], 1, { head: a }) });
+  },
+
+  "S2: a slow clock makes no old block fresh": (s, _, a) => {
+    const head = s.fresh(a, 2);
+    s.restart(timeOf(-10), { chain: "empty" }, { caught_up: false }).valid(a, head);
+    return s.votes(s.both(OTHERS, 1, head), { finalized: head, caught_up: false });
+  },
+
+  "S2: a block is fresh by its ancestor's echo, among others": (s, _, a) => {
+    const echoing = s.child(a, 2, { echo: [SECOND, FIRST] });
+    const next = s.child(echoing, 3);
+    s.start({ now: timeOf(3) })
+      .valid(next, echoing, a)
+      .finalize(a, 1, { caught_up: false });
+    return s.finalize(next, 2, { caught_up: true });
+  },
+
+  "S2: an echo on another fork is of no use": (s, genesis, a) =>
+    s
+      .start({ now: timeOf(1) })
+      .valid(a, s.fresh(genesis, 1))
+      .finalize(a, 1, { finalized: a, caught_up: false }),
 
   "F9: several keys sign in ascending order, one rule at a time": (s, _, a) => {
     s.start({ own: [3, 1, 0] }, { voting: [0, 1, 3] }).tick(1);
@@ -49,26 +90,27 @@ const STORIES: Stories = {
   },
 
   "S3: a log's votes are held on an empty chain": (s, _, a) => {
-    s.start({ own: [0], now: timeOf(1), log: { votes: [[PRECOMMIT, 1, a]] } }).valid(a);
+    silent(s, { votes: [[PRECOMMIT, 1, a]] }).valid(a);
     return s.votes(s.precommits([1, 2], 1, a), { finalized: a, ...SILENT });
   },
 
-  "S3: after a restart, a prevote is not made again for a better block": (s, _, a, b) => {
-    prevoted(s, a)
-      .restart(timeOf(2), {}, { ...SILENT, head: a })
-      .valid(b);
-    s.tick(5, 2 * T, { signed: s.beats([0], 5) }).heartbeats(s.beats([1, 2], 5), VOTING);
-    return s.votes(s.prevotes([1, 2], 1, b), { signed: s.precommits([0], 1, a) });
+  "S3: after a restart, a prevote is not made again for a better block": (s, _, a) => {
+    const head = s.child(a, 2, { echo: [SECOND] });
+    const signed = s.asks([0], 2, { head: a, challenge: SECOND });
+    prevoted(s, a).restart(timeOf(2, 2 * T), {}, { ...SILENT, signed });
+    s.valid(head).heartbeats(s.beats(OTHERS, 2, { head }), VOTING);
+    s.votes(s.prevotes([1, 2], 1, head));
+    return s.tick(3, 0, { signed: s.precommits([0], 1, a) });
   },
 
   "C5: a restart keeps F, the round and the votes, and loses waiting headers": (s, _, a, b, c) => {
-    s.tick(2)
-      .valid(a, b, c)
-      .votes(s.both(OTHERS, 1, a))
-      .votes(s.precommits([1, 2], 2, b));
-    s.restart(timeOf(3), {}, { head: b, finalized: a, round: 2, caught_up: false });
-    s.votes(s.precommits([3], 2, b), { finalized: b, caught_up: false });
-    return s.restart(timeOf(3), { chain: "empty" }, { head: s.genesis, round: 1 });
+    s.tick(4)
+      .valid(a, b, s.child(c, 4))
+      .votes(s.both(OTHERS, 1, a));
+    s.votes(s.precommits([1, 2], 2, b));
+    s.restart(timeOf(4), {}, { head: b, finalized: a, round: 2, caught_up: false });
+    s.votes(s.precommits([3], 2, b), { finalized: b }).give(c, "valid", { head: c });
+    return s.restart(timeOf(4), { chain: "empty" }, { head: s.genesis, round: 1 });
   },
 
   "C5: a restart loses a justification's mark": (s, genesis, a) => {
@@ -76,42 +118,49 @@ const STORIES: Stories = {
     return s.give(a, "valid", { head: a, finalized: genesis });
   },
 
-  "S5: a key with no log votes again after the round of a fresh block": (s, _, a, b, c) => {
-    s.start({ own: [0], now: timeOf(1), log: null }).valid(a);
-    s.votes(s.both(OTHERS, 1, a), { ...SILENT, finalized: a, round: 2, caught_up: false });
-    s.tick(2)
-      .valid(b)
-      .votes(s.both(OTHERS, 2, b), { ...VOTING, round: 3, caught_up: true });
-    return s.tick(3).give(c, "valid", { signed: s.prevotes([0], 3, c) });
+  "C5: no reloaded block is fresh": (s, genesis) => {
+    const reloaded = s.child(genesis, 1, { echo: [SECOND] });
+    s.tick(1).valid(reloaded).restart(timeOf(1), {});
+    return s.finalize(reloaded, 1, { finalized: reloaded, caught_up: false });
+  },
+};
+
+const REJOINING: Stories = {
+  "S5: a key with no log votes again after the round of a fresh block": (s, _, a) => {
+    const head = s.fresh(a, 2);
+    const next = s.child(head, 3);
+    silent(s, null).valid(a);
+    s.votes(s.both(OTHERS, 1, a), { ...SILENT, finalized: a, round: 2, caught_up: false }).tick(2);
+    s.give(head, "valid", { signed: s.asks([0], 2, { ...LOST, head, round: 2 }) });
+    s.votes(s.both(OTHERS, 2, head), { ...VOTING, round: 3, caught_up: true });
+    return s.tick(3).give(next, "valid", { signed: s.prevotes([0], 3, next) });
   },
 
-  "S5: the node's position must pass the first anchor": (s, _, a, b) => {
-    s.start({ own: [0], now: timeOf(0) })
-      .tick(2)
-      .valid(a, b);
+  "S5: the node's position must pass the first anchor": (s, genesis) => {
+    const a = s.fresh(genesis, 1);
+    const b = s.child(a, 2);
+    s.start({ own: [0], now: timeOf(2) }, { signed: s.asks([0], 2) }).valid(a, b);
     s.finalize(a, 7, { ...SILENT, caught_up: true, round: 1 }).finalize(b, 9, SILENT);
     s.votes(s.both(OTHERS, 6, a), { ...SILENT, round: 7 });
     return s.votes(s.both(OTHERS, 7, a), { ...VOTING, round: 8 });
   },
 
   "S5: a fresh change block frees a key that was no member": (s, genesis) => {
-    const change = s.child(genesis, 1, { announce: [1, 2, 3, 4] });
-    const next = s.child(change, 2);
-    s.start({ own: [4], now: timeOf(0), log: { trusted: false } })
-      .tick(2)
-      .valid(change, next);
+    const change = s.child(genesis, 1, { announce: [1, 2, 3, 4], echo: [FIRST] });
+    const next = s.child(change, 2, { rank: s.author(2, 0, change.set) === 4 ? 1 : 0 });
+    s.start({ own: [4], now: timeOf(2, 2 * T), log: { trusted: false } }).valid(change, next);
     return s.finalize(change, 5, { set: 1, voting: [4], signed: s.prevotes([4], 1, next, 1) });
   },
 
-  "S6: its own unknown vote silences a key, until a block that is fresh since": (s, _, a, b) => {
-    s.start({ own: [0] })
-      .tick(1)
-      .votes(s.prevotes([0], 1, unknown("lost")), SILENT);
-    s.valid(a).votes(s.both(OTHERS, 1, a), { ...SILENT, finalized: a });
-    return s
-      .tick(2)
-      .valid(b)
-      .votes(s.both(OTHERS, 2, b), VOTING);
+  "S6: its own unknown vote silences a key, until a fresh block is final": (s, _, a) => {
+    const head = s.fresh(a, 2);
+    s.start({ own: [0] }).tick(1);
+    s.votes(s.prevotes([0], 1, unknown("lost")), { ...SILENT, signed: s.asks([0], 1, LOST) });
+    s.valid(a)
+      .votes(s.both(OTHERS, 1, a), { ...SILENT, finalized: a })
+      .tick(2);
+    s.give(head, "valid", { signed: s.asks([0], 2, { ...LOST, head, round: 2 }) });
+    return s.votes(s.both(OTHERS, 2, head), VOTING);
   },
 
   "S6: a vote in the log, or at the floor, is no surprise": (s, genesis, a) => {
@@ -120,66 +169,187 @@ const STORIES: Stories = {
   },
 
   "S6: a reloaded vote shows that the log was rolled back": (s, _, a) => {
-    prevoted(s, a).restart(timeOf(2), { log: {} }, SILENT);
-    return s.tick(5, 2 * T).heartbeats(s.beats(OTHERS, 5), SILENT);
+    const signed = s.asks([0], 2, { ...LOST, head: a, challenge: SECOND });
+    return prevoted(s, a).restart(timeOf(2), { log: {} }, { ...SILENT, signed });
   },
 
-  "S7: one heartbeat a slot, while F is five slots old": (s, genesis) => {
-    const recent = s.child(genesis, 3);
-    stalled(s)
-      .tick(5, 5 * T)
-      .tick(7, 0, { signed: s.beats([0], 7) });
-    s.restart(timeOf(7, 1), {}, { signed: s.beats([0], 7) })
-      .valid(recent)
-      .finalize(recent, 1);
-    return s.tick(8, -1).tick(8, 0, { signed: s.beats([0], 8) });
+  "S6: its vote for a fresh block contests a key, until the next process": (s, genesis) => {
+    const head = s.fresh(genesis, 1);
+    silent(s)
+      .votes(s.prevotes([0], 1, head), SILENT)
+      .give(head, "header", CONTESTED)
+      .valid(head);
+    s.votes(s.both(OTHERS, 1, head), { ...CONTESTED, caught_up: true, round: 2 }).tick(9, 5 * T);
+    const signed = s.asks([0], 10, { ...LOST, head, round: 2, challenge: SECOND });
+    return s.restart(timeOf(10), {}, { ...SILENT, signed });
   },
 
-  "S7: a heartbeat may be one slot ahead of a clock that is 1,000 ms fast": (s) => {
-    stalled(s)
-      .tick(6, -1001)
-      .heartbeats(s.beats([1, 2], 7), SILENT);
-    return s.tick(6, -1000, SILENT).heartbeats(s.beats([1, 2], 7), VOTING);
+  "S6: a vote that is no longer held contests nothing": (s, genesis) => {
+    const head = s.fresh(genesis, 1);
+    silent(s)
+      .votes(s.prevotes([0], 1, head))
+      .votes(s.both(OTHERS, 2, genesis), { round: 3 });
+    return s.give(head, "valid", SILENT);
   },
 
-  "S8: t fresh heartbeats end the silence, 2T into the slot": (s, _, a) => {
-    stalled(s)
+  "S6: its seal contests a key on a fresh live block, early or not": (s, genesis, a) => {
+    const own = s.author(3);
+    const parent = s.fresh(genesis, 2, { rank: s.author(2) === own ? 1 : 0 });
+    s.start({ own: [own], now: timeOf(1) }, { signed: s.asks([own], 1) }).valid(a, s.child(a, 3));
+    s.give(s.child(parent, 3), "header", SILENT);
+    return s.give(parent, "header", { contested: [own] });
+  },
+
+  "S6: another process's heartbeat contests a key, once its head is fresh": (s, genesis, a) => {
+    const head = s.fresh(genesis, 1);
+    silent(s)
       .valid(a)
-      .heartbeats(s.beats([1, 2], 5), SILENT)
-      .tick(5, 2 * T - 1, SILENT);
-    return s.tick(5, 2 * T, { ...VOTING, caught_up: false, signed: s.prevotes([0], 1, a) });
+      .heartbeats(s.beats([0], 1, { head: a }), SILENT);
+    return s.heartbeats(s.beats([0], 2, { head }), SILENT).give(head, "header", CONTESTED);
   },
 
-  "S8: heartbeats that do not count": (s) => {
-    stalled(s)
-      .tick(5, 2 * T)
-      .heartbeats(s.beats([1, 1, 4], 5), SILENT);
-    s.heartbeats(s.beats([2], 1), SILENT).heartbeats(s.beats([2], 7), SILENT);
-    s.heartbeats(s.beats([2], 5, 1, 0, H("another chain")), SILENT);
-    s.heartbeats(s.beats([3], 5, 1, 1), SILENT).heartbeats(s.beats([3], 5), SILENT);
-    return s.heartbeats(s.beats([2], 6), VOTING);
+  "S6: a key that has voted does not give way to a heartbeat": (s) => {
+    const head = waiting(s);
+    s.heartbeats(s.beats(OTHERS, 1, { head }), { signed: s.prevotes([0], 1, head) });
+    return s.heartbeats(s.asks([0], 2, { head, challenge: SECOND }), VOTING);
+  },
+};
+
+const BEATING: Stories = {
+  "S7: later heartbeats wait for the slot's block, or for half of the slot": (s, genesis) => {
+    const head = s.child(genesis, 3);
+    silent(s)
+      .tick(1, 5 * T)
+      .tick(2, 3 * T - 1);
+    s.tick(2, 3 * T, { signed: s.asks([0], 2) }).tick(3);
+    return s.give(head, "valid", { signed: s.asks([0], 3, { head }) }).tick(3, 5 * T);
+  },
+
+  "S7: a voting key beats when F and the head have both stood for 3 slots": (s, _, a) => {
+    s.start({ own: [0], log: { floor: 9 } })
+      .tick(1, T)
+      .valid(a)
+      .tick(4, T - 1);
+    return s.tick(4, T, { signed: s.beats([0], 4, { head: a }) });
+  },
+
+  "S7: while the head moves, a voting key beats only for one that is not": (s, _, a, b) => {
+    s.start({ own: [0], log: { floor: 9 } })
+      .tick(2)
+      .valid(a, b)
+      .heartbeats(s.beats([1], 2));
+    s.tick(3).heartbeats(s.beats([1], 3));
+    return s.heartbeats(s.beats([2], 3, LOST), { signed: s.beats([0], 3, { head: b }) });
+  },
+
+  "S7: while F moves, a voting key does not beat for a silent one": (s, _, a) => {
+    s.start({ own: [0], log: { floor: 9 } })
+      .tick(1)
+      .valid(a)
+      .finalize(a, 1);
+    return s.tick(4, -1).heartbeats(s.asks([1], 3));
+  },
+
+  "S7: a key that resumed beats again if the fresh fork loses": (s, _, a, b) => {
+    const head = waiting(s, { floor: 9 });
+    s.heartbeats(s.beats(OTHERS, 1, { head }), VOTING)
+      .tick(2, 3 * T)
+      .valid(a);
+    return s.give(b, "valid", { signed: s.beats([0], 2, { head: b, challenge: FIRST }) });
+  },
+
+  "S7: a heartbeat is near within 2 slots, either way": (s, genesis) => {
+    const head = s.fresh(genesis, 1);
+    s.start({ own: [0], now: timeOf(5, 2 * T), log: { floor: 9 } }, { signed: s.asks([0], 5) });
+    s.valid(head).heartbeats([...s.beats([1], 3, { head }), ...s.beats([2], 7, { head })]);
+    s.heartbeats(s.beats([3], 2, { head }), SILENT).heartbeats(s.beats([3], 8, { head }), SILENT);
+    return s.heartbeats(s.beats([3], 5, { head }), VOTING);
+  },
+
+  "S7: a heartbeat that stops being near is dropped": (s) => {
+    const head = waiting(s, { floor: 9 });
+    s.heartbeats(s.beats([1, 2], 0, { head })).tick(3, 2 * T);
+    s.heartbeats(s.beats([3], 3, { head }), SILENT);
+    return s.heartbeats(s.beats([1, 2], 1, { head }), VOTING);
+  },
+
+  "S7: a heartbeat that has been held for 4 slots is dropped, though near": (s) => {
+    const head = waiting(s, { floor: 9 });
+    s.heartbeats(s.beats([1], 3, { head })).tick(1, 2 * T + 1);
+    s.heartbeats(s.beats([2], 3, { head })).tick(5, 2 * T);
+    s.heartbeats(s.beats([3], 5, { head }), SILENT);
+    return s.heartbeats(s.beats([1], 3, { head }), VOTING);
+  },
+
+  "S7: a member's first two heartbeats of its highest slot are held": (s) => {
+    const head = waiting(s, { floor: 9 });
+    s.heartbeats([...s.beats([1, 1, 2, 3], 1), ...s.beats([3], 1, LOST)]);
+    s.heartbeats(s.beats(OTHERS, 1, { head }), SILENT).heartbeats(
+      s.beats([3], 0, { head }),
+      SILENT,
+    );
+    return s.heartbeats(s.beats([3], 2, { head }), VOTING);
+  },
+
+  "S8: t heartbeats that name a fresh head end the silence, 2T into the slot": (s, genesis) => {
+    const head = s.fresh(genesis, 2);
+    silent(s)
+      .tick(2)
+      .give(head, "valid", { signed: s.asks([0], 2, { head }) });
+    s.heartbeats(s.beats([1, 2], 2, { head, standing: TRUSTED })).tick(2, 2 * T - 1, SILENT);
+    return s.tick(2, 2 * T, { ...VOTING, caught_up: false, signed: s.prevotes([0], 1, head) });
+  },
+
+  "S8: heartbeats that do not count": (s, genesis) => {
+    const head = waiting(s, { floor: 9 });
+    const stale = s.child(genesis, 2);
+    const unplaced = s.fresh(s.child(genesis, 3), 4);
+    s.valid(stale, unplaced).heartbeats(s.beats([1, 1, 2, 4], 1, { head }), SILENT);
+    s.heartbeats(s.beats([3], 0, { head, genesis: H("another chain") }), SILENT);
+    s.heartbeats(
+      [...s.beats([3], 0, { head: stale }), ...s.beats([3], 0, { head: unplaced })],
+      SILENT,
+    );
+    s.heartbeats(
+      [...s.beats([3], 1, { head, ...LOST }), ...s.beats([3], 1, { head, set: 1 })],
+      SILENT,
+    );
+    return s.heartbeats(s.beats([3], 2, { head }), VOTING);
   },
 
   "S8: a heartbeat from a later round counts once the node is there": (s, genesis) => {
-    stalled(s)
-      .tick(5, 2 * T)
-      .heartbeats(s.beats([1, 2], 5, 2), SILENT);
+    const head = waiting(s, { floor: 9 });
+    s.heartbeats(s.beats(OTHERS, 1, { head, round: 2 }), SILENT);
     return s.votes(s.both(OTHERS, 1, genesis), { ...VOTING, round: 2 });
   },
 
-  "S8: an untrusted log neither beats nor resumes": (s) => {
-    s.start({ own: [0], now: timeOf(1), log: { trusted: false } }).tick(5, 2 * T);
-    return s.heartbeats(s.beats(OTHERS, 5), SILENT);
+  "S8: an untrusted log does not resume": (s) =>
+    s.heartbeats(s.beats(OTHERS, 1, { head: waiting(s, { trusted: false }) }), SILENT),
+
+  "S8: a set of one beats, echoes itself, beats on that block, and resumes": () => {
+    const s = new Story(1);
+    const a = s.fresh(s.genesis, 1);
+    const b = s.fresh(a, 2);
+    const signed = [...s.asks([0], 1), { header: a.bytes }];
+    s.start({ own: [0], now: timeOf(1), log: { lastSlot: 0 } }, { signed }).tick(1, 5 * T, SILENT);
+    s.tick(2, 0, { ...SILENT, signed: [{ header: b.bytes }, ...s.asks([0], 2, { head: b })] });
+    return s.tick(2, 2 * T, {
+      ...VOTING,
+      finalized: b,
+      caught_up: true,
+      signed: s.both([0], 1, b),
+    });
   },
 
   "S10: with auto_resume off, only a fresh block ends the silence": (s, genesis) => {
-    const fresh = s.child(genesis, 5);
-    s.start({ own: [0], autoResume: false }, VOTING).restart(timeOf(1), {}, SILENT);
-    s.tick(5, 2 * T).heartbeats(s.beats(OTHERS, 5), SILENT);
-    return s.valid(fresh).votes(s.both(OTHERS, 1, fresh), VOTING);
+    const head = s.child(genesis, 1, { echo: [SECOND] });
+    const signed = s.asks([0], 1, { ...LOST, challenge: SECOND });
+    s.start({ own: [0], autoResume: false }, VOTING).restart(timeOf(1, 2 * T), {}, { signed });
+    s.valid(head).heartbeats(s.beats(OTHERS, 1, { head }), SILENT);
+    return s.votes(s.both(OTHERS, 1, head), VOTING);
   },
 };
 
 export function restarts(): Iterable<Vector> {
-  return tell(STORIES);
+  return tell({ ...STARTS, ...REJOINING, ...BEATING });
 }

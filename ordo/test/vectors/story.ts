@@ -6,11 +6,15 @@
 import { toHex } from "../../src/codec/scale.js";
 import { KeyPair } from "../../src/crypto.js";
 import { announcement, compact, FULL_PRESET, H, header, join, paramsItem } from "./vector.js";
-import { preDigest, range, seal, uint, vec, type Vector } from "./vector.js";
+import { echo, preDigest, range, seal, uint, vec, type Vector } from "./vector.js";
 
 export const SLOT = FULL_PRESET.slot_millis;
 export const T = SLOT / 6;
 export const [PREVOTE, PRECOMMIT, PROPOSAL] = [0, 1, 2];
+export const [UNTRUSTED, TRUSTED, VOTING] = [0, 1, 2];
+
+/** The challenge of a story's first process, and of every later one. */
+export const [FIRST, SECOND] = ["first", "second"].map((label) => H(label).subarray(0, 16));
 
 /** Members are numbered, and the first set is 0 to n-1. */
 const seedOf = (member: number) => H("member", uint(member, 2));
@@ -47,26 +51,44 @@ export interface Outcome {
   caught_up?: boolean;
   diverged?: boolean;
   voting?: number[];
+  contested?: number[];
   signed?: Signed[];
 }
 
 export interface Log {
   trusted?: boolean;
   lastSlot?: number;
+  slots?: number[];
   floor?: number;
   votes?: [kind: number, round: number, target: Named][];
 }
 
 interface Opening {
   own?: number[];
-  /** By default early enough for every key to vote at once (S2). */
+  /** By default just before genesis, and then as a launch, so that every key votes at once (S2). */
   now?: number;
+  launch?: boolean;
   /** For every own key. By default trusted, and with its slots used up, so that it never authors. */
   log?: Log | null;
   autoResume?: boolean;
 }
 
+/** By default that of a voting key at the first position, with genesis as its head. */
+interface Beat {
+  head?: Named;
+  round?: number;
+  set?: number;
+  challenge?: Buffer;
+  standing?: number;
+  genesis?: Buffer;
+}
+
+/** A launch whose keys vote in no early round, so that all they sign is blocks. */
+export const authorOnly = (...own: number[]) => ({ own, log: { floor: 9, lastSlot: 0 } });
+export const authored = (block: Block) => ({ head: block, signed: [{ header: block.bytes }] });
+
 interface Oddities {
+  echo?: Buffer[];
   rank?: number;
   announce?: number[];
   /** Makes another block for the same place. */
@@ -104,11 +126,18 @@ export class Story {
   child(parent: Block, slot: number, odd: Oddities = {}): Block {
     const { rank = 0, number = parent.number + 1, announce } = odd;
     const root = odd.salt ? H(odd.salt) : parent.root;
-    const items = [preDigest(slot, rank), ...(announce ? [announcement(announce.map(keyOf))] : [])];
+    const items = [preDigest(slot, rank)];
+    if (odd.echo) items.push(echo(odd.echo.toSorted(Buffer.compare)));
+    if (announce) items.push(announcement(announce.map(keyOf)));
     const message = join("tessera/seal", H(header(parent.hash, number, root, [], items)));
     const signature = pairOf(odd.author ?? this.author(slot, rank, parent.set)).sign(message);
     const bytes = header(parent.hash, number, root, [], [...items, seal(signature)]);
     return { hash: H(bytes), number, bytes, root, set: announce ?? parent.set };
+  }
+
+  /** A child that echoes the first process's challenge. */
+  fresh(parent: Block, slot: number, odd: Oddities = {}): Block {
+    return this.child(parent, slot, { echo: [FIRST], ...odd });
   }
 
   /** One block in each slot from `slot` on. */
@@ -135,8 +164,16 @@ export class Story {
     return [...this.prevotes(...args), ...this.precommits(...args)];
   }
 
-  beats(members: number[], slot: number, round = 1, set = 0, genesis = this.genesis.hash) {
-    const fields = join(uint(this.firstSetId + set, 8), uint(round, 8), uint(slot, 8));
+  /** The heartbeats of silent keys in the first process. */
+  asks(members: number[], slot: number, beat: Beat = {}) {
+    return this.beats(members, slot, { challenge: FIRST, standing: TRUSTED, ...beat });
+  }
+
+  beats(members: number[], slot: number, beat: Beat = {}) {
+    const { head = this.genesis, round = 1, set = 0, genesis = this.genesis.hash } = beat;
+    const { challenge = Buffer.alloc(16), standing = VOTING } = beat;
+    const position = join(uint(this.firstSetId + set, 8), uint(round, 8));
+    const fields = join(position, uint(slot, 8), head.hash, challenge, standing);
     const message = join("tessera/beat", genesis, fields);
     return members.map((it) => ({ heartbeat: join(fields, keyOf(it), pairOf(it).sign(message)) }));
   }
@@ -157,6 +194,10 @@ export class Story {
 
   tick(slot: number, millis = 0, outcome?: Outcome): this {
     return this.step({ tick: timeOf(slot, millis) }, outcome);
+  }
+
+  jump(slot: number, millis = 0, outcome?: Outcome): this {
+    return this.step({ jump: timeOf(slot, millis) }, outcome);
   }
 
   give(block: Block, status: string, outcome?: Outcome): this {
@@ -189,7 +230,7 @@ export class Story {
 
   restart(now: number, disk: { chain?: "empty"; log?: Log | null }, outcome?: Outcome): this {
     const logs = disk.log === undefined ? undefined : this.logs(disk.log);
-    return this.step({ restart: now, chain: disk.chain, logs }, outcome);
+    return this.step({ restart: now, challenge: SECOND, chain: disk.chain, logs }, outcome);
   }
 
   step(step: object, outcome: Outcome = {}): this {
@@ -198,12 +239,13 @@ export class Story {
     return this;
   }
 
-  private state({ head, finalized, set, voting, signed = [], ...rest }: Outcome) {
+  private state({ head, finalized, set, voting, contested, signed = [], ...rest }: Outcome) {
     return {
       head: head?.hash,
       finalized: finalized?.hash,
       set: set === undefined ? undefined : this.firstSetId + set,
       voting: voting && byKey(voting).map(keyOf),
+      contested: contested && byKey(contested).map(keyOf),
       ...rest,
       signed,
     };
@@ -217,6 +259,7 @@ export class Story {
       trusted: log.trusted ?? true,
       retired: false,
       last_slot: log.lastSlot ?? 1_000_000,
+      slots: log.slots,
       floor: log.floor ? { set, round: log.floor } : { set: 0, round: 0 },
       votes: (log.votes ?? []).map(([kind, round, { hash, number }]) => {
         return { set, round, kind, hash: toHex(hash), number };
@@ -225,9 +268,17 @@ export class Story {
   }
 
   told(name: string): Vector {
-    const { own = [], now = timeOf(0, -2001), log = {}, autoResume } = this.opening;
+    const { own = [], now = timeOf(0, -1), log = {}, autoResume } = this.opening;
+    const { launch = this.opening.now === undefined } = this.opening;
     const node = { seeds: own.map(seedOf), logs: this.logs(log), auto_resume: autoResume, now };
-    const request = { op: "script", genesis: this.genesis.bytes, ...node, steps: this.steps };
+    const request = {
+      op: "script",
+      genesis: this.genesis.bytes,
+      ...node,
+      launch,
+      challenge: FIRST,
+      steps: this.steps,
+    };
     return { name, request, expect: { states: this.states } };
   }
 }

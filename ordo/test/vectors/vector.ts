@@ -54,6 +54,7 @@ export function noise(label: string, length: number): Buffer {
 
 export const preDigest = (slot: number, rank: number) =>
   join(6, "TSRA", bytes(uint(slot, 8), rank));
+export const echo = (challenges: Buffer[]) => join(6, "TSRC", bytes(vec(challenges)));
 export const seal = (signature: Buffer) => join(5, "TSRA", bytes(signature));
 
 export function announcement(keys: Buffer[], weight = 1, delay = 0, tag = 1): Buffer {

@@ -1,0 +1,99 @@
+/** Launches, wrong clocks and keys in two places, with real processes. */
+
+import assert from "node:assert/strict";
+import { cpSync, existsSync, mkdirSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { Testnet, until, type TestNode } from "./testnet.js";
+
+const HOUR = 3_600_000;
+
+function testnet(context: TestContext, validators: number): Testnet {
+  const net = new Testnet(validators);
+  context.after(() => net.close());
+  return net;
+}
+
+const setClock = (node: TestNode, offsetMillis: number) =>
+  writeFileSync(join(node.folder, "clock"), `${offsetMillis}\n`);
+const says = (node: TestNode, text: RegExp) =>
+  until(`it says ${text}`, () => text.test(node.output));
+const isCaughtUp = (node: TestNode) => node.reaches("it is caught up", ({ caughtUp }) => caughtUp);
+
+test("a launch serves each key once, and ends with the first final block", async (context) => {
+  const net = testnet(context, 2);
+  const [first, second, twin] = [net.add([0]), net.add([1]), net.add([0])];
+  const isTrusted = async (node: TestNode) =>
+    (await node.start().reaches("it answers", () => true)).keys[0].trusted;
+  const statement = join(first.folder, "../genesis.bin.launch");
+  mkdirSync(statement);
+  assert.equal(await isTrusted(first), true);
+  assert.equal(await isTrusted(twin), false);
+  await twin.stop();
+  await second.start().finalizesMore();
+  assert.equal(existsSync(statement), false);
+});
+
+test("a challenge is folded through two nodes with no keys", async (context) => {
+  const net = testnet(context, 1);
+  net.addTrusted([0]).start();
+  for (let hop = 0; hop < 3; hop++) {
+    const links = { boot_nodes: [net.nodes[hop].address], discovery: false, max_peers: 2 };
+    await isCaughtUp(net.add([], links).start());
+  }
+});
+
+test("finality goes on through clocks that all jump an hour ahead and back", async (context) => {
+  const net = testnet(context, 4);
+  const nodes = [net.addTrusted([0, 1]).start(), net.addTrusted([2, 3]).start()];
+  await nodes[0].finalizesMore();
+  for (const offsetMillis of [HOUR, 0]) {
+    for (const node of nodes) setClock(node, offsetMillis);
+    await nodes[0].finalizesMore(5);
+  }
+  await says(nodes[0], /clock jumped by -3[56]\d{5} ms/);
+  await Promise.all(nodes.map((node) => node.stop()));
+  await Promise.all(nodes.map((node) => node.start().finalizesMore(3)));
+});
+
+test("a member with an empty disk and a slow clock comes back, and is warned", async (context) => {
+  const net = testnet(context, 4);
+  const [others, slow] = [net.addTrusted([0, 1, 2]).start(), net.addTrusted([3]).start()];
+  await slow.finalizesMore();
+  await slow.stop();
+  rmSync(join(slow.folder, "data"), { recursive: true });
+  setClock(slow, -HOUR);
+  const { finalized } = await others.finalizesMore();
+  const status = await isCaughtUp(slow.start());
+  assert.ok(status.finalized.number > finalized.number);
+  await slow.votes();
+  await says(slow, /WARNING: the wall clock is \d+ ms behind/);
+});
+
+test("a second process with a key gives way, loudly", async (context) => {
+  const net = testnet(context, 4);
+  const first = net.addTrusted([0, 1, 2, 3]).start();
+  await first.finalizesMore();
+  const twin = net.addTrusted([3]).start();
+  await says(twin, /CONTESTED/);
+  const [key] = (await twin.finalizesMore(5)).keys;
+  assert.deepEqual([key.voting, key.trusted], [false, false]);
+  await first.votes();
+});
+
+test("an old log that lacks only a seal is untrusted, and learns of that slot", async (context) => {
+  const net = testnet(context, 4);
+  const node = net.addTrusted([0, 1]);
+  net.add([2]).start();
+  const [data, backup] = ["data", "backup"].map((name) => join(node.folder, name));
+  cpSync(data, backup, { recursive: true });
+  await node.start().reaches("it has authored a few", ({ head }) => head.number > 8);
+  await node.stop();
+  rmSync(data, { recursive: true });
+  cpSync(backup, data, { recursive: true });
+  await node.start().reaches("it answers", () => true);
+  const { logs } = await node.call("tessera_signingHistory");
+  const restored = logs.filter(({ slots }: { slots: number[] }) => slots.length === 1);
+  assert.ok(restored.length > 0);
+  for (const { trusted, votes } of restored) assert.deepEqual([trusted, votes], [false, []]);
+});

@@ -1,0 +1,247 @@
+/** Scripts about early blocks, wrong clocks and the slots that a key may seal (B1, B4, S4, S7). */
+
+import { authored, authorOnly, byKey, FIRST, SECOND, SLOT, Story, T, tell } from "./story.js";
+import { timeOf, TRUSTED, UNTRUSTED, type Log, type Stories } from "./story.js";
+import { ERROR, H, type Vector } from "./vector.js";
+
+const ALL = byKey([0, 1, 2, 3]);
+const OTHERS = [1, 2, 3];
+/** How long a chain clock takes over one slot. */
+const LED_SLOT = (SLOT * 16) / 15;
+
+/** With the wall clock at slot 1, F moves to slot 100. Blocks of the next three slots are valid. */
+function led(s: Story) {
+  const chain = s.chain(s.genesis, 100, 4);
+  s.tick(1)
+    .valid(...chain)
+    .finalize(chain[0], 1, { head: chain[0] });
+  return chain;
+}
+
+/** The first author of slot 1 starts in it, and then gets heartbeats from two others. */
+function silentAuthor(log: Log, isAllowed: boolean): Stories[string] {
+  return (s, genesis) => {
+    const own = s.author(1);
+    const [first, second] = ALL.filter((member) => member !== own);
+    const signed = s.asks([own], 1, { standing: log.trusted === false ? UNTRUSTED : TRUSTED });
+    s.start({ own: [own], now: timeOf(1), log }, { signed }).heartbeats(s.beats([first], 1));
+    const outcome = isAllowed ? { ...authored(s.fresh(genesis, 1)), contested: [] } : {};
+    return s.heartbeats(s.beats([second], 1, { standing: UNTRUSTED, round: 9 }), outcome);
+  };
+}
+
+/** The first author of `slot` rejoins by a block of slot 1, and seals nothing before `slot`. */
+function rejoinedAuthor(trusted: boolean, slot: number): Stories[string] {
+  return () => {
+    const s = new Story(1);
+    const fresh = s.fresh(s.genesis, 1, { announce: [1] });
+    const block = s.child(fresh, slot);
+    const justification = s.justification(1, fresh, s.precommits([0], 1, fresh));
+    s.start({ own: [1], now: timeOf(1), log: { trusted, lastSlot: 0 } }).valid(fresh);
+    s.justify(justification, { voting: [1] }).tick(2, -1);
+    if (slot > 2) s.tick(3, 0).jump(slot - 1);
+    return s.jump(slot, 0, { signed: [{ header: block.bytes }, ...s.both([1], 1, block, 1)] });
+  };
+}
+
+const EARLY: Stories = {
+  "B4: votes for an early block count, and finalize it": (s, genesis) => {
+    const early = s.child(genesis, 600);
+    s.start({ own: [0] })
+      .tick(1)
+      .give(early, "valid", { head: genesis });
+    s.votes(s.prevotes(OTHERS, 1, early));
+    const signed = s.both([0], 1, early);
+    return s.votes(s.precommits(OTHERS, 1, early), { finalized: early, head: early, signed });
+  },
+
+  "B4: a justified early block that was rejected is a divergence": (s, _, a) =>
+    s.give(a, "rejected").finalize(a, 1, { diverged: true }),
+
+  "F5: the candidate is not early": (s, _, a, b) => {
+    s.start({ own: [0] })
+      .tick(1, -1)
+      .valid(a, b);
+    return s.tick(1, 0, { signed: s.prevotes([0], 1, a) });
+  },
+
+  "F5: an early base is its own candidate": (s, genesis) => {
+    const [early, child] = s.chain(genesis, 600, 2);
+    const split = [...s.precommits([1, 2], 1, early), ...s.precommits([3], 1, genesis)];
+    s.start({ own: [0], log: { floor: 1 } })
+      .tick(1)
+      .valid(early, child);
+    s.votes([...s.prevotes(OTHERS, 1, early), ...split], { round: 2, head: genesis });
+    return s.tick(1, 2 * T, { signed: s.prevotes([0], 2, early) });
+  },
+
+  "B7: a backup's early block does not hold the first author back": (s, genesis, a) => {
+    s.start(authorOnly(s.author(1))).give(s.child(genesis, 1, { rank: 1 }), "whole");
+    return s.give(s.child(genesis, 1, { rank: 2 }), "valid").tick(1, 0, authored(a));
+  },
+
+  "B1: before genesis no key votes": (s, genesis) =>
+    s.start({ own: [0] }).votes(s.both(OTHERS, 1, genesis), { voting: [0], round: 2 }),
+
+  "B1: before genesis heartbeats are ignored": (s, genesis) => {
+    const head = s.fresh(genesis, 1, { rank: s.author(1) === 0 ? 1 : 0 });
+    const beats = s.beats(OTHERS, 0, { head });
+    s.start({ own: [0], launch: false })
+      .give(head, "header")
+      .heartbeats(beats);
+    s.tick(0, 2 * T, { voting: [], signed: s.asks([0], 0) });
+    return s.heartbeats(beats, { voting: [0] });
+  },
+};
+
+const JUMPS: Stories = {
+  "B6: the head follows the wall clock, both ways": (s, genesis, a, b, c) => {
+    s.valid(a, b, c)
+      .jump(3, 0, { head: c })
+      .jump(3, -1, { head: b })
+      .jump(-5, 0, { head: genesis });
+    return s.tick(1, 0, { head: a }).restart(timeOf(2), {}, { head: b });
+  },
+
+  "F9: a round's waits are on the timer": (s, _, a, b) => {
+    s.start({ own: [0] })
+      .tick(2)
+      .valid(b)
+      .give(a, "valid", { signed: s.prevotes([0], 1, b) });
+    s.votes([...s.prevotes([1], 1, b), ...s.prevotes([2], 1, a)])
+      .jump(600)
+      .tick(600, T)
+      .jump(2);
+    return s.tick(2, 3 * T - 1).tick(2, 3 * T, { signed: s.precommits([0], 1, a) });
+  },
+
+  "S7: after a jump back, a key beats in the earlier slot": (s) => {
+    s.start({ own: [0], now: timeOf(600) }, { signed: s.asks([0], 600) });
+    return s.jump(1, 3 * T, { signed: s.asks([0], 1) });
+  },
+
+  "B1: the chain clock runs at 15/16": (s) => {
+    const [a, b] = led(s);
+    return s.tick(1, LED_SLOT - 1, { head: a }).tick(1, LED_SLOT, { head: b });
+  },
+
+  "B1: a jump back does not move the chain clock, and a later wall clock wins": (s) => {
+    const [a, b, c] = led(s);
+    s.jump(-5, 0, { head: a }).tick(-5, LED_SLOT, { head: b });
+    return s.jump(102, 0, { head: c }).jump(1, 0, { head: b });
+  },
+
+  "B1: F does not set back a chain clock that is ahead of the wall clock": (s) => {
+    const [, b, c] = led(s);
+    return s.tick(1, 2 * LED_SLOT, { head: c }).finalize(b, 2, { finalized: b, head: c });
+  },
+
+  "B1: an F whose slot has started by the wall clock sets the chain clock back": (s) => {
+    const [, b, c] = led(s);
+    s.tick(1, 2 * LED_SLOT, { head: c }).jump(101);
+    return s.finalize(b, 2, { finalized: b, head: b });
+  },
+
+  "B1: a restart sets the chain clock from F again": (s) => {
+    const [a, b, c] = led(s);
+    s.tick(1, 2 * LED_SLOT, { head: c }).restart(timeOf(0), {}, { head: a });
+    return s.tick(0, LED_SLOT - 1, { head: a }).tick(0, LED_SLOT, { head: b });
+  },
+
+  "B1: a node that is led authors by the chain clock": (s, genesis) => {
+    const ahead = s.child(genesis, 100);
+    s.start(authorOnly(s.author(101)))
+      .valid(ahead)
+      .finalize(ahead, 1)
+      .tick(0, LED_SLOT - 2);
+    return s.tick(0, LED_SLOT - 1, authored(s.child(ahead, 101)));
+  },
+
+  "S7: more than f heartbeats take a node that is led to the slot that they reach": (s) => {
+    const [a, , c, d] = led(s);
+    s.heartbeats(s.beats([1], 9000), { head: a }).heartbeats(s.beats([2], 102), { head: c });
+    return s.heartbeats(s.beats([3], 103), { head: d });
+  },
+
+  "S7: heartbeats do not move a node that is not led": (s, _, a, b) => {
+    s.tick(1).valid(a, b).finalize(a, 1);
+    return s.heartbeats(s.beats(OTHERS, 2), { head: a });
+  },
+};
+
+const SEALS: Stories = {
+  "S4: a voting key seals at most 3 slots past the head, and what it has waited": (s, genesis) => {
+    s.start(authorOnly(...ALL))
+      .jump(600)
+      .jump(4);
+    return s.jump(3, 0, authored(s.child(genesis, 3)));
+  },
+
+  "S4: only whole slots of waiting count": (s, genesis) => {
+    s.start(authorOnly(...ALL))
+      .jump(600)
+      .tick(601, -1)
+      .jump(4);
+    return s.tick(4, 1, authored(s.child(genesis, 4)));
+  },
+
+  "S4: a sealed slot is not sealed again on another parent": (s, genesis, a) => {
+    s.start(authorOnly(s.author(3))).jump(3, 0, authored(s.child(genesis, 3)));
+    return s.jump(0, 0, { head: genesis }).give(a, "valid").jump(3, 0, { head: a });
+  },
+
+  "S4: a slot in the log bars no other": (s, _, a) => {
+    s.start({ own: ALL, log: { floor: 9, lastSlot: 0, slots: [2, 600] } }).tick(1, 0, authored(a));
+    return s.tick(2, 5 * T).tick(3, 0, authored(s.child(a, 3)));
+  },
+
+  "S4: the slot floor bars its own slot": (s, genesis) => {
+    s.start({ own: ALL, log: { floor: 9, lastSlot: 1 } }).tick(1, 5 * T);
+    return s.tick(2, 0, authored(s.child(genesis, 2)));
+  },
+
+  "S4: a silent key seals once t members beat, and echoes itself": silentAuthor(
+    { lastSlot: 0 },
+    true,
+  ),
+  "S4: but not with an untrusted log": silentAuthor({ lastSlot: 0, trusted: false }, false),
+  "S4: nor a slot in its log": silentAuthor({ lastSlot: 0, slots: [1] }, false),
+
+  "S4: a node that loses everything does not author its slot twice": (s, genesis, a) => {
+    const signed = s.asks(ALL, 1, { challenge: SECOND, standing: UNTRUSTED });
+    s.start(authorOnly(...ALL)).tick(1, 0, authored(a));
+    return s
+      .restart(timeOf(1), { chain: "empty", log: null }, { head: genesis, signed })
+      .tick(1, 5 * T);
+  },
+
+  "S5: an untrusted log rejoins with a slot floor 3 past F": rejoinedAuthor(false, 5),
+  "S5: a trusted one keeps its slot floor": rejoinedAuthor(true, 2),
+
+  "B7: an author echoes each challenge once, but no zero one, nor one from below its head": (
+    s,
+    _,
+    a,
+  ) => {
+    const [x, y, z] = ALL.filter((member) => member !== s.author(2));
+    const old = H("old").subarray(0, 16);
+    s.start(authorOnly(s.author(2)))
+      .valid(a)
+      .tick(0);
+    s.heartbeats([
+      ...s.beats([x], 0, { challenge: old }),
+      ...s.beats([y], 1, { challenge: SECOND }),
+    ]);
+    s.heartbeats([
+      ...s.beats([y], 1, { challenge: FIRST }),
+      ...s.beats([z], 2, { challenge: FIRST }),
+    ]);
+    s.heartbeats(s.beats([z], 2));
+    return s.tick(2, 0, authored(s.child(a, 2, { echo: [FIRST, SECOND] })));
+  },
+};
+
+export function* clocks(): Iterable<Vector> {
+  yield* tell({ ...EARLY, ...JUMPS, ...SEALS });
+  yield { ...new Story().jump(2).tick(1).told("C5: a tick cannot go back"), expect: ERROR };
+}
