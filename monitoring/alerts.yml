@@ -19,6 +19,17 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Over a third of validators vote for a block that {{ $labels.instance }} rejects."
+      - alert: KestrelKeyInUseElsewhere
+        expr: kestrel_contested_keys > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Another process signs with a key of {{ $labels.instance }}."
+      - alert: KestrelWrongClock
+        expr: abs(kestrel_clock_offset_millis) > 2000
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from most of its peers'."
       - alert: KestrelNotSigning
         expr: kestrel_condition{condition="not_signing"} == 1
         labels: { severity: critical }

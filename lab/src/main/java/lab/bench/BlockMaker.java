@@ -16,6 +16,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import kestrel.codec.Block;
+import kestrel.codec.Challenge;
 import kestrel.codec.Header;
 import kestrel.codec.Transaction;
 import kestrel.codec.Witness;
@@ -113,9 +114,14 @@ final class BlockMaker implements AutoCloseable {
     throw new IllegalStateException("no block can follow " + parent);
   }
 
+  /** Each block echoes its own number, which a measured node can be given as its challenge. */
   private Header keep(Build.Draft draft) throws IOException {
     Key author = committee.author(draft.header().slot());
-    Block block = importer.adopt(draft, committee.seal(draft.header()));
+    Block block =
+        importer.adopt(
+            draft,
+            committee.seal(
+                draft.header().echoing(List.of(new Challenge(0, draft.header().number())))));
     BlockFile.append(out, block);
     witnesses.add(CompletableFuture.supplyAsync(() -> importer.witness(block, author)));
     if (witnesses.size() == WITNESSES_AT_ONCE) {

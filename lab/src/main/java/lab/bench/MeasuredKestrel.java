@@ -114,7 +114,9 @@ final class MeasuredKestrel {
     var params = committee.genesis().params();
     LabPeer peer = new LabPeer(committee, library, labsHead);
     List<byte[]> seeds = validator ? List.of(committee.nodeSecret()) : List.of();
-    var launch = new MeasuredNode.Launch(name, peer.address(), seeds, params.slotStartMillis(slot));
+    var launch =
+        new MeasuredNode.Launch(
+            name, peer.address(), seeds, params.slotStartMillis(slot), labsHead.number() + 1);
     MeasuredNode node = new MeasuredNode(workspace.node(), plan, cores, launch);
     Courier courier = new Courier(node, peer, library, params);
     return new Stage(committee, library, peer, node, courier, footprint.watch(node.proc(), data()));

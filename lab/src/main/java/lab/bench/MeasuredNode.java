@@ -36,8 +36,10 @@ final class MeasuredNode implements AutoCloseable {
    * @param stage names the run in the JVM's flags
    * @param seeds its validator keys
    * @param clockMillis what its clock shows as the process starts
+   * @param firstFresh the number of the first prepared block that is to be fresh for it (S2)
    */
-  record Launch(String stage, Address peer, List<byte[]> seeds, long clockMillis) {}
+  record Launch(
+      String stage, Address peer, List<byte[]> seeds, long clockMillis, long firstFresh) {}
 
   private static final long PATIENCE_NANOS = MINUTES.toNanos(3);
   private static final int LOG_LINES_SHOWN = 30;
@@ -58,6 +60,8 @@ final class MeasuredNode implements AutoCloseable {
             run.rowBytes(),
             "test.clock_offset_millis",
             clockOffsetMillis,
+            "test.challenge",
+            launch.firstFresh,
             "test.clock_skips",
             true);
     List<Address> ports = freeAddresses();

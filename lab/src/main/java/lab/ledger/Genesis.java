@@ -2,6 +2,7 @@ package lab.ledger;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,8 +20,10 @@ import kestrel.codec.Params;
 import kestrel.codec.ValidatorSet;
 import kestrel.codec.Writer;
 import kestrel.crypto.Key;
+import kestrel.node.Launch;
 import kestrel.store.GenesisFile;
 import kestrel.trie.Pair;
+import lab.Folders;
 
 /**
  * Builds a chain's first state (X9, X10) from a seed. The state is streamed in key order and never
@@ -119,6 +122,14 @@ public final class Genesis {
 
   public Params params() {
     return params;
+  }
+
+  /** Writes the genesis file, and says that its network is new (S2), whatever was there before. */
+  public Header launch(Path file) throws IOException {
+    Header header = write(file);
+    Folders.delete(file.resolveSibling(file.getFileName() + ".launch"));
+    new Launch(file).declare();
+    return header;
   }
 
   /** Writes the genesis file, and returns its header. */

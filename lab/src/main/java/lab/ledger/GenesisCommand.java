@@ -19,7 +19,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** {@code lab genesis}. */
 @Command(
     name = "genesis",
-    description = "Writes a genesis file. All of its keys follow from the seed, so none is secret.",
+    description =
+        "Writes a genesis file, and beside it the folder that lets nodes launch it. All of its keys follow from the seed, so none is secret.",
     showDefaultValues = true,
     sortOptions = false)
 public final class GenesisCommand implements Callable<Integer> {
@@ -73,7 +74,7 @@ public final class GenesisCommand implements Callable<Integer> {
             .userStorage(owners, items, itemBytes)
             .elections(epochBlocks, validators);
     System.out.printf("Writing %,d accounts to %s...%n", (long) users + fillers, file);
-    Header header = genesis.write(file);
+    Header header = genesis.launch(file);
     System.out.printf(
         "genesis %s%nroot    %s%nbytes   %,d%n",
         header.hash(), header.stateRoot(), Files.size(file));

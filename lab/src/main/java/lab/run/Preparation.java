@@ -25,18 +25,14 @@ final class Preparation {
       return Header.decode(Files.readAllBytes(done));
     }
     Folders.delete(site.folder().resolve("nodes"));
-    Header genesis = site.plan().genesis(site.genesisMillis()).write(site.genesisFile());
+    Header genesis = site.plan().genesis(site.genesisMillis()).launch(site.genesisFile());
     if (site.scenario().state().accounts() >= MANY_ACCOUNTS) {
       Activities.onAll(
           site.members().stream().collect(groupingBy(Member::client)).values(),
           like -> loadOnce(site, like));
     }
     if (site.isTimed()) {
-      // The start cannot be put off for a slow host. These keys are new, so they have signed
-      // nothing.
-      Activities.onAll(
-          site.members().stream().filter(node -> !node.secrets().isEmpty()).toList(),
-          node -> new Home(site, node).run("history", "trust"));
+
       sync();
       Files.write(done, genesis.encode());
       sync();

@@ -20,6 +20,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class Blocks {
   private final Stage stage;
   private final Dice dice;
+  private final boolean hasTwin;
   private final int changePercent;
   private final int rejectedPercent;
   private final int unexecutedPercent;
@@ -27,6 +28,7 @@ final class Blocks {
   Blocks(Stage stage) {
     this.stage = stage;
     this.dice = stage.dice;
+    this.hasTwin = dice.percent(20);
     this.changePercent = dice.oneOf(0, 0, 10, 25, 50);
     this.rejectedPercent = dice.oneOf(0, 0, 0, 3, 15);
     this.unexecutedPercent = dice.oneOf(0, 10, 10, 40);
@@ -40,7 +42,11 @@ final class Blocks {
   void extend() {
     long slot = Math.max(stage.slot(), stage.head().header().slot() + 1);
     int rank = rank(stage.head());
-    stage.tick(stage.params.windowMillis(slot, rank));
+    for (int tries = 0; tries < 4 && !hasTwin && isOwnTurn(slot, rank); tries++) {
+      stage.reach(stage.params.windowMillis(slot++, rank));
+      rank = rank(stage.head());
+    }
+    stage.reach(stage.params.windowMillis(slot, rank));
     if (stage.head().header().slot() < slot) {
       deliver(make(stage.head(), slot, rank));
     }
@@ -53,6 +59,19 @@ final class Blocks {
     long slot =
         dice.percent(50) ? stage.slot() : dice.between(first, Math.max(first, stage.slot() + 1));
     deliver(make(parent, Math.max(first, slot), rank(parent)));
+  }
+
+  /** A block from a clock that is ahead. */
+  Link early() {
+    long slot = Math.max(stage.slot(), stage.head().header().slot()) + dice.oneOf(1, 1, 2, 4, 600);
+    Link block = make(stage.head(), slot, rank(stage.head()));
+    deliver(block);
+    return block;
+  }
+
+  private boolean isOwnTurn(long slot, int rank) {
+    return stage.ownKeys.contains(
+        Schedule.authors(stage.genesis, stage.head().nextAuthors(), slot).get(rank));
   }
 
   /** A rival that only B6's later tests tell from the head. */
@@ -114,7 +133,7 @@ final class Blocks {
       tip = make(tip, tip.header().slot() + 1, 0);
       deliver(tip);
     }
-    stage.tick(stage.params.windowMillis(tip.header().slot(), 0));
+    stage.reach(stage.params.windowMillis(tip.header().slot(), 0));
     return tip;
   }
 
@@ -122,7 +141,7 @@ final class Blocks {
   void executeSlowly(Consumer<Link> meanwhile) {
     long slot = Math.max(stage.slot(), stage.head().header().slot() + 1);
     Link block = make(stage.head(), slot, 0);
-    stage.tick(stage.params.slotStartMillis(slot));
+    stage.reach(stage.params.slotStartMillis(slot));
     stage.send(step(block.header(), "whole"));
     for (int times = 1 + dice.nextInt(3); times > 0; times--) {
       meanwhile.accept(block);
@@ -154,7 +173,10 @@ final class Blocks {
         new UnsealedHeader(
             header.hash(), header.number() + 1, dice.hash(), dice.hash(), slot, rank, next);
     List<Key> authors = Schedule.authors(stage.genesis, parent.nextAuthors(), slot);
-    return seal(fields, authors.get(rank % authors.size()));
+    Key author = authors.get(rank % authors.size());
+    // A fresh seal by the node's own key contests it, after which a script shows little.
+    boolean isPlain = stage.ownKeys.contains(author) && !hasTwin;
+    return seal(isPlain ? fields : fields.echoing(stage.echo()), author);
   }
 
   private Link seal(UnsealedHeader fields, Key author) {

@@ -54,6 +54,8 @@ final class Coverage {
     count("rejoins", keys > 0 && !resumed);
     count("silencings", keys < 0);
     count("catch_ups", changed.test("caught_up"));
+    count("contests", changed.test("contested"));
+    count("clock_jumps", step.has("jump"));
     count("divergences", changed.test("diverged"));
   }
 

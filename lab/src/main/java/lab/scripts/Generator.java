@@ -70,8 +70,9 @@ final class Generator {
     if (dice.percent(15)) {
       request.put("auto_resume", dice.percent(30));
     }
-    request.put(
-        "now", GENESIS_MILLIS + dice.oneOf(-9000, -3000, -2001, -2001, -2001, -2000, -1, 7000));
+    request.put("launch", dice.percent(80));
+    request.put("challenge", Hex.encode(Stage.drawChallenge(dice).encode()));
+    request.put("now", GENESIS_MILLIS + dice.oneOf(-9000, -3000, -2000, -1, -1, -1, 0, 7000));
     return request;
   }
 
@@ -114,6 +115,9 @@ final class Generator {
     maybe.accept(2, outages::restart);
     maybe.accept(2, outages::stall);
     maybe.accept(1, outages::beat);
+    maybe.accept(1, outages::jump);
+    maybe.accept(1, () -> votes.insist(blocks.early()));
+    maybe.accept(2, () -> outages.vouch(blocks::extend));
     maybe.accept(1, stage::repeatRecent);
     always.accept(stage.dice.oneOf(0, 0, 0, 0, 0, 2), () -> votes.insist(blocks.disputed()));
     return moves;

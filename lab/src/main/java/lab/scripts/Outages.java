@@ -2,6 +2,8 @@ package lab.scripts;
 
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.codec.Beat;
+import kestrel.codec.Challenge;
 import kestrel.codec.Heartbeat;
 import kestrel.codec.Params;
 import kestrel.codec.Position;
@@ -18,8 +20,6 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The moves of time, restarts and heartbeats. */
 final class Outages {
-  /** S2. */
-  private static final long FRESH_AFTER_MILLIS = 2000;
 
   private final Stage stage;
   private final Dice dice;
@@ -35,8 +35,12 @@ final class Outages {
   void tick() {
     long timer = params.gossipMillis();
     long moment =
-        switch (dice.nextInt(6)) {
+        switch (dice.nextInt(7)) {
           case 0 -> stage.nowMillis() + dice.between(1, timer);
+          case 4 ->
+              dice.percent(50)
+                  ? params.slotStartMillis(stage.slot()) + params.slotMillis() / 2
+                  : dice.recent(stage.times, 3) + dice.oneOf(3, 4) * params.slotMillis();
           case 1 -> params.windowMillis(stage.slot(), 1 + dice.nextInt(2));
           case 2 -> params.slotStartMillis(stage.slot() + dice.oneOf(1, 1, 1, 2, 5));
           case 3 -> params.slotStartMillis(stage.slot()) + 2 * timer;
@@ -45,18 +49,20 @@ final class Outages {
     reach(moment);
   }
 
-  /** Waits for the first slot that is fresh, or the last that is not. */
-  void awaitFreshSlot() {
-    long lastStale = params.slotAt(stage.startedMillis() + FRESH_AFTER_MILLIS);
-    stage.tick(params.slotStartMillis(lastStale + dice.oneOf(0, 1, 1, 1)));
+  /** Sets the wall clock, forward or back, by a little or a lot. */
+  void jump() {
+    stage.jump(stage.nowMillis() + wrongMillis());
+  }
+
+  private long wrongMillis() {
+    return dice.oneOf(-1, 1)
+        * dice.oneOf(List.of(1L, dice.between(0, 6 * params.slotMillis()), 60_000L, 3_600_000L));
   }
 
   void restart() {
-    long millis = stage.nowMillis() + dice.between(0, params.slotMillis());
-    if (dice.percent(30)) {
-      long slot = params.slotAt(stage.nowMillis() + FRESH_AFTER_MILLIS) + 2;
-      millis = params.slotStartMillis(slot) - FRESH_AFTER_MILLIS - dice.nextInt(2);
-    }
+    long millis =
+        stage.nowMillis()
+            + (dice.percent(20) ? wrongMillis() : dice.between(0, params.slotMillis()));
     ObjectNode step = Json.object().put("restart", millis);
     boolean empty = dice.percent(25);
     if (empty) {
@@ -69,28 +75,35 @@ final class Outages {
     if (empty) {
       stage.replay(dice.oneOf(0, 10, 40));
     }
-    if (dice.percent(70)) {
-      awaitFreshSlot();
-    }
   }
 
   /** A stall long enough for S7, in which the others beat, and S8's moment comes. */
   void stall() {
-    awaitFreshSlot();
-    stage.tick(params.slotStartMillis(stage.finalized().header().slot() + dice.oneOf(4, 5, 5, 6)));
+    stage.tick(stage.nowMillis() + dice.oneOf(2, 3, 3, 4) * params.slotMillis());
+    beat();
+    reach(params.slotStartMillis(stage.slot()) + 2 * params.gossipMillis());
+  }
+
+  /** A block, which may be fresh, and then heartbeats that name it (S8). */
+  void vouch(Runnable extend) {
+    extend.run();
     beat();
     reach(params.slotStartMillis(stage.slot()) + 2 * params.gossipMillis());
   }
 
   void beat() {
+    long aheadSlots = dice.percent(10) ? dice.oneOf(1, 3, 50) : 0;
     int oddPercent = dice.oneOf(0, 0, 20, 60);
     List<Heartbeat> beats = new ArrayList<>();
     for (Key member : dice.percent(85) ? stage.others() : stage.cast) {
       Position position = stage.position();
-      long slot = stage.slot();
+      long slot = stage.slot() + aheadSlots;
       Hash chain = stage.genesis.hash();
       switch (dice.percent(oddPercent) ? dice.nextInt(5) : -1) {
-        case 0 -> slot += dice.oneOf(-3, -1, 1, 2) + dice.nextInt(2) * (1000 / params.slotMillis());
+        case 0 ->
+            slot +=
+                dice.oneOf(-3, -2, -1, 1, 2, 3)
+                    + dice.oneOf(-1, 0, 1) * (1000 / params.slotMillis());
         case 1 -> position = new Position(position.setId(), position.round() + dice.oneOf(-1, 1));
         case 2 ->
             position = new Position(position.setId() + dice.oneOf(-1, 1), 1 + dice.nextInt(9));
@@ -100,18 +113,25 @@ final class Outages {
         }
         default -> {}
       }
-      slot = Math.max(slot, 0);
-      byte[] message = Heartbeat.message(chain, position, slot);
-      beats.add(new Heartbeat(position, slot, member, Keyring.sign(member, message)));
+      Beat beat =
+          new Beat(
+              position,
+              Math.max(slot, 0),
+              stage.head().down(dice.percent(oddPercent) ? 1 : 0).header().hash(),
+              dice.percent(70) ? Challenge.NONE : Stage.drawChallenge(dice),
+              dice.percent(oddPercent)
+                  ? dice.oneOf(List.of(Beat.Standing.values()))
+                  : Beat.Standing.VOTING);
+      beats.add(new Heartbeat(beat, member, Keyring.sign(member, beat.message(chain))));
     }
     stage.send("heartbeats", beats);
   }
 
   private void reach(long millis) {
     if (dice.percent(40)) {
-      stage.tick(millis - 1);
+      stage.reach(millis - 1);
     }
-    stage.tick(millis);
+    stage.reach(millis);
   }
 
   /** Logs that are missing, or have lost their last few votes. */
@@ -121,7 +141,8 @@ final class Outages {
     long lastSlot = stage.ownBlocks.isEmpty() ? 0 : dice.recent(stage.ownBlocks, 2).slot();
     for (Key key : stage.ownKeys) {
       long slot = dice.percent(15) ? Math.max(0, stage.slot() + dice.nextInt(5)) : lastSlot;
-      KeyLog log = new KeyLog(key, dice.percent(75), slot, Position.ZERO, List.of());
+      boolean isFloor = dice.percent(50);
+      KeyLog log = KeyLog.empty(key, dice.percent(75)).withSlots(isFloor ? slot : 0, List.of(slot));
       for (Vote vote : stage.ownVotes.subList(0, kept)) {
         if (vote.voter().equals(key)) {
           log = log.after(new Order.Cast(key, vote.ballot()));

@@ -2,13 +2,16 @@ package lab.scripts;
 
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.codec.Challenge;
 import kestrel.codec.Encodable;
 import kestrel.codec.Header;
 import kestrel.codec.Params;
 import kestrel.codec.Position;
+import kestrel.codec.Reader;
 import kestrel.codec.ValidatorSet;
 import kestrel.codec.Vote;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.node.compare.Json;
 import kestrel.node.conform.Script;
@@ -46,7 +49,8 @@ final class Stage {
   private final int delayPercent;
   private final Script node;
   private JsonNode state;
-  private long startedMillis;
+  private final int echoPercent;
+  private Challenge challenge;
 
   /** {@code cast} is every key that may become a member. */
   Stage(Dice dice, ObjectNode request, Header genesis, List<Key> cast, List<Key> ownKeys)
@@ -59,11 +63,32 @@ final class Stage {
     this.ownKeys = ownKeys;
     this.steps = request.withArrayProperty("steps");
     this.delayPercent = dice.oneOf(0, 0, 5, 15, 40);
-    this.startedMillis = request.get("now").longValue();
+    this.echoPercent = dice.oneOf(5, 40, 90);
+    this.challenge = challengeOf(request);
     this.node = new Script(request);
     this.state = node.state();
-    times.add(startedMillis);
+    times.add(request.get("now").longValue());
     noteSigned();
+  }
+
+  static Challenge drawChallenge(Dice dice) {
+    return new Challenge(dice.hash().w0(), dice.hash().w0());
+  }
+
+  /** What a block echoes: often the node's challenge, and now and then others. */
+  List<Challenge> echo() {
+    List<Challenge> echo = new ArrayList<>();
+    if (dice.percent(echoPercent)) {
+      echo.add(challenge);
+    }
+    while (dice.percent(15)) {
+      echo.add(drawChallenge(dice));
+    }
+    return echo;
+  }
+
+  private static Challenge challengeOf(JsonNode owner) {
+    return Reader.decode(Json.bytes(owner.get("challenge")), Challenge::read);
   }
 
   int stepCount() {
@@ -74,12 +99,19 @@ final class Stage {
     return times.getLast();
   }
 
-  long startedMillis() {
-    return startedMillis;
+  /** By the node's own account, since it may be led (B1). */
+  long slot() {
+    return node.clock().slot();
   }
 
-  long slot() {
-    return params.slotAt(nowMillis());
+  /** Moves on until the node, led or not, takes it to be this time. */
+  void reach(long millis) {
+    tick(nowMillis() + node.clock().timerAt(millis) - node.clock().timerMillis());
+  }
+
+  void jump(long millis) {
+    times.add(millis);
+    take(Json.object().put("jump", millis));
   }
 
   Link head() {
@@ -115,8 +147,9 @@ final class Stage {
   }
 
   void restart(ObjectNode step) {
-    startedMillis = step.get("restart").longValue();
-    times.add(startedMillis);
+    challenge = drawChallenge(dice);
+    step.put("challenge", Hex.encode(challenge.encode()));
+    times.add(step.get("restart").longValue());
     take(step);
   }
 

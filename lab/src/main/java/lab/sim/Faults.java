@@ -17,6 +17,7 @@ final class Faults {
     RESET,
     PAUSE,
     CLOCK_SKEW,
+    WRONG_CLOCKS,
     CRASH,
     CRASH_BETWEEN_EFFECTS,
     CRASH_AFTER_SIGNING,
@@ -34,6 +35,9 @@ final class Faults {
   }
 
   void begin() {
+    if (world.scenario.faults().contains(Kind.WRONG_CLOCKS) && dice.percent(25)) {
+      setClocksWrong();
+    }
     if (!world.scenario.faults().isEmpty()) {
       long meanGapMillis =
           world.slots(dice.oneOf(1, 2, 4)) * Math.ceilDiv(world.scenario.faultySlots(), 40);
@@ -55,6 +59,7 @@ final class Faults {
     world.wires.mend();
     world.wires.setWeather(0, 0);
     for (Machine machine : world.machines) {
+      setClock(machine, 0);
       boolean isPatched = machine.hasBug && dice.percent(50);
       if (machine.process != null && (isPatched || machine.process.needsRestart())) {
         machine.process.kill();
@@ -78,6 +83,7 @@ final class Faults {
         later(spellMillis(), () -> world.wires.setWeather(0, 0));
       }
       case CRASH_OF_MANY -> crashMany();
+      case WRONG_CLOCKS -> setClocksWrong();
       case CLOCK_SKEW -> {}
       default -> {
         if (victim != null) {
@@ -138,6 +144,40 @@ final class Faults {
             world.wires.mend();
           }
         });
+  }
+
+  /** Of one machine or of any share, alike or each its own way, and perhaps across a restart. */
+  private void setClocksWrong() {
+    int percent = dice.oneOf(0, 40, 70, 100);
+    Machine one = dice.oneOf(world.machines);
+    boolean alike = dice.percent(70);
+    long commonMillis = wrongMillis();
+    int restartPercent = dice.oneOf(0, 0, 50);
+    long lastsMillis = spellMillis();
+    for (Machine machine : world.machines) {
+      if (machine.equals(one) || dice.percent(percent)) {
+        world.note(machine, "wrong clocks");
+        setClock(machine, alike ? commonMillis : wrongMillis());
+        later(lastsMillis, () -> setClock(machine, 0));
+        if (dice.percent(restartPercent)) {
+          crash(machine);
+        }
+      }
+    }
+  }
+
+  private long wrongMillis() {
+    return dice.oneOf(-1, 1)
+        * dice.oneOf(List.of(dice.between(0, world.slots(8)), 60_000L, 3_600_000L));
+  }
+
+  private static void setClock(Machine machine, long wrongByMillis) {
+    if (machine.wrongByMillis != wrongByMillis) {
+      machine.wrongByMillis = wrongByMillis;
+      if (machine.process != null) {
+        machine.process.noticeClock();
+      }
+    }
   }
 
   private void crashMany() {

@@ -20,6 +20,10 @@ final class Machine {
   MemoryDisk log = new MemoryDisk();
   MemoryDisk mirror = new MemoryDisk();
   boolean autoResume = true;
+
+  /** How wrong its wall clock is, beyond the error that the spec allows. */
+  long wrongByMillis;
+
   boolean hasBug;
   boolean isRetired;
 

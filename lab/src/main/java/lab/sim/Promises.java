@@ -38,7 +38,7 @@ final class Promises {
   /** What a machine has let out, which its disks must remember. */
   private static final class Record {
     final List<Vote> votes = new ArrayList<>();
-    final Map<Key, Long> lastSlots = new HashMap<>();
+    final List<Slot> slots = new ArrayList<>();
     long told;
     long answered;
   }
@@ -73,15 +73,21 @@ final class Promises {
     }
     if (machine.hasLostLog) {
       record.votes.clear();
-      record.lastSlots.clear();
+      record.slots.clear();
     }
     machine.hasLostChain = false;
     machine.hasLostLog = false;
     long number = machine.chain.checkpoint().header().number();
     require(number >= record.told, "finalized height never falls", machine, "restarted lower");
     for (KeyLog log : logs) {
-      long lastSlot = record.lastSlots.getOrDefault(log.key(), 0L);
-      require(log.lastSlot() >= lastSlot, "durable before sent", machine, "forgot a seal");
+      for (Slot sealed : record.slots) {
+        boolean isBarred = !log.maySeal(sealed.slot());
+        require(
+            isBarred || !sealed.key().equals(log.key()),
+            "durable before sent",
+            machine,
+            "forgot a seal");
+      }
       for (Vote vote : record.votes) {
         Ballot ballot = vote.ballot();
         boolean isBarred = !log.maySign(ballot.position(), ballot.kind());
@@ -110,12 +116,12 @@ final class Promises {
       require(isOnly || excused.contains(vote.voter()), "no double vote", machine, ballot);
     }
     for (Order order : orders) {
-      if (order instanceof Order.Trust(_, Position floor)) {
+      if (order instanceof Order.Trust(_, Position floor, _)) {
         boolean isPast = saved != null && saved.position().isAfter(floor);
         require(isPast, "a key is barred only from rounds that are over", machine, order);
       }
-      if (order instanceof Order.Seal(Key author, UnsealedHeader header)) {
-        record.lastSlots.put(author, header.slot());
+      if (order instanceof Order.Seal(Key author, UnsealedHeader header, _)) {
+        record.slots.add(new Slot(author, header.slot()));
         UnsealedHeader earlier = seals.put(new Slot(author, header.slot()), header);
         boolean isOnly = earlier == null || earlier.equals(header);
         require(isOnly || excused.contains(author), "no double block", machine, header);
@@ -193,6 +199,19 @@ final class Promises {
             || effect instanceof Effect.Finalize
             || effect instanceof Effect.Execute;
     require(!goesOn, "divergence stops the node", machine, effect);
+  }
+
+  void contested(Machine machine) {
+    require(
+        machine.role == Scenario.Role.TWIN,
+        "only a key in two places is contested",
+        machine,
+        "gave up");
+  }
+
+  /** Every block that a signer has sealed so far. */
+  Set<UnsealedHeader> sealed() {
+    return Set.copyOf(seals.values());
   }
 
   void accused(Evidence evidence) {

@@ -34,7 +34,9 @@ final class Rules {
   }
 
   boolean isValid(Header parent, Header header, Body body) {
-    return header.unsealed().equals(build(parent, header.slot(), header.rank(), body));
+    return header
+        .unsealed()
+        .equals(build(parent, header.slot(), header.rank(), body).echoing(header.echo()));
   }
 
   /** The valid blocks that a dissenter's bug makes it reject. */

@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import kestrel.codec.Header;
 import kestrel.codec.Transaction;
+import kestrel.codec.UnsealedHeader;
 import kestrel.consensus.Consensus;
 import kestrel.consensus.ConsensusStatus;
 import kestrel.consensus.net.PeerSummary;
@@ -24,6 +27,8 @@ final class Run {
 
   private static final int DEADLINE_SLOTS = 30;
   private static final int STUCK_SLOTS = 5;
+
+  private static final int CLOCK_RECOVERY_SLOTS = 10;
 
   private final World world;
   private final long number;
@@ -92,14 +97,20 @@ final class Run {
 
   void demandProgress() {
     long healedMillis = world.agenda.now();
-    long healedSlot = world.params.slotAt(healedMillis);
+    Predicate<Header> isNew = madeFromNowOn();
     List<Machine> sound =
         world.machines.stream().filter(machine -> machine.role.mustProgress()).toList();
     Transaction transaction = submitTo(world.dice.oneOf(sound));
-    Predicate<Machine> hasMovedOn =
-        machine -> machine.chain.checkpoint().header().slot() > healedSlot;
+    Predicate<Machine> hasMovedOn = machine -> isNew.test(machine.chain.checkpoint().header());
+    long allowedMillis = world.slots(CLOCK_RECOVERY_SLOTS + changesPiledUp());
     await("finality resumes", sound, hasMovedOn);
     recoveryMillis = world.agenda.now() - healedMillis;
+    if (world.scenario.faults().equals(List.of(Faults.Kind.WRONG_CLOCKS))
+        && recoveryMillis > allowedMillis) {
+      throw new Violation(
+          "finality is back within 10 slots of right clocks",
+          "it took " + recoveryMillis + " ms, of " + allowedMillis);
+    }
     await(
         "a transaction is finalized",
         sound,
@@ -111,6 +122,22 @@ final class Run {
         "a dissenter halts or follows",
         dissenters,
         machine -> hasMovedOn.test(machine) || consensusOf(machine).isDiverged());
+  }
+
+  /** After wrong clocks a slot no longer tells when its block was made. */
+  private Predicate<Header> madeFromNowOn() {
+    if (!world.scenario.faults().contains(Faults.Kind.WRONG_CLOCKS)) {
+      long slot = world.params.slotAt(world.agenda.now());
+      return header -> header.slot() > slot;
+    }
+    Set<UnsealedHeader> before = world.promises.sealed();
+    int known = world.promises.chain().size();
+    return tip ->
+        world.promises.chain().stream()
+            .limit(tip.number() + 1)
+            .skip(known)
+            .map(Header::unsealed)
+            .anyMatch(block -> !before.contains(block) && world.promises.sealed().contains(block));
   }
 
   private static boolean isBackAtWork(Machine machine) {
@@ -148,7 +175,11 @@ final class Run {
 
   /** Each set must finalize its own change block, in a round that may take most of a slot. */
   private long changesPiledUp() {
-    long slots = world.params.slotAt(world.agenda.now()) - world.promises.chain().getLast().slot();
+    Header last = world.promises.chain().getLast();
+    long highest =
+        world.promises.sealed().stream().mapToLong(UnsealedHeader::number).max().orElse(0);
+    long slots =
+        Math.max(world.params.slotAt(world.agenda.now()) - last.slot(), highest - last.number());
     return world.scenario.changeEvery() == 0 ? 0 : slots / world.scenario.changeEvery();
   }
 
@@ -157,13 +188,15 @@ final class Run {
       return "\n  %s %s is down".formatted(machine, machine.role);
     }
     ConsensusStatus status = consensusOf(machine).status();
-    return "\n  %s %s: %s, finalized %s, head %s, keys %s, peers %s"
+    return "\n  %s %s: %s, finalized %s, head %s, slot %d, led by %d ms, keys %s, peers %s"
         .formatted(
             machine,
             machine.role,
             status.position(),
             status.finalized().header(),
             status.head(),
+            status.slot(),
+            status.ledMillis(),
             status.keys().stream()
                 .map(key ->
                     (key.member() ? "member " : "")

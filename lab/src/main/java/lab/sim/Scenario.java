@@ -52,7 +52,8 @@ record Scenario(
     int changeEvery = dice.oneOf(0, 0, 0, 1, 2, 3, 5, 8);
     int validators = smallestSet + (changeEvery == 0 ? 0 : dice.nextInt(3));
     long slotMillis = dice.oneOf(600, 1200, 3000, 6000);
-    // Machines start within a second of time 0. If slot 0 is not fresh, all keys start silent (S2).
+    // Machines start within a second of time 0. If slot 0 has started, their keys start silent
+    // (S2).
     long genesisMillis = dice.percent(70) ? 4000 : 0;
     Params preset = Params.preset(genesisMillis, slotMillis);
     boolean isCramped = dice.percent(25);
@@ -63,7 +64,9 @@ record Scenario(
         smallestSet,
         changeEvery,
         dice.nextInt(200) == 0 ? 700 : (int) dice.between(8, 36),
-        Arrays.stream(Faults.Kind.values()).filter(_ -> dice.percent(50)).toList(),
+        dice.percent(15)
+            ? List.of(Faults.Kind.WRONG_CLOCKS)
+            : Arrays.stream(Faults.Kind.values()).filter(_ -> dice.percent(50)).toList(),
         isCramped ? 4 : 25,
         isCramped ? 1 : 10,
         isCramped || dice.percent(80),

@@ -10,6 +10,7 @@ import java.util.SequencedMap;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import kestrel.codec.Block;
+import kestrel.codec.Challenge;
 import kestrel.codec.Header;
 import kestrel.codec.Transaction;
 import kestrel.codec.wire.Address;
@@ -43,6 +44,7 @@ final class SimulatedNode {
   private final Signer signer;
   private final @Nullable Traitor traitor;
   private final long clockErrorMillis;
+  private final long startedWrongByMillis;
   private final SequencedMap<PeerId, Wires.End> ends = new LinkedHashMap<>();
   private final Queue<Runnable> overslept = new ArrayDeque<>();
   private long tickMillis = Long.MAX_VALUE;
@@ -64,13 +66,22 @@ final class SimulatedNode {
         world.scenario.faults().contains(Faults.Kind.CLOCK_SKEW)
             ? MAX_CLOCK_ERROR_MILLIS * world.dice.between(-2, 2) / 2
             : 0;
+    this.startedWrongByMillis = machine.wrongByMillis;
     this.signer =
         Signer.open(
             world.genesis.hash(), machine.seeds, machine.log, machine.mirror, machine.autoResume);
     boolean isTraitor = machine.role == Scenario.Role.TRAITOR;
     List<KeyLog> logs = isTraitor ? List.of() : signer.logs();
     ChainDisk chain = machine.chain;
-    Start start = new Start(world.genesis, chain.checkpoint(), chain.rounds(), logs, clock());
+    Start start =
+        new Start(
+            world.genesis,
+            chain.checkpoint(),
+            chain.rounds(),
+            logs,
+            timer(),
+            new Challenge(world.dice.hash().w0(), 1),
+            world.claimLaunch(machine));
     this.engine = new Engine(start, settings(), new SplittableRandom(world.dice.hash().w0()));
     chain.unfinalized().forEach(block -> engine.restore(block.header(), block.body() != null));
     this.executor = new Executor(world, this);
@@ -97,8 +108,8 @@ final class SimulatedNode {
     return hasBadDisk;
   }
 
-  long clock() {
-    return world.agenda.now() + clockErrorMillis;
+  long timer() {
+    return world.agenda.now() + clockErrorMillis + startedWrongByMillis;
   }
 
   List<PeerId> peers() {
@@ -134,6 +145,10 @@ final class SimulatedNode {
     (world.dice.percent(50) ? machine.log : machine.mirror).failAfter(world.dice.nextInt(4));
     hasBadDisk = true;
     afterFailedWrite = then;
+  }
+
+  void noticeClock() {
+    whenAwake(() -> handle(new Event.WallClockMoved(machine.wrongByMillis - startedWrongByMillis)));
   }
 
   void pause() {
@@ -193,7 +208,7 @@ final class SimulatedNode {
 
   void handle(Event event) {
     world.trace(machine, "<-", event);
-    for (Effect effect : engine.handle(event, clock())) {
+    for (Effect effect : engine.handle(event, timer())) {
       if (!world.isHealed && diesAt.test(effect)) {
         world.note(machine, "deaths between effects");
         death.run();
@@ -209,11 +224,11 @@ final class SimulatedNode {
   }
 
   private void scheduleTick() {
-    long dueMillis = Math.max(engine.wakeMillis(), clock());
+    long dueMillis = Math.max(engine.wakeMillis(), timer());
     if (dueMillis < tickMillis) {
       tickMillis = dueMillis;
       after(
-          dueMillis - clock(),
+          dueMillis - timer(),
           () -> {
             if (tickMillis == dueMillis) {
               tickMillis = Long.MAX_VALUE;
@@ -311,6 +326,11 @@ final class SimulatedNode {
     try {
       Signatures signatures = signer.carryOut(orders);
       world.promises.signed(machine, orders, signatures);
+      if (orders.stream()
+          .anyMatch(order -> order instanceof Order.Distrust(_, var vote) && vote == null)) {
+        world.note(machine, "contested keys");
+        world.promises.contested(machine);
+      }
       after(world.workMillis(), new Event.Signed(signatures));
     } catch (SignerException e) {
       if (!hasBadDisk) {

@@ -6,9 +6,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import kestrel.codec.Ballot;
+import kestrel.codec.Beat;
 import kestrel.codec.Block;
 import kestrel.codec.BlockId;
 import kestrel.codec.Body;
+import kestrel.codec.Challenge;
 import kestrel.codec.Header;
 import kestrel.codec.Heartbeat;
 import kestrel.codec.Justification;
@@ -99,7 +101,7 @@ final class Traitor {
     }
     Position now = process.engine.consensus().position();
     Position near = new Position(now.setId(), Math.max(1, now.round() + dice.between(-1, 2)));
-    long slot = world.params.slotAt(process.clock()) + dice.oneOf(0, 0, 0, 1);
+    long slot = process.engine.consensus().clock().slot() + dice.oneOf(0, 0, 0, 0, 0, 0, 1, 1, 600);
     if (slot > 0) {
       author(slot);
     }
@@ -108,8 +110,15 @@ final class Traitor {
       vote(new Ballot(near, dice.oneOf(List.of(VoteKind.values())), target), somePeers());
     }
     if (slot >= 0 && dice.percent(10)) {
-      Signature signature = secret.sign(Heartbeat.message(world.genesis.hash(), near, slot));
-      Heartbeats beat = new Heartbeats(List.of(new Heartbeat(near, slot, secret.key(), signature)));
+      Beat claim =
+          new Beat(
+              near,
+              slot,
+              dice.recent(seen, 4).hash(),
+              new Challenge(dice.hash().w0(), 2),
+              dice.oneOf(List.of(Beat.Standing.values())));
+      Signature signature = secret.sign(claim.message(world.genesis.hash()));
+      Heartbeats beat = new Heartbeats(List.of(new Heartbeat(claim, secret.key(), signature)));
       somePeers().forEach(peer -> process.send(peer, beat));
     }
     process.after(dice.between(1, world.slots(1) / 2), this::scheme);

@@ -1,8 +1,10 @@
 package lab.sim;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -32,6 +34,10 @@ final class World {
   boolean isHealed;
 
   long digest;
+
+  /** The keys and machines that have used the operator's word that the network is new (S2). */
+  private final Set<Object> launched = new HashSet<>();
+
   private final @Nullable Consumer<String> trace;
 
   World(Dice dice, Scenario scenario, @Nullable Consumer<String> trace) {
@@ -101,6 +107,14 @@ final class World {
     if (trace != null) {
       trace.accept("%7d %s %s %s".formatted(agenda.now(), subject, arrow, Brief.of(what)));
     }
+  }
+
+  boolean claimLaunch(Machine machine) {
+    boolean isFirst = launched.add(machine);
+    for (byte[] seed : machine.seeds) {
+      isFirst &= launched.add(Signer.keyOf(seed));
+    }
+    return isFirst && promises.chain().size() == 1;
   }
 
   void start(Machine machine) {

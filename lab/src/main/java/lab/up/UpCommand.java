@@ -102,7 +102,7 @@ public final class UpCommand implements Callable<Integer> {
     Files.createDirectories(folder);
     Files.deleteIfExists(folder.resolve("network.json"));
 
-    // A node that starts too close to genesis cannot know that it has never voted (S2).
+    // A node that starts after slot 0 has to wait for a block before it votes (S2).
     int cores = Runtime.getRuntime().availableProcessors();
     for (long leadMillis = 5_000 + 2_000L * plans.size() / cores;
         leadMillis < MAX_LEAD_MILLIS;
@@ -111,7 +111,7 @@ public final class UpCommand implements Callable<Integer> {
           "Starting %d Kestrel and %d Ordo validators in %s%n", kestrels, ordos, folder);
       Genesis genesis = genesis(System.currentTimeMillis() + leadMillis);
       Path file = folder.resolve("genesis.bin");
-      Header header = genesis.write(file);
+      Header header = genesis.launch(file);
       try (LocalNetwork network = new LocalNetwork(plans, folder, file)) {
         if (network.awaitStart()) {
           describe(network);

@@ -74,7 +74,7 @@ final class Site implements AutoCloseable {
   /** A chain of two validators, both of whom finality needs. */
   static void writeGenesis(Path root) throws IOException {
     new Genesis(1, Params.preset(System.currentTimeMillis(), 600), 2, 10)
-        .write(root.resolve("genesis.bin"));
+        .launch(root.resolve("genesis.bin"));
   }
 
   String config() {

@@ -8,9 +8,12 @@ import kestrel.crypto.Signature;
 /** The items that end a header (E4, X9). Each is a kind, an engine name and a payload. */
 final class Digest {
   private static final byte[] SLOT = new Writer().u8(6).ascii("TSRA").toBytes();
+  private static final byte[] ECHO = new Writer().u8(6).ascii("TSRC").toBytes();
   private static final byte[] PARAMS = new Writer().u8(4).ascii("TSRA").toBytes();
   private static final byte[] ANNOUNCEMENT = new Writer().u8(4).ascii("FRNK").toBytes();
   private static final byte[] SEAL = new Writer().u8(5).ascii("TSRA").toBytes();
+
+  private static final int MAX_ECHOED = 2 * ValidatorSet.MAX_MEMBERS;
 
   record Turn(long slot, int rank) {}
 
@@ -23,6 +26,23 @@ final class Digest {
   static Turn readSlot(Reader in) {
     return read(
         in, SLOT, "the slot item", item -> new Turn(item.u64Within(48, "a slot"), item.u8()));
+  }
+
+  static byte[] echoItem(List<Challenge> echo) {
+    return item(ECHO, new Writer().list(echo, Writer::put).toBytes());
+  }
+
+  /** Empty, with nothing read, if the next item is not an echo. */
+  static List<Challenge> readEcho(Reader in) {
+    if (!in.startsWith(ECHO)) {
+      return List.of();
+    }
+    List<Challenge> echo =
+        read(in, ECHO, "an echo", item -> item.list(MAX_ECHOED, Challenge::read));
+    if (echo.isEmpty() || !echo.equals(echo.stream().sorted().distinct().toList())) {
+      throw new DecodeException("an echo must list challenges in strictly ascending order");
+    }
+    return echo;
   }
 
   static byte[] paramsItem(Params params) {

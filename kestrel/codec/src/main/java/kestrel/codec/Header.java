@@ -52,13 +52,15 @@ public final class Header implements Encodable {
       }
       return genesis(Digest.readParams(in), Digest.readAnnouncement(in), stateRoot);
     }
-    if (items != 2 && items != 3) {
-      throw new DecodeException("a digest cannot have " + items + " items");
-    }
     Digest.Turn turn = Digest.readSlot(in);
-    ValidatorSet announcement = items == 3 ? Digest.readAnnouncement(in) : null;
+    List<Challenge> echo = Digest.readEcho(in);
+    long others = items - (echo.isEmpty() ? 2 : 3);
+    if (others != 0 && others != 1) {
+      throw new DecodeException("this digest cannot have " + items + " items");
+    }
+    ValidatorSet announcement = others == 1 ? Digest.readAnnouncement(in) : null;
     return new UnsealedHeader(
-            parentHash, number, stateRoot, bodyRoot, turn.slot(), turn.rank(), announcement)
+            parentHash, number, stateRoot, bodyRoot, turn.slot(), turn.rank(), echo, announcement)
         .seal(Digest.readSeal(in));
   }
 
@@ -102,6 +104,11 @@ public final class Header implements Encodable {
 
   public int rank() {
     return fields.rank();
+  }
+
+  /** The challenges that this block shows itself to be newer than (S2). */
+  public List<Challenge> echo() {
+    return fields.echo();
   }
 
   /** The next set, if this is a change block. Genesis is one. */

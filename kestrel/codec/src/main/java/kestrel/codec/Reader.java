@@ -47,6 +47,12 @@ public final class Reader {
     return Arrays.copyOfRange(source, start, position);
   }
 
+  boolean startsWith(byte[] constant) {
+    return remaining() >= constant.length
+        && Arrays.equals(
+            source, position, position + constant.length, constant, 0, constant.length);
+  }
+
   public void expectEnd() {
     if (remaining() != 0) {
       throw new DecodeException(remaining() + " bytes left over");

@@ -1,6 +1,7 @@
 package kestrel.codec;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Signature;
@@ -14,7 +15,26 @@ public record UnsealedHeader(
     Hash bodyRoot,
     long slot,
     int rank,
+    List<Challenge> echo,
     @Nullable ValidatorSet announcement) {
+
+  /** As a builder makes it. The echo is added at sealing, since execution never reads it. */
+  public UnsealedHeader(
+      Hash parentHash,
+      long number,
+      Hash stateRoot,
+      Hash bodyRoot,
+      long slot,
+      int rank,
+      @Nullable ValidatorSet announcement) {
+    this(parentHash, number, stateRoot, bodyRoot, slot, rank, List.of(), announcement);
+  }
+
+  public UnsealedHeader echoing(Collection<Challenge> challenges) {
+    List<Challenge> sorted = challenges.stream().sorted().distinct().toList();
+    return new UnsealedHeader(
+        parentHash, number, stateRoot, bodyRoot, slot, rank, sorted, announcement);
+  }
 
   /** What the author signs (E8). */
   public byte[] sealMessage() {
@@ -30,6 +50,9 @@ public record UnsealedHeader(
   List<byte[]> items() {
     List<byte[]> items = new ArrayList<>();
     items.add(Digest.slotItem(slot, rank));
+    if (!echo.isEmpty()) {
+      items.add(Digest.echoItem(echo));
+    }
     if (announcement != null) {
       items.add(Digest.announcementItem(announcement));
     }

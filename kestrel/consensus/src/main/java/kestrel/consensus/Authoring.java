@@ -14,6 +14,7 @@ final class Authoring {
   private final Header genesis;
   private final BlockTree tree;
   private final OwnKeys keys;
+  private final HeldHeartbeats heartbeats;
   private final Outbox outbox;
   private Effect.@Nullable Build building;
   private @Nullable UnsealedHeader built;
@@ -25,7 +26,9 @@ final class Authoring {
 
   private @Nullable Turns turns;
 
-  Authoring(Header genesis, BlockTree tree, OwnKeys keys, Outbox outbox) {
+  Authoring(
+      Header genesis, BlockTree tree, OwnKeys keys, HeldHeartbeats heartbeats, Outbox outbox) {
+    this.heartbeats = heartbeats;
     this.genesis = genesis;
     this.tree = tree;
     this.keys = keys;
@@ -45,7 +48,7 @@ final class Authoring {
         && tree.find(built.parentHash()) != null
         && keys.mayAuthor(building.author(), slot)
         && isOpen(slot)) {
-      keys.seal(building.author(), built);
+      keys.seal(building.author(), built.echoing(heartbeats.challengesAfter(building.parent())));
     }
     building = null;
     built = null;
@@ -105,7 +108,8 @@ final class Authoring {
     LiveBlock head = tree.head();
     return head.header.slot() < slot
         && tree.inSlot(slot).stream()
-            .noneMatch(rival -> rival.isBetterThan(head) && rival.isReady());
+            .noneMatch(
+                rival -> rival.isBetterThan(head) && rival.isReady() && !tree.isEarly(rival));
   }
 
   private List<Key> authors(long slot, ValidatorSet set) {

@@ -30,12 +30,16 @@ final class BlockTree {
   private final Set<LiveBlock> bodiless = new LinkedHashSet<>();
   private final List<LiveBlock> changeBlocks = new ArrayList<>();
   private final Deque<LiveBlock> executable = new ArrayDeque<>();
+  private final SlotClock clock;
+  private final Freshness freshness;
   private LiveBlock finalized;
   private LiveBlock bestVotable;
   private boolean hasRejected;
   private long version;
 
-  BlockTree(Checkpoint checkpoint) {
+  BlockTree(Checkpoint checkpoint, SlotClock clock, Freshness freshness) {
+    this.clock = clock;
+    this.freshness = freshness;
     finalized = new LiveBlock(checkpoint.header(), checkpoint.set());
     finalized.status = BlockStatus.VALID;
     bestVotable = finalized;
@@ -48,21 +52,50 @@ final class BlockTree {
 
   /** B6. */
   LiveBlock head() {
-    return validTips.first();
+    return bestValidAbove(finalized);
   }
 
   LiveBlock bestVotable() {
     return bestVotable;
   }
 
-  /** The best valid block at or above a valid one. That is always a tip. */
+  /** The best among a valid block and its valid descendants that are not early (B6, F5). */
   LiveBlock bestValidAbove(LiveBlock base) {
+    LiveBlock best = base;
     for (LiveBlock tip : validTips) {
+      if (!tip.isBetterThan(best)) {
+        break;
+      }
       if (tip.isAtOrAbove(base)) {
-        return tip;
+        LiveBlock block = tip;
+        while (block != base && isEarly(block)) {
+          block = block.parent();
+        }
+        best = block.isBetterThan(best) ? block : best;
       }
     }
-    throw new IllegalStateException(base.header + " is not valid");
+    return best;
+  }
+
+  boolean isEarly(LiveBlock block) {
+    return !block.isFinalized() && clock.isEarly(block.header);
+  }
+
+  /** When, on the timer, a valid block next stops being early. */
+  long nextOpeningMillis() {
+    long earliest = Long.MAX_VALUE;
+    for (LiveBlock tip : validTips) {
+      for (LiveBlock block = tip; isEarly(block); block = block.parent()) {
+        earliest = Math.min(earliest, clock.timerAt(clock.opensMillis(block.header)));
+      }
+    }
+    return earliest;
+  }
+
+  /** Whether this is F or a live block, and fresh. */
+  boolean isFresh(Hash hash) {
+    LiveBlock block = blocks.get(hash);
+    return block != null && block.isFresh;
   }
 
   /** F, or a live block. */
@@ -106,6 +139,7 @@ final class BlockTree {
     LiveBlock block = new LiveBlock(header, parent.nextAuthors);
     block.linkTo(parent);
     block.rejected = parent.rejected;
+    block.isFresh = parent.isFresh || freshness.isAmong(header.echo());
     parent.children.add(block);
     index(block);
     return block;

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import kestrel.codec.BlockId;
+import kestrel.codec.Challenge;
 import kestrel.codec.Header;
 import kestrel.codec.Heartbeat;
 import kestrel.codec.Position;
@@ -24,7 +25,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Consensus {
   private final Header genesis;
-  private final long startedMillis;
+  private final SlotClock clock;
+  private final Freshness freshness;
+  private final Progress progress;
+  private final Beating beating;
   private final Outbox outbox = new Outbox();
   private final BlockTree tree;
   private final Placement placement;
@@ -37,8 +41,6 @@ public final class Consensus {
   private final Authoring authoring;
   private final Finalizing finalizing;
   private Voting voting;
-  private long nowMillis;
-  private boolean caughtUp;
 
   public Consensus(Start start, Limits limits) {
     Checkpoint checkpoint = start.finalized();
@@ -47,18 +49,20 @@ public final class Consensus {
       saved = new SavedRounds(new Position(checkpoint.setId(), 1), List.of());
     }
     genesis = start.genesis();
-    startedMillis = start.startedMillis();
-    nowMillis = startedMillis;
-    caughtUp = OwnKeys.isFresh(genesis.params(), 0, startedMillis);
-    tree = new BlockTree(checkpoint);
+    clock = new SlotClock(genesis.params(), start.startedMillis());
+    clock.follow(checkpoint.header());
+    freshness = new Freshness(start.challenge());
+    tree = new BlockTree(checkpoint, clock, freshness);
+    progress = new Progress(tree, clock, start.launch() && clock.slot() < 0);
     placement = new Placement(genesis, limits, tree, outbox);
     votes = new HeldVotes(checkpoint.set(), saved.position(), limits, tree, placement, outbox);
-    heartbeats = new HeldHeartbeats(genesis.params(), votes, outbox);
+    heartbeats = new HeldHeartbeats(genesis.params(), clock, votes, outbox);
     savedHeaders = new SavedHeaders(limits, tree, placement);
     writes = new Writes(votes, savedHeaders, outbox);
-    keys = new OwnKeys(start, votes, heartbeats, writes);
+    keys = new OwnKeys(start, clock, tree, progress, votes, heartbeats, writes);
+    beating = new Beating(start, clock, tree, progress, votes, heartbeats, keys);
     shadow = new Shadow(votes);
-    authoring = new Authoring(genesis, tree, keys, outbox);
+    authoring = new Authoring(genesis, tree, keys, heartbeats, outbox);
     finalizing = new Finalizing(checkpoint, tree, votes, writes, outbox);
     voting = new Voting(genesis.params(), tree, votes, keys, shadow);
     votes(saved.votes());
@@ -67,9 +71,23 @@ public final class Consensus {
 
   // Inputs.
 
-  /** Give the time before other inputs: S6 and S7 read it. */
-  public void tick(long nowMillis) {
-    this.nowMillis = nowMillis;
+  /** Give the timer before other inputs. It never goes back. */
+  public void tick(long timerMillis) {
+    clock.tick(timerMillis);
+  }
+
+  /** The wall clock has been set, and is now this far ahead of the timer. */
+  public void wallClockMoved(long offsetMillis) {
+    clock.setWallOffset(offsetMillis);
+  }
+
+  /** N12: has a member key beat with this fold. Says whether there is such a key. */
+  public boolean carry(Challenge fold) {
+    boolean hasMember = !keys.members().isEmpty();
+    if (hasMember) {
+      beating.carry(fold);
+    }
+    return hasMember;
   }
 
   public void header(Header header) {
@@ -92,7 +110,7 @@ public final class Consensus {
   }
 
   public void heartbeats(List<Heartbeat> batch) {
-    batch.forEach(heartbeat -> heartbeats.hold(heartbeat, nowMillis));
+    batch.forEach(heartbeats::hold);
   }
 
   /** F8: it is ignored unless its target is live, so give it again once that is so. */
@@ -158,8 +176,9 @@ public final class Consensus {
   public void finalized() {
     Position mark = finalizing.finish(placement);
     Header block = checkpoint().header();
-    caughtUp |= OwnKeys.isFresh(genesis.params(), block.slot(), startedMillis);
-    keys.noteMark(block.slot(), mark);
+    clock.follow(block);
+    progress.noteFinalized();
+    keys.noteMark(mark);
     if (block.announcement() != null) {
       votes.enterSet(checkpoint());
       heartbeats.clear();
@@ -171,8 +190,8 @@ public final class Consensus {
   // The rules.
 
   /** Fires rules until none applies or a write must be waited for. */
-  public List<Effect> settle(long nowMillis) {
-    tick(nowMillis);
+  public List<Effect> settle(long timerMillis) {
+    tick(timerMillis);
     boolean fired;
     do {
       fired = fireRule();
@@ -190,7 +209,16 @@ public final class Consensus {
     if (isDiverged()) {
       return false;
     }
-    return place() || (writes.isIdle() && (writes.flush() || fireLaterRule()));
+    if (place()) {
+      return true;
+    }
+    progress.noteHead();
+    heartbeats.dropStale();
+    if (heartbeats.leadClock()) {
+      return true;
+    }
+    keys.contest(placement.takeFreshSeals());
+    return writes.isIdle() && (writes.flush() || fireLaterRule());
   }
 
   private boolean fireLaterRule() {
@@ -199,19 +227,19 @@ public final class Consensus {
         || finalizing.begin()
         || voting.jump()
         || keys.rejoin()
-        || keys.beat(checkpoint().header().slot(), nowMillis)
-        || keys.resume(nowMillis)
-        || authoring.author(nowMillis)
-        || voting.wake(nowMillis)
+        || beating.beat()
+        || keys.resume()
+        || authoring.author(clock.nowMillis())
+        || voting.wake(clock.timerMillis())
         || voting.propose()
-        || voting.prevote(nowMillis)
-        || voting.precommit(nowMillis)
+        || voting.prevote(clock.timerMillis())
+        || voting.precommit(clock.timerMillis())
         || voting.leave();
   }
 
   /** Rule 1, which never waits for the disk. Says whether it has asked for a verdict. */
   private boolean place() {
-    placement.place(nowMillis);
+    placement.place(clock.nowMillis());
     LiveBlock block = tree.takeExecutable();
     if (block != null && finalizing.willStayLive(block)) {
       outbox.ask(new Effect.Execute(block.header));
@@ -222,7 +250,7 @@ public final class Consensus {
   private void hold(List<Vote> batch, boolean own) {
     for (Vote vote : batch) {
       if (!isDiverged() && votes.hold(vote, own)) {
-        keys.noteHeld(vote, nowMillis);
+        keys.noteHeld(vote);
         shadow.noteHeld(vote);
       }
     }
@@ -243,23 +271,43 @@ public final class Consensus {
     return shadow.takeClosed();
   }
 
-  /** When time alone may next make a rule apply: after now, and {@code Long.MAX_VALUE} if never. */
+  /** When, on the timer, time alone may next make a rule apply; {@code Long.MAX_VALUE} if never. */
   public long wakeMillis() {
     if (isDiverged()) {
       return Long.MAX_VALUE;
     }
+    long blocksMillis = Math.min(tree.nextOpeningMillis(), upcoming(placement.nextWindowMillis()));
     if (keys.isEmpty() && shadow.isEmpty()) {
-      return placement.nextWindowMillis();
+      return blocksMillis;
     }
-    long resumeMillis = keys.resumeMillis(nowMillis);
-    return Math.min(
-        Math.min(placement.nextWindowMillis(), authoring.nextWindowMillis(nowMillis)),
+    long dutiesMillis =
         Math.min(
-            voting.nextTimerMillis(nowMillis),
-            resumeMillis > nowMillis ? resumeMillis : Long.MAX_VALUE));
+            upcoming(authoring.nextWindowMillis(clock.nowMillis())),
+            Math.min(upcoming(keys.resumeMillis()), upcoming(beating.patienceMillis())));
+    return Math.min(
+        Math.min(blocksMillis, dutiesMillis), voting.nextTimerMillis(clock.timerMillis()));
+  }
+
+  private long upcoming(long millis) {
+    return millis > clock.nowMillis() && millis != Long.MAX_VALUE
+        ? clock.timerAt(millis)
+        : Long.MAX_VALUE;
   }
 
   // Queries.
+
+  public SlotClock clock() {
+    return clock;
+  }
+
+  public Freshness freshness() {
+    return freshness;
+  }
+
+  /** N12: whether the node still waits for a block to echo its challenge. */
+  public boolean needsEcho() {
+    return progress.needsEcho();
+  }
 
   public Header genesis() {
     return genesis;
@@ -280,7 +328,7 @@ public final class Consensus {
 
   /** S9. */
   public boolean isCaughtUp() {
-    return caughtUp;
+    return progress.isCaughtUp();
   }
 
   public boolean isDiverged() {
@@ -322,7 +370,7 @@ public final class Consensus {
   }
 
   public boolean wouldHold(Heartbeat heartbeat) {
-    return heartbeats.wouldHold(heartbeat, nowMillis);
+    return heartbeats.wouldHold(heartbeat);
   }
 
   /** One round of the current set, by kind and target. */
@@ -342,9 +390,25 @@ public final class Consensus {
         .toList();
   }
 
-  /** N6: live blocks without a body, parents first. */
+  /** N6: live blocks whose bodies are wanted, parents first. */
   public List<Header> missingBodies(int max) {
-    return tree.bodiless().stream().limit(max).map(block -> block.header).toList();
+    return tree.bodiless().stream()
+        .filter(this::isWorthExecuting)
+        .limit(max)
+        .map(block -> block.header)
+        .toList();
+  }
+
+  public boolean wantsBody(Hash hash) {
+    LiveBlock block = tree.find(hash);
+    return block != null && block.status == BlockStatus.HEADER && isWorthExecuting(block);
+  }
+
+  /** A member can seal any number of blocks for future slots, so those wait for a vote (F10). */
+  private boolean isWorthExecuting(LiveBlock block) {
+    return block.header.slot() <= clock.slot() + 1
+        || placement.isNamedFromAbove(block)
+        || finalizing.isMarkedFromAbove(block);
   }
 
   /** The position with the votes of every held round, which is what C5's restart keeps. */
@@ -363,7 +427,7 @@ public final class Consensus {
         head(),
         checkpoint(),
         position(),
-        caughtUp,
+        isCaughtUp(),
         isDiverged(),
         !keys.hasFailed() && !isDiverged(),
         keys.states(),
@@ -371,6 +435,8 @@ public final class Consensus {
             ConsensusStatus.RoundTally.of(votes, VoteKind.PREVOTE),
             ConsensusStatus.RoundTally.of(votes, VoteKind.PRECOMMIT)),
         ConsensusStatus.Tip.allOf(tree),
-        heartbeats.beating(nowMillis));
+        heartbeats.beating(),
+        clock.slot(),
+        clock.nowMillis() - clock.wallMillis());
   }
 }

@@ -15,7 +15,9 @@ import kestrel.crypto.Key;
  * @param signing false once a write has failed (S3), or the node has diverged
  * @param tallies the prevotes and precommits of round r
  * @param tips the live blocks that have no child, best first
- * @param beating the members whose heartbeats are current, which happens only in a stall (S7)
+ * @param beating the members whose heartbeats are current, which is rare outside a stall (S7)
+ * @param slot the current one, which is negative before genesis
+ * @param ledMillis how far the chain clock is ahead of the wall clock, or 0 (B1)
  */
 public record ConsensusStatus(
     Header head,
@@ -27,9 +29,12 @@ public record ConsensusStatus(
     List<KeyState> keys,
     List<RoundTally> tallies,
     List<Tip> tips,
-    List<Key> beating) {
+    List<Key> beating,
+    long slot,
+    long ledMillis) {
 
-  public record KeyState(Key key, boolean member, boolean trusted, boolean voting) {}
+  public record KeyState(
+      Key key, boolean member, boolean trusted, boolean voting, boolean contested) {}
 
   /** Who voted for what, most votes first, and who has not voted. */
   public record RoundTally(VoteKind kind, List<Backing> targets, List<Key> missing) {

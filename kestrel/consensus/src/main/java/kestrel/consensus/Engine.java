@@ -20,7 +20,7 @@ import kestrel.crypto.Hash;
  *
  * <p>The node's loop and the simulator drive this same class. One thread must own it. A driver
  * carries out the effects in their order, may answer them in any order and after any delay, and
- * sends a {@link Event.Tick} when the clock reaches {@link #wakeMillis}.
+ * sends a {@link Event.Tick} when the timer reaches {@link #wakeMillis}.
  */
 public final class Engine {
   private final Consensus consensus;
@@ -49,15 +49,19 @@ public final class Engine {
     protocol.restore(addresses);
   }
 
-  public List<Effect> handle(Event event, long nowMillis) {
-    protocol.begin(nowMillis);
-    if (!hasStarted || nowMillis >= consensus.wakeMillis()) {
+  public List<Effect> handle(Event event, long timerMillis) {
+    boolean isDue = !hasStarted || timerMillis >= consensus.wakeMillis();
+    consensus.tick(timerMillis);
+    protocol.begin(timerMillis);
+    if (isDue) {
       hasStarted = true;
       protocol.settle();
     }
-    consensus.tick(nowMillis);
+
     switch (event) {
       case Event.Tick _ -> {}
+      case Event.WallClockMoved moved ->
+          complete(() -> consensus.wallClockMoved(moved.offsetMillis()));
       case Event.Connected connection -> protocol.connected(connection);
       case Event.DialFailed failure -> protocol.dialFailed(failure.address());
       case Event.Disconnected end -> protocol.disconnected(end.peer());

@@ -17,6 +17,11 @@ public sealed interface Event {
   record Tick() implements Event {}
 
   /**
+   * The wall clock has been set, and is now this far ahead of the timer. At the start that is 0.
+   */
+  record WallClockMoved(long offsetMillis) implements Event {}
+
+  /**
    * A handshake has finished (N1).
    *
    * @param dialled the address of the {@link Effect.Dial} that this answers, if this node dialled

@@ -58,6 +58,10 @@ final class Finalizing {
     return pending == null || block.isAtOrAbove(pending);
   }
 
+  boolean isMarkedFromAbove(LiveBlock block) {
+    return marks.keySet().stream().anyMatch(marked -> marked.isAtOrAbove(block));
+  }
+
   /** F8. */
   void receive(ValidJustification valid) {
     LiveBlock target = tree.live(valid.justification().target());

@@ -109,6 +109,11 @@ final class HeldVotes {
     return true;
   }
 
+  boolean holdsRoundOf(Ballot vote) {
+    return vote.position().setId() == position.setId()
+        && rounds.containsKey(vote.position().round());
+  }
+
   /** The rounds that hold any vote, lowest first. */
   NavigableSet<Long> rounds() {
     return rounds.navigableKeySet();

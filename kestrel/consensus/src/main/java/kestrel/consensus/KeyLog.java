@@ -2,6 +2,7 @@ package kestrel.consensus;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import kestrel.codec.Ballot;
 import kestrel.codec.Position;
 import kestrel.codec.UnsealedHeader;
@@ -12,15 +13,23 @@ import kestrel.crypto.Key;
  * One key's signing log (S1). The signer keeps the durable one. Consensus keeps a copy that runs
  * ahead by the orders in flight, and both change theirs by {@link #after}.
  *
+ * @param slots the sealed slots above the slot floor, ascending
  * @param votes those above the floor, in the order recorded
  */
-public record KeyLog(Key key, boolean trusted, long lastSlot, Position floor, List<Ballot> votes) {
+public record KeyLog(
+    Key key,
+    boolean trusted,
+    long slotFloor,
+    List<Long> slots,
+    Position floor,
+    List<Ballot> votes) {
   public KeyLog {
+    slots = slots.stream().filter(slot -> slot > slotFloor).sorted().distinct().toList();
     votes = votes.stream().filter(vote -> vote.position().isAfter(floor)).toList();
   }
 
   public static KeyLog empty(Key key, boolean trusted) {
-    return new KeyLog(key, trusted, 0, Position.ZERO, List.of());
+    return new KeyLog(key, trusted, 0, List.of(), Position.ZERO, List.of());
   }
 
   /** S3. */
@@ -31,6 +40,11 @@ public record KeyLog(Key key, boolean trusted, long lastSlot, Position floor, Li
       }
     }
     return position.isAfter(floor) && !has(position, kind);
+  }
+
+  /** S4. */
+  public boolean maySeal(long slot) {
+    return slot > slotFloor && !slots.contains(slot);
   }
 
   public boolean has(Position position, VoteKind kind) {
@@ -51,21 +65,29 @@ public record KeyLog(Key key, boolean trusted, long lastSlot, Position floor, Li
   public KeyLog after(Order order) {
     return switch (order) {
       case Order.Cast(_, Ballot ballot) -> recording(ballot);
-      case Order.Seal(_, UnsealedHeader header) ->
-          new KeyLog(key, trusted, header.slot(), floor, votes);
-      case Order.Trust(_, Position least) -> withFloor(least).withTrust(true);
-      case Order.Distrust(_, Ballot seen) -> recording(seen).withTrust(false);
-      case Order.Repeat _, Order.Beat _ -> this;
+      case Order.Seal(_, UnsealedHeader header, long finalizedSlot) ->
+          withSlots(finalizedSlot, List.of(header.slot()));
+      case Order.Trust(_, Position least, long leastSlot) ->
+          withFloor(least).withSlots(leastSlot, List.of()).withTrust(true);
+      case Order.Distrust(_, Ballot seen) ->
+          (seen == null ? this : recording(seen)).withTrust(false);
+      case Order.Repeat _, Order.SignBeat _ -> this;
     };
   }
 
   public KeyLog withTrust(boolean nowTrusted) {
-    return new KeyLog(key, nowTrusted, lastSlot, floor, votes);
+    return new KeyLog(key, nowTrusted, slotFloor, slots, floor, votes);
   }
 
   /** A floor never goes down. */
   public KeyLog withFloor(Position least) {
-    return least.isAfter(floor) ? new KeyLog(key, trusted, lastSlot, least, votes) : this;
+    return least.isAfter(floor) ? new KeyLog(key, trusted, slotFloor, slots, least, votes) : this;
+  }
+
+  /** Raises the slot floor to at least this, and records these slots as sealed. */
+  public KeyLog withSlots(long leastFloor, List<Long> sealed) {
+    List<Long> all = Stream.concat(slots.stream(), sealed.stream()).toList();
+    return new KeyLog(key, trusted, Math.max(slotFloor, leastFloor), all, floor, votes);
   }
 
   private KeyLog recording(Ballot vote) {
@@ -75,7 +97,7 @@ public record KeyLog(Key key, boolean trusted, long lastSlot, Position floor, Li
     }
     List<Ballot> more = new ArrayList<>(votes);
     more.add(vote);
-    return new KeyLog(key, trusted, lastSlot, floor, more)
+    return new KeyLog(key, trusted, slotFloor, slots, floor, more)
         .withFloor(new Position(position.setId(), Math.max(position.round() - 2, 0)));
   }
 }

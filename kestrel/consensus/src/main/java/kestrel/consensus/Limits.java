@@ -12,6 +12,9 @@ public record Limits(long headerBytes, int blocksPerAuthor, int futureRounds) {
   /** How far above the head headers are fetched, which bounds the tree while catching up. */
   public static final int HEADER_LOOKAHEAD = 4096;
 
+  /** While the tree has this many blocks, early ones wait unless they are needed. */
+  static final int CROWDED_TREE = 2 * HEADER_LOOKAHEAD;
+
   /** About 20,000 ordinary headers, and the rounds near those of 40 peers. */
   public static final Limits NODE = new Limits(4 << 20, 4, 120);
 

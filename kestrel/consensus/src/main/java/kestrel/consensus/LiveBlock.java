@@ -24,6 +24,9 @@ final class LiveBlock {
   final List<LiveBlock> children = new ArrayList<>(1);
   BlockStatus status = BlockStatus.HEADER;
 
+  /** S2: it, or an ancestor, echoes this process's challenge. */
+  boolean isFresh;
+
   /** The rejected block on its chain, which may be itself. */
   @Nullable LiveBlock rejected;
 

@@ -8,56 +8,48 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import kestrel.codec.Ballot;
-import kestrel.codec.Heartbeat;
+import kestrel.codec.Beat;
 import kestrel.codec.Params;
 import kestrel.codec.Position;
 import kestrel.codec.UnsealedHeader;
 import kestrel.codec.Vote;
 import kestrel.codec.VoteKind;
 import kestrel.crypto.Key;
-import org.jspecify.annotations.Nullable;
 
 /** This node's keys: whether each is silent or voting, and how it comes back (S2 to S8). */
 final class OwnKeys {
-  /** S2: twice the most by which two honest clocks differ. */
-  private static final long FRESH_AFTER_MILLIS = 2000;
-
-  private static final class OwnKey {
-    final Key key;
-    KeyLog log;
-    long sinceMillis;
-    boolean voting;
-    @Nullable Position anchor;
-    long lastBeatSlot = -1;
-
-    OwnKey(KeyLog log, long sinceMillis) {
-      this.key = log.key();
-      this.log = log;
-      this.sinceMillis = sinceMillis;
-    }
-  }
+  /** S4 and S5: how far past the head a key seals on its own clock's word. */
+  private static final int SLOTS_AHEAD = 3;
 
   private final Params params;
+  private final SlotClock clock;
+  private final BlockTree tree;
+  private final Progress progress;
   private final HeldVotes votes;
   private final HeldHeartbeats heartbeats;
   private final Writes writes;
   private final Map<Key, OwnKey> keys = new TreeMap<>();
   private boolean failed;
 
-  OwnKeys(Start start, HeldVotes votes, HeldHeartbeats heartbeats, Writes writes) {
+  OwnKeys(
+      Start start,
+      SlotClock clock,
+      BlockTree tree,
+      Progress progress,
+      HeldVotes votes,
+      HeldHeartbeats heartbeats,
+      Writes writes) {
     this.params = start.genesis().params();
+    this.clock = clock;
+    this.tree = tree;
+    this.progress = progress;
     this.votes = votes;
     this.heartbeats = heartbeats;
     this.writes = writes;
-    start.logs().forEach(log -> keys.put(log.key(), new OwnKey(log, start.startedMillis())));
-    if (isFresh(params, 0, start.startedMillis())) {
-      keys.values().forEach(this::startBeforeGenesis);
+    start.logs().forEach(log -> keys.put(log.key(), new OwnKey(log)));
+    if (start.launch()) {
+      keys.values().forEach(this::launch);
     }
-  }
-
-  /** S2. */
-  static boolean isFresh(Params params, long slot, long sinceMillis) {
-    return params.slotStartMillis(slot) > sinceMillis + FRESH_AFTER_MILLIS;
   }
 
   boolean isEmpty() {
@@ -90,7 +82,11 @@ final class OwnKeys {
     Position position = votes.position();
     boolean any = false;
     for (OwnKey own : active()) {
-      if (own.voting && own.log.maySign(position, kind) && isMember(own) && applies.test(own.log)) {
+      if (own.voting
+          && clock.slot() >= 0
+          && own.log.maySign(position, kind)
+          && isMember(own)
+          && applies.test(own.log)) {
         order(own, new Order.Cast(own.key, new Ballot(position, kind, target.header.id())));
         any = true;
       }
@@ -101,20 +97,22 @@ final class OwnKeys {
   /** S4, for the current slot. */
   boolean mayAuthor(Key key, long slot) {
     OwnKey own = keys.get(key);
-    return own != null
-        && !failed
-        && isFresh(params, slot, own.sinceMillis)
-        && slot > own.log.lastSlot();
+    if (own == null || failed || own.contested || !own.log.maySeal(slot)) {
+      return false;
+    }
+    return (own.voting && slot <= progress.slotByHead() + SLOTS_AHEAD)
+        || (own.log.trusted() && heartbeats.hasQuorum(_ -> true));
   }
 
   void seal(Key key, UnsealedHeader header) {
-    order(requireNonNull(keys.get(key)), new Order.Seal(key, header));
+    order(requireNonNull(keys.get(key)), new Order.Seal(key, header, finalizedSlot()));
   }
 
-  /** S5: F has moved to a block of this slot, marked at this position. */
-  void noteMark(long slot, Position mark) {
+  /** S5: F has moved to a block that was marked at this position. */
+  void noteMark(Position mark) {
     for (OwnKey own : active()) {
-      if (!own.voting && own.anchor == null && isFresh(params, slot, own.sinceMillis)) {
+      own.sealed.removeIf(header -> header.number() <= tree.finalized().number());
+      if (!own.voting && own.anchor == null && tree.finalized().isFresh) {
         own.anchor = mark;
       }
     }
@@ -125,8 +123,9 @@ final class OwnKeys {
     boolean any = false;
     for (OwnKey own : active()) {
       if (own.anchor != null && votes.position().isAfter(own.anchor)) {
-        order(own, new Order.Trust(own.key, own.anchor));
-        startVoting(own);
+        long slotFloor = own.log.trusted() ? 0 : finalizedSlot() + SLOTS_AHEAD;
+        order(own, new Order.Trust(own.key, own.anchor, slotFloor));
+        own.setVoting(true);
         any = true;
       }
     }
@@ -134,42 +133,47 @@ final class OwnKeys {
   }
 
   /** S6: a vote has come to be held, which may be one that this node does not remember signing. */
-  void noteHeld(Vote vote, long nowMillis) {
+  void noteHeld(Vote vote) {
     OwnKey own = keys.get(vote.voter());
     if (own != null && !failed && own.log.misses(vote.ballot())) {
       order(own, new Order.Distrust(own.key, vote.ballot()));
-      own.voting = false;
-      own.anchor = null;
-      own.sinceMillis = nowMillis;
+      own.setVoting(false);
+      own.foreignVotes.add(vote.ballot());
     }
   }
 
-  /** S7. */
-  boolean beat(long finalizedSlot, long nowMillis) {
-    long slot = params.slotAt(nowMillis);
-    if (slot < finalizedSlot + Heartbeat.STALL_SLOTS) {
-      return false;
-    }
-    boolean any = false;
+  /** S6: whatever a key signed about a fresh block, no earlier run of this node can have signed. */
+  void contest(List<Placement.Seal> freshSeals) {
     for (OwnKey own : active()) {
-      if (own.lastBeatSlot < slot && own.log.trusted() && isMember(own)) {
-        own.lastBeatSlot = slot;
-        order(own, new Order.Beat(own.key, votes.position(), slot));
-        any = true;
+      own.foreignVotes.removeIf(vote -> !votes.holdsRoundOf(vote));
+      boolean voted =
+          own.foreignVotes.stream().anyMatch(vote -> tree.isFresh(vote.target().hash()));
+      boolean sealed =
+          freshSeals.stream()
+              .anyMatch(seal ->
+                  seal.author().equals(own.key) && !own.sealed.contains(seal.header().unsealed()));
+      // Of two processes with one key, the one that is already at work carries on.
+      boolean beat =
+          !own.hasActed
+              && heartbeats.of(own.key).stream()
+                  .anyMatch(held -> !own.beats.contains(held) && tree.isFresh(held.head()));
+      if (voted || sealed || beat) {
+        order(own, new Order.Distrust(own.key, null));
+        own.setVoting(false);
+        own.contested = true;
       }
     }
-    return any;
   }
 
   /** S8. */
-  boolean resume(long nowMillis) {
-    if (params.slotAt(nowMillis) < 0 || nowMillis < resumeMillis(nowMillis)) {
+  boolean resume() {
+    if (clock.slot() < 0 || clock.nowMillis() < resumeMillis()) {
       return false;
     }
     boolean any = false;
     for (OwnKey own : active()) {
-      if (!own.voting && own.log.trusted() && heartbeats.hasQuorum(beat -> vouches(beat, own))) {
-        startVoting(own);
+      if (!own.voting && own.log.trusted() && heartbeats.hasQuorum(this::vouches)) {
+        own.setVoting(true);
         any = true;
       }
     }
@@ -177,27 +181,39 @@ final class OwnKeys {
   }
 
   /** When S8 may first apply in the current slot: its heartbeats have had 2T to arrive. */
-  long resumeMillis(long nowMillis) {
-    return params.slotStartMillis(params.slotAt(nowMillis)) + 2 * params.gossipMillis();
+  long resumeMillis() {
+    return params.slotStartMillis(clock.slot()) + 2 * params.gossipMillis();
+  }
+
+  /** The member keys that may sign, in ascending order. */
+  List<OwnKey> members() {
+    return active().stream().filter(this::isMember).toList();
   }
 
   List<ConsensusStatus.KeyState> states() {
     return keys.values().stream()
         .map(own ->
-            new ConsensusStatus.KeyState(own.key, isMember(own), own.log.trusted(), own.voting))
+            new ConsensusStatus.KeyState(
+                own.key, isMember(own), own.log.trusted(), own.voting, own.contested))
         .toList();
   }
 
-  private void startBeforeGenesis(OwnKey own) {
+  /** S2. */
+  private void launch(OwnKey own) {
     if (!own.log.trusted()) {
-      order(own, new Order.Trust(own.key, Position.ZERO));
+      order(own, new Order.Trust(own.key, Position.ZERO, 0));
     }
-    startVoting(own);
+    own.setVoting(progress.isCaughtUp());
   }
 
-  private boolean vouches(Heartbeat heartbeat, OwnKey own) {
-    return isFresh(params, heartbeat.slot(), own.sinceMillis)
-        && !heartbeat.position().isAfter(votes.position());
+  private boolean vouches(Beat beat) {
+    return beat.standing() != Beat.Standing.UNTRUSTED
+        && tree.isFresh(beat.head())
+        && !beat.position().isAfter(votes.position());
+  }
+
+  private long finalizedSlot() {
+    return tree.finalized().header.slot();
   }
 
   private boolean isMember(OwnKey own) {
@@ -206,16 +222,11 @@ final class OwnKeys {
 
   /** In ascending order, as F9 signs. */
   private Collection<OwnKey> active() {
-    return failed ? List.of() : keys.values();
+    return failed ? List.of() : keys.values().stream().filter(own -> !own.contested).toList();
   }
 
-  private static void startVoting(OwnKey own) {
-    own.voting = true;
-    own.anchor = null;
-  }
-
-  private void order(OwnKey own, Order order) {
-    own.log = own.log.after(order);
+  void order(OwnKey own, Order order) {
+    own.apply(order);
     writes.queue(order);
   }
 }

@@ -1,5 +1,6 @@
 package kestrel.consensus;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,6 +22,8 @@ final class Placement {
   /** An unexecuted block may announce any keys, so strangers share one allowance a slot. */
   private static final int ALLOWANCES_FOR_STRANGERS = 8;
 
+  record Seal(Key author, Header header) {}
+
   private final Header genesis;
   private final Limits limits;
   private final BlockTree tree;
@@ -35,6 +38,7 @@ final class Placement {
   private final Set<Hash> needed = new HashSet<>();
 
   private final Map<Hash, BlockId> missingParents = new LinkedHashMap<>();
+  private final List<Seal> freshSeals = new ArrayList<>();
   private long deadVersion;
 
   Placement(Header genesis, Limits limits, BlockTree tree, Outbox outbox) {
@@ -84,6 +88,18 @@ final class Placement {
 
   Collection<BlockId> missingParents() {
     return missingParents.values();
+  }
+
+  /** The fresh blocks that have become live since this was last asked (S6). */
+  List<Seal> takeFreshSeals() {
+    List<Seal> taken = List.copyOf(freshSeals);
+    freshSeals.clear();
+    return taken;
+  }
+
+  /** Whether a vote or a justification names this live block, or one above it. */
+  boolean isNamedFromAbove(LiveBlock block) {
+    return named.stream().map(tree::find).anyMatch(tip -> tip != null && tip.isAtOrAbove(block));
   }
 
   long nextWindowMillis() {
@@ -158,7 +174,7 @@ final class Placement {
       admitWithParent(header, nowMillis);
     } else if (!Schedule.passes(genesis, parent.nextAuthors, parent.header, header)) {
       leave(header);
-    } else if (!hasOpened(header, nowMillis)) {
+    } else if (mustWaitForWindow(header, nowMillis)) {
       waiting.lookAgainAtWindow(header);
     } else {
       admit(header, parent);
@@ -173,8 +189,11 @@ final class Placement {
         || (deadParent != null && header.number() == deadParent.number() + 1);
   }
 
-  private boolean hasOpened(Header header, long nowMillis) {
-    return genesis.params().windowMillis(header.slot(), header.rank()) <= nowMillis;
+  /** A member can seal blocks for any number of future slots, so there is a bound on them (F10). */
+  private boolean mustWaitForWindow(Header header, long nowMillis) {
+    return tree.blocks().size() >= Limits.CROWDED_TREE
+        && !needed.contains(header.hash())
+        && genesis.params().windowMillis(header.slot(), header.rank()) > nowMillis;
   }
 
   private void noteMissingParent(Header header) {
@@ -197,12 +216,12 @@ final class Placement {
   private void admitWithParent(Header header, long nowMillis) {
     Header parent = waiting.find(header.parentHash());
     LiveBlock grandparent = parent == null ? null : tree.find(parent.parentHash());
-    if (parent == null || grandparent == null || !hasOpened(parent, nowMillis)) {
+    if (parent == null || grandparent == null || mustWaitForWindow(parent, nowMillis)) {
       return;
     }
     ValidatorSet authors =
         Objects.requireNonNullElse(parent.announcement(), grandparent.nextAuthors);
-    if (!hasOpened(header, nowMillis)) {
+    if (mustWaitForWindow(header, nowMillis)) {
       waiting.lookAgainAtWindow(header);
     } else if (Schedule.passes(genesis, authors, parent, header)
         && isWithinAllowance(header, authors)
@@ -229,6 +248,9 @@ final class Placement {
     boolean whole = waiting.isWhole(header);
     leave(header);
     LiveBlock block = tree.add(header, parent);
+    if (block.isFresh) {
+      freshSeals.add(new Seal(authorOf(header, parent.nextAuthors), header));
+    }
     waiting.lookAgain(waiting.childrenOf(header.hash()));
     if (whole) {
       receiveBody(header.hash());

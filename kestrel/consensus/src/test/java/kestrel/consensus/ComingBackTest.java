@@ -3,6 +3,7 @@ package kestrel.consensus;
 import static kestrel.codec.VoteKind.PREVOTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import kestrel.codec.Beat;
 import kestrel.codec.Header;
 import org.junit.jupiter.api.Test;
 
@@ -63,7 +64,7 @@ class ComingBackTest {
     story.at(story.now + 2 * Story.T);
     assertThat(story.isVoting()).isFalse();
 
-    story.atSlot(21);
+    story.nextBlock();
     story.beat(1, 2);
     assertThat(story.isVoting()).isFalse();
     story.at(story.now + 2 * Story.T);
@@ -72,16 +73,18 @@ class ComingBackTest {
   }
 
   @Test
-  void anUntrustedKeyNeitherBeatsNorResumes() {
+  void anUntrustedKeyBeatsButNeitherSealsNorResumes() {
     Story story = new Story(4, 0);
     story.atSlot(0);
     story.loseLogs();
     story.restart();
-    story.atSlot(21);
+    story.nextBlock();
+    story.atSlot(story.slotWhere(0, 0, story.node.head().slot()));
     story.beat(1, 2, 3);
     story.at(story.now + 2 * Story.T);
 
-    assertThat(story.beats).isEmpty();
+    assertThat(story.beats.getLast().beat().standing()).isEqualTo(Beat.Standing.UNTRUSTED);
+    assertThat(story.sealed).isEmpty();
     assertThat(story.isVoting()).isFalse();
   }
 
@@ -94,19 +97,57 @@ class ComingBackTest {
 
     story.precommit(block, 0);
     assertThat(story.node.status().keys().getFirst())
-        .isEqualTo(new ConsensusStatus.KeyState(story.set.member(0), true, false, false));
+        .isEqualTo(new ConsensusStatus.KeyState(story.set.member(0), true, false, false, false));
   }
 
   @Test
-  void aRestartedKeyLetsTheSlotThatItMayHaveAuthoredGoBy() {
+  void aRestartedKeySealsOnlyOnceItHearsAQuorum() {
     Story story = new Story(4, 0);
-    long slot = story.slotWhere(0, 0, 0);
-    story.now = Story.PARAMS.slotStartMillis(slot) - 2000;
     story.restart();
-    story.atSlot(slot);
+    story.atSlot(story.slotWhere(0, 0, 0));
     assertThat(story.sealed).isEmpty();
 
-    story.atSlot(story.slotWhere(0, 0, slot));
+    story.beat(1, 2);
+    assertThat(story.sealed.getFirst().echo()).containsExactly(story.node.freshness().challenge());
+  }
+
+  @Test
+  void aKeyThatVotesForAFreshBlockElsewhereIsNeverUsedAgain() {
+    Story story = new Story(4, 0);
+    story.restart();
+    Header fresh = story.nextBlock();
+    story.prevote(fresh, 0);
+    story.beats.clear();
+
+    story.finalizeBy(fresh, 1, 2, 3);
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    story.nextBlock();
+    assertThat(story.node.status().keys().getFirst().contested()).isTrue();
+    assertThat(story.cast).isEmpty();
+    assertThat(story.beats).isEmpty();
+  }
+
+  @Test
+  void aClockThatIsAheadSealsNothingAndCostsNoLaterSlot() {
+    Story story = new Story(4, 0);
+    story.atSlot(0);
+    story.setWallClockAhead(story.slotWhere(0, 0, 600) * Story.SLOT);
+    assertThat(story.sealed).isEmpty();
+
+    story.setWallClockAhead(0);
+    story.atSlot(story.slotWhere(0, 0, 0));
     assertThat(story.sealed).hasSize(1);
+  }
+
+  @Test
+  void aBlockFinalizedInTheFutureLeadsTheClock() {
+    Story story = new Story(4, 0);
+    story.atSlot(0);
+    Header early = story.valid(story.block(story.genesis, story.slotWhere(1, 0, 600)));
+    assertThat(story.node.head()).isEqualTo(story.genesis);
+
+    story.finalizeBy(early, 1, 2, 3);
+    story.at(story.now + 16 * Story.SLOT);
+    assertThat(story.node.clock().slot()).isEqualTo(early.slot() + 15);
   }
 }

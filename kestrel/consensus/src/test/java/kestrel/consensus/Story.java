@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import kestrel.codec.Ballot;
+import kestrel.codec.Beat;
 import kestrel.codec.BlockId;
+import kestrel.codec.Challenge;
 import kestrel.codec.Header;
 import kestrel.codec.Heartbeat;
 import kestrel.codec.Params;
@@ -56,6 +58,7 @@ final class Story {
   private Predicate<Effect> slow = _ -> false;
   private @Nullable SavedRounds saved;
   private int blocksMade;
+  private Challenge challenge = Challenge.NONE;
 
   /** A node that starts before genesis with these members' keys. */
   Story(int members, int... own) {
@@ -81,14 +84,37 @@ final class Story {
   /** Keeps F, the logs and what was persisted. */
   void restart() {
     List<KeyLog> kept = List.copyOf(logs.values());
-    node = new Consensus(new Start(genesis, node.checkpoint(), saved, kept, now), limits);
+    node =
+        new Consensus(
+            new Start(genesis, node.checkpoint(), saved, kept, now, newChallenge(), false), limits);
     effects(Effect.Persist.class).forEach(persist -> persist.headers().forEach(this::give));
     settle();
   }
 
   /** Keeps only the logs. */
   void restartFromGenesis() {
-    node = new Consensus(Start.atGenesis(genesis, List.copyOf(logs.values()), now), limits);
+    node =
+        new Consensus(
+            new Start(
+                genesis,
+                Checkpoint.genesis(genesis),
+                null,
+                List.copyOf(logs.values()),
+                now,
+                newChallenge(),
+                false),
+            limits);
+    settle();
+  }
+
+  /** Every block made from now on echoes it. */
+  private Challenge newChallenge() {
+    challenge = new Challenge(2, challenge.low() + 1);
+    return challenge;
+  }
+
+  void setWallClockAhead(long millis) {
+    node.wallClockMoved(millis);
     settle();
   }
 
@@ -126,7 +152,14 @@ final class Story {
     Hash root = new Hash(0, 0, 0, ++blocksMade);
     UnsealedHeader fields =
         new UnsealedHeader(
-            parent.hash(), parent.number() + 1, root, root, slot, rank, announcement);
+            parent.hash(),
+            parent.number() + 1,
+            root,
+            root,
+            slot,
+            rank,
+            challenge.equals(Challenge.NONE) ? List.of() : List.of(challenge),
+            announcement);
     Header header = seal(Schedule.authors(genesis, authors, slot).get(rank), fields);
     authorsAfter.put(header.hash(), announcement == null ? authors : announcement);
     return header;
@@ -191,7 +224,14 @@ final class Story {
 
   void beat(int... members) {
     for (int member : members) {
-      node.heartbeats(List.of(heartbeat(set.member(member), node.position(), PARAMS.slotAt(now))));
+      Beat beat =
+          new Beat(
+              node.position(),
+              node.clock().slot(),
+              node.head().hash(),
+              Challenge.NONE,
+              Beat.Standing.VOTING);
+      node.heartbeats(List.of(heartbeat(set.member(member), beat)));
     }
     settle();
   }
@@ -281,9 +321,8 @@ final class Story {
       switch (order) {
         case Order.Cast(Key key, Ballot ballot) -> out.cast().add(vote(key, ballot));
         case Order.Repeat(Key key, Ballot ballot) -> out.repeated().add(vote(key, ballot));
-        case Order.Seal(Key key, UnsealedHeader fields) -> out.sealed().add(seal(key, fields));
-        case Order.Beat(Key key, Position at, long slot) ->
-            out.heartbeats().add(heartbeat(key, at, slot));
+        case Order.Seal(Key key, UnsealedHeader fields, _) -> out.sealed().add(seal(key, fields));
+        case Order.SignBeat(Key key, Beat beat) -> out.heartbeats().add(heartbeat(key, beat));
         default -> {}
       }
     }
@@ -305,8 +344,8 @@ final class Story {
     return fields.seal(sign(key, fields.sealMessage()));
   }
 
-  private Heartbeat heartbeat(Key key, Position at, long slot) {
-    return new Heartbeat(at, slot, key, sign(key, Heartbeat.message(genesis.hash(), at, slot)));
+  private Heartbeat heartbeat(Key key, Beat beat) {
+    return new Heartbeat(beat, key, sign(key, beat.message(genesis.hash())));
   }
 
   private Signature sign(Key key, byte[] message) {

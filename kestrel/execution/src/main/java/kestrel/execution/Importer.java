@@ -90,7 +90,7 @@ public final class Importer {
 
   /** Stores a draft under its seal, without executing it again. */
   public Block adopt(Build.Draft draft, Header sealed) {
-    if (!sealed.unsealed().equals(draft.header())) {
+    if (!sealed.unsealed().equals(draft.header().echoing(sealed.echo()))) {
       throw new IllegalArgumentException(sealed + " is not the header of this draft");
     }
     Block block = new Block(sealed, draft.body());

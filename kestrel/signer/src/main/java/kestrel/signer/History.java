@@ -23,6 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Logs as they are stored, and as they move between nodes in S11's file. */
 public record History(Hash genesisHash, List<Entry> logs) implements Encodable {
   private static final String FORMAT = "tessera-history-1";
+  private static final String STORED_FORMAT = "kestrel-signing-log-2";
 
   /** A log, and whether it was exported, after which its node signs nothing with the key. */
   public record Entry(KeyLog log, boolean retired) implements Encodable {
@@ -32,6 +33,7 @@ public record History(Hash genesisHash, List<Entry> logs) implements Encodable {
               in.key(),
               in.bool(),
               in.u64(),
+              in.list(Reader::u64),
               new Position(in.u64(), in.u64()),
               in.list(Ballot::read));
       return new Entry(log, in.bool());
@@ -39,7 +41,11 @@ public record History(Hash genesisHash, List<Entry> logs) implements Encodable {
 
     @Override
     public void write(Writer out) {
-      out.key(log.key()).bool(log.trusted()).u64(log.lastSlot()).put(log.floor());
+      out.key(log.key())
+          .bool(log.trusted())
+          .u64(log.slotFloor())
+          .list(log.slots(), Writer::u64)
+          .put(log.floor());
       out.list(log.votes(), Writer::put).bool(retired);
     }
 
@@ -53,6 +59,7 @@ public record History(Hash genesisHash, List<Entry> logs) implements Encodable {
                 Key.fromHex(json.required("key").stringValue()),
                 json.required("trusted").booleanValue(),
                 number(json, "last_slot", 0, 48),
+                slots(json),
                 position(json.required("floor"), 0),
                 items(json, "votes").map(Entry::ballot).toList());
         return new Entry(log, json.path("retired").booleanValue(false));
@@ -63,7 +70,8 @@ public record History(Hash genesisHash, List<Entry> logs) implements Encodable {
 
     public ObjectNode toJson() {
       ObjectNode json = JsonNodeFactory.instance.objectNode().put("key", log.key().toString());
-      json.put("trusted", log.trusted()).put("retired", retired).put("last_slot", log.lastSlot());
+      json.put("trusted", log.trusted()).put("retired", retired).put("last_slot", log.slotFloor());
+      log.slots().forEach(json.putArray("slots")::add);
       put(json.putObject("floor"), log.floor());
       ArrayNode votes = json.putArray("votes");
       for (Ballot vote : log.votes()) {
@@ -73,6 +81,12 @@ public record History(Hash genesisHash, List<Entry> logs) implements Encodable {
             .put("number", vote.target().number());
       }
       return json;
+    }
+
+    private static List<Long> slots(JsonNode json) {
+      return json.has("slots")
+          ? items(json, "slots").map(slot -> within(slot.longValue(), "slot", 0, 48)).toList()
+          : List.of();
     }
 
     private static Ballot ballot(JsonNode json) {
@@ -92,7 +106,10 @@ public record History(Hash genesisHash, List<Entry> logs) implements Encodable {
     }
 
     private static long number(JsonNode json, String field, long least, int bits) {
-      long value = json.required(field).longValue();
+      return within(json.required(field).longValue(), field, least, bits);
+    }
+
+    private static long within(long value, String field, long least, int bits) {
       if (value < least || value >>> bits != 0) {
         throw new IllegalArgumentException("a log's " + field + " cannot be " + value);
       }
@@ -101,13 +118,13 @@ public record History(Hash genesisHash, List<Entry> logs) implements Encodable {
   }
 
   static History read(Reader in) {
-    in.expect(new Writer().ascii(FORMAT).toBytes(), FORMAT);
+    in.expect(new Writer().ascii(STORED_FORMAT).toBytes(), STORED_FORMAT);
     return new History(in.hash(), in.list(Entry::read));
   }
 
   @Override
   public void write(Writer out) {
-    out.ascii(FORMAT).hash(genesisHash).list(logs, Writer::put);
+    out.ascii(STORED_FORMAT).hash(genesisHash).list(logs, Writer::put);
   }
 
   public static History fromJson(String text) throws SignerException {

@@ -15,7 +15,7 @@ import kestrel.crypto.Key;
 import org.jspecify.annotations.Nullable;
 
 /**
- * S10: each key's highest vote, kept outside the data folder.
+ * S10: each key's highest vote and sealed slot, kept outside the data folder.
  *
  * <p>Many nodes may share the folder. Each writes one file, named after its chain and its keys, so
  * that a batch is one sync; and reads them all, so that adding a key does not lose the others'.
@@ -23,8 +23,18 @@ import org.jspecify.annotations.Nullable;
 final class Mirror {
   private static final String SUFFIX = ".mirror";
 
+  private record Mark(Reach vote, long sealedSlot) {
+    static Mark of(KeyLog log) {
+      return new Mark(Reach.recordedIn(log), log.slots().isEmpty() ? 0 : log.slots().getLast());
+    }
+
+    Mark max(Mark other) {
+      return new Mark(vote.max(other.vote), Math.max(sealedSlot, other.sealedSlot));
+    }
+  }
+
   private final RecordFile file;
-  private final Map<Key, Reach> reached = new TreeMap<>();
+  private final Map<Key, Mark> reached = new TreeMap<>();
   private boolean isTorn;
 
   Mirror(Disk disk, Hash genesisHash, Collection<Key> keys) throws IOException {
@@ -46,7 +56,14 @@ final class Mirror {
 
   /** Null if the key's mirror is missing or unreadable. */
   @Nullable Reach find(Key key) {
-    return reached.get(key);
+    Mark mark = reached.get(key);
+    return mark == null ? null : mark.vote();
+  }
+
+  /** 0 if it knows of none. */
+  long sealedSlot(Key key) {
+    Mark mark = reached.get(key);
+    return mark == null ? 0 : mark.sealedSlot();
   }
 
   /** Whether opening had to drop a last change. */
@@ -61,18 +78,18 @@ final class Mirror {
   }
 
   void raise(Collection<KeyLog> logs) throws IOException {
-    Map<Key, Reach> raised = raiseInMemory(logs);
+    Map<Key, Mark> raised = raiseInMemory(logs);
     if (!raised.isEmpty()) {
       file.append(encode(raised), () -> encode(reached));
     }
   }
 
-  private Map<Key, Reach> raiseInMemory(Collection<KeyLog> logs) {
-    Map<Key, Reach> raised = new TreeMap<>();
+  private Map<Key, Mark> raiseInMemory(Collection<KeyLog> logs) {
+    Map<Key, Mark> raised = new TreeMap<>();
     for (KeyLog log : logs) {
-      Reach before = reached.get(log.key());
-      Reach now = Reach.recordedIn(log);
-      if (before == null || now.isAheadOf(before)) {
+      Mark before = reached.get(log.key());
+      Mark now = before == null ? Mark.of(log) : before.max(Mark.of(log));
+      if (!now.equals(before)) {
         raised.put(log.key(), now);
       }
     }
@@ -87,9 +104,9 @@ final class Mirror {
         return false;
       }
       for (byte[] record : contents.records()) {
-        for (Map.Entry<Key, Reach> entry : Reader.decode(record, in -> in.list(Mirror::read))) {
+        for (Map.Entry<Key, Mark> entry : Reader.decode(record, in -> in.list(Mirror::read))) {
           if (keys.contains(entry.getKey())) {
-            reached.merge(entry.getKey(), entry.getValue(), Reach::max);
+            reached.merge(entry.getKey(), entry.getValue(), Mark::max);
           }
         }
       }
@@ -100,15 +117,20 @@ final class Mirror {
     }
   }
 
-  private static Map.Entry<Key, Reach> read(Reader in) {
-    return Map.entry(in.key(), new Reach(new Position(in.u64(), in.u64()), in.u8()));
+  private static Map.Entry<Key, Mark> read(Reader in) {
+    return Map.entry(
+        in.key(), new Mark(new Reach(new Position(in.u64(), in.u64()), in.u8()), in.u64()));
   }
 
-  private static byte[] encode(Map<Key, Reach> entries) {
+  private static byte[] encode(Map<Key, Mark> entries) {
     return new Writer()
         .list(
             entries.entrySet(),
-            (out, e) -> out.key(e.getKey()).put(e.getValue().position()).u8(e.getValue().stage()))
+            (out, e) ->
+                out.key(e.getKey())
+                    .put(e.getValue().vote().position())
+                    .u8(e.getValue().vote().stage())
+                    .u64(e.getValue().sealedSlot()))
         .toBytes();
   }
 

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import kestrel.codec.Ballot;
+import kestrel.codec.Beat;
 import kestrel.codec.Header;
 import kestrel.codec.Heartbeat;
-import kestrel.codec.Position;
 import kestrel.codec.UnsealedHeader;
 import kestrel.codec.Vote;
 import kestrel.codec.wire.Hello;
@@ -34,7 +34,7 @@ public final class Signer implements AutoCloseable {
     this.logs = logs;
   }
 
-  /** Locks the logs and applies S10. The time S2 calls "since" is when this returns. */
+  /** Locks the logs and applies S10. */
   public static Signer open(
       Hash genesisHash, List<byte[]> seeds, Disk logDisk, Disk mirrorDisk, boolean autoResume)
       throws SignerException {
@@ -121,15 +121,18 @@ public final class Signer implements AutoCloseable {
 
   private @Nullable String objectionTo(Order order, KeyLog log) {
     return switch (order) {
-      case Order.Cast _, Order.Beat _ when !log.trusted() -> "the log is untrusted";
+      case Order.Cast _, Order.Seal _ when !log.trusted() -> "the log is untrusted";
       case Order.Cast(_, Ballot vote) when !log.maySign(vote.position(), vote.kind()) ->
           "the log has such a vote, or a later one (S3)";
       case Order.Cast(_, Ballot vote) when logs.mayHaveForgotten(log, vote) ->
           "the mirror has such a vote, or a later one (S10)";
       case Order.Repeat(_, Ballot vote) when !log.votes().contains(vote) ->
           "the log has no such vote";
-      case Order.Seal(_, UnsealedHeader header) when header.slot() <= log.lastSlot() ->
-          "the key has authored in slot " + log.lastSlot() + " (S4)";
+      case Order.Seal(_, UnsealedHeader header, _) when !log.maySeal(header.slot()) ->
+          "the key may have sealed that slot already (S4)";
+      case Order.SignBeat(_, Beat beat)
+          when !log.trusted() && beat.standing() != Beat.Standing.UNTRUSTED ->
+          "the log is untrusted";
       default -> null;
     };
   }
@@ -155,12 +158,10 @@ public final class Signer implements AutoCloseable {
       switch (order) {
         case Order.Cast(Key key, Ballot ballot) -> cast.add(vote(key, ballot));
         case Order.Repeat(Key key, Ballot ballot) -> repeated.add(vote(key, ballot));
-        case Order.Seal(Key key, UnsealedHeader header) ->
+        case Order.Seal(Key key, UnsealedHeader header, _) ->
             sealed.add(header.seal(sign(key, header.sealMessage())));
-        case Order.Beat(Key key, Position position, long slot) -> {
-          byte[] message = Heartbeat.message(logs.genesisHash(), position, slot);
-          heartbeats.add(new Heartbeat(position, slot, key, sign(key, message)));
-        }
+        case Order.SignBeat(Key key, Beat beat) ->
+            heartbeats.add(new Heartbeat(beat, key, sign(key, beat.message(logs.genesisHash()))));
         case Order.Trust _, Order.Distrust _ -> {}
       }
     }

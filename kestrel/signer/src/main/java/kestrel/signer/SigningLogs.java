@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * them (S11). It holds no secret. Opening it takes the lock, so the commands need the node stopped.
  *
  * <p>Damage to the newest change looks like a write torn by a power cut, and is dropped like one.
- * That is safe because a lost vote shows in the mirror, a lost slot is no longer fresh (S4), and a
- * change that takes trust away is always written as a snapshot.
+ * That is safe because a lost vote or seal shows in the mirror, and a change that takes trust away
+ * is always written as a snapshot.
  */
 public final class SigningLogs implements AutoCloseable {
   static final String FILE = "signing.log";
@@ -62,6 +62,7 @@ public final class SigningLogs implements AutoCloseable {
         SigningLogs logs = new SigningLogs(genesisHash, new TreeSet<>(keys), disk, mirrorDisk);
         logs.load();
         logs.keys.forEach(key -> logs.checkAtStart(key, autoResume));
+        logs.keys.forEach(logs::recordMirroredSeal);
         logs.rewrite();
         return logs;
       } catch (IOException | SignerException e) {
@@ -222,7 +223,7 @@ public final class SigningLogs implements AutoCloseable {
     if (mirror.find(log.key()) == null) {
       return "its mirror is missing or unreadable";
     }
-    if (isBehindMirror(log)) {
+    if (isBehindMirror(log) || lacksMirroredSeal(log)) {
       return "its mirror is ahead of it, so it is an old copy";
     }
     return autoResume ? null : "auto_resume is off";
@@ -243,9 +244,22 @@ public final class SigningLogs implements AutoCloseable {
         theirs.trusted()
             && imported.retired()
             && !Reach.coveredBy(ours).isAheadOf(Reach.coveredBy(theirs))
-            && !isBehindMirror(theirs);
-    long lastSlot = Math.max(ours.lastSlot(), theirs.lastSlot());
-    return new KeyLog(ours.key(), trusted, lastSlot, ours.floor(), votes).withFloor(theirs.floor());
+            && !isBehindMirror(theirs)
+            && !lacksMirroredSeal(theirs);
+    return new KeyLog(ours.key(), trusted, ours.slotFloor(), ours.slots(), ours.floor(), votes)
+        .withFloor(theirs.floor())
+        .withSlots(theirs.slotFloor(), theirs.slots());
+  }
+
+  private boolean lacksMirroredSeal(KeyLog log) {
+    return log.maySeal(mirror.sealedSlot(log.key()));
+  }
+
+  /** Or the log would stay behind its mirror, and be free to seal that slot again. */
+  private void recordMirroredSeal(Key key) {
+    History.Entry entry = entry(key);
+    KeyLog log = entry.log().withSlots(0, List.of(mirror.sealedSlot(key)));
+    entries.put(key, new History.Entry(log, entry.retired()));
   }
 
   private boolean isBehindMirror(KeyLog log) {

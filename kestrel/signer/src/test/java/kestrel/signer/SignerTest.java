@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import kestrel.codec.Ballot;
+import kestrel.codec.Beat;
+import kestrel.codec.Challenge;
 import kestrel.codec.Position;
 import kestrel.codec.UnsealedHeader;
 import kestrel.codec.Vote;
@@ -29,7 +31,7 @@ class SignerTest {
   private static List<Order> seal(long slot, int rank) {
     return List.of(
         new Order.Seal(
-            KEY, new UnsealedHeader(GENESIS, 1, Hash.ZERO, Hash.ZERO, slot, rank, null)));
+            KEY, new UnsealedHeader(GENESIS, 1, Hash.ZERO, Hash.ZERO, slot, rank, null), 0));
   }
 
   @Test
@@ -41,11 +43,29 @@ class SignerTest {
 
     Signer signer = machine.start();
     List<Order> neverSigned = List.of(new Order.Repeat(KEY, ballot(5, VoteKind.PREVOTE, 2)));
-    for (List<Order> orders :
-        List.of(prevote(5, 2), prevote(4, 1), seal(9, 1), seal(8, 0), neverSigned)) {
+    for (List<Order> orders : List.of(prevote(5, 2), prevote(4, 1), seal(9, 1), neverSigned)) {
       assertThatThrownBy(() -> signer.carryOut(orders)).hasMessageContaining("refused");
     }
     assertThat(signer.carryOut(prevote(6, 2)).cast()).hasSize(1);
+  }
+
+  @Test
+  void aSlotSealedFarAheadBarsOnlyItself() throws Exception {
+    Signer signer = Machine.trusted().start();
+    signer.carryOut(seal(600, 0));
+    assertThat(signer.carryOut(seal(9, 0)).sealed()).hasSize(1);
+  }
+
+  @Test
+  void anOldLogThatLacksOnlyASealIsUntrusted() throws Exception {
+    Machine machine = Machine.trusted();
+    MemoryDisk old = machine.logDisk.copy();
+    machine.start().carryOut(seal(9, 0));
+
+    KeyLog log =
+        Signer.open(GENESIS, List.of(SEED), old, machine.mirrorDisk, true).logs().getFirst();
+    assertThat(log.trusted()).isFalse();
+    assertThat(log.maySeal(9)).isFalse();
   }
 
   @Test
@@ -63,9 +83,9 @@ class SignerTest {
     Signer signer = machine.start();
     assertThatThrownBy(() -> signer.carryOut(prevote(9, 1))).hasMessageContaining("untrusted");
 
-    signer.carryOut(List.of(new Order.Trust(KEY, new Position(7, 8))));
+    signer.carryOut(List.of(new Order.Trust(KEY, new Position(7, 8), 0)));
     assertThat(machine.logAtStart())
-        .isEqualTo(new KeyLog(KEY, true, 0, new Position(7, 8), List.of()));
+        .isEqualTo(new KeyLog(KEY, true, 0, List.of(), new Position(7, 8), List.of()));
   }
 
   @Test
@@ -106,7 +126,11 @@ class SignerTest {
     assertThatThrownBy(() -> signer.carryOut(prevote(1, 1))).hasMessageContaining("cannot write");
 
     machine.logDisk.failAfter(100);
-    List<Order> beat = List.of(new Order.Beat(KEY, new Position(7, 1), 3));
+    List<Order> beat =
+        List.of(
+            new Order.SignBeat(
+                KEY,
+                new Beat(new Position(7, 1), 3, GENESIS, Challenge.NONE, Beat.Standing.SILENT)));
     assertThatThrownBy(() -> signer.carryOut(beat)).hasMessageContaining("the disk has failed");
     assertThatThrownBy(() -> signer.peerProofs(KEY)).hasMessageContaining("signing has stopped");
   }
@@ -118,7 +142,8 @@ class SignerTest {
         IntStream.range(0, 20).mapToObj(i -> new Hash(0, 0, 0, i).toBytes()).toList();
     Signer signer = Signer.open(GENESIS, seeds, machine.logDisk, machine.mirrorDisk, true);
     List<Key> keys = seeds.stream().map(Signer::keyOf).toList();
-    signer.carryOut(keys.stream().<Order>map(key -> new Order.Trust(key, Position.ZERO)).toList());
+    signer.carryOut(
+        keys.stream().<Order>map(key -> new Order.Trust(key, Position.ZERO, 0)).toList());
     machine.logDisk.failAfter(2);
     machine.mirrorDisk.failAfter(2);
 
@@ -140,7 +165,7 @@ class SignerTest {
 
     Signer signer = machine.start();
     assertThat(signer.logs().getFirst().trusted()).isFalse();
-    signer.carryOut(List.of(new Order.Trust(KEY, Position.ZERO)));
+    signer.carryOut(List.of(new Order.Trust(KEY, Position.ZERO, 0)));
     assertThatThrownBy(() -> signer.carryOut(prevote(3, 2))).hasMessageContaining("mirror");
   }
 
@@ -226,7 +251,7 @@ class SignerTest {
   @Test
   void realFilesAreLockedKeptAndTiedToTheirChain(@TempDir Path folder) throws Exception {
     try (Signer first = open(folder, GENESIS)) {
-      first.carryOut(List.of(new Order.Trust(KEY, Position.ZERO)));
+      first.carryOut(List.of(new Order.Trust(KEY, Position.ZERO, 0)));
       first.carryOut(prevote(1, 1));
       assertThat(first.peerProofs(KEY).getFirst().isValidlySigned(GENESIS, KEY)).isTrue();
       assertThatThrownBy(() -> open(folder, GENESIS)).hasMessageContaining("another process");

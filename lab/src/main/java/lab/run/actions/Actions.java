@@ -18,6 +18,7 @@ public final class Actions {
               Map.entry("attack", Attack::new),
               Map.entry("await", Await::new),
               Map.entry("bond", Staking::bond),
+              Map.entry("clock", SetClock::new),
               Map.entry("damage", Damage::new),
               Map.entry("explain", Explain::new),
               Map.entry("fail-disk", FailDisk::new),

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import kestrel.codec.Block;
 import kestrel.codec.Body;
+import kestrel.codec.Challenge;
 import kestrel.codec.Header;
 import kestrel.codec.Transaction;
 import kestrel.codec.UnsealedHeader;
@@ -23,6 +24,7 @@ import kestrel.codec.wire.Blocks;
 import kestrel.codec.wire.Message;
 import kestrel.codec.wire.Missing;
 import kestrel.codec.wire.Votes;
+import kestrel.consensus.Checkpoint;
 import kestrel.consensus.Effect;
 import kestrel.consensus.Engine;
 import kestrel.consensus.Event;
@@ -83,7 +85,14 @@ final class TimedNode {
             false);
     this.engine =
         new Engine(
-            Start.atGenesis(cluster.genesis, signer.logs(), 0),
+            new Start(
+                cluster.genesis,
+                Checkpoint.genesis(cluster.genesis),
+                null,
+                signer.logs(),
+                0,
+                new Challenge(dice.hash().w0(), 1),
+                true),
             settings,
             new SplittableRandom(dice.hash().w0()));
   }

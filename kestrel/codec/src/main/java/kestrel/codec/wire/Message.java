@@ -11,6 +11,8 @@ public sealed interface Message extends Encodable
         Announce,
         Votes,
         Heartbeats,
+        AskEcho,
+        Folded,
         HaveTransactions,
         WantTransactions,
         Transactions,

@@ -6,12 +6,23 @@ import kestrel.codec.Reader;
 import kestrel.codec.Writer;
 
 /** Where the sender stands (N3). Its round is 0 if it does not follow votes. */
-public record Status(BlockId head, BlockId finalized, Position position) implements Message {
+public record Status(BlockId head, BlockId finalized, Position position, long wallMillis)
+    implements Message {
+  /** From a sender that does not say what its clock reads. */
+  public Status(BlockId head, BlockId finalized, Position position) {
+    this(head, finalized, position, 0);
+  }
+
+  public Status at(long nowMillis) {
+    return new Status(head, finalized, position, nowMillis);
+  }
+
   static Status read(Reader in) {
     return new Status(
         BlockId.read(in),
         BlockId.read(in),
-        new Position(Position.readSetId(in), in.u64Within(48, "a round")));
+        new Position(Position.readSetId(in), in.u64Within(48, "a round")),
+        in.u64());
   }
 
   public boolean followsVotes() {
@@ -25,6 +36,6 @@ public record Status(BlockId head, BlockId finalized, Position position) impleme
 
   @Override
   public void writeFields(Writer out) {
-    out.put(head).put(finalized).put(position);
+    out.put(head).put(finalized).put(position).u64(wallMillis);
   }
 }

@@ -25,7 +25,9 @@ public enum Tag {
   GET_STATE(Lane.URGENT, GetState::read),
   STATE(Lane.BULK, StateNodes::read),
   GET_WITNESS(Lane.URGENT, GetWitness::read),
-  WITNESS(Lane.BULK, WitnessAnswer::read);
+  WITNESS(Lane.BULK, WitnessAnswer::read),
+  CHALLENGE(Lane.URGENT, AskEcho::read),
+  FOLDED(Lane.URGENT, Folded::read);
 
   private static final Tag[] ALL = values();
 

@@ -45,8 +45,13 @@ final class Context {
     nowMillis = millis;
   }
 
+  /** The timer, on which all waits are measured (B1). */
   long now() {
     return nowMillis;
+  }
+
+  long slot() {
+    return consensus.clock().slot();
   }
 
   long slots(int count) {
@@ -99,7 +104,7 @@ final class Context {
 
   /** Whether the block is so old that only a node that is catching up would be busy with it. */
   boolean isOld(Header header) {
-    return header.slot() < params.slotAt(nowMillis) - RETRY_SLOTS;
+    return header.slot() < slot() - RETRY_SLOTS;
   }
 
   /** Lets consensus act on what it has been given. */

@@ -78,8 +78,10 @@ final class Dialler {
     if (!timer.fires()) {
       return;
     }
-    long slot = context.params.slotAt(context.now());
-    timer.at(Math.min(context.params.slotStartMillis(slot + 1), context.now() + MAX_ASK_MILLIS));
+    long slot = context.slot();
+    long nextSlotMillis =
+        context.consensus.clock().timerAt(context.params.slotStartMillis(slot + 1));
+    timer.at(Math.min(nextSlotMillis, context.now() + MAX_ASK_MILLIS));
     boolean isShort = dialUpTo(outboundShortfall(), _ -> true);
     dialUpTo(context.settings.bootNodes().size(), entry -> entry.isMissed);
     for (ValidatorSet set : room.ownSets()) {

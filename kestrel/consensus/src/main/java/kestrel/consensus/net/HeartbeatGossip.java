@@ -5,7 +5,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import kestrel.codec.Beat;
 import kestrel.codec.Heartbeat;
+import kestrel.codec.ValidatorSet;
 import kestrel.codec.wire.Heartbeats;
 import kestrel.consensus.PeerId;
 import kestrel.crypto.Hash;
@@ -13,12 +16,14 @@ import kestrel.crypto.Key;
 
 /** N8: sends each follower the held heartbeats that it is not known to have. */
 final class HeartbeatGossip {
+  private static final int KNOWN_PER_MEMBER = 4;
+
   private final Context context;
   private final Unchecked<Heartbeat> unchecked;
   private final Timer timer;
 
-  /** For each peer and member, the highest slot that the peer is known to hold. */
-  private final Map<PeerId, Map<Key, Long>> known = new HashMap<>();
+  /** For each peer and member, the last few beats that the peer is known to have had. */
+  private final Map<PeerId, Map<Key, Set<Beat>>> known = new HashMap<>();
 
   HeartbeatGossip(Context context) {
     Hash genesisHash = context.consensus.genesis().hash();
@@ -31,7 +36,7 @@ final class HeartbeatGossip {
   void receive(Peer peer, Heartbeats message) {
     for (Heartbeat heartbeat : message.heartbeats()) {
       if (context.currentSet().contains(heartbeat.member())) {
-        knownTo(peer).merge(heartbeat.member(), heartbeat.slot(), Math::max);
+        learns(peer, heartbeat);
       }
     }
     unchecked.offer(
@@ -61,21 +66,24 @@ final class HeartbeatGossip {
     }
     Collection<Heartbeat> held = context.consensus.heldHeartbeats();
     for (Peer peer : held.isEmpty() ? List.<Peer>of() : Followers.of(context)) {
-      Map<Key, Long> slots = knownTo(peer);
+
       List<Heartbeat> lacks = new ArrayList<>();
       for (Heartbeat heartbeat : held) {
-        if (heartbeat.slot() > slots.getOrDefault(heartbeat.member(), -1L)) {
-          slots.put(heartbeat.member(), heartbeat.slot());
+        if (learns(peer, heartbeat)) {
           lacks.add(heartbeat);
         }
       }
-      if (!lacks.isEmpty()) {
-        context.send(peer, new Heartbeats(lacks));
+      for (List<Heartbeat> batch : Batches.of(lacks, ValidatorSet.MAX_MEMBERS)) {
+        context.send(peer, new Heartbeats(batch));
       }
     }
   }
 
-  private Map<Key, Long> knownTo(Peer peer) {
-    return known.computeIfAbsent(peer.id, _ -> new HashMap<>());
+  /** Notes that the peer has the heartbeat, and says whether that is news. */
+  private boolean learns(Peer peer, Heartbeat heartbeat) {
+    return known
+        .computeIfAbsent(peer.id, _ -> new HashMap<>())
+        .computeIfAbsent(heartbeat.member(), _ -> BoundedMap.newSet(KNOWN_PER_MEMBER))
+        .add(heartbeat.beat());
   }
 }

@@ -22,7 +22,7 @@ final class Intake {
   private final Context context;
   private final Consensus consensus;
 
-  /** Blocks whose window has not opened by this node's clock (B4), as happens when it is slow. */
+  /** Blocks whose headers wait (B4), as for a place in the tree. */
   private final SequencedMap<Hash, Block> early = new BoundedMap<>(4);
 
   /** For announcing, which follows at once. */
@@ -79,9 +79,8 @@ final class Intake {
   }
 
   boolean wantsBody(Hash block) {
-    BlockStatus status = consensus.statusOf(block);
-    return status == BlockStatus.HEADER
-        || (status == BlockStatus.WAITING && !early.containsKey(block));
+    return consensus.wantsBody(block)
+        || (consensus.statusOf(block) == BlockStatus.WAITING && !early.containsKey(block));
   }
 
   /** Returns whether the body was the block's, and was wanted. */

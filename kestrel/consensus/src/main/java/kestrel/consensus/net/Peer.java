@@ -50,6 +50,10 @@ final class Peer {
   @Nullable Hello hello;
   List<Key> provedKeys = List.of();
   long heardMillis;
+
+  /** How far its wall clock was ahead of this node's timer, by its last Status that said. */
+  @Nullable Long wallOffsetMillis;
+
   long closeMillis = Long.MAX_VALUE;
   String closeReason = "";
   private @Nullable Status status;
@@ -104,6 +108,13 @@ final class Peer {
     Hello greeting = requireNonNull(hello);
     String address = dialled == null ? greeting.address() : dialled.toString();
     return new PeerSummary(
-        id, identity, greeting.client(), address, dialled != null, isMemberOf(set), status());
+        id,
+        identity,
+        greeting.client(),
+        address,
+        dialled != null,
+        isMemberOf(set),
+        status(),
+        wallOffsetMillis);
   }
 }

@@ -3,9 +3,12 @@ package kestrel.consensus.net;
 import kestrel.codec.wire.Status;
 import kestrel.consensus.PeerId;
 import kestrel.crypto.Key;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connected peer as an operator sees it. {@code member} if it proved a key of the current set.
+ *
+ * @param wallOffsetMillis how far its wall clock is ahead of this node's timer, if it has said
  */
 public record PeerSummary(
     PeerId id,
@@ -14,4 +17,5 @@ public record PeerSummary(
     String address,
     boolean dialled,
     boolean member,
-    Status status) {}
+    Status status,
+    @Nullable Long wallOffsetMillis) {}

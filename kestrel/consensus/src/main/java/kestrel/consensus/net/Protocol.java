@@ -13,6 +13,8 @@ import kestrel.codec.Vote;
 import kestrel.codec.wire.Address;
 import kestrel.codec.wire.Announce;
 import kestrel.codec.wire.Answer;
+import kestrel.codec.wire.AskEcho;
+import kestrel.codec.wire.Folded;
 import kestrel.codec.wire.GetPeers;
 import kestrel.codec.wire.HaveTransactions;
 import kestrel.codec.wire.Heartbeats;
@@ -47,6 +49,7 @@ public final class Protocol {
   private final StatusBeacon beacon;
   private final VoteGossip votes;
   private final HeartbeatGossip heartbeats;
+  private final Folding folding;
   private final TransactionGossip transactionGossip;
   private final TransactionFetch transactionFetch;
   private final Sync sync;
@@ -58,6 +61,7 @@ public final class Protocol {
     this.beacon = new StatusBeacon(context);
     this.votes = new VoteGossip(context);
     this.heartbeats = new HeartbeatGossip(context);
+    this.folding = new Folding(context);
     this.transactionGossip = new TransactionGossip(context, recent);
     this.transactionFetch = new TransactionFetch(context, recent);
     this.sync = new Sync(context, recent);
@@ -80,6 +84,7 @@ public final class Protocol {
   public List<Effect> finish() {
     roster.advance();
     sync.advance();
+    folding.advance();
     consensus.takeNews().forEach(this::spread);
     beacon.advance();
     votes.advance();
@@ -200,6 +205,11 @@ public final class Protocol {
       }
       case Votes batch -> votes.receive(peer, batch);
       case Heartbeats batch -> heartbeats.receive(peer, batch);
+      case AskEcho ask -> folding.receive(peer, ask);
+      case Folded folded -> {
+        peer.spend(folded.challenges().size() / 4, context.now());
+        folding.receive(peer, folded);
+      }
       case HaveTransactions offer -> transactionFetch.receive(peer, offer);
       case WantTransactions want -> transactionGossip.receive(peer, want);
       case Transactions batch -> transactionFetch.receive(peer, batch);
@@ -220,6 +230,7 @@ public final class Protocol {
     boolean isFirst = !peer.hasStatus();
     Position before = peer.status().position();
     peer.setStatus(status);
+    peer.wallOffsetMillis = status.wallMillis() > 0 ? status.wallMillis() - context.now() : null;
     if (before.isAfter(status.position())) {
       peer.spend(GOING_BACK_TOKENS, context.now());
     }
@@ -266,6 +277,7 @@ public final class Protocol {
   private void welcome(Peer peer) {
     votes.peerMoved();
     heartbeats.sendSoon();
+    folding.welcome(peer);
     transactionGossip.offerPool(peer);
     sync.lookAgain();
   }
@@ -273,6 +285,7 @@ public final class Protocol {
   private void forget(Peer peer) {
     votes.forget(peer);
     heartbeats.forget(peer);
+    folding.forget(peer);
     transactionGossip.forget(peer);
     transactionFetch.forget(peer);
     sync.forget(peer);

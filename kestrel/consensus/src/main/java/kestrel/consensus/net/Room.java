@@ -38,11 +38,13 @@ final class Room {
    * justifications would otherwise keep it out of every round, with no sign of trouble.
    */
   boolean isStalled() {
-    long slot = context.params.slotAt(context.now());
+    long slot = context.slot();
     if (!position.equals(context.consensus.position())) {
       position = context.consensus.position();
-      movedInSlot = Math.max(slot, 0);
+      movedInSlot = slot;
     }
+    // The clock may have been set back.
+    movedInSlot = Math.max(0, Math.min(movedInSlot, slot));
     long finalizedSlot = context.consensus.checkpoint().header().slot();
     boolean isMember = ownSets().contains(context.currentSet());
     return slot - Context.RETRY_SLOTS >= finalizedSlot
@@ -62,7 +64,7 @@ final class Room {
 
   /** During a stall, at most once a slot: a random peer whose place the newcomer can have. */
   @Nullable Peer victimFor(Peer newcomer) {
-    long slot = context.params.slotAt(context.now());
+    long slot = context.slot();
     List<Peer> rivals = ordinaryLike(newcomer);
     if (!isStalled() || slot == madeRoomInSlot || rivals.isEmpty()) {
       return null;

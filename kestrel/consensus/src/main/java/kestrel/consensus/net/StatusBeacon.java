@@ -16,10 +16,14 @@ final class StatusBeacon {
   StatusBeacon(Context context) {
     this.context = context;
     this.timer = context.newTimer();
-    this.sent = current();
+    this.sent = standing();
   }
 
   Status current() {
+    return standing().at(context.consensus.clock().wallMillis());
+  }
+
+  private Status standing() {
     Consensus consensus = context.consensus;
     Position position = consensus.position();
     return new Status(
@@ -29,7 +33,7 @@ final class StatusBeacon {
   }
 
   void advance() {
-    Status status = current();
+    Status status = standing();
     if (!status.equals(sent)) {
       boolean mayWait =
           status.position().equals(sent.position()) && context.isOld(context.consensus.head());
@@ -37,8 +41,9 @@ final class StatusBeacon {
     }
     if (timer.fires()) {
       sent = status;
+      Status timed = current();
       for (Peer peer : context.connections.values()) {
-        context.send(peer, status);
+        context.send(peer, timed);
       }
       timer.after(context.slots(1));
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import kestrel.codec.Challenge;
 import kestrel.codec.Header;
 import kestrel.codec.UnsealedHeader;
 import kestrel.codec.wire.Hello;
@@ -35,7 +36,9 @@ class RoomTest {
         new UnsealedHeader(bench.genesis.hash(), 1, Hash.ZERO, Hash.ZERO, 5, 0, null).seal(any);
     Checkpoint finalized = Checkpoint.genesis(bench.genesis).movedTo(recent);
     Consensus consensus =
-        new Consensus(new Start(bench.genesis, finalized, null, List.of(), 0), Limits.NODE);
+        new Consensus(
+            new Start(bench.genesis, finalized, null, List.of(), 0, new Challenge(1, 1), false),
+            Limits.NODE);
     List<Hello.Proof> proofs = List.of(new Hello.Proof(key, any));
     NetworkSettings settings =
         new NetworkSettings(Bench.identity(1), "test", null, proofs, List.of(), 8, 2, true, true);

@@ -98,7 +98,12 @@ public record Config(
   }
 
   /** For fault tests and benchmarks only. */
-  public record Test(long clockOffsetMillis, boolean clockSkips, int rowBytes) {
+  public record Test(
+      long clockOffsetMillis,
+      @Nullable Path clockOffsetFile,
+      long challenge,
+      boolean clockSkips,
+      int rowBytes) {
     static Test from(Table table, Address rpc) {
       if (!table.text("plant", "").isEmpty()) {
         throw table.wrong("plant", "is for Ordo only: Kestrel ships with no planted bugs");
@@ -108,8 +113,15 @@ public record Config(
         throw table.wrong(
             "clock_skips", "lets any client move the clock, so RPC must be on 127.0.0.1");
       }
+      long challenge = table.wideNumber("challenge", 0);
+      if (challenge != 0 && !clockSkips) {
+        throw table.wrong(
+            "challenge", "lets old blocks pass for new, so it needs test.clock_skips");
+      }
       return new Test(
           table.wideNumber("clock_offset_millis", 0),
+          table.optionalPath("clock_offset_file"),
+          challenge,
           clockSkips,
           table.number("row_bytes", StoreOptions.defaults().rowBytes(), 0, 1 << 20));
     }

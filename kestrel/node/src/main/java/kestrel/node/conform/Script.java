@@ -5,15 +5,18 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import kestrel.codec.Challenge;
 import kestrel.codec.DecodeException;
 import kestrel.codec.Encodable;
 import kestrel.codec.Header;
 import kestrel.codec.Heartbeat;
 import kestrel.codec.Justification;
+import kestrel.codec.Reader;
 import kestrel.codec.Vote;
 import kestrel.consensus.BlockStatus;
 import kestrel.consensus.ConsensusStatus;
 import kestrel.consensus.KeyLog;
+import kestrel.consensus.SlotClock;
 import kestrel.crypto.Hex;
 import kestrel.signer.History;
 import kestrel.signer.SignerException;
@@ -27,7 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** C5 and C6: the op {@code script}, from its JSON to a {@link ScriptedNode} and back. */
 public final class Script {
   private final ScriptedNode node;
-  private long clockMillis;
+  private long wallMillis;
 
   /** Starts the node, and takes no step yet. */
   public Script(JsonNode request) throws SignerException {
@@ -37,9 +40,18 @@ public final class Script {
     }
     List<byte[]> seeds = items(request.required("seeds")).map(Script::bytes).toList();
     boolean autoResume = !request.has("auto_resume") || request.get("auto_resume").booleanValue();
-    clockMillis = request.required("now").longValue();
+    wallMillis = request.required("now").longValue();
     List<KeyLog> logs = Objects.requireNonNullElse(logs(request), List.of());
-    node = new ScriptedNode(genesis, seeds, autoResume, logs, clockMillis);
+    node =
+        new ScriptedNode(
+            genesis,
+            seeds,
+            autoResume,
+            logs,
+            new ScriptedNode.Birth(
+                wallMillis,
+                challenge(request),
+                request.has("launch") && request.get("launch").booleanValue()));
   }
 
   /**
@@ -64,7 +76,10 @@ public final class Script {
 
   public void take(JsonNode step) throws SignerException {
     if (step.has("tick")) {
-      node.tick(advanceTo(step.get("tick")));
+      tick(step.get("tick").longValue());
+    } else if (step.has("jump")) {
+      wallMillis = step.get("jump").longValue();
+      node.jump(wallMillis);
     } else if (step.has("block")) {
       BlockStatus status = status(step.required("status").stringValue());
       decode(step.get("block"), Header::decode).ifPresent(header -> node.block(header, status));
@@ -76,18 +91,29 @@ public final class Script {
       decode(step.get("justification"), Justification::decode).ifPresent(node::justification);
     } else if (step.has("restart")) {
       boolean keepsChain = !"empty".equals(step.path("chain").stringValue(""));
-      node.restart(advanceTo(step.get("restart")), keepsChain, logs(step));
+      wallMillis = step.get("restart").longValue();
+      node.restart(
+          new ScriptedNode.Birth(wallMillis, challenge(step), false), keepsChain, logs(step));
     } else {
       throw new IllegalArgumentException("there is no such step: " + step);
     }
   }
 
-  private long advanceTo(JsonNode time) {
-    if (time.longValue() < clockMillis) {
-      throw new IllegalArgumentException("the clock cannot go back to " + time);
+  /** For a generator, which aims at the moments that the rules name. */
+  public SlotClock clock() {
+    return node.clock();
+  }
+
+  private void tick(long millis) {
+    if (millis < wallMillis) {
+      throw new IllegalArgumentException("a tick cannot go back to " + millis);
     }
-    clockMillis = time.longValue();
-    return clockMillis;
+    node.pass(millis - wallMillis);
+    wallMillis = millis;
+  }
+
+  private static Challenge challenge(JsonNode owner) {
+    return Reader.decode(bytes(owner.required("challenge")), Challenge::read);
   }
 
   /** Lets the rules fire, and gives C6's state. */
@@ -101,6 +127,10 @@ public final class Script {
     state.put("caught_up", status.caughtUp()).put("diverged", status.diverged());
     ArrayNode voting = state.putArray("voting");
     status.keys().stream().filter(key -> key.voting()).forEach(k -> voting.add(k.key().toString()));
+    ArrayNode contested = state.putArray("contested");
+    status.keys().stream()
+        .filter(key -> key.contested())
+        .forEach(k -> contested.add(k.key().toString()));
     ArrayNode items = state.putArray("signed");
     signed.forEach(item -> items.addObject().put(nameOf(item), Hex.encode(item.encode())));
     return state;

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import kestrel.codec.Body;
+import kestrel.codec.Challenge;
 import kestrel.codec.Encodable;
 import kestrel.codec.Header;
 import kestrel.codec.Heartbeat;
@@ -19,7 +20,9 @@ import kestrel.consensus.Effect;
 import kestrel.consensus.KeyLog;
 import kestrel.consensus.Limits;
 import kestrel.consensus.Order;
+import kestrel.consensus.SavedRounds;
 import kestrel.consensus.Signatures;
+import kestrel.consensus.SlotClock;
 import kestrel.consensus.Start;
 import kestrel.consensus.ValidJustification;
 import kestrel.crypto.Hash;
@@ -35,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * signer writes to memory, and the script gives the verdicts.
  */
 final class ScriptedNode {
+  /** How a process begins. */
+  record Birth(long wallMillis, Challenge challenge, boolean launch) {}
+
   private final Header genesis;
   private final List<byte[]> seeds;
   private final boolean autoResume;
@@ -45,22 +51,30 @@ final class ScriptedNode {
   private Consensus consensus;
 
   ScriptedNode(
-      Header genesis, List<byte[]> seeds, boolean autoResume, List<KeyLog> logs, long nowMillis)
+      Header genesis, List<byte[]> seeds, boolean autoResume, List<KeyLog> logs, Birth birth)
       throws SignerException {
     this.genesis = genesis;
     this.seeds = seeds;
     this.autoResume = autoResume;
     install(logs);
     signer = Signer.open(genesis.hash(), seeds, logDisk, mirrorDisk, autoResume);
-    consensus = new Consensus(Start.atGenesis(genesis, signer.logs(), nowMillis), Limits.NONE);
+    consensus = start(Checkpoint.genesis(genesis), null, birth);
   }
 
   ConsensusStatus status() {
     return consensus.status();
   }
 
-  void tick(long nowMillis) {
-    consensus.tick(nowMillis);
+  SlotClock clock() {
+    return consensus.clock();
+  }
+
+  void pass(long millis) {
+    consensus.tick(consensus.clock().timerMillis() + millis);
+  }
+
+  void jump(long wallMillis) {
+    consensus.wallClockMoved(wallMillis - consensus.clock().timerMillis());
   }
 
   void block(Header header, BlockStatus status) {
@@ -90,7 +104,7 @@ final class ScriptedNode {
         .ifPresent(consensus::justification);
   }
 
-  void restart(long nowMillis, boolean keepsChain, @Nullable List<KeyLog> logs)
+  void restart(Birth birth, boolean keepsChain, @Nullable List<KeyLog> logs)
       throws SignerException {
     Consensus before = consensus;
     if (before.isDiverged()) {
@@ -101,12 +115,10 @@ final class ScriptedNode {
       install(logs);
     }
     signer = Signer.open(genesis.hash(), seeds, logDisk, mirrorDisk, autoResume);
-    Start start =
+    consensus =
         keepsChain
-            ? new Start(
-                genesis, before.checkpoint(), before.allHeldRounds(), signer.logs(), nowMillis)
-            : Start.atGenesis(genesis, signer.logs(), nowMillis);
-    consensus = new Consensus(start, Limits.NONE);
+            ? start(before.checkpoint(), before.allHeldRounds(), birth)
+            : start(Checkpoint.genesis(genesis), null, birth);
     verdicts.clear();
     for (Header header : keepsChain ? before.liveAndDeadHeaders() : List.<Header>of()) {
       block(
@@ -151,6 +163,19 @@ final class ScriptedNode {
       }
       default -> {}
     }
+  }
+
+  private Consensus start(Checkpoint finalized, @Nullable SavedRounds rounds, Birth birth) {
+    return new Consensus(
+        new Start(
+            genesis,
+            finalized,
+            rounds,
+            signer.logs(),
+            birth.wallMillis,
+            birth.challenge,
+            birth.launch),
+        Limits.NONE);
   }
 
   private void giveVerdict(Hash hash) {

@@ -7,10 +7,15 @@ import java.util.Locale;
 public enum Condition {
   DIVERGED(false),
   NOT_SIGNING(false),
+  CONTESTED(false),
   CATCHING_UP(false),
   ALARM(true),
+  WRONG_CLOCK(true),
   STALLED(true),
   HEALTHY(true);
+
+  /** Finality has stalled when F is this many slots old. */
+  public static final int STALL_SLOTS = 5;
 
   private final boolean ready;
 

@@ -57,6 +57,19 @@ final class Metrics {
             "finality_lag_slots",
             "Slots since that of the finalized block.",
             now.slot() - finality.finalized().slot()),
+        gauge(
+            "clock_offset_millis",
+            "The clock, less the median of the peers'.",
+            now.clock().offsetMillis()),
+        gauge(
+            "clock_led_millis",
+            "How far the finalized chain's time is ahead of the clock.",
+            now.clock().ledMillis()),
+        gauge("clock_jumps", "Jumps of the clock since the node started.", now.clock().jumps()),
+        gauge(
+            "contested_keys",
+            "Keys that another process is using.",
+            count(now, Overview.Duty::contested)),
         gauge("round", "The voting round.", finality.round()),
         gauge("validators", "Members of the current set.", finality.members()),
         gauge("threshold_votes", "Votes that make a quorum.", finality.threshold()),

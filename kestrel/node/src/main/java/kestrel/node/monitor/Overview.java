@@ -12,6 +12,7 @@ public record Overview(
     Condition condition,
     long slot,
     long slotMillis,
+    ClockReport clock,
     Finality finality,
     List<Duty> duties,
     Map<String, Long> peersByClient,
@@ -24,5 +25,10 @@ public record Overview(
 
   /** One of this node's keys. {@code nextSlot} is its next turn at rank 0, if that is soon. */
   public record Duty(
-      String key, boolean member, boolean trusted, boolean voting, @Nullable Long nextSlot) {}
+      String key,
+      boolean member,
+      boolean trusted,
+      boolean voting,
+      boolean contested,
+      @Nullable Long nextSlot) {}
 }

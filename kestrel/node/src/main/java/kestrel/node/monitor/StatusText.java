@@ -3,7 +3,6 @@ package kestrel.node.monitor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
-import kestrel.codec.Heartbeat;
 import tools.jackson.databind.JsonNode;
 
 /** A node's answers, as the few lines that an operator needs. */
@@ -15,6 +14,7 @@ record StatusText(JsonNode status, Finality finality, JsonNode shadow, boolean a
     lines.add("Head       " + name(finality.head()));
     lines.add("Finalized  " + name(finality.finalized()));
     lines.add("Peers      " + status.path("peers").asLong());
+    lines.add("Clock      " + describeClock(status.path("clock")));
     status.path("keys").forEach(key -> lines.add("Own key    " + describeKey(key)));
     lines.add("");
     lines.add(
@@ -61,7 +61,7 @@ record StatusText(JsonNode status, Finality finality, JsonNode shadow, boolean a
         status.path("alarm").asBoolean()
             ? "ALARM: over a third vote for a block that this node rejects. "
             : "";
-    if (slots >= Heartbeat.STALL_SLOTS) {
+    if (slots >= Condition.STALL_SLOTS) {
       String state = status.path("caughtUp").asBoolean() ? "STALLED" : "CATCHING UP, or stalled";
       return "%s%s: the last final block is %d slots old. %s"
           .formatted(alarm, state, slots, cause());
@@ -121,8 +121,19 @@ record StatusText(JsonNode status, Finality finality, JsonNode shadow, boolean a
     }
   }
 
+  private static String describeClock(JsonNode clock) {
+    return "%+d ms from most peers', %d ms behind the chain, %d jumps"
+        .formatted(
+            clock.path("offsetMillis").asLong(0),
+            clock.path("ledMillis").asLong(0),
+            clock.path("jumps").asLong(0));
+  }
+
   private String describeKey(JsonNode key) {
     String name = key.path("key").asString();
+    if (key.path("contested").asBoolean(false)) {
+      return name + " IN USE ELSEWHERE: stop one of the two processes";
+    }
     String state = key.path("voting").asBoolean() ? " voting" : " SILENT";
     return name
         + (finality.hasMember(name) ? state : " not elected")

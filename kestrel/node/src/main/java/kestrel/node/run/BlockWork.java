@@ -105,18 +105,18 @@ final class BlockWork {
       return true;
     }
     Drafted own = drafted;
-    if (own != null && own.draft().header().equals(header.unsealed())) {
+    if (own != null && own.draft().header().echoing(header.echo()).equals(header.unsealed())) {
       adopt(own, header);
       return true;
     }
 
-    long startedMillis = clock.nowMillis();
+    long startedMillis = clock.timerMillis();
     Verdict verdict = importer.importBlock(block, shelf.authorOf(header));
     if (verdict instanceof Verdict.Rejected rejected) {
       log.warn("Rejected {} by rule {}: {}", header, rejected.rule(), rejected.detail());
       return false;
     }
-    announce("Imported", block, clock.nowMillis() - startedMillis);
+    announce("Imported", block, clock.timerMillis() - startedMillis);
     return true;
   }
 
@@ -130,7 +130,7 @@ final class BlockWork {
 
   private void announce(String verb, Block block, long tookMillis) {
     Header header = block.header();
-    times.note(header.hash(), Moment.IMPORTED, clock.nowMillis());
+    times.note(header.hash(), Moment.IMPORTED, clock.wallMillis());
     log.info(
         "{} {}  slot {}{}  {} transactions in {} ms  root {}",
         verb,
@@ -145,8 +145,8 @@ final class BlockWork {
   /** A block that took longer than T to build would arrive as its backup begins. */
   private Event draft(Effect.Build order) {
     Params params = store.genesis().params();
-    long startedMillis = clock.nowMillis();
-    long deadlineMillis = startedMillis + params.gossipMillis();
+    long startedMillis = clock.wallMillis();
+    long deadlineMillis = clock.timerMillis() + params.gossipMillis();
     // Twice as many as fit, since some may be left out.
     List<Transaction> candidates = pool.best(2 * params.maxTransactions());
     Build build =
@@ -156,10 +156,10 @@ final class BlockWork {
             order.rank(),
             order.author(),
             candidates,
-            () -> clock.nowMillis() > deadlineMillis);
+            () -> clock.timerMillis() > deadlineMillis);
     return switch (build) {
       case Build.Draft draft -> {
-        drafted = new Drafted(draft, startedMillis, clock.nowMillis());
+        drafted = new Drafted(draft, startedMillis, clock.wallMillis());
         yield new Event.Built(draft.header(), draft.body());
       }
       case Build.NoBlock(Verdict.Rejected cause) -> {

@@ -17,8 +17,8 @@ import kestrel.consensus.Event;
  * reading from a peer whose messages wait here, and every other event answers an effect.
  */
 final class Loop {
-  /** The wait is timed by another clock than the node's, so it is cut short to notice a jump. */
-  private static final long MAX_SLEEP_MILLIS = 1_000;
+  /** Nothing announces that the wall clock was set, so the loop looks this often. */
+  private static final long MAX_SLEEP_MILLIS = 50;
 
   private static final long ASK_SECONDS = 10;
 
@@ -54,17 +54,23 @@ final class Loop {
   void run(Consumer<Effect> carryOut, Consumer<Event> handled) {
     Consumer<Event> handle =
         event -> {
-          engine.handle(event, clock.nowMillis()).forEach(carryOut);
+          engine.handle(event, clock.timerMillis()).forEach(carryOut);
           handled.accept(event);
         };
     handle.accept(new Event.Tick());
+    long toldOffsetMillis = 0;
     while (!stopped) {
-      switch (next(engine.wakeMillis() - clock.nowMillis())) {
+      long offsetMillis = clock.wallOffsetMillis();
+      if (offsetMillis != toldOffsetMillis) {
+        toldOffsetMillis = offsetMillis;
+        handle.accept(new Event.WallClockMoved(offsetMillis));
+      }
+      switch (next(engine.wakeMillis() - clock.timerMillis())) {
         case Happened(Event event) -> handle.accept(event);
         case Asked(Runnable answer) -> {
           answer.run();
           // Questions can keep the queue from ever being empty, and only an event fires timers.
-          if (clock.nowMillis() >= engine.wakeMillis()) {
+          if (clock.timerMillis() >= engine.wakeMillis()) {
             handle.accept(new Event.Tick());
           }
         }

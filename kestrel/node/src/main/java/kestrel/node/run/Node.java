@@ -1,18 +1,24 @@
 package kestrel.node.run;
 
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import kestrel.codec.Challenge;
 import kestrel.codec.Header;
 import kestrel.consensus.Engine;
+import kestrel.consensus.KeyLog;
 import kestrel.consensus.SavedRounds;
 import kestrel.consensus.Start;
 import kestrel.consensus.net.NetworkSettings;
+import kestrel.crypto.Key;
 import kestrel.network.Identity;
 import kestrel.network.Traffic;
 import kestrel.network.Transport;
+import kestrel.node.Launch;
 import kestrel.node.Main;
 import kestrel.node.ValidatorKeys;
 import kestrel.node.config.Config;
@@ -37,7 +43,7 @@ public final class Node {
 
   public Node(Config config) {
     this.config = config;
-    this.clock = new Clock(config.test().clockOffsetMillis());
+    this.clock = new Clock(config.test().clockOffsetMillis(), config.test().clockOffsetFile());
   }
 
   /** Runs until {@link #stop} or a failure, which is thrown once everything has been closed. */
@@ -59,13 +65,13 @@ public final class Node {
   }
 
   private void start() throws IOException, SignerException {
-    // Freshness counts from the moment the logs are locked (S2), so that comes before slower work.
+
     Signer signer = openSigner();
-    long startedMillis = clock.nowMillis();
+
     Chain chain = openChain();
     Header finalized = chain.store().finalized();
     Identity identity = Identity.loadOrCreate(config.data().resolve("identity"));
-    Engine engine = restoreEngine(chain, signer, identity, startedMillis);
+    Engine engine = restoreEngine(chain, signer, identity);
     Parts parts = new Parts(config, clock, workers, chain, signer, engine);
     listeners.push(parts::stop);
 
@@ -112,7 +118,7 @@ public final class Node {
         config.http());
   }
 
-  private Engine restoreEngine(Chain chain, Signer signer, Identity identity, long startedMillis)
+  private Engine restoreEngine(Chain chain, Signer signer, Identity identity)
       throws SignerException {
     Store store = chain.store();
     byte[] saved = store.consensus();
@@ -120,7 +126,14 @@ public final class Node {
     Config.Network network = config.network();
     Engine engine =
         new Engine(
-            new Start(store.genesis(), chain.checkpoint(), rounds, signer.logs(), startedMillis),
+            new Start(
+                store.genesis(),
+                chain.checkpoint(),
+                rounds,
+                signer.logs(),
+                clock.startedMillis(),
+                drawChallenge(),
+                isLaunch(store, signer)),
             new NetworkSettings(
                 identity.key(),
                 "kestrel/" + Main.VERSION,
@@ -136,6 +149,21 @@ public final class Node {
       engine.restore(block.header(), block.whole());
     }
     return engine;
+  }
+
+  private Challenge drawChallenge() {
+    long fixed = config.test().challenge();
+    return fixed == 0 ? Challenge.draw(new SecureRandom()) : new Challenge(0, fixed);
+  }
+
+  private boolean isLaunch(Store store, Signer signer) {
+    List<Key> keys = signer.logs().stream().map(KeyLog::key).toList();
+    boolean isLaunch =
+        new Launch(config.genesis()).claim(keys, config.data()) && store.finalized().number() == 0;
+    if (isLaunch) {
+      log.info("This start launches a new network, so every signing log is trusted");
+    }
+    return isLaunch;
   }
 
   /** A database must not be closed under a thread that is using it; leaving it open is safe. */

@@ -5,6 +5,7 @@ import kestrel.codec.Header;
 import kestrel.consensus.ConsensusStatus;
 import kestrel.consensus.Event;
 import kestrel.crypto.Hash;
+import kestrel.node.monitor.ClockReport;
 import kestrel.rpc.json.Methods;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -27,6 +28,7 @@ record OperatorMethods(
       int peers,
       boolean alarm,
       Divergence.@Nullable Summary divergence,
+      ClockReport clock,
       List<OwnKey> keys) {}
 
   record Summary(String hash, long number, String stateRoot) {
@@ -35,7 +37,7 @@ record OperatorMethods(
     }
   }
 
-  record OwnKey(String key, boolean voting, boolean trusted) {}
+  record OwnKey(String key, boolean voting, boolean trusted, boolean contested) {}
 
   void addTo(Methods methods) {
     methods.add("tessera_status", _ -> status());
@@ -73,12 +75,14 @@ record OperatorMethods(
         peers(),
         disagreements.isAlarmed(),
         divergence,
+        overviews.warnings().clockReport(),
         now.keys().stream()
             .map(key ->
                 new OwnKey(
                     key.key().toString(),
                     key.voting() && now.signing() && divergence == null,
-                    key.trusted()))
+                    key.trusted(),
+                    key.contested()))
             .toList());
   }
 }

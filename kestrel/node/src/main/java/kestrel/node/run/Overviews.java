@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import kestrel.codec.Header;
-import kestrel.codec.Heartbeat;
 import kestrel.codec.Params;
 import kestrel.codec.Schedule;
 import kestrel.consensus.Consensus;
@@ -33,7 +32,8 @@ record Overviews(
     Pool pool,
     Disagreements disagreements,
     Clock clock,
-    Activity activity) {
+    Activity activity,
+    Warnings warnings) {
 
   private static final int SLOTS_LOOKED_AHEAD = 1_000;
 
@@ -52,7 +52,8 @@ record Overviews(
       case Event.Checked checked -> activity.checked(checked.good());
       case Event.Finalized _ when consensus.isCaughtUp() -> {
         Header block = consensus.checkpoint().header();
-        long sinceSlotMillis = clock.nowMillis() - params().slotStartMillis(block.slot());
+        long sinceSlotMillis =
+            consensus.clock().nowMillis() - params().slotStartMillis(block.slot());
         activity.finalized(
             new Activity.Timing(
                 block.number(), chain.times().importMillis(block.hash()), sinceSlotMillis));
@@ -66,16 +67,16 @@ record Overviews(
   }
 
   private Finality finality(Reading now) {
-    return Finality.of(now.status(), now.headers(), slot(), config.followsVotes());
+    return Finality.of(now.status(), now.headers(), slot(now), config.followsVotes());
   }
 
-  private long slot() {
-    return Math.max(0, params().slotAt(clock.nowMillis()));
+  private static long slot(Reading now) {
+    return Math.max(0, now.status().slot());
   }
 
   Overview take() {
     Reading now = loop.ask(Reading::new);
-    long slot = slot();
+    long slot = slot(now);
     List<PeerSummary> peers = now.peers();
     return new Overview(
         config.name(),
@@ -83,6 +84,7 @@ record Overviews(
         condition(now.status(), slot),
         slot,
         params().slotMillis(),
+        warnings.clockReport(),
         finality(now),
         duties(now.status(), slot),
         peers.stream().collect(groupingBy(Overviews::clientOf, TreeMap::new, counting())),
@@ -101,13 +103,19 @@ record Overviews(
     if (!status.signing()) {
       return Condition.NOT_SIGNING;
     }
+    if (status.keys().stream().anyMatch(ConsensusStatus.KeyState::contested)) {
+      return Condition.CONTESTED;
+    }
     if (!status.caughtUp()) {
       return Condition.CATCHING_UP;
     }
     if (disagreements.isAlarmed()) {
       return Condition.ALARM;
     }
-    return slot - status.finalized().header().slot() >= Heartbeat.STALL_SLOTS
+    if (warnings.clockReport().differsFromPeers()) {
+      return Condition.WRONG_CLOCK;
+    }
+    return slot - status.finalized().header().slot() >= Condition.STALL_SLOTS
         ? Condition.STALLED
         : Condition.HEALTHY;
   }
@@ -127,6 +135,7 @@ record Overviews(
                 key.member(),
                 key.trusted(),
                 key.voting() && signing,
+                key.contested(),
                 nextSlots.get(key.key())))
         .toList();
   }

@@ -11,6 +11,7 @@ import kestrel.crypto.Key;
 import kestrel.execution.pool.Pool;
 import kestrel.network.Traffic;
 import kestrel.network.Transport;
+import kestrel.node.Launch;
 import kestrel.node.Main;
 import kestrel.node.config.Config;
 import kestrel.node.monitor.Activity;
@@ -59,7 +60,9 @@ final class Parts {
     boolean caughtUp = engine.consensus().isCaughtUp();
     view =
         new ChainView(chain.store(), new Standing(finalized, finalized, caughtUp, startedDiverged));
-    overviews = new Overviews(config, chain, loop, pool, disagreements, clock, new Activity());
+    overviews =
+        new Overviews(
+            config, chain, loop, pool, disagreements, clock, new Activity(), new Warnings(clock));
     OperatorMethods operator =
         new OperatorMethods(loop, writes, disagreements, chain.times(), overviews, shadow);
     api = new ChainApi(view, chain.importer(), pool, Main.VERSION, operator::peers);
@@ -89,12 +92,15 @@ final class Parts {
     Effects effects =
         new Effects(
             links, blocks, writes, transactions, disagreements, publisher, overviews, shadow);
+    Launch launch = new Launch(config.genesis());
     SavedAddresses addresses = new SavedAddresses(config.data(), workers.pool("addresses", 1));
     engine.restore(addresses.read());
     Consumer<Event> handled =
         event -> {
           effects.handled(event, engine);
-          addresses.saveIfDue(engine, clock.nowMillis());
+          overviews.warnings().look(event, engine);
+          launch.follow(engine.consensus().checkpoint().header());
+          addresses.saveIfDue(engine, clock.timerMillis());
         };
     workers
         .pool("consensus", 1)

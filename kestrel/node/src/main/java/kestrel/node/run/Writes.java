@@ -32,7 +32,7 @@ record Writes(
   }
 
   void store(Block block) {
-    chain.times().note(block.hash(), Moment.RECEIVED, clock.nowMillis());
+    chain.times().note(block.hash(), Moment.RECEIVED, clock.wallMillis());
     inTurn(chain.shelf().put(block));
   }
 
@@ -66,7 +66,7 @@ record Writes(
       pool.leaveForksOf(last);
       chain.store().finalize(last.hash(), finalize.justification());
       for (Header header : finalize.chain()) {
-        chain.times().note(header.hash(), Moment.FINALIZED, clock.nowMillis());
+        chain.times().note(header.hash(), Moment.FINALIZED, clock.wallMillis());
       }
       events.accept(new Event.Finalized());
       logFinality(finalize);

@@ -17,6 +17,14 @@ const CONDITIONS = {
     "Alarm.",
     "Over a third of the validators vote for a block that this node rejects. One client has a bug.",
   ],
+  contested: () => [
+    "Key in use elsewhere.",
+    "Another process signs with one of this node's keys. Find it, and stop one of the two.",
+  ],
+  wrong_clock: () => [
+    "Wrong clock.",
+    "This node's clock differs from most of its peers'. Check the machine's time service.",
+  ],
   not_signing: () => [
     "Not signing.",
     "A write to the signing log failed. Repair the disk, then restart the node.",

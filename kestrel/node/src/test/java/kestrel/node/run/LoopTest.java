@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LoopTest {
-  private final Loop loop = new Loop(Engines.alone(), new Clock(0));
+  private final Loop loop = new Loop(Engines.alone(), new Clock(0, null));
   private final CountDownLatch ticks = new CountDownLatch(20);
   private volatile boolean asking = true;
 

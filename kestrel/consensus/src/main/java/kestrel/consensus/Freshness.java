@@ -1,0 +1,58 @@
+package kestrel.consensus;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import kestrel.codec.Challenge;
+import kestrel.codec.wire.Folded;
+import kestrel.consensus.net.BoundedMap;
+
+/** S2 and N12: the values that no block made before this process started can echo. */
+public final class Freshness {
+  /** Enough for two slots of folds, at every hop. */
+  private static final int FOLDS_PER_PEER = 64;
+
+  private final Challenge challenge;
+
+  /** By the peer that told of them, so that none can push out another's. */
+  private final Map<PeerId, Set<Challenge>> told = new HashMap<>();
+
+  private final Set<Challenge> made = BoundedMap.newSet(FOLDS_PER_PEER);
+
+  Freshness(Challenge challenge) {
+    this.challenge = challenge;
+  }
+
+  public Challenge challenge() {
+    return challenge;
+  }
+
+  /** Lists the process's challenge with these, and remembers the fold. */
+  public Folded foldWith(Collection<Challenge> others) {
+    Folded folded = new Folded(Stream.concat(Stream.of(challenge), others.stream()).toList());
+    made.add(folded.fold());
+    return folded;
+  }
+
+  /** Nobody can find a fold without knowing what it folds, so the peer need not be trusted. */
+  public void learn(PeerId peer, Folded folded) {
+    if (isAmong(folded.challenges())) {
+      told.computeIfAbsent(peer, _ -> BoundedMap.newSet(FOLDS_PER_PEER)).add(folded.fold());
+    }
+  }
+
+  public void forget(PeerId peer) {
+    told.remove(peer);
+  }
+
+  boolean isAmong(List<Challenge> values) {
+    return values.stream()
+        .anyMatch(value ->
+            value.equals(challenge)
+                || made.contains(value)
+                || told.values().stream().anyMatch(folds -> folds.contains(value)));
+  }
+}

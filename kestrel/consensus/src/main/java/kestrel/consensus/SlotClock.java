@@ -1,0 +1,97 @@
+package kestrel.consensus;
+
+import kestrel.codec.Header;
+import kestrel.codec.Params;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * B1: what time it is. The driver gives the timer, and how far the wall clock is from it. Waits are
+ * measured on the timer. Slots follow the wall clock, unless finalized blocks are ahead of that.
+ */
+public final class SlotClock {
+  private final Params params;
+  private long timerMillis;
+  private long wallOffsetMillis;
+
+  /** The chain clock read this when the timer read that. */
+  private record Setting(long chainMillis, long timerMillis) {}
+
+  private @Nullable Setting setting;
+
+  SlotClock(Params params, long startedMillis) {
+    this.params = params;
+    this.timerMillis = startedMillis;
+  }
+
+  public long timerMillis() {
+    return timerMillis;
+  }
+
+  public long wallMillis() {
+    return timerMillis + wallOffsetMillis;
+  }
+
+  public long nowMillis() {
+    return Math.max(wallMillis(), chainMillis());
+  }
+
+  /** The current slot, which is negative before genesis. */
+  public long slot() {
+    return params.slotAt(nowMillis());
+  }
+
+  /** What the timer will read when it is this time, if no clock is set meanwhile. */
+  public long timerAt(long millis) {
+    long byWall = millis - wallOffsetMillis;
+    if (setting == null || millis > Long.MAX_VALUE / 32) {
+      return byWall;
+    }
+    return Math.min(
+        byWall, setting.timerMillis + Math.ceilDiv((millis - setting.chainMillis) * 16, 15));
+  }
+
+  boolean isLed() {
+    return chainMillis() > wallMillis();
+  }
+
+  /** B4. */
+  boolean isEarly(Header header) {
+    return opensMillis(header) > nowMillis();
+  }
+
+  long opensMillis(Header header) {
+    return params.windowMillis(header.slot(), header.rank());
+  }
+
+  /** The whole slots' time that has passed since the timer read this. */
+  long slotsSince(long thenMillis) {
+    return (timerMillis - thenMillis) / params.slotMillis();
+  }
+
+  void tick(long newTimerMillis) {
+    timerMillis = newTimerMillis;
+  }
+
+  void setWallOffset(long offsetMillis) {
+    wallOffsetMillis = offsetMillis;
+  }
+
+  /** F has been loaded, or has moved. */
+  void follow(Header finalized) {
+    long startMillis = params.slotStartMillis(finalized.slot());
+    if (finalized.number() > 0 && (startMillis <= wallMillis() || startMillis > chainMillis())) {
+      leadTo(finalized.slot());
+    }
+  }
+
+  void leadTo(long slot) {
+    setting = new Setting(params.slotStartMillis(slot), timerMillis);
+  }
+
+  /** It runs slow, so that true time overtakes a chain that went into the future. */
+  private long chainMillis() {
+    return setting == null
+        ? Long.MIN_VALUE
+        : setting.chainMillis + (timerMillis - setting.timerMillis) * 15 / 16;
+  }
+}

@@ -1,0 +1,91 @@
+package kestrel.node;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import kestrel.codec.Header;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An operator's word that a network is new (S2): a folder beside the genesis file, in which each
+ * key and data folder leaves a file when it first starts. It cannot be in the data folder, which a
+ * restore would take back.
+ */
+public final class Launch {
+  private static final Logger log = LoggerFactory.getLogger(Launch.class);
+
+  private final Path folder;
+  private boolean isOver;
+
+  public Launch(Path genesisFile) {
+    this.folder =
+        genesisFile.toAbsolutePath().resolveSibling(genesisFile.getFileName() + ".launch");
+  }
+
+  /** Says that nothing has been signed on this chain. What has used the word stays used. */
+  public void declare() throws IOException {
+    Files.createDirectories(folder);
+  }
+
+  /** Durably uses the word up for these, and says whether it was there and unused for them all. */
+  public boolean claim(List<Key> keys, Path data) {
+    if (!Files.isDirectory(folder)) {
+      return false;
+    }
+    List<String> names = new ArrayList<>();
+    keys.forEach(key -> names.add(key.toString().substring(2)));
+    names.add(
+        "data-"
+            + Hash.of(
+                data.toAbsolutePath().normalize().toString().getBytes(StandardCharsets.UTF_8)));
+    try (FileChannel entries = FileChannel.open(folder, StandardOpenOption.READ)) {
+      boolean isFirst = true;
+      for (String name : names) {
+        isFirst &= folder.resolve(name).toFile().createNewFile();
+      }
+      entries.force(true);
+      return isFirst;
+    } catch (IOException e) {
+      log.warn(
+          "This start is not a launch, because {} cannot be written: {}", folder, e.toString());
+      return false;
+    }
+  }
+
+  /** Takes the word back for everyone, once any block is final. */
+  public void follow(Header finalized) {
+    if (finalized.number() > 0 && !isOver) {
+      isOver = true;
+      remove();
+    }
+  }
+
+  /** It is renamed first, or a node that is starting could claim a file that was just deleted. */
+  private void remove() {
+    Path spent = folder.resolveSibling(folder.getFileName() + "-" + ProcessHandle.current().pid());
+    try {
+      Files.move(folder, spent);
+      try (Stream<Path> files = Files.list(spent)) {
+        for (Path file : files.toList()) {
+          Files.delete(file);
+        }
+      }
+      Files.delete(spent);
+    } catch (NoSuchFileException _) {
+      // There was no launch here, or another node has ended it.
+    } catch (IOException e) {
+      log.warn(
+          "The network is running, so delete {}. This node could not: {}", folder, e.toString());
+    }
+  }
+}
