@@ -122,7 +122,7 @@ public final class Signer implements AutoCloseable {
   private @Nullable String objectionTo(Order order, KeyLog log) {
     return switch (order) {
       case Order.Cast _, Order.Beat _ when !log.trusted() -> "the log is untrusted";
-      case Order.Cast(_, Ballot vote) when !log.maySign(vote.position(), vote.kind()) ->
+      case Order.Cast(_, Ballot vote) when !isNew(vote, log) ->
           "the log has such a vote, or a later one (S3)";
       case Order.Cast(_, Ballot vote) when logs.mayHaveForgotten(log, vote) ->
           "the mirror has such a vote, or a later one (S10)";
@@ -132,6 +132,20 @@ public final class Signer implements AutoCloseable {
           "the key has authored in slot " + log.lastSlot() + " (S4)";
       default -> null;
     };
+  }
+
+  /**
+   * S3, on purpose not by {@link KeyLog#maySign}: consensus chooses its votes by that, and a guard
+   * that shared a mistake with it would stop nothing.
+   */
+  private static boolean isNew(Ballot vote, KeyLog log) {
+    for (Ballot earlier : log.votes()) {
+      int order = vote.position().compareTo(earlier.position());
+      if (order < 0 || (order == 0 && vote.kind() == earlier.kind())) {
+        return false;
+      }
+    }
+    return vote.position().compareTo(log.floor()) > 0;
   }
 
   /** After a failed sync nobody knows what the disk holds, so there is no second try. */

@@ -49,6 +49,19 @@ class SignerTest {
   }
 
   @Test
+  void itRefusesAVoteAtTheFloorOrOfAnEarlierRoundButNotAnotherKindInTheSameRound()
+      throws Exception {
+    Signer signer = Machine.trusted().start();
+    signer.carryOut(List.of(new Order.Trust(KEY, new Position(7, 3))));
+    assertThatThrownBy(() -> signer.carryOut(prevote(3, 1))).hasMessageContaining("(S3)");
+
+    signer.carryOut(List.of(new Order.Cast(KEY, ballot(5, VoteKind.PRECOMMIT, 1))));
+    assertThatThrownBy(() -> signer.carryOut(prevote(4, 1))).hasMessageContaining("(S3)");
+    assertThat(signer.carryOut(prevote(5, 1)).cast()).hasSize(1);
+    assertThatThrownBy(() -> signer.carryOut(prevote(5, 2))).hasMessageContaining("(S3)");
+  }
+
+  @Test
   void aBatchThatConflictsWithItselfChangesNothing() throws Exception {
     Signer signer = Machine.trusted().start();
     List<Order> both = List.of(prevote(1, 1).getFirst(), prevote(1, 2).getFirst());
