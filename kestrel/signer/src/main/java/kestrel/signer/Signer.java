@@ -122,19 +122,34 @@ public final class Signer implements AutoCloseable {
   private @Nullable String objectionTo(Order order, KeyLog log) {
     return switch (order) {
       case Order.Cast _, Order.Seal _ when !log.trusted() -> "the log is untrusted";
-      case Order.Cast(_, Ballot vote) when !log.maySign(vote.position(), vote.kind()) ->
+      case Order.Cast(_, Ballot vote) when !isNew(vote, log) ->
           "the log has such a vote, or a later one (S3)";
       case Order.Cast(_, Ballot vote) when logs.mayHaveForgotten(log, vote) ->
           "the mirror has such a vote, or a later one (S10)";
       case Order.Repeat(_, Ballot vote) when !log.votes().contains(vote) ->
           "the log has no such vote";
-      case Order.Seal(_, UnsealedHeader header, _) when !log.maySeal(header.slot()) ->
+      case Order.Seal(_, UnsealedHeader header, _)
+          when header.slot() <= log.slotFloor() || log.slots().contains(header.slot()) ->
           "the key may have sealed that slot already (S4)";
       case Order.SignBeat(_, Beat beat)
           when !log.trusted() && beat.standing() != Beat.Standing.UNTRUSTED ->
           "the log is untrusted";
       default -> null;
     };
+  }
+
+  /**
+   * S3, on purpose not by {@link KeyLog#maySign}: consensus chooses its votes by that, and a guard
+   * that shared a mistake with it would stop nothing.
+   */
+  private static boolean isNew(Ballot vote, KeyLog log) {
+    for (Ballot earlier : log.votes()) {
+      int order = vote.position().compareTo(earlier.position());
+      if (order < 0 || (order == 0 && vote.kind() == earlier.kind())) {
+        return false;
+      }
+    }
+    return vote.position().compareTo(log.floor()) > 0;
   }
 
   /** After a failed sync nobody knows what the disk holds, so there is no second try. */
