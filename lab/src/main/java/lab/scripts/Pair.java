@@ -90,7 +90,10 @@ final class Pair implements AutoCloseable {
               List.copyOf(list.values()),
               fewer -> {
                 list.removeAll().addAll(fewer);
-                return send(script).get().parting() >= 0;
+                Answers answers = send(script).get();
+// Without a jump that set the clock back, a later tick is an error to both.
+boolean isScript = answers.first().has("states") || answers.second().has("states");
+return isScript && answers.parting() >= 0;
               });
       list.removeAll().addAll(needed);
     }

@@ -16,7 +16,10 @@ public final class SlotClock {
   /** The chain clock read this when the timer read that. */
   private record Setting(long chainMillis, long timerMillis) {}
 
-  private @Nullable Setting setting;
+  private Setting setting = new Setting(0, 0);
+
+/** When F's slot starts. Genesis leads nobody. */
+private long finalizedMillis = Long.MIN_VALUE;
 
   SlotClock(Params params, long startedMillis) {
     this.params = params;
@@ -32,7 +35,7 @@ public final class SlotClock {
   }
 
   public long nowMillis() {
-    return Math.max(wallMillis(), chainMillis());
+    return isLed() ? chainMillis() : wallMillis();
   }
 
   /** The current slot, which is negative before genesis. */
@@ -40,19 +43,14 @@ public final class SlotClock {
     return params.slotAt(nowMillis());
   }
 
-  /** What the timer will read when it is this time, if no clock is set meanwhile. */
-  public long timerAt(long millis) {
-    long byWall = millis - wallOffsetMillis;
-    if (setting == null || millis > Long.MAX_VALUE / 32) {
-      return byWall;
-    }
-    return Math.min(
-        byWall, setting.timerMillis + Math.ceilDiv((millis - setting.chainMillis) * 16, 15));
-  }
+  /** What the timer will read at this time, or when the node stops being led if that is sooner. */
+public long timerAt(long millis) {
+ if (!isLed()) { return millis - wallOffsetMillis; }
+ long aheadMillis = Math.min(millis - setting.chainMillis, Long.MAX_VALUE / 32);
+ return Math.min(finalizedMillis - wallOffsetMillis, setting.timerMillis + Math.ceilDiv(aheadMillis * 16, 15));
+}
 
-  boolean isLed() {
-    return chainMillis() > wallMillis();
-  }
+boolean isLed() { return finalizedMillis > wallMillis(); }
 
   /** B4. */
   boolean isEarly(Header header) {
@@ -78,10 +76,10 @@ public final class SlotClock {
 
   /** F has been loaded, or has moved. */
   void follow(Header finalized) {
-    long startMillis = params.slotStartMillis(finalized.slot());
-    if (finalized.number() > 0 && (startMillis <= wallMillis() || startMillis > chainMillis())) {
-      leadTo(finalized.slot());
-    }
+    if (finalized.number() == 0) { return; }
+boolean isFirst = finalizedMillis == Long.MIN_VALUE;
+finalizedMillis = params.slotStartMillis(finalized.slot());
+if (isFirst || !isLed() || finalizedMillis > chainMillis()) { leadTo(finalized.slot()); }
   }
 
   void leadTo(long slot) {
@@ -90,8 +88,6 @@ public final class SlotClock {
 
   /** It runs slow, so that true time overtakes a chain that went into the future. */
   private long chainMillis() {
-    return setting == null
-        ? Long.MIN_VALUE
-        : setting.chainMillis + (timerMillis - setting.timerMillis) * 15 / 16;
+    return  setting.chainMillis + (timerMillis - setting.timerMillis) * 15 / 16;
   }
 }
