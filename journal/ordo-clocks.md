@@ -33,9 +33,10 @@ The outcomes in `restarts.jsonl` and `clocks.jsonl` were written by hand before 
 71 failed, and both were mistakes in the story. One left out a wait of 4T. The other gave the node a fresh
 block sealed with its own key, which rightly contested that key.
 
-## Still open
+## A stall that the reading found
 
 Wrong clocks may take a chain ahead, and the chain may then stall. A member that restarts once true time
-has passed F's slot is not led, while those that kept running still are. Their heartbeats are not near
-each other's, so the stall lasts until true time overtakes the chain clock, or the others restart too.
-This is from reading, and was not reproduced.
+has passed F's slot was not led, while those that kept running still were. Their heartbeats were not near
+each other's, so the stall lasted until true time overtook the chain clock. The cure that came to mind
+here, following heartbeats even when not led, would have let f + 1 wrong clocks drag everyone. B1 took
+a better one: a node is led only while F is ahead of its wall clock, which a restart does not change.

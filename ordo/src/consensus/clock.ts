@@ -6,7 +6,9 @@ import type { Slots } from "./slots.js";
 export class Clock {
   /** It starts with the process, and only runs forward. */
   timer = 0;
-  private chain?: { setTo: number; atTimer: number };
+  /** When F's slot starts. Genesis leads nobody. */
+  private finalizedMillis = -Infinity;
+  private chain = { setTo: -Infinity, atTimer: 0 };
 
   constructor(
     readonly slots: Slots,
@@ -14,16 +16,15 @@ export class Clock {
   ) {}
 
   private get chainMillis(): number {
-    if (!this.chain) return -Infinity;
     return this.chain.setTo + Math.floor((15 * (this.timer - this.chain.atTimer)) / 16);
   }
 
   get now(): number {
-    return Math.max(this.wall, this.chainMillis);
+    return this.isLed ? this.chainMillis : this.wall;
   }
 
   get isLed(): boolean {
-    return this.chainMillis > this.wall;
+    return this.finalizedMillis > this.wall;
   }
 
   /** The current slot. Negative before genesis. */
@@ -47,6 +48,13 @@ export class Clock {
 
   isEarly({ slot, rank }: Pick<Header, "slot" | "rank">): boolean {
     return this.now < this.slots.window(slot, rank);
+  }
+
+  /** Whenever F is loaded or moves. */
+  follow(finalized: Header): void {
+    if (finalized.number === 0) return;
+    this.finalizedMillis = this.slots.start(finalized.slot);
+    this.leadTo(finalized.slot);
   }
 
   /** Sets the chain clock to the start of a slot. A slot in the future never sets it back. */

@@ -88,7 +88,7 @@ export class BlockTree {
     this.head = this.finalized = new TreeBlock(finalized);
     this.finalized.status = "valid";
     this.finalized.nextAuthors = set;
-    if (finalized.number > 0) clock.leadTo(finalized.slot);
+    clock.follow(finalized);
   }
 
   /** F or a live block. */
@@ -278,7 +278,7 @@ export class BlockTree {
     }
     for (const header of dead.sort((a, b) => a.number - b.number)) this.discardOrBury(header);
     this.finalizedAtTimer = this.clock.timer;
-    this.clock.leadTo(target.header.slot);
+    this.clock.follow(target.header);
     this.chooseHead();
     this.mayPlace = true;
     this.version++;

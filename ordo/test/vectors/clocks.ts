@@ -125,10 +125,18 @@ const JUMPS: Stories = {
     return s.tick(1, LED_SLOT - 1, { head: a }).tick(1, LED_SLOT, { head: b });
   },
 
-  "B1: a jump back does not move the chain clock, and a later wall clock wins": (s) => {
+  "B1: a jump back does not move the chain clock, and past F the wall clock rules": (s) => {
     const [a, b, c] = led(s);
     s.jump(-5, 0, { head: a }).tick(-5, LED_SLOT, { head: b });
     return s.jump(102, 0, { head: c }).jump(1, 0, { head: b });
+  },
+
+  "B1: a node is led only until the wall clock reaches F's slot": (s) => {
+    const [a, , c] = led(s);
+    s.tick(1, 2 * LED_SLOT, { head: c })
+      .jump(100, -1, { head: c })
+      .tick(100, 0, { head: a });
+    return s.heartbeats(s.beats(OTHERS, 102), { head: a }).jump(100, -1, { head: c });
   },
 
   "B1: F does not set back a chain clock that is ahead of the wall clock": (s) => {
@@ -139,7 +147,7 @@ const JUMPS: Stories = {
   "B1: an F whose slot has started by the wall clock sets the chain clock back": (s) => {
     const [, b, c] = led(s);
     s.tick(1, 2 * LED_SLOT, { head: c }).jump(101);
-    return s.finalize(b, 2, { finalized: b, head: b });
+    return s.finalize(b, 2, { finalized: b }).jump(1, 0, { head: b });
   },
 
   "B1: a restart sets the chain clock from F again": (s) => {
