@@ -1,0 +1,50 @@
+// In its own slot a member announces a header, and when asked for the body gives one of 30 MB,
+// fifteen times what a block may hold. The body does match the header.
+//
+// Must hold: the block is neither relayed nor served (spec N4).
+
+import { blake256 } from "../../history/crypto.js";
+import { unhex } from "../../history/scale.js";
+import { awaitTurn, Onlooker } from "../harness/member.js";
+import { type Attack, megabytes, type Scene } from "../harness/scene.js";
+import { waitFor } from "../harness/time.js";
+import { bytes } from "../protocol/transactions.js";
+import * as wire from "../protocol/wire.js";
+
+const TRANSACTIONS = 120;
+const TRANSACTION_BYTES = 250_000;
+const ASKING_MILLIS = 10_000;
+
+export const oversizedBody: Attack = {
+  name: "oversized-body",
+  summary: "A member serves a body of 30 MB for its block",
+  async run(scene: Scene) {
+    const transaction = bytes(unhex(scene.random.bytes(TRANSACTION_BYTES)));
+    const body = Array(TRANSACTIONS).fill(transaction);
+    const root = wire.bodyRoot(Array(TRANSACTIONS).fill(blake256(transaction)));
+    let header: wire.Header | undefined;
+    let served = 0;
+
+    const onlooker = await Onlooker.join(scene);
+    const peer = await scene.mustConnect({
+      onMessage(message, peer) {
+        if (message[0] !== wire.Tag.GetBlocks) return;
+        const { id, hash } = wire.readGetBlocks(message);
+        const items = header && hash === header.hash ? [{ header, body }] : [];
+        peer.send(wire.blocks(id, items));
+        served += items.length;
+      },
+    });
+    // On a busy machine the slot may be over before the target has asked.
+    for (let turn = 0; turn < 3 && served === 0; turn++) {
+      header = (await awaitTurn(scene))(root);
+      peer.send(wire.announce(header));
+      await waitFor(ASKING_MILLIS, () => served > 0);
+    }
+    scene.mustHappen(header && served > 0, "the target never asked for the body");
+    await scene.sleepSlots(2);
+    scene.mustHold(!onlooker.wasRelayed(header), "relayed the block");
+    scene.mustHold(!(await onlooker.isBodyServed(header)), "serves the body");
+    return `served ${megabytes(peer.sentBytes)} when asked for the body`;
+  },
+};

@@ -1,0 +1,58 @@
+// What the attacks of a dishonest member share: waiting for its turn, and finding out what became
+// of its blocks.
+
+import type { Hex } from "../../history/scale.js";
+import * as wire from "../protocol/wire.js";
+import type { Peer } from "./peer.js";
+import type { Scene } from "./scene.js";
+import { sleepUntil, slotStart, waitFor } from "./time.js";
+
+const ANSWER_MILLIS = 10_000;
+/** So that the slot has begun by the target's clock too. */
+const MARGIN_MILLIS = 20;
+
+/** Waits for the spare key's slot, and gives a way to seal children of the target's head. */
+export async function awaitTurn(scene: Scene): Promise<(bodyRoot: Buffer) => wire.Header> {
+  const { network, target } = scene;
+  const slot = network.nextSpareSlot();
+  await sleepUntil(slotStart(network.clock, slot) + MARGIN_MILLIS);
+  const head = (await target.ask("tessera_status"))?.head;
+  scene.mustHappen(head, "the target did not name its head");
+  return (bodyRoot) => wire.makeHeader(head, slot, bodyRoot, network.spareKey);
+}
+
+/** An innocent peer of the target, which sees what it relays and can ask what it has stored. */
+export class Onlooker {
+  private readonly announced = new Set<Hex>();
+  private readonly answers = new Map<number, boolean>();
+  private requests = 0;
+  private peer!: Peer;
+
+  static async join(scene: Scene): Promise<Onlooker> {
+    const onlooker = new Onlooker();
+    onlooker.peer = await scene.mustConnect({
+      from: `${scene.network.takeSubnet()}.0.1`,
+      onMessage: (message) => onlooker.hear(message),
+    });
+    return onlooker;
+  }
+
+  wasRelayed({ hash }: wire.Header): boolean {
+    return this.announced.has(hash);
+  }
+
+  async isBodyServed({ hash }: wire.Header): Promise<boolean> {
+    const id = ++this.requests;
+    this.peer.send(wire.getBlocks(id, hash, 1));
+    await waitFor(ANSWER_MILLIS, () => this.answers.has(id) || !this.peer.isOpen);
+    return this.answers.get(id) ?? false;
+  }
+
+  private hear(message: Buffer): void {
+    if (message[0] === wire.Tag.Announce) this.announced.add(wire.readAnnounce(message).hash);
+    if (message[0] === wire.Tag.Blocks) {
+      const { id, hasBody } = wire.readBlocks(message);
+      this.answers.set(id, hasBody);
+    }
+  }
+}

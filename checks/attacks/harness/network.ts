@@ -1,0 +1,150 @@
+import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { type Clock, makeGenesis } from "../../clients/genesis.js";
+import type { Random } from "../../clients/random.js";
+import type { Client, Hex } from "../../clients/repository.js";
+import { account, person } from "../../clients/wallet.js";
+import { unhex } from "../../history/scale.js";
+import { Signer, TSR } from "../protocol/transactions.js";
+import { firstAuthor } from "../protocol/wire.js";
+import { Node } from "./node.js";
+import type { Endpoint } from "./peer.js";
+import { currentSlot, waitFor } from "./time.js";
+
+/** A quorum is 7 of the 10 keys, so finality needs every node. The tenth key runs nowhere. */
+const FOUNDERS: Client[] = ["kestrel", "ordo", "kestrel"];
+const KEYS_PER_NODE = 3;
+const MEMBERS = FOUNDERS.length * KEYS_PER_NODE + 1;
+/** The spare key is the one whose turn is this slot, so that an attack need not wait long for it. */
+const SPARE_SLOT = 4;
+const ACCOUNTS = 1000;
+const FUNDS = 10n ** 6n * TSR;
+const PORTS_PER_NODE = 3;
+const START_MILLIS = 120_000;
+/** Nodes have the subnets 127.1 and up, and everyone else those from here. */
+const FIRST_OUTSIDE_SUBNET = 20;
+
+export interface NetworkSettings {
+  /** The folder that holds `kestrel` and `ordo`. */
+  programs: string;
+  firstPort: number;
+  slotMillis: number;
+  /** How long the nodes have to start before slot 0. */
+  leadMillis: number;
+  random: Random;
+  keep: boolean;
+}
+
+/** A throw-away network of both clients. Each node has a loopback subnet to itself. */
+export class Network {
+  readonly folder = mkdtempSync(`${tmpdir()}/tessera-attack-`);
+  /** A Kestrel and an Ordo to attack, and then a Kestrel that is left alone. */
+  readonly nodes: Node[] = [];
+  /** A member's key that no node holds. */
+  readonly spareKey: Signer;
+  private readonly started: Node[] = [];
+  private subnets = FIRST_OUTSIDE_SUBNET;
+  private readonly destroyOnExit = () => this.destroy();
+
+  private constructor(
+    private readonly settings: NetworkSettings,
+    readonly genesis: Hex,
+    readonly clock: Clock,
+    readonly members: Signer[],
+    private readonly unusedAccounts: Signer[],
+  ) {
+    this.spareKey = this.authorOf(SPARE_SLOT);
+    process.on("exit", this.destroyOnExit);
+  }
+
+  static async start(settings: NetworkSettings): Promise<Network> {
+    const { random, slotMillis, leadMillis } = settings;
+    const validators = Array.from({ length: MEMBERS }, () => person(random.bytes(32)));
+    const accounts = Array.from({ length: ACCOUNTS }, () => new Signer(random.bytes(32)));
+    const balances = accounts.map(({ id }) => account(id, FUNDS));
+    const clock = { genesisMillis: Date.now() + leadMillis, slotMillis };
+    const genesis = await makeGenesis(validators, balances, clock);
+    const members = validators.map(({ seed }) => new Signer(seed));
+
+    const network = new Network(settings, genesis.hash, clock, members, accounts);
+    writeFileSync(`${network.folder}/genesis.bin`, unhex(genesis.file));
+    // This folder says that the network is new (spec S2).
+    mkdirSync(`${network.folder}/genesis.bin.launch`);
+    const unplaced = members.filter((key) => key !== network.spareKey);
+    for (const client of FOUNDERS) {
+      const keys = unplaced.splice(0, KEYS_PER_NODE);
+      network.nodes.push(network.addNode(client, keys));
+    }
+    await network.waitUntilFinalizing();
+    return network;
+  }
+
+  addNode(client: Client, keys: Signer[], seedFileMode = 0o600): Node {
+    const index = this.started.length;
+    const name = `${client}-${index}`;
+    const node = new Node({
+      name,
+      client,
+      keys,
+      launcher: `${this.settings.programs}/${client}`,
+      home: `${this.folder}/${name}`,
+      endpoint: this.endpoint(index),
+      bootNodes: [...FOUNDERS.keys()].filter((i) => i !== index).map((i) => this.endpoint(i)),
+      seedFileMode,
+    });
+    this.started.push(node);
+    return node;
+  }
+
+  /** Funded accounts that nobody has used. */
+  takeAccounts(count: number): Signer[] {
+    if (count > this.unusedAccounts.length) throw new Error("the genesis has too few accounts");
+    return this.unusedAccounts.splice(0, count);
+  }
+
+  /** The first two bytes of loopback addresses that no node has met. */
+  takeSubnet(): string {
+    return `127.${this.subnets++}`;
+  }
+
+  /** The next slot, at least one whole slot away, in which the spare key's turn comes first. */
+  nextSpareSlot(): number {
+    let slot = currentSlot(this.clock) + 2;
+    while (this.authorOf(slot) !== this.spareKey) slot++;
+    return slot;
+  }
+
+  async stop(): Promise<void> {
+    await Promise.all(this.started.map((node) => node.kill()));
+    process.off("exit", this.destroyOnExit);
+    this.destroy();
+  }
+
+  private destroy(): void {
+    this.started.forEach((node) => node.signal("SIGKILL"));
+    if (this.settings.keep) console.log(`The nodes' files are in ${this.folder}.`);
+    else rmSync(this.folder, { recursive: true, force: true, maxRetries: 5 });
+  }
+
+  private authorOf(slot: number): Signer {
+    return this.members[firstAuthor(this.genesis, MEMBERS, slot)];
+  }
+
+  private endpoint(index: number): Endpoint {
+    return { host: `127.${index + 1}.0.1`, port: this.settings.firstPort + PORTS_PER_NODE * index };
+  }
+
+  private async waitUntilFinalizing(): Promise<void> {
+    for (const node of this.nodes) {
+      const isReady = async () => {
+        const status = await node.ask("tessera_status");
+        return status?.finalized.number > 0 && status.keys.every((key: any) => key.voting);
+      };
+      await waitFor(START_MILLIS, () => node.exit !== null || isReady());
+      if (await isReady()) continue;
+      const log = node.log().split("\n").slice(-20).join("\n");
+      await this.stop();
+      throw new Error(`${node.name} finalized nothing, before any attack:\n${log}`);
+    }
+  }
+}

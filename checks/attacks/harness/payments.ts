@@ -1,0 +1,64 @@
+import type { Random } from "../../clients/random.js";
+import type { Hex } from "../../history/scale.js";
+import { accountKey, call, readAccount, type Signer, TSR } from "../protocol/transactions.js";
+import type { Session } from "./rpc.js";
+
+interface Payment {
+  /** From when it was due to be sent until it was final and checked. */
+  millis: number;
+  fate: string;
+}
+
+const [PAID, PENDING] = ["paid", "never finalized"];
+
+/** Honest transfers with no tip, each of a different sum to a new account. */
+export class Payments {
+  private readonly sent: Payment[] = [];
+  private readonly nonces = new Map<Signer, number>();
+
+  constructor(
+    private readonly genesis: Hex,
+    private readonly senders: Signer[],
+    private readonly sessions: Session[],
+    private readonly random: Random,
+  ) {}
+
+  /** A few senders are far busier than the rest. Each keeps to one node. */
+  async send(dueMillis: number): Promise<void> {
+    const index = this.random.below(1 + this.random.below(this.senders.length));
+    const [sender, session] = [this.senders[index], this.sessions[index % this.sessions.length]];
+    const nonce = this.nonces.get(sender) ?? 0;
+    this.nonces.set(sender, nonce + 1);
+    const [recipient, value] = [this.random.bytes(32), TSR + BigInt(this.sent.length)];
+    const transaction = sender.transaction(this.genesis, nonce, call.transfer(recipient, value));
+
+    const payment = { millis: Infinity, fate: PENDING };
+    this.sent.push(payment);
+    const follow = async (notice: any) => {
+      if (notice === "invalid" || notice === "dropped") payment.fate = notice;
+      if (!notice.finalized) return;
+      const read = await session.call("state_getStorage", [
+        accountKey(recipient),
+        notice.finalized,
+      ]);
+      if (read.error) payment.fate = `unreadable (${read.error.message})`;
+      else if (readAccount(read.result).free !== value) payment.fate = "paid the wrong sum";
+      else Object.assign(payment, { millis: Date.now() - dueMillis, fate: PAID });
+    };
+    const { error } = await session.call("author_submitAndWatchExtrinsic", [transaction], follow);
+    if (error) payment.fate = `refused (${error.message})`;
+  }
+
+  get isSettled(): boolean {
+    return this.sent.every(({ fate }) => fate !== PENDING);
+  }
+
+  summary() {
+    const failed: Record<string, number> = {};
+    for (const { fate } of this.sent) {
+      if (fate !== PAID) failed[fate] = (failed[fate] ?? 0) + 1;
+    }
+    const times = this.sent.map(({ millis }) => millis).sort((a, b) => a - b);
+    return { sent: times.length, failed, p99Millis: times[Math.ceil(0.99 * times.length) - 1] };
+  }
+}

@@ -1,0 +1,133 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Random } from "../../clients/random.js";
+import { type Hex, unhex } from "../../history/scale.js";
+import { call, MAX_VALUE_BYTES } from "../protocol/transactions.js";
+import type { Network } from "./network.js";
+import type { Node } from "./node.js";
+import { Peer, type PeerOptions } from "./peer.js";
+
+export interface Attack {
+  name: string;
+  summary: string;
+  /** It cannot be aimed at two nodes at once. */
+  oneTargetAtATime?: boolean;
+  /** It stops finality itself, by means that no attacker has, so speed is not judged. */
+  stallsFinality?: boolean;
+  /** Attacks one node, and says what it did. */
+  run(scene: Scene): Promise<string>;
+}
+
+/** The attack did not really happen, so it shows nothing. */
+export class NotStaged extends Error {}
+
+/** What the run of one attack on one node is given, and what it finds. */
+export class Scene {
+  readonly breaches: string[] = [];
+  private readonly subnet: string;
+  private readonly peers: Peer[] = [];
+
+  constructor(
+    readonly network: Network,
+    readonly target: Node,
+    readonly random: Random,
+    /** How long an attack keeps up its pressure. */
+    readonly slots: number,
+    readonly isShort: boolean,
+  ) {
+    this.subnet = network.takeSubnet();
+  }
+
+  /** Records a breach unless the condition holds. */
+  mustHold(condition: unknown, breach: string): void {
+    if (!condition) this.breaches.push(`${this.target.client} ${breach}`);
+  }
+
+  /** Voids the attack unless the condition holds. */
+  mustHappen(condition: unknown, reason: string): asserts condition {
+    if (!condition) throw new NotStaged(reason);
+  }
+
+  /** One of the attacker's addresses. Those of one `block` share a /24. */
+  address(block = 0, host = 1): string {
+    return `${this.subnet}.${block}.${host}`;
+  }
+
+  /** Connects to the target as a peer, until the attack ends. Gives nothing if it is refused. */
+  async connect(options: Partial<PeerOptions> = {}): Promise<Peer | undefined> {
+    const { endpoint } = this.target.settings;
+    const peer = await Peer.open(endpoint, this.network.genesis, {
+      from: this.address(),
+      ...options,
+    });
+    if (peer) this.peers.push(peer);
+    return peer;
+  }
+
+  async mustConnect(options: Partial<PeerOptions> = {}): Promise<Peer> {
+    const peer = await this.connect(options);
+    this.mustHappen(peer, "the attacker could not connect");
+    return peer;
+  }
+
+  /** The totals of all that `connect` opened. */
+  traffic() {
+    return {
+      connections: this.peers.length,
+      sentBytes: this.peers.reduce((sum, peer) => sum + peer.sentBytes, 0),
+      receivedBytes: this.peers.reduce((sum, peer) => sum + peer.receivedBytes, 0),
+    };
+  }
+
+  /** Runs `count` loops side by side, each repeating its step for the length of the attack. */
+  async keepUp(count: number, pauseMillis: number, step: (index: number) => unknown) {
+    const end = Date.now() + this.slots * this.network.clock.slotMillis;
+    const loop = async (_: unknown, index: number) => {
+      while (Date.now() < end && this.target.exit === null) {
+        await step(index);
+        await sleep(pauseMillis);
+      }
+    };
+    await Promise.all(Array.from({ length: count }, loop));
+  }
+
+  /** Keeps `count` peers, each from its own /24, sending as much of `burst` as the target takes. */
+  async flood(count: number, pauseMillis: number, burst: (peer: Peer) => Buffer[]) {
+    const peers: (Peer | undefined)[] = [];
+    let bursts = 0;
+    await this.keepUp(count, pauseMillis, async (index) => {
+      if (!peers[index]?.isOpen) peers[index] = await this.connect({ from: this.address(index) });
+      const peer = peers[index];
+      if (!peer?.isOpen || peer.isBackedUp) return;
+      peer.send(...burst(peer));
+      bursts++;
+    });
+    this.mustHappen(bursts > 0, "no connection lasted long enough to send anything");
+  }
+
+  /** Submits from the attacker's address, and counts what the target accepted. */
+  async submit(transactions: Hex[]): Promise<number> {
+    const replies = await this.target.submit(transactions, this.address());
+    return replies.filter((reply) => reply.result).length;
+  }
+
+  /** A call that stores this many random bytes. */
+  bulkyCall(size: number): Buffer {
+    const put = (_: unknown, index: number) => {
+      const value = this.random.bytes(Math.min(size, MAX_VALUE_BYTES));
+      return call.put(unhex(value), Buffer.of(index));
+    };
+    return call.batch(Array.from({ length: Math.ceil(size / MAX_VALUE_BYTES) }, put));
+  }
+
+  sleepSlots(slots: number): Promise<void> {
+    return sleep(slots * this.network.clock.slotMillis);
+  }
+
+  hangUp(): void {
+    this.peers.forEach((peer) => peer.close());
+  }
+}
+
+export function megabytes(bytes: number): string {
+  return `${(bytes / 1e6).toFixed(1)} MB`;
+}

@@ -1,0 +1,198 @@
+// All that the attacks know of headers (spec E4), the schedule (B2) and messages between peers (N2).
+
+import { blake256 } from "../../history/crypto.js";
+import { compact, concat, Cursor, hex, type Hex, uint, unhex, vec } from "../../history/scale.js";
+import { bytes, type Signer } from "./transactions.js";
+
+export enum Tag {
+  Hello = 0,
+  Status = 1,
+  Announce = 2,
+  Votes = 3,
+  GetPeers = 8,
+  Peers = 9,
+  GetBlocks = 10,
+  Blocks = 11,
+  GetState = 16,
+  State = 17,
+}
+
+export const PROPOSAL = 2;
+
+const BULK_TAGS = new Set([5, 6, 7, 9, 11, 13, 15, 17, 19]);
+const FRAME_PREFIX_BYTES = 3;
+const MAX_FRAME_BYTES = 65_535;
+const LANE_BIT = 1;
+const END_BIT = 2;
+const [NONE, SOME] = [uint(1, 0), uint(1, 1)];
+
+export function toFrames(message: Buffer): Buffer {
+  const lane = BULK_TAGS.has(message[0]) ? LANE_BIT : 0;
+  const frames = [];
+  for (let at = 0; at < message.length; at += MAX_FRAME_BYTES) {
+    const part = message.subarray(at, at + MAX_FRAME_BYTES);
+    const end = at + part.length === message.length ? END_BIT : 0;
+    frames.push(uint(1, lane | end), uint(2, part.length), part);
+  }
+  return Buffer.concat(frames);
+}
+
+export class FrameReader {
+  private unread = Buffer.alloc(0);
+  private readonly lanes: Buffer[][] = [[], []];
+
+  /** The messages that these bytes complete. */
+  *read(data: Buffer): Iterable<Buffer> {
+    this.unread = Buffer.concat([this.unread, data]);
+    while (this.unread.length >= FRAME_PREFIX_BYTES) {
+      const flags = this.unread[0];
+      const end = FRAME_PREFIX_BYTES + this.unread.readUInt16LE(1);
+      if (this.unread.length < end) return;
+      const lane = this.lanes[flags & LANE_BIT];
+      lane.push(this.unread.subarray(FRAME_PREFIX_BYTES, end));
+      this.unread = this.unread.subarray(end);
+      if (flags & END_BIT) yield Buffer.concat(lane.splice(0));
+    }
+  }
+}
+
+export interface BlockId {
+  hash: Hex;
+  number: number;
+}
+
+export interface Header extends BlockId {
+  slot: number;
+  rank: number;
+  encoded: Buffer;
+}
+
+/** Its state root is made up, so it is never valid. Without an author, its seal is zeros. */
+export function makeHeader(parent: BlockId, slot: number, bodyRoot: Buffer, author?: Signer) {
+  const item = (tag: number, data: Buffer) => concat(uint(1, tag), text("TSRA"), bytes(data));
+  const roots = concat(parent.hash, compact(parent.number + 1), Buffer.alloc(32), bodyRoot);
+  const claim = item(6, concat(uint(8, slot), uint(1, 0)));
+  const sealed = concat(text("tessera/seal"), blake256(concat(roots, vec([claim]))));
+  const seal = item(5, author?.sign(sealed) ?? Buffer.alloc(64));
+  return readHeader(new Cursor(concat(roots, vec([claim, seal]))));
+}
+
+export function bodyRoot(transactionHashes: Buffer[]): Buffer {
+  return blake256(Buffer.concat(transactionHashes));
+}
+
+function readHeader(cursor: Cursor): Header {
+  const start = cursor.at;
+  cursor.hash();
+  const number = cursor.count();
+  cursor.take(64);
+  const [claim] = cursor.vec(() => readItem(cursor));
+  const encoded = cursor.since(start);
+  return { hash: hex(blake256(encoded)), number, ...readClaim(claim), encoded };
+}
+
+function readItem(cursor: Cursor): Cursor {
+  cursor.take(5);
+  return new Cursor(cursor.bytes());
+}
+
+function readClaim(claim: Cursor) {
+  return { slot: claim.number(8), rank: claim.number(1) };
+}
+
+/** The slot of a header in the form that RPC gives (spec R1). */
+export function slotOf(header: { number: Hex; digest: { logs: Hex[] } }): number {
+  if (Number(header.number) === 0) return 0;
+  return readClaim(readItem(new Cursor(unhex(header.digest.logs[0])))).slot;
+}
+
+/** The index of the member whose turn comes first in this slot. */
+export function firstAuthor(genesis: Hex, members: number, slot: number): number {
+  const draw = blake256(concat(genesis, uint(8, slot), uint(1, 0)));
+  return Number(draw.readBigUInt64LE() % BigInt(members));
+}
+
+function text(value: string): Buffer {
+  return Buffer.from(value);
+}
+
+function message(tag: Tag, ...fields: (Buffer | Hex)[]): Buffer {
+  return concat(uint(1, tag), ...fields);
+}
+
+function fieldsOf(received: Buffer): Cursor {
+  return new Cursor(received.subarray(1));
+}
+
+export function hello(genesis: Hex, address = ""): Buffer {
+  const version = uint(1, 1);
+  return message(Tag.Hello, version, genesis, bytes(text("attack")), bytes(text(address)), vec([]));
+}
+
+export function announce(header: Header, entries?: Buffer[]): Buffer {
+  return message(Tag.Announce, header.encoded, entries ? concat(SOME, vec(entries)) : NONE);
+}
+
+export function shortEntry(transactionHash: Buffer): Buffer {
+  return concat(uint(1, 0), transactionHash.subarray(0, 8));
+}
+
+export function wholeEntry(transaction: Buffer): Buffer {
+  return concat(uint(1, 1), transaction);
+}
+
+export function readAnnounce(received: Buffer): Header {
+  return readHeader(fieldsOf(received));
+}
+
+export function peers(addresses: string[]): Buffer {
+  return message(Tag.Peers, vec(addresses.map((address) => concat(bytes(text(address)), NONE))));
+}
+
+/** Asks for bodies too. By hash the blocks descend, and by number they ascend. */
+export function getBlocks(id: number, start: Hex | number, count: number): Buffer {
+  const from = typeof start === "number" ? concat(SOME, uint(4, start)) : concat(NONE, start);
+  return message(Tag.GetBlocks, uint(4, id), from, uint(2, count), uint(1, 1));
+}
+
+export function readGetBlocks(received: Buffer): { id: number; hash?: Hex } {
+  const cursor = fieldsOf(received);
+  return { id: cursor.number(4), hash: cursor.skip(NONE) ? cursor.hash() : undefined };
+}
+
+export function blocks(id: number, items: { header: Header; body: Buffer[] }[]): Buffer {
+  const encoded = items.map(({ header, body }) => concat(header.encoded, SOME, vec(body), NONE));
+  return message(Tag.Blocks, uint(4, id), vec(encoded));
+}
+
+/** Says whether the first block of the answer came with its body. */
+export function readBlocks(received: Buffer): { id: number; hasBody: boolean } {
+  const cursor = fieldsOf(received);
+  const id = cursor.number(4);
+  if (cursor.count() === 0) return { id, hasBody: false };
+  readHeader(cursor);
+  return { id, hasBody: cursor.skip(SOME) };
+}
+
+/** Asks for as much of the state as the server will give. */
+export function getState(id: number, block: Hex): Buffer {
+  return message(Tag.GetState, uint(4, id), block, vec([]), NONE, uint(4, 2 ** 32 - 1));
+}
+
+export interface Vote {
+  /** The set and the round. */
+  position: string;
+  kind: number;
+  target: Hex;
+  member: number;
+}
+
+export function readVotes(received: Buffer): Vote[] {
+  const cursor = fieldsOf(received);
+  const position = `${cursor.number(8)}/${cursor.number(8)}`;
+  const [kind, target] = [cursor.number(1), cursor.hash()];
+  const [_number, _have, included] = [cursor.number(4), cursor.bytes(), cursor.bytes()];
+  return Array.from({ length: 8 * included.length }, (_, member) => member)
+    .filter((member) => included[member >> 3] & (1 << (member % 8)))
+    .map((member) => ({ position, kind, target, member }));
+}
