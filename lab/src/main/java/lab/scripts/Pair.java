@@ -91,9 +91,9 @@ final class Pair implements AutoCloseable {
               fewer -> {
                 list.removeAll().addAll(fewer);
                 Answers answers = send(script).get();
-// Without a jump that set the clock back, a later tick is an error to both.
-boolean isScript = answers.first().has("states") || answers.second().has("states");
-return isScript && answers.parting() >= 0;
+                // Without a jump that set the clock back, a later tick is an error to both.
+                boolean isScript = answers.first().has("states") || answers.second().has("states");
+                return isScript && answers.parting() >= 0;
               });
       list.removeAll().addAll(needed);
     }

@@ -25,6 +25,7 @@ final class Progress {
     LiveBlock latest = tree.head();
     if (latest != head) {
       head = latest;
+      clock.followHead(head.header);
       headMillis = clock.timerMillis();
     }
   }

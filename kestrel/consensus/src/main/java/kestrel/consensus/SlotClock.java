@@ -2,13 +2,14 @@ package kestrel.consensus;
 
 import kestrel.codec.Header;
 import kestrel.codec.Params;
-import org.jspecify.annotations.Nullable;
 
 /**
  * B1: what time it is. The driver gives the timer, and how far the wall clock is from it. Waits are
  * measured on the timer. Slots follow the wall clock, unless finalized blocks are ahead of that.
  */
 public final class SlotClock {
+  private static final int HEAD_LAG_SLOTS = 3;
+
   private final Params params;
   private long timerMillis;
   private long wallOffsetMillis;
@@ -18,8 +19,8 @@ public final class SlotClock {
 
   private Setting setting = new Setting(0, 0);
 
-/** When F's slot starts. Genesis leads nobody. */
-private long finalizedMillis = Long.MIN_VALUE;
+  /** When F's slot starts. Genesis leads nobody. */
+  private long finalizedMillis = Long.MIN_VALUE;
 
   SlotClock(Params params, long startedMillis) {
     this.params = params;
@@ -44,13 +45,19 @@ private long finalizedMillis = Long.MIN_VALUE;
   }
 
   /** What the timer will read at this time, or when the node stops being led if that is sooner. */
-public long timerAt(long millis) {
- if (!isLed()) { return millis - wallOffsetMillis; }
- long aheadMillis = Math.min(millis - setting.chainMillis, Long.MAX_VALUE / 32);
- return Math.min(finalizedMillis - wallOffsetMillis, setting.timerMillis + Math.ceilDiv(aheadMillis * 16, 15));
-}
+  public long timerAt(long millis) {
+    if (!isLed()) {
+      return millis - wallOffsetMillis;
+    }
+    long aheadMillis = Math.min(millis - setting.chainMillis, Long.MAX_VALUE / 32);
+    return Math.min(
+        finalizedMillis - wallOffsetMillis,
+        setting.timerMillis + Math.ceilDiv(aheadMillis * 16, 15));
+  }
 
-boolean isLed() { return finalizedMillis > wallMillis(); }
+  boolean isLed() {
+    return finalizedMillis > wallMillis();
+  }
 
   /** B4. */
   boolean isEarly(Header header) {
@@ -76,10 +83,23 @@ boolean isLed() { return finalizedMillis > wallMillis(); }
 
   /** F has been loaded, or has moved. */
   void follow(Header finalized) {
-    if (finalized.number() == 0) { return; }
-boolean isFirst = finalizedMillis == Long.MIN_VALUE;
-finalizedMillis = params.slotStartMillis(finalized.slot());
-if (isFirst || !isLed() || finalizedMillis > chainMillis()) { leadTo(finalized.slot()); }
+    if (finalized.number() == 0) {
+      return;
+    }
+    boolean isFirst = finalizedMillis == Long.MIN_VALUE;
+    finalizedMillis = params.slotStartMillis(finalized.slot());
+    if (isFirst || !isLed() || finalizedMillis > chainMillis()) {
+      leadTo(finalized.slot());
+    }
+  }
+
+  /**
+   * Wrong clocks' heartbeats can take a led node far past the others, whose blocks bring it back.
+   */
+  void followHead(Header head) {
+    if (isLed() && head.slot() < slot() - HEAD_LAG_SLOTS) {
+      setting = new Setting(opensMillis(head), timerMillis);
+    }
   }
 
   void leadTo(long slot) {
@@ -88,6 +108,6 @@ if (isFirst || !isLed() || finalizedMillis > chainMillis()) { leadTo(finalized.s
 
   /** It runs slow, so that true time overtakes a chain that went into the future. */
   private long chainMillis() {
-    return  setting.chainMillis + (timerMillis - setting.timerMillis) * 15 / 16;
+    return setting.chainMillis + (timerMillis - setting.timerMillis) * 15 / 16;
   }
 }
