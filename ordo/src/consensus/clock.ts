@@ -3,6 +3,9 @@
 import type { Header } from "../codec/block.js";
 import type { Slots } from "./slots.js";
 
+/** How far a led node may be past a new head. */
+const LED_PAST_HEAD_SLOTS = 3;
+
 export class Clock {
   /** It starts with the process, and only runs forward. */
   timer = 0;
@@ -55,6 +58,12 @@ export class Clock {
     if (finalized.number === 0) return;
     this.finalizedMillis = this.slots.start(finalized.slot);
     this.leadTo(finalized.slot);
+  }
+
+  /** Whenever the head changes. A led node that is far past it has run ahead of the others. */
+  meet({ slot, rank }: Header): void {
+    if (!this.isLed || slot >= this.slot - LED_PAST_HEAD_SLOTS) return;
+    this.chain = { setTo: this.slots.window(slot, rank), atTimer: this.timer };
   }
 
   /** Sets the chain clock to the start of a slot. A slot in the future never sets it back. */

@@ -43,8 +43,8 @@ export class Heartbeats {
     this.byMember.set(beat.key, [...kept, { ...beat, atTimer: this.clock.timer }]);
   }
 
-  /** Drops those that are old or no longer near, and lets the others lead a node that is led. */
-  keepTime(): void {
+  /** Drops those that are old or no longer near. Returns true if the others then move the clock. */
+  keepTime(): boolean {
     const { clock } = this;
     for (const [key, held] of this.byMember) {
       const kept = held.filter(
@@ -53,12 +53,12 @@ export class Heartbeats {
       if (kept.length > 0) this.byMember.set(key, kept);
       else this.byMember.delete(key);
     }
-    if (!clock.isLed) return;
+    if (!clock.isLed) return false;
     const slots = [...this.byMember.values()].map(([{ slot }]) => slot).sort((a, b) => b - a);
     const reached = slots.at(this.set.f) ?? -1;
-    if (reached <= clock.slot) return;
+    if (reached <= clock.slot) return false;
     clock.leadTo(reached);
-    this.keepTime();
+    return true;
   }
 
   private isNear(beat: Heartbeat): boolean {

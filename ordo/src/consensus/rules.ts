@@ -51,10 +51,9 @@ const RULES = [
 export function* fire(node: Consensus): Generator<Effect> {
   while (!node.diverged) {
     while (node.logsChanged) yield* saveLogs(node);
-    node.tree.keepTime();
     node.tree.place();
-    node.heartbeats.keepTime();
     node.tree.keepTime();
+    if (node.heartbeats.keepTime()) continue;
     let firing: Firing | undefined;
     for (const rule of RULES) firing ??= rule(node);
     if (!firing) return;

@@ -75,6 +75,7 @@ export class BlockTree {
   /** When the head last changed, and when F last moved. */
   headAtTimer = 0;
   finalizedAtTimer = 0;
+  private notedHead: TreeBlock;
   private mayPlace = false;
   /** No valid block that is early can become the head before this time. */
   private nextWindowMillis = Infinity;
@@ -85,7 +86,7 @@ export class BlockTree {
     finalized: Header,
     set: Key[],
   ) {
-    this.head = this.finalized = new TreeBlock(finalized);
+    this.head = this.notedHead = this.finalized = new TreeBlock(finalized);
     this.finalized.status = "valid";
     this.finalized.nextAuthors = set;
     clock.follow(finalized);
@@ -193,25 +194,24 @@ export class BlockTree {
       block.status = block.verdict;
       this.unexecuted.delete(block);
       const mayLead = block.status === "valid" && this.hasOpened(block);
-      if (mayLead && this.isBetter(block.header, this.head.header)) this.setHead(block);
+      if (mayLead && this.isBetter(block.header, this.head.header)) this.head = block;
       pending.push(...block.children);
     }
   }
 
-  /** Chooses the head again if time has made a block early, or no longer so. */
+  /** Chooses the head again if time has made a block early, or no longer so, and notes a change. */
   keepTime(): void {
     const isHeadEarly = this.head !== this.finalized && this.clock.isEarly(this.head.header);
     if (isHeadEarly || this.clock.now >= this.nextWindowMillis) this.chooseHead();
+    if (this.head === this.notedHead) return;
+    this.notedHead = this.head;
+    this.headAtTimer = this.clock.timer;
+    this.clock.meet(this.head.header);
   }
 
   private chooseHead(): void {
     this.nextWindowMillis = Infinity;
-    this.setHead(this.bestValidFrom(this.finalized));
-  }
-
-  private setHead(block: TreeBlock): void {
-    if (block !== this.head) this.headAtTimer = this.clock.timer;
-    this.head = block;
+    this.head = this.bestValidFrom(this.finalized);
   }
 
   /** Whether a block is not early. If it is, `keepTime` looks again when its window opens. */

@@ -58,6 +58,12 @@ const EARLY: Stories = {
   "B4: a justified early block that was rejected is a divergence": (s, _, a) =>
     s.give(a, "rejected").finalize(a, 1, { diverged: true }),
 
+  "C5: once the node has diverged, no clock moves its head": (s, genesis, a, b) => {
+    const stopped = { diverged: true, head: genesis };
+    s.valid(a).give(b, "rejected").finalize(b, 1, stopped);
+    return s.tick(9, 0, stopped).jump(1, 0, stopped).tick(2, 0, stopped);
+  },
+
   "F5: the candidate is not early": (s, _, a, b) => {
     s.start({ own: [0] })
       .tick(1, -1)
@@ -148,6 +154,28 @@ const JUMPS: Stories = {
     const [, b, c] = led(s);
     s.tick(1, 2 * LED_SLOT, { head: c }).jump(101);
     return s.finalize(b, 2, { finalized: b }).jump(1, 0, { head: b });
+  },
+
+  "B1: a led node's new head sets it back, if it is more than 3 slots behind": (s) => {
+    const [, , , d] = led(s);
+    const behind = s.child(d, 104, { rank: 1 });
+    const [next, last] = s.chain(behind, 105, 2);
+    s.tick(1, 3 * LED_SLOT, { head: d })
+      .tick(1, 8 * LED_SLOT)
+      .give(behind, "valid", { head: behind });
+    // The 4T that remain of slot 104 take 4,267 ms.
+    s.valid(next)
+      .tick(1, 8 * LED_SLOT + 4266, { head: behind })
+      .tick(1, 8 * LED_SLOT + 4267, { head: next });
+    s.tick(1, 12 * LED_SLOT + 4267).give(last, "valid", { head: last });
+    const current = s.child(last, 109);
+    return s.give(current, "valid", { head: current });
+  },
+
+  "S7: heartbeats lead a node again after its head has set it back": (s) => {
+    const [, , , d] = led(s);
+    const far = s.child(d, 200);
+    return s.heartbeats(s.beats([1, 2], 200), { head: d }).give(far, "valid", { head: far });
   },
 
   "B1: a restart sets the chain clock from F again": (s) => {
