@@ -1,4 +1,4 @@
-/** One bound on the memory that many connections hold together. */
+/** Bounds on what many connections hold together. */
 
 /** The greediest, who must go so that the others fit. */
 export function overBudget<T extends { heldBytes: number }>(all: Iterable<T>, bytes: number): T[] {
@@ -6,4 +6,11 @@ export function overBudget<T extends { heldBytes: number }>(all: Iterable<T>, by
     .map((holder) => ({ holder, held: holder.heldBytes }))
     .sort((a, b) => a.held - b.held)
     .flatMap(({ holder, held }) => ((bytes -= held) < 0 ? [holder] : []));
+}
+
+/** Those of the origin that has most. */
+export function largestCrowd<T extends { origin: string }>(all: Iterable<T>): T[] {
+  const crowds = new Map<string, T[]>();
+  for (const one of all) if (!crowds.get(one.origin)?.push(one)) crowds.set(one.origin, [one]);
+  return [...crowds.values()].reduce((a, b) => (b.length > a.length ? b : a), []);
 }

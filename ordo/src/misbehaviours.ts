@@ -69,12 +69,11 @@ export const MISBEHAVIOURS: Record<string, Plant> = {
         return frame({ type: "announce", header, entries: null });
       });
       patch(Answerer.prototype, "answer", function* (honest, _, request) {
-        if (request.type === "getWitness") return {};
+        if (request.type === "getWitness" || request.type === "getMissing") return {};
         return yield* honest(
           request.type === "getBlocks" ? { ...request, bodies: false } : request,
         );
       });
-      patch(Answerer.prototype, "missing", () => ({}));
     },
   },
   "lie-state": {

@@ -21,16 +21,17 @@ export function finish<T>(steps: Steps<T>): T {
  * since a vote needs many turns of the event loop to get through the disk.
  */
 export class Share {
-  /** The first is running, or is next. */
-  private readonly jobs: (() => void)[] = [];
+  /** By origin, in the order of their turns. The first is running, or is next. */
+  private readonly queues = new Map<string, (() => void)[]>();
   /** When the jobs so far will have been paid for by resting. */
   private paidMillis = 0;
 
   constructor(private readonly fraction: number) {}
 
   /** While less than the share is asked for, the job runs at once. */
-  run(job: () => void): void {
-    if (this.jobs.push(job) === 1) void this.runAll();
+  run(job: () => void, origin = ""): void {
+    if (this.queues.get(origin)?.push(job)) return;
+    if (this.queues.set(origin, [job]).size === 1) void this.runAll();
   }
 
   /** For work that could not be a job. */
@@ -40,24 +41,30 @@ export class Share {
   }
 
   private async runAll(): Promise<void> {
-    for (; this.jobs.length > 0; this.jobs.shift()) {
+    for (const [origin, jobs] of this.queues) {
       const owedMillis = this.paidMillis - performance.now();
       if (owedMillis >= SLICE_MILLIS) await sleep(owedMillis);
       const startMillis = performance.now();
-      this.jobs[0]();
+      jobs.shift()!();
       this.charge(performance.now() - startMillis);
+      this.queues.delete(origin);
+      if (jobs.length > 0) this.queues.set(origin, jobs);
     }
   }
 }
 
 /** Apart, so that a crowd of strangers starves neither the pool nor RPC. */
-export const SHARES = { strangers: new Share(1 / 4), clients: new Share(2 / 5) };
+export const SHARES = {
+  strangers: new Share(1 / 4),
+  members: new Share(1 / 2),
+  clients: new Share(2 / 5),
+};
 
-export async function inSlices<T>(steps: Steps<T>, share?: Share): Promise<T> {
+export async function inSlices<T>(steps: Steps<T>, share?: Share, origin?: string): Promise<T> {
   for (;;) {
     await breathe();
     const step = share
-      ? await new Promise<Step<T>>((resolve) => share.run(() => resolve(slice(steps))))
+      ? await new Promise<Step<T>>((resolve) => share.run(() => resolve(slice(steps)), origin))
       : slice(steps);
     if (step.done) return step.value;
   }

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { chmodSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
@@ -7,7 +7,7 @@ import { readConfig } from "../src/node/config.js";
 
 const folder = mkdtempSync(join(tmpdir(), "ordo-config-"));
 after(() => rmSync(folder, { recursive: true }));
-writeFileSync(join(folder, "seeds.txt"), "");
+writeFileSync(join(folder, "seeds.txt"), "", { mode: 0o600 });
 
 function read(more: string) {
   const file = join(folder, "node.toml");
@@ -24,4 +24,12 @@ test("a setting that would defeat a protection is refused by name", () => {
 
 test("a line that is not TOML is not quoted", () => {
   assert.throws(() => read("0x" + "5e".repeat(32)), /node.toml: line 3 is not TOML$/);
+});
+
+test("a seed file that others can read is refused", () => {
+  writeFileSync(join(folder, "open.txt"), "");
+  for (const mode of [0o640, 0o604]) {
+    chmodSync(join(folder, "open.txt"), mode);
+    assert.throws(() => read('validator.seed_file = "open.txt"'), /others can read .*open.txt/);
+  }
 });

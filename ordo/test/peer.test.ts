@@ -6,18 +6,16 @@ import { test } from "node:test";
 import { setImmediate as breathe } from "node:timers/promises";
 import type { TLSSocket } from "node:tls";
 import { genesisHeader, sealHeader, ZERO_HASH } from "../src/codec/block.js";
+import { AddressBook, originOf } from "../src/network/addresses.js";
 import { frame } from "../src/network/link.js";
-import type { Message } from "../src/network/messages.js";
 import { Peer } from "../src/network/peer.js";
-import { SHARES } from "../src/steps.js";
+import { Share, SHARES } from "../src/steps.js";
 import { FULL_PRESET } from "./program.js";
 import { member, until } from "./testnet.js";
 
 function connect() {
   const socket = new Duplex({ read() {}, write: (_, __, done) => done() });
-  const peer = new Peer(socket as TLSSocket, "", undefined, (_, message) => {
-    if ("id" in message) peer.takeAnswer(message as Message<"blocks">);
-  });
+  const peer = new Peer(socket as TLSSocket, "", undefined, () => {});
   return { peer, socket };
 }
 
@@ -33,6 +31,14 @@ test("a peer may pass on the most crowded blocks that a faulty member can seal",
   assert.equal((await answer)?.blocks.length, 16, peer.closedBy);
 });
 
+test("an answer that was not asked for is not decoded", async () => {
+  const { peer, socket } = connect();
+  const answer = peer.request({ type: "getJustifications", setId: 0 });
+  socket.push(Buffer.of(3, 6, 0, 11, 9, 0, 0, 0, 255));
+  socket.push(frame({ type: "justifications", id: 0, justified: [] }).frames[0]);
+  assert.deepEqual((await answer)?.justified, [], peer.closedBy);
+});
+
 test("a peer is not silent while it waits for its turn, or is part way through a message", async (context) => {
   const { peer, socket } = connect();
   const clock = context.mock.method(performance, "now", () => 1e9);
@@ -46,4 +52,30 @@ test("a peer is not silent while it waits for its turn, or is part way through a
   await until("it has had its turn", () => !socket.isPaused());
   clock.mock.mockImplementation(() => 2e9 + 7);
   assert.equal(peer.silentMillis, 7);
+});
+
+test("a private address is learnt only from a peer at one", () => {
+  const addresses = [
+    "10.1.2.3:1",
+    "127.9.9.9:1",
+    "[::ffff:192.168.0.1]:1",
+    "[fd00::1]:1",
+    "8.8.8.8:1",
+  ];
+  const learnt = (fromPrivate: boolean) => {
+    const book = new AddressBook();
+    for (const address of addresses) book.hear(address, null, fromPrivate);
+    return [...book.contacts.keys()];
+  };
+  assert.deepEqual([learnt(false), learnt(true)], [["8.8.8.8:1"], addresses]);
+  assert.equal(originOf("2001:db8:1:2::7"), originOf("2001:db8:1:2:3:4:5:6"));
+});
+
+test("origins take turns in a share, however much one has queued", async () => {
+  const share = new Share(1 / 2);
+  const order: string[] = [];
+  share.charge(20);
+  for (const origin of "aaab") share.run(() => order.push(origin), origin);
+  await until("all have run", () => order.length === 4);
+  assert.equal(order.join(""), "abaa");
 });

@@ -1,9 +1,13 @@
 import assert from "node:assert/strict";
+import { EventEmitter } from "node:events";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Header } from "../src/codec/block.js";
 import { hashOf } from "../src/crypto.js";
+import type { Node } from "../src/node/node.js";
 import { Pool } from "../src/pool/pool.js";
-import { SHARES } from "../src/steps.js";
+import { watcher } from "../src/rpc/watches.js";
+import { until } from "./testnet.js";
 
 /** A transaction is text: its sender, its nonce and its priority. A head is each sender's nonce. */
 const transaction = (text: string) => Buffer.from(text);
@@ -19,27 +23,48 @@ function newPool(count = 100) {
       validated.push(String(bytes));
       const [sender, own, priority = 0] = String(bytes).split(" ");
       const accountNonce = nonce(at, sender);
+      if (nonce(at, `${sender} is broke`)) return { refused: "fee" };
       if (Number(own) < accountNonce) return { refused: "stale" };
       return { sender, nonce: Number(own), accountNonce, priority: Number(priority) };
     },
   };
-  const pool = new Pool(chain, head({}), { count, bytes: 1000, perSender: 10 });
+  const pool = new Pool(chain, head({}), 1024 * count);
   const statuses = new Map<string, unknown>();
   pool.on("status", (hash, status) => statuses.set(hash, status));
+  /** A block's hash is its body. */
+  const blocks = (body: string[]) => (body.length > 0 ? [{ hash: body.join() }] : []);
+  const store = { body: (hash: string) => hash.split(",").map(transaction) };
+  const told = { head: head({}), finalized: head({}) };
+  const node = Object.assign(new EventEmitter(), { pool, chain, store, told });
+  const watch = watcher(node as unknown as Node);
   return {
     pool,
     validated,
     submit: (...texts: string[]) => texts.map((text) => pool.submit(transaction(text))?.why),
-    ready: () => pool.ready().map(String),
+    reason: (text: string) => pool.submit(transaction(text))?.reason,
+    ready: () => [...pool.candidates(() => false)].map(String),
     statusOf: (text: string) => statuses.get(hashOf(transaction(text))),
+    watch(text: string) {
+      const heard: unknown[] = [];
+      pool.submit(transaction(text));
+      watch({ notify: (give) => heard.push(give()), end() {} }, hashOf(transaction(text)));
+      return heard;
+    },
+    finalize(nonces: Record<string, number>, body: string[]) {
+      told.finalized = head(nonces);
+      node.emit("finalized", blocks(body));
+    },
     async move(nonces: Record<string, number>, retracted: string[], enacted: string[]) {
-      pool.moveHead(head(nonces), [retracted.map(transaction)], [enacted.map(transaction)]);
-      for (let turns = 0; turns < 20; turns++) {
-        await new Promise<void>((resolve) => setImmediate(() => SHARES.clients.run(resolve)));
-      }
+      told.head = head(nonces);
+      node.emit("head", { retracted: blocks(retracted), enacted: blocks(enacted) });
+      pool.moveHead(told.head, [retracted.map(transaction)], [enacted.map(transaction)]);
+      while (pool.arrivals["state"] === "working") await sleep(1);
     },
   };
 }
+
+const run = (sender: string, from: number, count: number, priority = 0) =>
+  Array.from({ length: count }, (_, index) => `${sender} ${from + index} ${priority}`);
 
 test("a transaction behind a gap waits until the gap is filled", () => {
   const { pool, submit, ready, statusOf } = newPool();
@@ -63,12 +88,85 @@ test("only a higher priority replaces a transaction", () => {
   assert.deepEqual(statusOf("a 0 5"), { usurped: hashOf(transaction("a 0 6")) });
 });
 
-test("a full pool gives up what is future or cheaper, and makes no gap", () => {
-  const { submit, ready, statusOf } = newPool(3);
-  submit("a 0", "a 1", "b 7");
-  assert.deepEqual(submit("c 1 9", "c 0", "d 0", "d 0 1"), ["full", undefined, "full", undefined]);
-  assert.deepEqual([statusOf("b 7"), statusOf("a 1")], ["dropped", "dropped"]);
-  assert.deepEqual(ready(), ["d 0 1", "a 0", "c 0"]);
+test("a replacement needs a tenth more, and more each time, and is told how much", () => {
+  const { submit, reason } = newPool();
+  submit("a 0 100");
+  assert.deepEqual(
+    [reason("a 0 109"), reason("a 0 110")],
+    ["replacing needs priority 110", undefined],
+  );
+  assert.deepEqual(
+    [reason("a 0 131"), reason("a 0 132")],
+    ["replacing needs priority 132", undefined],
+  );
+});
+
+test("a full pool gives up what is not ready, then the cheapest, from the end of the longest run", () => {
+  const { submit, reason, ready, statusOf } = newPool(8);
+  submit("a 0 1", "a 1 9", "b 0 1", "c 7 99", "d 0 5", "d 1 5", "e 0 5", "e 1 5");
+  assert.deepEqual([submit("f 0 1"), statusOf("c 7 99")], [[undefined], "dropped"]);
+  assert.match(reason("g 1 99")!, /lower nonce is missing/);
+  assert.match(reason("g 0 0")!, /need priority 2$/);
+  assert.deepEqual([submit("g 0 2"), statusOf("a 1 9")], [[undefined], "dropped"]);
+  assert.match(reason("d 2 5")!, /a quarter of the pool/);
+  assert.deepEqual(ready().slice(0, 5), ["d 0 5", "e 0 5", "d 1 5", "e 1 5", "g 0 2"]);
+});
+
+test("a replacement that does not fit leaves its rival in place", () => {
+  const { submit, ready, statusOf } = newPool(8);
+  assert.deepEqual(submit("a 0 1", "a 0 9 " + "x".repeat(3000)), [undefined, "full"]);
+  assert.deepEqual([ready(), statusOf("a 0 1")], [["a 0 1"], "ready"]);
+});
+
+test("a wallet's nonces get through out of order, past large and small spam behind gaps", () => {
+  const { submit, ready } = newPool(32_768);
+  submit(...run("large", 1000, 134, 1e15).map((text) => text + " " + "x".repeat(262_144)));
+  for (const spammer of "stuvw") submit(...run(spammer, 1000, 8000, 1e15));
+  const wallet = run("wallet", 0, 4000);
+  assert.deepEqual(submit(...wallet.toReversed()).filter(Boolean), []);
+  assert.deepEqual(ready(), wallet);
+});
+
+test("an author passes over the rest of a sender's run once one is left out", () => {
+  const { pool, submit } = newPool();
+  submit(...run("a", 0, 20, 1), "b 0");
+  const candidates = pool.candidates(() => false);
+  const given = [candidates.next(), candidates.next(), candidates.next("admit")];
+  assert.deepEqual(
+    given.map(({ value }) => String(value)),
+    ["a 0 1", "a 1 1", "b 0"],
+  );
+});
+
+test("a watch outlasts an unfinalized rival, and its transaction may yet be finalized", async () => {
+  const { watch, move, finalize, ready } = newPool();
+  const heard = watch("a 0");
+  await move({ a: 1 }, [], ["a 0 0 rival"]);
+  await move({ a: 1 }, [], []);
+  finalize({}, []);
+  assert.deepEqual([heard, ready()], [["ready"], []]);
+  await move({}, ["a 0 0 rival"], []);
+  assert.deepEqual(ready(), ["a 0"]);
+  await move({ a: 1 }, [], ["a 0"]);
+  finalize({ a: 1 }, ["a 0"]);
+  assert.deepEqual(heard, ["ready", { inBlock: "a 0" }, { finalized: "a 0" }]);
+});
+
+test("a watch ends as invalid once a rival is finalized", async () => {
+  const { watch, move, finalize } = newPool();
+  const heard = watch("a 0");
+  await move({ a: 1 }, [], ["a 0 9"]);
+  await move({ a: 1 }, [], []);
+  finalize({ a: 1 }, ["a 0 9"]);
+  assert.deepEqual(heard, ["ready", "invalid"]);
+});
+
+test("a transaction that cannot pay now is dropped, not invalid", async () => {
+  const { watch, move } = newPool();
+  const heard = watch("a 0");
+  await move({ "a is broke": 1 }, [], []);
+  await move({ "a is broke": 1 }, [], []);
+  assert.deepEqual(heard, ["ready", "dropped"]);
 });
 
 test("a block takes its transactions out, and the rest are not validated again", async () => {
@@ -83,18 +181,7 @@ test("transactions never seen here close gaps, and make others stale", async () 
   submit("a 1", "b 0", "b 1");
   await move({ a: 1, b: 1 }, [], ["a 0", "b 0 9"]);
   await move({ a: 1, b: 1 }, [], []);
-  assert.deepEqual([ready(), statusOf("b 0")], [["a 1", "b 1"], "invalid"]);
-});
-
-test("a peer's bad transactions stop costing checks, and do not hold up another's", async () => {
-  const { pool, ready, move, validated } = newPool();
-  await move({ a: 9 }, [], []);
-  const [flooder, honest] = [{ allowance: { refusals: 2 } }, { allowance: { refusals: 2 } }];
-  for (const text of ["a 0", "a 1", "a 2", "a 3", "b 0"]) {
-    pool.enqueue(transaction(text), hashOf(transaction(text)), text < "b" ? flooder : honest);
-  }
-  await move({ a: 9 }, [], []);
-  assert.deepEqual([validated, ready()], [["a 0", "a 1", "b 0"], ["b 0"]]);
+  assert.deepEqual([ready(), statusOf("b 0")], [["a 1", "b 1"], "dropped"]);
 });
 
 test("an abandoned block's transactions return, unless the new chain has them", async () => {
@@ -103,4 +190,17 @@ test("an abandoned block's transactions return, unless the new chain has them", 
   submit("a 2");
   await move({ b: 1 }, ["a 0", "a 1", "b 0"], ["b 0"]);
   assert.deepEqual([ready(), statusOf("b 0")], [["a 0", "a 1", "a 2"], undefined]);
+});
+
+test("a flood from one origin takes neither another's room nor its turn", async (context) => {
+  const { pool, ready, move, validated } = newPool();
+  await move({ a: 999 }, [], []);
+  let millis = performance.now();
+  context.mock.method(performance, "now", () => (millis += 2));
+  const add = (text: string) =>
+    pool.arrivals.add(hashOf(transaction(text)), transaction(text), text[0]);
+  assert.deepEqual([run("a", 0, 200).filter(add).length, add("b 0")], [100, true]);
+  await until("it is pooled", () => ready().length > 0);
+  pool.arrivals.stop();
+  assert.deepEqual(validated.slice(0, 2), ["a 0 0", "b 0"]);
 });

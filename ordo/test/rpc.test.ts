@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { request } from "node:http";
 import { createConnection } from "node:net";
 import { after, before, test } from "node:test";
 import WebSocket from "ws";
@@ -155,7 +156,7 @@ test("a client that falls behind gets every answer once it reads again", async (
 });
 
 test("clients that never end their requests share one budget", async () => {
-  const unfinished = "POST / HTTP/1.1\r\nHost: ordo\r\nContent-Length: 16000001\r\n\r\n";
+  const unfinished = "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 16000001\r\n\r\n";
   const hoarders = Array.from({ length: 10 }, () =>
     createConnection(parseAddress(node.rpcAddress)!),
   );
@@ -171,7 +172,7 @@ test("clients that never end their requests share one budget", async () => {
 test("answers that wait behind an unread one on an HTTP connection count toward the budget", async () => {
   const params = [Array(4).fill(CODE_KEY)];
   const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method: "state_queryStorageAt", params });
-  const request = `POST / HTTP/1.1\r\nHost: ordo\r\nContent-Length: ${body.length}\r\n\r\n${body}`;
+  const request = `POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: ${body.length}\r\n\r\n${body}`;
   const answerBytes = 4 * (await node.call("state_getStorage", CODE_KEY)).length;
   assert.ok(answerBytes < 2 ** 20, "one larger answer would stop the work by itself");
   const idler = createConnection(parseAddress(node.rpcAddress)!).pause();
@@ -182,4 +183,39 @@ test("answers that wait behind an unread one on an HTTP connection count toward 
     return idler.destroyed;
   }).finally(() => idler.destroy());
   await node.finalizesMore();
+});
+
+test("web pages and foreign names are refused, unless the operator allows them", async () => {
+  const open = net.add([], {}, { origins: ["https://wallet.example"], hosts: ["*"] }).start();
+  await open.reaches("it answers", () => true);
+  async function ask(address: string, headers: Record<string, string>, method = "system_chain") {
+    const sent = request(`http://${address}`, { method: "POST", headers });
+    const [answer] = await once(
+      sent.end(JSON.stringify({ jsonrpc: "2.0", id: 1, method })),
+      "response",
+    );
+    const text = (await answer.toArray()).join("");
+    return answer.statusCode === 200
+      ? (JSON.parse(text).error?.code ?? "served")
+      : answer.statusCode;
+  }
+  const cases: [Record<string, string>, unknown, unknown][] = [
+    [{ origin: "http://localhost:3000", host: "localhost:1" }, "served", "served"],
+    [{ origin: "http://[::1]", host: "[2001:db8::1]:1" }, "served", "served"],
+    [{ origin: "https://wallet.example" }, 403, "served"],
+    [{ origin: "http://127.0.0.1.evil.example" }, 403, 403],
+    [{ origin: "null" }, 403, 403],
+    [{ host: "evil.example" }, 403, "served"],
+  ];
+  for (const [headers, ...expected] of cases) {
+    const got = [await ask(node.rpcAddress, headers), await ask(open.rpcAddress, headers)];
+    assert.deepEqual(got, expected, JSON.stringify(headers));
+  }
+  assert.equal(await ask(node.rpcAddress, {}, "tessera_signingHistory"), "served");
+  assert.equal(
+    await ask(node.rpcAddress, { origin: "http://localhost" }, "tessera_signingHistory"),
+    -32601,
+  );
+  const page = new WebSocket(`ws://${node.rpcAddress}`, { origin: "https://evil.example" });
+  await assert.rejects(once(page, "open"), /403/);
 });

@@ -20,12 +20,14 @@ import { identityOf, newIdentityKey } from "../src/network/identity.js";
 import type { Message } from "../src/network/messages.js";
 import { Peer } from "../src/network/peer.js";
 import { provenTrie } from "../src/trie/proof.js";
-import { member, Testnet, until, type TestNode } from "./testnet.js";
+import { dialler } from "./stranger.js";
+import { member, Testnet, until } from "./testnet.js";
 
 const net = new Testnet(1, { users: 300 });
 const { genesis } = net;
 const set = ValidatorSet.first(genesis);
 const node = net.addTrusted([0]);
+const dial = dialler(genesis);
 const liar = net.add([]);
 
 before(async () => {
@@ -33,21 +35,6 @@ before(async () => {
   await node.start().finalizesMore(3);
 });
 after(() => net.close());
-
-async function dial(target: TestNode, hello: Partial<Message<"hello">> = {}) {
-  const socket = connect({ ...identityOf(newIdentityKey()).tls, ...parseAddress(target.address)! });
-  await once(socket, "secureConnect");
-  const heard: Message[] = [];
-  const peer = new Peer(socket, "", target.address, (_, message) => {
-    heard.push(message);
-    if ("id" in message) peer.takeAnswer(message as Message<"blocks">);
-  });
-  const greeting = { version: 1, genesisHash: genesis.hash, client: EMPTY, address: EMPTY };
-  peer.send({ type: "hello", ...greeting, proofs: [], ...hello });
-  const blocks = { head: genesis.hash, headNumber: 0, finalized: genesis.hash, finalizedNumber: 0 };
-  peer.send({ type: "status", ...blocks, setId: set.id, round: 1 });
-  return { peer, socket, heard };
-}
 
 /** Walks the genesis state range by range, as a joining node would (N10). */
 async function fetchState(peer: Peer, until: Buffer | null): Promise<string[]> {
@@ -125,13 +112,12 @@ test("a peer that breaks the protocol is dropped, and the node carries on", asyn
   await until("a stranger is dropped", isDropped(stranger.peer, "another genesis"));
   const impostor = await dial(node, { proofs: [{ key: set.keys[0], signature }] });
   await until("an impostor is dropped", isDropped(impostor.peer, "a bad proof"));
-  // ZIP-215 accepts this proof, by the neutral point, but only the slow check does.
+  // Non-members' proofs are not checked: neither one that is slow to accept, nor bad ones.
   const neutral = Buffer.concat([Buffer.of(1)], 64);
   const proof = { key: toHex(neutral.subarray(0, 32)), signature: neutral };
-  const odd = await dial(node, { proofs: [proof] });
+  const unchecked = Array.from({ length: 999 }, () => ({ key: toHex(randomBytes(32)), signature }));
+  const odd = await dial(node, { proofs: [proof, ...unchecked] });
   assert.ok(await odd.peer.request({ type: "getJustifications", setId: set.id }));
-  const flooder = await dial(node, { proofs: Array(1000).fill(proof) });
-  await until("a flood of them is dropped", isDropped(flooder.peer, "slow to check"));
   await node.finalizesMore();
 });
 
@@ -263,8 +249,7 @@ test("reconnecting does not renew a peer's allowance", async (context) => {
     const ids = Array.from({ length: 4096 }, () => toHex(randomBytes(8)));
     peer.send({ type: "haveTransactions", ids });
     await until("they are sent, and lane 0 cannot overtake them", () => peer.backlogBytes === 0);
-    peer.send({ type: "getJustifications", id: 0, setId: 0 });
-    await until("it has read them", () => heard.some(({ type }) => type === "justifications"));
+    assert.ok(await peer.request({ type: "getJustifications", setId: 0 }), "it has read them");
     wanted += heard.flatMap((it) => (it.type === "wantTransactions" ? it.ids : [])).length;
     peer.close("to come back");
   }

@@ -117,7 +117,10 @@ export class Testnet {
   private readonly folder = fs.mkdtempSync(join(tmpdir(), "ordo-net-"));
 
   /** The members in `elected`, if any, take over at block 4. */
-  constructor(validators: number, { slotMillis = 300, users = 4, elected = [] as number[] } = {}) {
+  constructor(
+    validators: number,
+    { slotMillis = 300, ageMillis = 0, users = 4, elected = [] as number[] } = {},
+  ) {
     this.users = Array.from({ length: users }, (_, index) => new KeyPair(seed(`user ${index}`)));
     const pairs = new Map(this.users.map((user) => [accountKey(user), accountWith(10n ** 18n)]));
     if (elected.length > 0) {
@@ -125,13 +128,13 @@ export class Testnet {
       const stake = "00".repeat(16);
       for (const index of elected) pairs.set(RANKING + stake + memberKey(index).slice(2), EMPTY);
     }
-    const params = { ...FULL_PRESET, genesisMillis: Date.now(), slotMillis };
+    const params = { ...FULL_PRESET, genesisMillis: Date.now() - ageMillis, slotMillis };
     const set = Array.from({ length: validators }, (_, index) => memberKey(index));
     this.genesis = writeGenesis(join(this.folder, "genesis.bin"), params, set, pairs);
   }
 
   /** A node with the keys of those members, which knows only the first node. Not yet started. */
-  add(members: number[], network: Json = {}): TestNode {
+  add(members: number[], network: Json = {}, rpc: Json = {}): TestNode {
     const folder = join(this.folder, `node-${this.nodes.length}`);
     const port = FIRST_PORT + 2 * this.nodes.length;
     const node = new TestNode(folder, `${this.host}:${port}`, `${this.host}:${port + 1}`);
@@ -140,13 +143,13 @@ export class Testnet {
       genesis: "../genesis.bin",
       data: "data",
       network: { listen: node.address, boot_nodes: bootNodes, ...network },
-      rpc: { listen: node.rpcAddress },
+      rpc: { listen: node.rpcAddress, ...rpc },
       validator: { seed_file: "seeds.txt", mirror: "mirror" },
     };
     fs.mkdirSync(folder);
     fs.writeFileSync(node.config, stringify(config));
     const seeds = members.map((index) => toHex(seed(`member ${index}`)));
-    fs.writeFileSync(join(folder, "seeds.txt"), seeds.join("\n"));
+    fs.writeFileSync(join(folder, "seeds.txt"), seeds.join("\n"), { mode: 0o600 });
     this.nodes.push(node);
     return node;
   }

@@ -7,6 +7,9 @@ import { genesisHeader, sealHeader, ZERO_HASH, type Header } from "../src/codec/
 import { PREVOTE, voteMessage } from "../src/codec/votes.js";
 import { Consensus, nothingSaved } from "../src/consensus/consensus.js";
 import { hashOf } from "../src/crypto.js";
+import type { Peer } from "../src/network/peer.js";
+import { Sync } from "../src/network/sync.js";
+import type { Node } from "../src/node/node.js";
 import { Records } from "../src/node/records.js";
 import { FULL_PRESET } from "./program.js";
 import { member } from "./testnet.js";
@@ -36,14 +39,23 @@ function prevote(node: Consensus, index: number, { hash, number }: Header): void
   assert.ok(node.takeVote({ ...ballot, key, signature: members[index].sign(voteMessage(ballot)) }));
 }
 
-test("waiting headers are bounded in bytes, not only in number", () => {
-  const node = new Consensus(genesis, nothingSaved(genesis), [], 0);
-  addMadeUpChain(node, 10, 1);
-  node.tree.shed(1000, 500_000);
-  assert.equal(node.tree.waiting.size, 10);
-  addMadeUpChain(node, 10, 2);
-  node.tree.shed(1000, 500_000);
-  assert.equal(node.tree.waiting.size, 0);
+test("only the headers that are named are kept, with their ancestors, and within a budget", () => {
+  const consensus = new Consensus(genesis, nothingSaved(genesis), [], 0);
+  const { tree } = consensus;
+  const voted = addMadeUpChain(consensus, 3, 1);
+  prevote(consensus, 0, voted);
+  addMadeUpChain(consensus, 100, 2);
+  const asked: unknown[] = [];
+  const peers = [3, 4, 5, 6, 7].map((slot) => {
+    const { hash: head, number: headNumber } = addMadeUpChain(consensus, 200, slot);
+    const status = { head, headNumber, finalized: genesis.hash, finalizedNumber: 0, setId: 0 };
+    const request = ({ from }: { from: unknown }) => new Promise(() => asked.push(from));
+    return { status, justifications: [], request };
+  });
+  const node = { consensus, tree, store: { finalizedHash: () => genesis.hash } };
+  new Sync(node as unknown as Node, new Set(peers as unknown as Peer[])).pass();
+  assert.deepEqual([tree.waiting.size, [...tree.unplaced(voted.hash)].length], [3 + 4 * 200, 3]);
+  assert.deepEqual(asked, [ZERO_HASH]);
 });
 
 test("a vote for a long made-up chain is saved with little of it, and crowds out no other", async () => {

@@ -6,7 +6,7 @@ import { Overlay } from "../sandbox/overlay.js";
 import { Program } from "../sandbox/program.js";
 import type { Steps } from "../steps.js";
 import { contextAfter, Execution, reasonForRefusal } from "./execution.js";
-import type { Draft, Rejected, Setting, TracedCall, Verdict } from "./execution.js";
+import type { Candidates, Draft, Setting, TracedCall, Verdict } from "./execution.js";
 import { authors } from "./schedule.js";
 import type { ChainStore } from "./store.js";
 import { witnessing } from "./witness.js";
@@ -28,13 +28,7 @@ export class Chain {
     return verdict;
   }
 
-  building(
-    parent: Header,
-    slot: number,
-    rank: number,
-    author: Key,
-    candidates: Iterable<Transaction>,
-  ): Steps<Draft | Rejected> {
+  building(parent: Header, slot: number, rank: number, author: Key, candidates: Candidates) {
     return new Execution(this.setting(parent, slot, author)).building(rank, candidates);
   }
 

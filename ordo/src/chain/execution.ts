@@ -5,7 +5,7 @@
  */
 
 import { bodyRoot, Hash, isValidSet, Key } from "../codec/block.js";
-import type { Block, Body, Header, Transaction, UnsealedHeader } from "../codec/block.js";
+import type { Block, Body, Header, Params, Transaction, UnsealedHeader } from "../codec/block.js";
 import { byteLength, bytes, checked, compactLength, encode, option } from "../codec/scale.js";
 import { prefixed, struct, tryDecode, u32, u64, u8, vec, type Decoded } from "../codec/scale.js";
 import type { HostCall } from "../sandbox/machine.js";
@@ -63,9 +63,10 @@ export type Verdict = Valid | Rejected;
 export interface Draft extends Valid {
   header: UnsealedHeader;
   body: Body;
-  /** The candidates that `admit` refused. */
-  refused: Transaction[];
 }
+
+/** Each `next` is given the rule by which the candidate before was left out, if it was. */
+export type Candidates = Iterable<Transaction, unknown, Rule | undefined>;
 
 /** C3 */
 export interface TracedCall {
@@ -97,6 +98,20 @@ export function reasonForRefusal({ aborted, output }: Outcome): string {
   return aborted ? "aborted" : (tryDecode(Refusal, output)?.toString() ?? "refused");
 }
 
+/** The step `limits` of X3. `count` and `size` may be those of a larger body that it is part of. */
+export function isWithinLimits(
+  params: Params,
+  body: Body,
+  count = body.length,
+  size = byteLength(body),
+) {
+  return (
+    count <= params.maxTransactions &&
+    compactLength(count) + size <= params.maxBodyBytes &&
+    body.every(({ length }) => length <= MAX_TRANSACTION_BYTES)
+  );
+}
+
 function rejected(rule: Rule, reason: string): Rejected {
   return { verdict: "rejected", rule, reason };
 }
@@ -116,9 +131,7 @@ export class Execution {
 
   /** X3 */
   *checking({ header, body }: Block): Steps<Verdict> {
-    const size = byteLength(body);
-    const tooLarge = body.some((transaction) => transaction.length > MAX_TRANSACTION_BYTES);
-    if (tooLarge || !this.fits(body.length, size)) return rejected("limits", "too large a body");
+    if (!isWithinLimits(this.params, body)) return rejected("limits", "too large a body");
     let rejection = this.begin();
     for (const transaction of body) {
       rejection ??= this.include(transaction);
@@ -137,11 +150,11 @@ export class Execution {
   }
 
   /** X5 */
-  *building(rank: number, candidates: Iterable<Transaction>): Steps<Draft | Rejected> {
+  *building(rank: number, candidates: Candidates): Steps<Draft | Rejected> {
     const { parent, slot, state } = this.setting;
     const failure = this.begin();
     if (failure) return failure;
-    const { body, refused } = yield* this.fill(candidates);
+    const body = yield* this.fill(candidates);
     const ending = this.end();
     if (!ending) {
       if (body.length === 0) return rejected("end", "end fails even with no transactions");
@@ -152,30 +165,22 @@ export class Execution {
     const place = { parentHash: parent.hash, number: parent.number + 1, slot, rank };
     const roots = { stateRoot: valid.root, bodyRoot: bodyRoot(body) };
     const header = { ...place, ...roots, announcement: valid.announcement };
-    return { ...valid, header, body, refused };
+    return { ...valid, header, body };
   }
 
-  private *fill(candidates: Iterable<Transaction>): Steps<Pick<Draft, "body" | "refused">> {
+  private *fill(candidates: Candidates): Steps<Body> {
     const body: Body = [];
-    const refused: Transaction[] = [];
-    let size = 0;
-    for (const candidate of candidates) {
-      if (body.length === this.params.maxTransactions) break;
-      if (candidate.length > MAX_TRANSACTION_BYTES) continue;
-      if (!this.fits(body.length + 1, size + candidate.length)) continue;
-      const rejection = this.include(candidate);
-      yield;
-      if (rejection?.rule === "admit") refused.push(candidate);
-      if (rejection) continue;
-      body.push(candidate);
-      size += candidate.length;
+    const iterator = candidates[Symbol.iterator]();
+    for (let size = 0, broken; body.length < this.params.maxTransactions; yield) {
+      const { done, value } = iterator.next(broken);
+      if (done) break;
+      const fits = isWithinLimits(this.params, [value], body.length + 1, size + value.length);
+      broken = fits ? this.include(value)?.rule : ("limits" as const);
+      if (broken) continue;
+      body.push(value);
+      size += value.length;
     }
-    return { body, refused };
-  }
-
-  private fits(count: number, size: number): boolean {
-    const { maxTransactions, maxBodyBytes } = this.params;
-    return count <= maxTransactions && compactLength(count) + size <= maxBodyBytes;
+    return body;
   }
 
   private begin(): Rejected | undefined {

@@ -2,7 +2,6 @@
 
 import { authorIfPasses } from "../chain/schedule.js";
 import type { Hash, Header, Key } from "../codec/block.js";
-import { byteLength } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
 import type { Slots } from "./slots.js";
 
@@ -65,6 +64,8 @@ export class BlockTree {
   readonly marks = new Map<TreeBlock, Justification>();
   /** Grows whenever a vote might come to stand for another block. */
   version = 0;
+  /** A running node may discard a header that passes, and fetch it again if it matters (N4). */
+  admits = (_block: TreeBlock, _parent: TreeBlock) => true;
   /** No waiting header can be placed before this time. */
   private nextPlaceMillis = Infinity;
 
@@ -116,17 +117,18 @@ export class BlockTree {
     }
   }
 
-  /** F10: anyone can make waiting and dead headers, and those that matter are fetched again. */
-  shed(maxCount: number, maxBytes: number): void {
-    const waiting = [...this.waiting.values()].map(({ header }) => header.bytes);
-    const dead = [...this.dead.values()].map(({ bytes }) => bytes);
-    const isOver = (headers: Buffer[]) =>
-      headers.length > maxCount || byteLength(headers) > maxBytes;
-    if (isOver(waiting)) this.waiting.clear();
-    if (isOver(dead)) {
-      this.dead.clear();
-      this.version++;
+  /** A waiting or dead header, and those of its ancestors that are too, descending. */
+  *unplaced(hash: Hash): Generator<Header> {
+    for (let header; !this.get(hash) && (header = this.header(hash)); hash = header.parentHash) {
+      yield header;
     }
+  }
+
+  /** F10: drops the other waiting and dead headers. */
+  shed(kept: Set<Hash>): void {
+    for (const hash of this.waiting.keys()) if (!kept.has(hash)) this.waiting.delete(hash);
+    for (const hash of this.dead.keys())
+      if (!kept.has(hash) && this.dead.delete(hash)) this.version++;
   }
 
   /** Cases 1 and 2 of B4. */
@@ -155,6 +157,7 @@ export class BlockTree {
       this.nextPlaceMillis = Math.min(this.nextPlaceMillis, opens);
       return false;
     }
+    if (!this.admits(block, parent)) return true;
     block.parent = parent;
     block.nextAuthors = header.announcement ?? parent.nextAuthors;
     block.votable = this.highestVotable(block);

@@ -1,11 +1,33 @@
 /** The addresses that a node has heard of, and when each may next be dialled (N5). */
 
-import { isIPv6 } from "node:net";
+import { BlockList, isIPv6 } from "node:net";
 import type { Key } from "../codec/block.js";
 
 const MAX_KNOWN = 4096;
 const FIRST_BACK_OFF_MILLIS = 250;
 const MAX_BACK_OFF_MILLIS = 4500;
+
+function subnets(list: string): (host: string) => boolean {
+  const family = (host: string) => (isIPv6(host) ? "ipv6" : "ipv4");
+  const blocks = new BlockList();
+  for (const [host, bits] of list.split(" ").map((subnet) => subnet.split("/"))) {
+    blocks.addSubnet(host, Number(bits), family(host));
+  }
+  return (host) => blocks.check(host, family(host));
+}
+
+export const isLoopback = subnets("127.0.0.0/8 ::1/128");
+export const isPrivate = subnets(
+  "0.0.0.0/8 10.0.0.0/8 100.64.0.0/10 127.0.0.0/8 169.254.0.0/16 172.16.0.0/12 192.168.0.0/16 " +
+    "::/127 fc00::/7 fe80::/10",
+);
+
+const unmapped = (host: string) => host.replace(/^::ffff:(?=\d+\.)/, "");
+
+/** An IPv4 address, or the first 64 bits of an IPv6 one, since one owner has all of the rest. */
+export function originOf(host: string): string {
+  return unmapped(host).split("::")[0].split(":").slice(0, 4).join(":");
+}
 
 export function parseAddress(text: string): { host: string; port: number } | undefined {
   const [, bracketed, plain, port] = /^(?:\[(.+)\]|([\w.-]+)):(\d{1,5})$/.exec(text) ?? [];
@@ -14,8 +36,7 @@ export function parseAddress(text: string): { host: string; port: number } | und
 }
 
 export function formatAddress(host: string, port: number): string {
-  const plain = host.replace(/^::ffff:(?=\d+\.)/, "");
-  return isIPv6(plain) ? `[${plain}]:${port}` : `${plain}:${port}`;
+  return isIPv6(unmapped(host)) ? `[${host}]:${port}` : `${unmapped(host)}:${port}`;
 }
 
 /** Up to `count` of the items, at random. */
@@ -33,6 +54,8 @@ export class Contact {
   /** From a Hello, this node's or another's; a boot node's name may mean nothing elsewhere. */
   isShared = false;
   isBoot = false;
+  /** N5: it came from the operator, or from a peer at a private address. */
+  mayBePrivate = false;
   /** A boot node that was a peer, and has not been reached since. It may know nobody now. */
   isLost = false;
   isDialling = false;
@@ -57,7 +80,7 @@ export class AddressBook {
     if (!this.contacts.has(address)) {
       if (this.contacts.size >= MAX_KNOWN) {
         const [victim] = sample(this.contacts.values(), 1);
-        if (victim.isBoot) return undefined;
+        if (victim.isBoot || victim.identity) return undefined;
         this.contacts.delete(victim.address);
       }
       this.contacts.set(address, new Contact(address));
@@ -66,10 +89,12 @@ export class AddressBook {
   }
 
   /** From a Hello or from Peers. */
-  hear(address: string, validator?: Key | null): void {
+  hear(address: string, validator: Key | null | undefined, mayBePrivate: boolean): void {
+    if (!mayBePrivate && isPrivate(parseAddress(address)?.host ?? "")) return;
     const contact = this.learn(address);
     if (!contact) return;
     contact.isShared = true;
+    contact.mayBePrivate ||= mayBePrivate;
     contact.validator = validator ?? contact.validator;
   }
 }

@@ -1,7 +1,7 @@
 /** Announcing blocks in compact form, and putting announced ones together again (N6). */
 
+import { isWithinLimits } from "../chain/execution.js";
 import type { Body, Header, Transaction } from "../codec/block.js";
-import { byteLength } from "../codec/scale.js";
 import { STALL_SLOTS } from "../consensus/slots.js";
 import type { Node } from "../node/node.js";
 import { frame, type Frames } from "./link.js";
@@ -11,9 +11,6 @@ import type { Sync } from "./sync.js";
 import type { TransactionGossip } from "./transactions.js";
 
 const REMEMBERED_ANNOUNCES = 16;
-/** Past these, a block is fetched only when a head or a vote names it. */
-const MAX_RIVALS = 16;
-const MAX_WAITING = 1024;
 
 export class Announces {
   constructor(
@@ -49,16 +46,17 @@ export class Announces {
   }
 
   async take(peer: Peer, { header, entries }: Message<"announce">): Promise<void> {
-    const { blocks, consensus, pool, store, tree } = this.node;
+    const { blocks, consensus, pool, store } = this.node;
     if (consensus.diverged) return;
     peer.announced = [header.hash, ...peer.announced.slice(0, REMEMBERED_ANNOUNCES - 1)];
-    if (!blocks.lacks(header) || (!tree.header(header.hash) && !this.hasRoom(header))) return;
+    if (!blocks.lacks(header) || !this.sync.isWithinReach(header.number)) return;
+    peer.lead = header;
     if (!blocks.add(header) || !entries) return;
 
     const body = entries.map((entry) => (typeof entry === "string" ? pool.find(entry) : entry));
-    // A few short ids could otherwise stand for gigabytes to hash. Sync fetches an oversized body.
-    const foundBytes = byteLength(body.filter((transaction) => !!transaction));
-    if (foundBytes > store.params.maxBodyBytes) return;
+    // A few short ids could otherwise stand for gigabytes to hash.
+    const found = body.filter((transaction) => !!transaction);
+    if (!isWithinLimits(store.params, found, body.length)) return;
     const indices = [...body.keys()].filter((index) => !body[index]);
     if (indices.length > 0) {
       const answer = await this.sync.whileFetchingBody(header.hash, () =>
@@ -69,12 +67,5 @@ export class Announces {
     }
     // If the root differs the block stays without a body, and sync fetches it whole.
     blocks.add(header, body as Body);
-  }
-
-  private hasRoom(header: Header): boolean {
-    const { tree } = this.node;
-    const parent = tree.get(header.parentHash);
-    if (!parent) return this.sync.isWithinReach(header.number) && tree.waiting.size < MAX_WAITING;
-    return parent.children.filter((child) => child.header.slot === header.slot).length < MAX_RIVALS;
   }
 }

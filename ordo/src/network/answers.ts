@@ -1,11 +1,13 @@
 /** Answering peers' requests (N10). */
 
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Body, Hash, Header } from "../codec/block.js";
 import { byteLength, encode } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import type { Node } from "../node/node.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
 import { provingRange } from "../trie/proof.js";
+import { frame } from "./link.js";
 import { answerType, MAX_JUSTIFICATIONS, MAX_MESSAGE_BYTES, Message } from "./messages.js";
 import type { Answers } from "./messages.js";
 import { MAX_OUTSTANDING, type Peer } from "./peer.js";
@@ -13,10 +15,11 @@ import { MAX_OUTSTANDING, type Peer } from "./peer.js";
 const MAX_ANSWER_BYTES = 2 ** 22;
 const MAX_STATE_BYTES = 2 ** 20;
 const MAX_BACKLOG_BYTES = 2 ** 24;
+/** For each origin and type of request. */
+const BYTES_PER_SECOND = 2 ** 23;
 const NOTHING = { blocks: [], transactions: [], justified: [], nodes: [], witness: null };
 
 type Request = Message<keyof Answers>;
-type QueuedRequest = Exclude<Request, { type: "getMissing" }>;
 
 /** Takes items while they fit in an answer, and always the first. */
 function fitting<T>(items: Iterable<T>, bytesOf: (item: T) => number): T[] {
@@ -36,21 +39,24 @@ function sizeOf(item: { header: Header; body?: Body | null; justification: Justi
 }
 
 export class Answerer {
-  /** By type and standing, so that neither witnesses nor strangers delay a member's blocks. */
+  /** By type and origin, so that none delays another, and reconnecting renews nothing (N4). */
   private readonly queues = new Map<string, Promise<void>>();
 
   constructor(private readonly node: Node) {}
 
   take(peer: Peer, request: Request): void {
-    if (peer.unanswered >= MAX_OUTSTANDING) return this.reply(peer, request, {});
-    // A peer's import of the newest block waits for this one, and it is cheap.
-    if (request.type === "getMissing") return this.reply(peer, request, this.missing(request));
+    if (peer.unanswered >= MAX_OUTSTANDING) return void this.reply(peer, request, {});
     peer.unanswered++;
-    const isForSync = request.type === "getBlocks" || request.type === "getJustifications";
-    const share = peer.isStranger ? SHARES.strangers : isForSync ? undefined : SHARES.clients;
-    const queue = `${request.type}/${peer.isStranger}`;
-    const earlier = this.queues.get(queue) ?? Promise.resolve();
-    const served = earlier.then(() => inSlices(this.serving(peer, request), share));
+    // A witness takes too much memory to make one for each origin at once.
+    const queue = `${request.type}/${request.type === "getWitness" ? peer.isStranger : peer.origin}`;
+    const served = (this.queues.get(queue) ?? Promise.resolve()).then(async () => {
+      const share = peer.isStranger ? SHARES.strangers : SHARES.members;
+      const bytes = peer.closedBy
+        ? 0
+        : await inSlices(this.serving(peer, request), share, peer.origin);
+      if (bytes > 0) await sleep((1000 * bytes) / BYTES_PER_SECOND);
+      if (this.queues.get(queue) === served) this.queues.delete(queue);
+    });
     this.queues.set(queue, served);
   }
 
@@ -59,21 +65,27 @@ export class Answerer {
     await Promise.all(this.queues.values());
   }
 
-  private *serving(peer: Peer, request: QueuedRequest): Steps<void> {
-    if (peer.closedBy) return;
+  private *serving(peer: Peer, request: Request): Steps<number> {
     const fields = peer.backlogBytes > MAX_BACKLOG_BYTES ? {} : yield* this.answer(request);
     peer.unanswered--;
-    this.reply(peer, request, fields);
+    return this.reply(peer, request, fields);
   }
 
-  private reply(peer: Peer, { type, id }: Request, fields: object): void {
-    peer.send({ type: answerType(type), id, ...NOTHING, ...fields } as Message);
+  /** Returns how many bytes it sent. */
+  private reply(peer: Peer, { type, id }: Request, fields: object): number {
+    const answer = frame({ type: answerType(type), id, ...NOTHING, ...fields } as Message);
+    peer.send(answer);
+    return byteLength(answer.frames);
   }
 
-  *answer(request: QueuedRequest): Steps<object> {
+  *answer(request: Request): Steps<object> {
     switch (request.type) {
       case "getBlocks":
         return { blocks: fitting(this.blocks(request), sizeOf) };
+      case "getMissing":
+        const body = this.node.blocks.body(request.block) ?? [];
+        const transactions = request.indices.map((index) => body[index]);
+        return transactions.every(Boolean) ? { transactions } : {};
       case "getJustifications":
         return { justified: fitting(this.justifications(request.setId), sizeOf) };
       case "getState":
@@ -81,12 +93,6 @@ export class Answerer {
       case "getWitness":
         return yield* this.witness(request.block);
     }
-  }
-
-  missing({ block, indices }: Message<"getMissing">): object {
-    const body = this.node.blocks.body(block) ?? [];
-    const transactions = indices.map((index) => body[index]);
-    return transactions.every(Boolean) ? { transactions } : {};
   }
 
   private *blocks({ from, count, bodies }: Message<"getBlocks">) {

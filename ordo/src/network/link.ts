@@ -37,6 +37,8 @@ export class Link {
   closedBy?: string;
   /** Until it has proved a member's key. It is read only in the strangers' share of time. */
   isStranger = true;
+  /** Whom its work and its place count against (N4): a member's key, or else its address. */
+  origin = "";
   /** Members and a few others are written to at once (N7), and the rest in that share. */
   isPrompt = false;
   private unread: Buffer = EMPTY;
@@ -100,7 +102,7 @@ export class Link {
     if (this.socket.writableCorked) return;
     this.socket.cork();
     const uncork = () => this.socket.uncork();
-    queueMicrotask(this.isPrompt ? uncork : () => SHARES.strangers.run(uncork));
+    queueMicrotask(this.isPrompt ? uncork : () => SHARES.strangers.run(uncork, this.origin));
   }
 
   private feedSlowLane(): void {
@@ -128,7 +130,7 @@ export class Link {
       this.read();
       if (!this.isAwaitingTurn) this.socket.resume();
     };
-    if (this.isStranger) SHARES.strangers.run(takeTurn);
+    if (this.isStranger) SHARES.strangers.run(takeTurn, this.origin);
     else setImmediate(takeTurn);
   }
 

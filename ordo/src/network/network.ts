@@ -100,12 +100,6 @@ export class Network implements PeerListener {
       case "getState":
       case "getWitness":
         return this.answerer.take(peer, message);
-      case "blocks":
-      case "missing":
-      case "justifications":
-      case "state":
-      case "witness":
-        return peer.takeAnswer(message);
     }
   }
 

@@ -1,9 +1,10 @@
 /** One connection, what is known of the node at its other end, and the requests put to it. */
 
 import type { TLSSocket } from "node:tls";
-import type { Hash, Key } from "../codec/block.js";
+import type { Hash, Header, Key } from "../codec/block.js";
 import { byteLength, decode } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
+import { isPrivate, originOf } from "./addresses.js";
 import { Link } from "./link.js";
 import { answerId, answerType, Message, type Answers } from "./messages.js";
 
@@ -11,29 +12,33 @@ export const MAX_OUTSTANDING = 16;
 const REQUEST_TIMEOUT_MILLIS = 30_000;
 /** More is flooding (N4). The 16 bodies that sync asks for just fit, with 65,535 transactions each. */
 const MAX_ITEMS = 2 ** 20;
-/** A longer answer that is late or unwanted is dropped unread. */
-const MAX_UNWANTED_BYTES = 2 ** 16;
 /** Roughly what a precommit or a header takes to hold, besides a header's bytes. */
 const ITEM_BYTES = 500;
 
 type Request<T extends keyof Answers> = Omit<Message<T>, "id"> & { type: T };
 
-/** What its transactions may still cost in this slot. */
-export interface Allowance {
-  refusals: number;
+/** What all the peers of one origin may cost in a slot. */
+export const ALLOWANCE = {
   /** So that made-up short ids cannot fill the memory of offers, and hide everyone else's. */
-  newIds: number;
-}
+  newIds: 16_384,
+  wantedBytes: 2 ** 26,
+  /** Blocks past the first few of one author and slot. */
+  rivals: 2,
+};
 
 export class Peer extends Link {
   readonly openedMillis = performance.now();
-  /** From its Hello. */
-  greeting?: { address: string; keys: Key[] };
+  /** Where it really is, whatever its Hello says. */
+  readonly remote: { host: string; port?: number; isPrivate: boolean };
+  /** From its Hello. A proof is checked once its key matters, and then moves to `keys`. */
+  greeting?: { address: string; keys: Key[]; unchecked: Map<Key, Buffer> };
   /** Its last Status, which every peer past the handshake has. */
   status!: Message<"status">;
 
   /** The last blocks that it announced. */
   announced: Hash[] = [];
+  /** The last header that it announced, or gave by number. Its ancestors are worth fetching. */
+  lead?: Header;
   /** The members whose votes it has, for each round, kind and target (N7). */
   readonly knownVotes = new Map<string, bigint>();
   /** Those it sent whose targets are not yet live. Kept by peer, so a forgery hides no other. */
@@ -41,9 +46,9 @@ export class Peer extends Link {
   /** Its requests that are not yet answered. */
   unanswered = 0;
   /** Set as it joins. */
-  allowance!: Allowance;
-  /** One Peers may come unasked (N5). An endless stream would wash out the address book. */
-  peersDue = 1;
+  allowance!: typeof ALLOWANCE;
+  /** A node that is dialled may send one Peers unasked (N5). More would wash out the address book. */
+  peersDue: number;
 
   private readonly outstanding = new Map<number, (answer?: Message) => void>();
   private nextId = 0;
@@ -57,10 +62,14 @@ export class Peer extends Link {
   ) {
     super(socket, (bytes) => {
       const id = answerId(bytes);
-      const isUnwanted = id !== undefined && !this.outstanding.has(id);
-      if (isUnwanted && bytes.length > MAX_UNWANTED_BYTES) return;
-      receive(this, decode(Message, bytes, MAX_ITEMS));
+      // N4: an answer that was not asked for is never decoded.
+      if (id === undefined) receive(this, decode(Message, bytes, MAX_ITEMS));
+      else this.outstanding.get(id)?.(decode(Message, bytes, MAX_ITEMS));
     });
+    const { remoteAddress: host = "", remotePort: port } = socket;
+    this.remote = { host, port, isPrivate: isPrivate(host) };
+    this.origin = originOf(host);
+    this.peersDue = dialled ? 1 : 0;
     socket.on("close", () => this.outstanding.forEach((settle) => settle()));
   }
 
@@ -99,9 +108,5 @@ export class Peer extends Link {
   askForPeers(): void {
     this.peersDue++;
     this.send({ type: "getPeers" });
-  }
-
-  takeAnswer(answer: Message<Answers[keyof Answers]>): void {
-    this.outstanding.get(answer.id)?.(answer);
   }
 }

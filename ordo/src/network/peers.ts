@@ -1,22 +1,23 @@
 /** Making connections (N1, N3), and choosing which to keep (N5). */
 
 import { once } from "node:events";
-import { createServer as createTcpServer } from "node:net";
+import { createServer as createTcpServer, type Socket } from "node:net";
 import { connect, createSecureContext, createServer, type TLSSocket } from "node:tls";
-import { overBudget } from "../budget.js";
-import type { Key } from "../codec/block.js";
-import { ensure, fromHex } from "../codec/scale.js";
+import { largestCrowd, overBudget } from "../budget.js";
+import type { Header, Key } from "../codec/block.js";
+import { ensure } from "../codec/scale.js";
 import { peerMessage } from "../codec/votes.js";
 import { comparePositions } from "../consensus/set.js";
 import { STALL_SLOTS } from "../consensus/slots.js";
-import { verify, verifyQuickly } from "../crypto.js";
+import { verify } from "../crypto.js";
 import { CLIENT, type Node } from "../node/node.js";
 import { report } from "../report.js";
 import { SHARES } from "../steps.js";
-import { AddressBook, formatAddress, parseAddress, sample, type Contact } from "./addresses.js";
+import { AddressBook, formatAddress, isPrivate, originOf, parseAddress } from "./addresses.js";
+import { sample, type Contact } from "./addresses.js";
 import { remoteIdentity, type Identity } from "./identity.js";
 import { MAX_ADDRESSES, VERSION, type Message } from "./messages.js";
-import { Peer } from "./peer.js";
+import { ALLOWANCE, Peer } from "./peer.js";
 
 const HANDSHAKE_MILLIS = 5000;
 /** Roughly what the thread spends on one, outside any job that could be timed. */
@@ -24,13 +25,14 @@ const HANDSHAKE_COST_MILLIS = 1;
 /** As N7 asks. The oldest count, so that coming back anew gains nothing. */
 const PROMPT_STRANGERS = 4;
 const BUDGET_BYTES = 2 ** 28;
-const SPARE_CONNECTIONS = 256;
+const MAX_CALLERS = 256;
+/** Neither bound holds for a private address, which a whole test network may share. */
+const PLACES_PER_ORIGIN = 4;
+const BARRED_MILLIS = 60_000;
 const REFUSAL_MILLIS = 1000;
 /** N5 lets a node with no room keep a newcomer for 2 s. */
 const LONGEST_REFUSAL_MILLIS = 3000;
 const DUPLICATE_MILLIS = 5000;
-/** Signing by E7 never gives a proof that needs the exact check. A thousand would take seconds. */
-const MAX_ODD_PROOFS = 4;
 
 export interface PeerListener {
   status(): Message<"status">;
@@ -42,6 +44,10 @@ export class Peers {
   /** Those that finished the handshake, and were given room. */
   readonly connected = new Set<Peer>();
   private readonly all = new Set<Peer>();
+  /** Incoming connections that have no place yet, by host and port, oldest first. */
+  private readonly callers = new Map<string, { origin: string; socket: Socket }>();
+  private readonly allowances = new Map<string, typeof ALLOWANCE>();
+  private readonly barred = new Set<string>();
   private readonly book = new AddressBook();
   private readonly server;
   private readonly secureContext;
@@ -61,19 +67,28 @@ export class Peers {
     tls.on("secureConnection", () => SHARES.strangers.charge(HANDSHAKE_COST_MILLIS));
     tls.on("tlsClientError", (_, socket) => socket.destroy());
     this.server = createTcpServer({ pauseOnConnect: true }, (socket) => {
+      const { remoteAddress: host = "", remotePort: port } = socket;
+      const origin = originOf(host);
+      if (this.barred.has(origin)) return void socket.destroy();
+      this.callers.set(`${host}/${port}`, { origin, socket });
       socket.on("error", () => socket.destroy());
-      SHARES.strangers.run(() => tls.emit("connection", socket));
+      socket.on("close", () => this.callers.delete(`${host}/${port}`));
+      if (this.callers.size > MAX_CALLERS) {
+        const open = [...this.callers.values()].filter(({ socket }) => !socket.destroyed);
+        if (open.length > MAX_CALLERS) largestCrowd(open)[0].socket.destroy();
+      }
+      SHARES.strangers.run(() => socket.destroyed || tls.emit("connection", socket), origin);
     });
-    this.server.maxConnections = config.maxPeers + 3 * config.validatorPeers + SPARE_CONNECTIONS;
     this.secureContext = createSecureContext(identity.tls);
     const proof = peerMessage(consensus.genesis.hash, identity.key);
     this.proofs = consensus.signers.map(({ key, pair }) => ({ key, signature: pair.sign(proof) }));
     for (const address of config.bootNodes) {
       const contact = this.book.learn(address);
       if (!contact) throw new Error(`the boot node ${address} is not host:port`);
-      contact.isBoot = true;
+      contact.isBoot = contact.mayBePrivate = true;
     }
-    node.on("finalized", () => this.classify());
+    node.on("finalized", (headers) => this.noteChanges(headers));
+    node.on("head", ({ enacted }) => this.noteChanges(enacted));
   }
 
   async listen(): Promise<void> {
@@ -94,27 +109,51 @@ export class Peers {
       .filter((keys) => signers.some(({ key }) => keys.has(key)));
   }
 
-  private membersOf(sets: Set<Key>[], peers: Iterable<Peer> = this.connected): Peer[] {
+  /** One key may prove any number of identities, and counts once. */
+  private membersOf(sets: Set<Key>[], peers: Iterable<Peer> = this.connected): number {
     const isMember = (key: Key) => sets.some((set) => set.has(key));
-    return [...peers].filter((peer) => peer.greeting!.keys.some(isMember));
+    return new Set([...peers].flatMap((peer) => peer.greeting!.keys.find(isMember) ?? [])).size;
   }
 
   /** Validator peers come on top of `max_peers`, up to their own limit. */
   private overflow(peers: Peer[]): number {
     const { maxPeers, validatorPeers } = this.node.config;
-    const exempt = Math.min(this.membersOf(this.ownSets, peers).length, 3 * validatorPeers);
+    const exempt = Math.min(this.membersOf(this.ownSets, peers), 3 * validatorPeers);
     return peers.length - exempt - maxPeers;
   }
 
-  /** Whenever the peers or the set may have changed. */
+  /** Whenever the peers, the set or the slot may have changed. */
   private classify(): void {
-    const { set } = this.node.consensus;
     let strangers = 0;
     for (const peer of this.connected) {
-      peer.isStranger = !peer.greeting!.keys.some((key) => set.has(key));
       peer.isPrompt = !peer.isStranger || strangers++ < PROMPT_STRANGERS;
+      peer.allowance = this.allowances.get(peer.origin) ?? { ...ALLOWANCE };
+      this.allowances.set(peer.origin, peer.allowance);
     }
     this.node.peerCount = this.connected.size;
+  }
+
+  private noteChanges(headers: Header[]): void {
+    if (!headers.some(({ announcement }) => announcement)) return;
+    for (const peer of this.all) if (peer.greeting) this.checkProofs(peer);
+    this.classify();
+  }
+
+  /** N4: a non-member's proof is left unchecked, so a stranger's Hello costs one check at most. */
+  private checkProofs(peer: Peer): void {
+    const { genesis, set, tree } = this.node.consensus;
+    const { keys, unchecked } = peer.greeting!;
+    const message = peerMessage(genesis.hash, peer.identity);
+    for (const key of unchecked.size > 0 ? [...set.keys, ...tree.head.nextAuthors] : []) {
+      const signature = unchecked.get(key);
+      if (!signature) continue;
+      if (!verify(key, message, signature)) return peer.close("it sent a bad proof");
+      unchecked.delete(key);
+      keys.push(key);
+    }
+    const member = keys.find((key) => set.has(key));
+    peer.isStranger = !member;
+    peer.origin = member ?? originOf(peer.remote.host);
   }
 
   /** Runs several times a second. */
@@ -141,12 +180,15 @@ export class Peers {
     const dialling = [...this.book.contacts.values()].filter((contact) => contact.isDialling);
     const peers = [...this.connected];
     const outgoing = peers.filter((peer) => peer.dialled).length;
-    const lacking = Math.min(Math.ceil(config.maxPeers / 2) - outgoing, -this.overflow(peers));
+    // An origin with most of the places would give one up.
+    const room = largestCrowd(peers).length > config.maxPeers / 2 + 1 ? 1 : 0;
+    const wanted = Math.ceil(config.maxPeers / 2) - outgoing;
+    const lacking = Math.min(wanted, Math.max(room, -this.overflow(peers)));
     let isShort = lacking > 0;
     let chosen: Contact[] = [];
     for (const set of this.ownSets) {
       const isHinted = ({ validator }: Contact) => set.has(validator!);
-      const lackingMembers = config.validatorPeers - this.membersOf([set]).length;
+      const lackingMembers = config.validatorPeers - this.membersOf([set]);
       isShort ||= lackingMembers > 0;
       const count = lackingMembers - dialling.filter(isHinted).length;
       chosen.push(...sample(due.filter(isHinted), count));
@@ -161,6 +203,8 @@ export class Peers {
 
   /** Both sides of a partition may be full of their own peers, so a stalled node looks further. */
   onSlot(): void {
+    this.allowances.clear();
+    this.classify();
     const { position, slot } = this.node.consensus;
     const hasMoved = comparePositions(position, this.lastPosition) !== 0;
     if (hasMoved) this.lastPosition = { ...position, slot };
@@ -191,6 +235,7 @@ export class Peers {
     const startMillis = performance.now();
     const timer = setTimeout(() => socket.destroy(), HANDSHAKE_MILLIS);
     socket.on("error", () => socket.destroy());
+    socket.on("lookup", (_, ip = "") => !contact.mayBePrivate && isPrivate(ip) && socket.destroy());
     socket.on("secureConnect", () => {
       clearTimeout(timer);
       this.open(socket, contact);
@@ -218,6 +263,9 @@ export class Peers {
       if (this.connected.delete(peer) && wasPeer) this.noteBootNode(peer, true);
       this.classify();
       if (peer.closedBy?.startsWith("it ")) report(`dropped ${peer.name}: ${peer.closedBy}`);
+      if (peer.remote.isPrivate || !/^it (broke|sent)/.test(peer.closedBy ?? "")) return;
+      this.barred.add(peer.origin);
+      setTimeout(() => this.barred.delete(peer.origin), BARRED_MILLIS);
     });
     const address = config.advertise || formatAddress(socket.localAddress!, config.listen.port);
     peer.send({
@@ -250,7 +298,9 @@ export class Peers {
     } else if (message.type === "peers") {
       if (peer.peersDue === 0) return;
       peer.peersDue--;
-      for (const one of message.peers) this.book.hear(one.address.toString(), one.validator);
+      for (const { address, validator } of message.peers) {
+        this.book.hear(address.toString(), validator, peer.remote.isPrivate);
+      }
     } else if (this.connected.has(peer)) {
       if (message.type === "getPeers") this.sendPeers(peer);
       else this.listener.receive(peer, message);
@@ -258,18 +308,12 @@ export class Peers {
   }
 
   private takeHello(peer: Peer, { genesisHash, address, proofs }: Message<"hello">): void {
-    const { genesis, set } = this.node.consensus;
-    ensure(genesisHash === genesis.hash, "it follows another genesis");
-    const proof = peerMessage(genesis.hash, peer.identity);
-    let odd = 0;
-    for (const { key, signature } of proofs) {
-      if (verifyQuickly(fromHex(key), proof, signature)) continue;
-      ensure(++odd <= MAX_ODD_PROOFS, "a flood of proofs that are slow to check");
-      ensure(verify(key, proof, signature), "a bad proof");
-    }
-    const keys = proofs.map(({ key }) => key);
-    peer.greeting = { address: address.toString(), keys };
-    this.book.hear(peer.greeting.address, keys.find((key) => set.has(key)) ?? keys.at(0));
+    ensure(genesisHash === this.node.store.genesis.hash, "it follows another genesis");
+    const unchecked = new Map(proofs.map(({ key, signature }) => [key, signature]));
+    peer.greeting = { address: address.toString(), keys: [], unchecked };
+    this.checkProofs(peer);
+    const hint = peer.greeting.keys.at(0) ?? proofs.at(0)?.key;
+    this.book.hear(peer.greeting.address, hint, peer.remote.isPrivate);
   }
 
   private admit(peer: Peer): void {
@@ -278,11 +322,16 @@ export class Peers {
     this.noteBootNode(peer, false);
     const twin = [...this.connected].findLast(({ identity }) => identity === peer.identity);
     if (twin && !this.replaces(peer, twin)) return peer.close("duplicate");
+    // The older of two twins lingers for a while, but a third connection ends it.
+    for (const other of this.connected) {
+      if (other !== twin && other.identity === peer.identity) other.close("duplicate");
+    }
     if (!twin && !this.findRoom(peer)) {
       this.sendPeers(peer);
       setTimeout(() => peer.close("no room"), REFUSAL_MILLIS);
       return;
     }
+    this.callers.delete(`${peer.remote.host}/${peer.remote.port}`);
     this.connected.add(peer);
     this.classify();
     if (peer.dialled && this.node.config.discovery) peer.askForPeers();
@@ -301,8 +350,16 @@ export class Peers {
 
   private findRoom(peer: Peer): boolean {
     const { consensus, config } = this.node;
-    if (this.overflow([...this.connected, peer]) <= 0) return true;
     if (peer.dialled && !config.discovery) return true;
+    const held = [...this.connected].filter(({ origin }) => origin === peer.origin).length;
+    const isShared = peer.isStranger && peer.remote.isPrivate;
+    if (this.barred.has(peer.origin) || (held >= PLACES_PER_ORIGIN && !isShared)) return false;
+    if (this.overflow([...this.connected, peer]) <= 0) return true;
+    const crowd = largestCrowd([...this.connected].filter(({ closedBy }) => !closedBy));
+    if (crowd.length > held + 1) {
+      crowd.at(-1)!.close("making room");
+      return true;
+    }
     if (!this.isCutOff || this.madeRoomInSlot === consensus.slot) return false;
     this.madeRoomInSlot = consensus.slot;
     sample(this.connected, 1)[0]?.close("making room");

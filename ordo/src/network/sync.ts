@@ -4,7 +4,9 @@
  * is remembered.
  */
 
-import type { Hash } from "../codec/block.js";
+import { overBudget } from "../budget.js";
+import type { Hash, Header } from "../codec/block.js";
+import { byteLength } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import type { Node } from "../node/node.js";
@@ -19,6 +21,9 @@ const BODIES_PER_REQUEST = 16;
 const MAX_REQUESTS_PER_PASS = 16;
 /** Of each peer, within the peers' budget of memory. More are asked for at each change of set. */
 const KEPT_JUSTIFICATIONS = 8;
+/** Past this many waiting and dead headers, those that nobody names any more are dropped. */
+const SPARE_HEADERS = 64;
+const UNPLACED_BYTES = 2 ** 25;
 
 interface Need {
   key: string;
@@ -111,40 +116,58 @@ export class Sync {
   }
 
   private *needs(): Generator<Need> {
-    const { tree, consensus } = this.node;
-    const graceMillis = consensus.slots.T / 4;
     yield* this.justificationNeed();
     yield* this.bodyNeeds();
     yield* this.forwardNeed();
-    for (const peer of this.peers) {
-      yield* this.headerNeed(peer.status.head, peer.status.headNumber, graceMillis);
-      for (const { targetHash, targetNumber } of peer.justifications) {
-        yield* this.headerNeed(targetHash, targetNumber);
-      }
+    const { tree, consensus } = this.node;
+    const paths = [...this.named()].map(([hash, number]) => {
+      const headers = [...tree.unplaced(hash)];
+      return { hash, number, headers, heldBytes: byteLength(headers.map(({ bytes }) => bytes)) };
+    });
+    if (tree.waiting.size + tree.dead.size > SPARE_HEADERS) {
+      for (const greedy of overBudget(paths, UNPLACED_BYTES)) greedy.headers = [];
+      tree.shed(new Set(paths.flatMap(({ headers }) => headers.map(({ hash }) => hash))));
     }
-    for (const poll of [...consensus.rounds.polls.values()].flat()) {
-      for (const { hash, number } of poll.targets.values()) {
-        yield* this.headerNeed(hash, number, graceMillis);
+    for (const { hash, number, headers } of paths) {
+      const lowest = headers.at(-1);
+      if (!lowest) yield* this.headerNeed(hash, number, 0, consensus.slots.T / 4);
+      else if (tree.waiting.has(lowest.hash)) {
+        yield* this.headerNeed(lowest.parentHash, lowest.number - 1, headers.length);
       }
-    }
-    for (const { header } of tree.waiting.values()) {
-      yield* this.headerNeed(header.parentHash, header.number - 1);
     }
   }
 
-  private *headerNeed(hash: Hash, number: number, graceMillis = 0): Generator<Need> {
+  /** Anyone can make up headers, so only these and their ancestors are sought and kept (F10). */
+  private named(): Map<Hash, number> {
+    const polls = [...this.node.consensus.rounds.polls.values()].flat();
+    const blocks: Pick<Header, "hash" | "number">[] = polls.flatMap((it) => [
+      ...it.targets.values(),
+    ]);
+    for (const { status, lead, justifications } of this.peers) {
+      blocks.push({ hash: status.head, number: status.headNumber });
+      if (lead && this.node.tree.header(lead.hash)) blocks.push(lead);
+      for (const it of justifications)
+        blocks.push({ hash: it.targetHash, number: it.targetNumber });
+    }
+    // One who gives a false number must not hide a block that others name.
+    const isSought = ({ number }: { number: number }) =>
+      number > this.node.tree.finalized.header.number && this.isWithinReach(number);
+    return new Map(blocks.filter(isSought).map(({ hash, number }) => [hash, number]));
+  }
+
+  private *headerNeed(hash: Hash, number: number, waiting: number, graceMillis = 0) {
     const { tree } = this.node;
     const depth = number - tree.finalized.header.number;
     if (depth <= 0 || tree.header(hash) || !this.isWithinReach(number)) return;
     const gap = number - this.tip.header.number;
     // The longer the chain that waits, the deeper the fork probably is.
-    const count = Math.min(depth, MAX_BLOCKS, Math.max(gap, 1) + tree.waiting.size);
+    const count = Math.min(depth, MAX_BLOCKS, Math.max(gap, 1) + waiting);
     yield {
       key: `header/${hash}`,
       graceMillis,
       isLikely: ({ status }) => status.head === hash || status.headNumber > number,
       ask: (peer) => this.getBlocks(peer, hash, count, false),
-    };
+    } satisfies Need;
   }
 
   private *forwardNeed(): Generator<Need> {
@@ -181,20 +204,25 @@ export class Sync {
   }
 
   private *justificationNeed(): Generator<Need> {
-    const { consensus, tree } = this.node;
-    const { set, slots } = consensus;
+    const { set, slots } = this.node.consensus;
     const isLikely = ({ status }: Peer) =>
-      status.setId > set.id || status.finalizedNumber > tree.finalized.header.number;
+      status.setId > set.id || !this.isFinal(status.finalized, status.finalizedNumber);
     const ahead = [...this.peers].filter(isLikely);
     if (ahead.length === 0) return;
     const hasEnded = ahead.some(({ status }) => status.setId > set.id);
     const ask = async (peer: Peer) => {
-      const answer = await peer.request({ type: "getJustifications", setId: set.id });
+      const setId = Math.min(set.id, peer.status.setId);
+      const answer = await peer.request({ type: "getJustifications", setId });
       this.keep(peer, answer?.justified ?? []);
       return !!answer?.justified.length && !peer.closedBy;
     };
     const timing = { graceMillis: hasEnded ? 0 : slots.T, patienceMillis: slots.millis };
     yield { key: `justifications/${set.id}/${hasEnded}`, isLikely, ask, ...timing };
+  }
+
+  private isFinal(hash: Hash, number: number): boolean {
+    const { store, tree } = this.node;
+    return number <= tree.finalized.header.number && store.finalizedHash(number) === hash;
   }
 
   private async getBlocks(peer: Peer, from: Hash | number, count: number, bodies: boolean) {
@@ -208,12 +236,15 @@ export class Sync {
       .slice(1)
       .some(({ header }, i) => header.parentHash !== blocks[i].header.hash);
     if (breaks) return false;
-    const matched = blocks.map(({ header, body }) => this.node.blocks.add(header, body));
+    if (typeof from === "number") peer.lead = first;
+    const matched = blocks.every(({ header, body }) => {
+      return this.node.blocks.add(header, bodies ? body : null, peer.allowance) || bodies;
+    });
     // Each costs t signature checks, so of those that end no set only the highest is worth having.
     const highest = blocks.findLast(({ justification }) => justification);
     const worthwhile = blocks.filter((one) => one.header.announcement || one === highest);
     this.keep(peer, worthwhile);
-    return matched.every(Boolean) && (!bodies || !!given[0].body);
+    return matched && !(bodies && this.node.blocks.lacks(given[0].header));
   }
 
   private keep(peer: Peer, items: { justification: Justification | null }[]): void {
@@ -224,13 +255,16 @@ export class Sync {
     this.applyJustifications(peer);
   }
 
-  /** F8, for each whose set is current and whose target is live. */
+  /** F8, for each whose set is current and whose target is live; and D4. */
   private applyJustifications(peer: Peer): void {
     const { consensus, tree } = this.node;
     peer.justifications = peer.justifications.filter((justification) => {
-      if (!tree.live.get(justification.targetHash)?.isVotable) {
-        return justification.targetNumber > tree.finalized.header.number;
+      const { targetHash: hash, targetNumber: number } = justification;
+      if (number <= tree.finalized.header.number || tree.dead.get(hash)?.number === number) {
+        if (!this.isFinal(hash, number)) void this.node.takeConflict(justification);
+        return false;
       }
+      if (!tree.live.get(hash)?.isVotable) return true;
       if (!consensus.takeJustification(justification)) peer.close("it sent a bad justification");
       this.node.wake();
       return false;

@@ -5,10 +5,9 @@ import { STALL_SLOTS } from "../consensus/slots.js";
 import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
 import { MAX_TRANSACTIONS, type Message } from "./messages.js";
-import type { Allowance, Peer } from "./peer.js";
+import type { Peer } from "./peer.js";
 
 const MAX_SIGHTINGS = 131_072;
-const PER_SLOT: Allowance = { refusals: 128, newIds: 16_384 };
 const MAX_BATCH_BYTES = 2 ** 20;
 const MAX_BACKLOG_BYTES = 2 ** 23;
 
@@ -36,8 +35,6 @@ export class TransactionGossip {
   private readonly unoffered: { id: string; isLocal: boolean }[] = [];
   private pooledEarlier: string[] = [];
   private offeredInSlot = 0;
-  /** All who join in one slot share this until the next, so reconnecting renews nothing. */
-  private newcomers = { ...PER_SLOT };
 
   constructor(
     private readonly node: Node,
@@ -91,22 +88,25 @@ export class TransactionGossip {
 
   takeWant(peer: Peer, { ids }: Message<"wantTransactions">): void {
     const held = ids.flatMap((id) => this.node.pool.entries.get(id)?.transaction ?? []);
-    this.sendTransactions(peer, held);
+    const paid = held.filter(({ length }) => (peer.allowance.wantedBytes -= length) >= 0);
+    this.sendTransactions(peer, paid);
   }
 
   takeTransactions(peer: Peer, { transactions }: Message<"transactions">): void {
-    if (peer.allowance.refusals === 0) return;
+    const { arrivals, entries } = this.node.pool;
     for (const transaction of transactions) {
       const hash = hashOf(transaction);
-      const isNew = this.sightings.get(shortId(hash))?.arrivedMillis === undefined;
-      const { holders } = this.arrive(shortId(hash));
+      const id = shortId(hash);
+      const isNew = this.sightings.get(id)?.arrivedMillis === undefined && !entries.has(id);
+      // A copy, since it may be a small part of a large message. With no room, another peer is asked.
+      if (isNew && !arrivals.add(hash, Buffer.from(transaction), peer.origin)) continue;
+      if (!this.sightings.has(id) && --peer.allowance.newIds < 0) continue;
+      const { holders } = this.arrive(id);
       if (!holders.includes(peer)) holders.push(peer);
-      if (isNew) this.node.pool.enqueue(transaction, hash, peer);
     }
   }
 
   joined(peer: Peer): void {
-    peer.allowance = this.newcomers;
     this.offer(peer, [...this.node.pool.entries.keys()]);
   }
 
@@ -145,8 +145,6 @@ export class TransactionGossip {
   }
 
   onSlot(slot: number): void {
-    this.newcomers = { ...PER_SLOT };
-    for (const peer of this.peers) peer.allowance = { ...PER_SLOT };
     for (const [id, sighting] of this.sightings) {
       if (sighting.slot > slot - 3) break;
       this.sightings.delete(id);

@@ -1,21 +1,27 @@
 /** Between the tree, which knows only headers, and the store, which has bodies and old blocks. */
 
+import { isWithinLimits } from "../chain/execution.js";
 import { bodyRoot, type Body, type Hash, type Header } from "../codec/block.js";
 import { byteLength } from "../codec/scale.js";
+import type { TreeBlock } from "../consensus/tree.js";
+import { Recent } from "../recent.js";
 import type { Node } from "./node.js";
 
-const MAX_UNPLACED_HEADERS = 16_384;
-/** A header that announces a set can take 40 KB. */
-const MAX_UNPLACED_BYTES = 2 ** 24;
+/** Of one author, slot and rank. Each further one needs a sponsor. */
+const MAX_RIVALS = 2;
 const MAX_WAITING_BODY_BYTES = 2 ** 25;
 const MAX_TIMED_BLOCKS = 4096;
 
 export type Moment = "buildStarted" | "built" | "received" | "imported" | "finalized";
 
+/** The allowance of the peer that a block was fetched from. */
+type Sponsor = { rivals: number };
+
 export class Blocks {
   readonly times = new Map<Hash, Record<Moment, number | null>>();
   /** Nothing is stored until it is live, since anyone can make a header that waits. */
-  private readonly unstored = new Map<Hash, { header: Header; body: Body | null; bytes: number }>();
+  private readonly unstored = new Map<Hash, { header: Header; body?: Body; sponsor?: Sponsor }>();
+  private readonly rivals = new Recent<{ count: number }>(65_536);
   private unstoredBytes = 0;
   private storedAtVersion = -1;
 
@@ -37,40 +43,47 @@ export class Blocks {
     return header.number > tree.finalized.header.number && !tree.dead.has(header.hash);
   }
 
-  /** Returns false if the header does not pass (B3), or the body is not this block's (E6). */
-  add(header: Header, body: Body | null = null): boolean {
-    const { tree, records } = this.node;
+  /** Returns false if the header is discarded, or the body is not this block's or is too large. */
+  add(header: Header, body: Body | null = null, sponsor?: Sponsor): boolean {
+    const { tree, records, store } = this.node;
     if (!this.lacks(header)) return true;
-    tree.add(header, "header");
+    this.unstoredBytes -= byteLength(this.unstored.get(header.hash)?.body ?? []);
+    this.unstored.set(header.hash, { header, sponsor });
+    this.storedAtVersion = -1;
+    this.node.wake();
+    tree.add(header, records.status(header));
     // At once, so that checking the seal takes the sender's turn, and only live blocks are exempt.
     if (tree.get(header.parentHash)) tree.place(this.node.now());
     if (!tree.header(header.hash)) return false;
-    const matches = !body || bodyRoot(body) === header.bodyRoot;
-    const bytes = byteLength(body ?? []);
-    const hasRoom = tree.live.has(header.hash) || this.unstoredBytes < MAX_WAITING_BODY_BYTES;
-    const kept = matches && hasRoom ? body : null;
-    const stored = records.status(header);
-    this.unstored.set(header.hash, { header, body: kept, bytes: kept ? bytes : 0 });
-    this.storedAtVersion = -1;
-    if (kept) {
-      this.unstoredBytes += bytes;
-      this.note(header.hash, "received");
-    }
-    tree.add(header, kept && stored === "header" ? "whole" : stored);
-    this.node.wake();
-    return matches;
+    if (!body) return true;
+    if (!isWithinLimits(store.params, body) || bodyRoot(body) !== header.bodyRoot) return false;
+    if (!tree.live.has(header.hash) && this.unstoredBytes >= MAX_WAITING_BODY_BYTES) return true;
+    this.unstored.set(header.hash, { header, body, sponsor });
+    this.unstoredBytes += byteLength(body);
+    this.note(header.hash, "received");
+    tree.add(header, "whole");
+    return true;
+  }
+
+  /** A change block can announce any authors, so until it is final its own answers for them all. */
+  admits({ header, author }: TreeBlock, { votable }: TreeBlock): boolean {
+    const arrival = this.unstored.get(header.hash);
+    const patron = votable.parent && votable.header.announcement ? votable.author : author;
+    const key = `${patron}/${header.slot}/${header.rank}`;
+    const rivals = this.rivals.obtain(key, () => ({ count: 0 }));
+    if (rivals.count++ < MAX_RIVALS || !arrival) return true;
+    return !!arrival.sponsor && arrival.sponsor.rivals-- > 0;
   }
 
   /** Stores what has become live, and tells the network of each block that is now whole (N6). */
   storeLive(): void {
     const { tree, store } = this.node;
     if (this.storedAtVersion === tree.version) return;
-    tree.shed(MAX_UNPLACED_HEADERS, MAX_UNPLACED_BYTES);
     this.storedAtVersion = tree.version;
-    for (const [hash, { header, body, bytes }] of this.unstored) {
+    for (const [hash, { header, body }] of this.unstored) {
       if (tree.waiting.has(hash)) continue;
       this.unstored.delete(hash);
-      this.unstoredBytes -= bytes;
+      this.unstoredBytes -= byteLength(body ?? []);
       if (!tree.live.has(hash)) continue;
       store.putHeader(header);
       if (!body) continue;

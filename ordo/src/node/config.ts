@@ -1,6 +1,6 @@
 /** The file that docs/configuration.md describes. Settings that Ordo does not use are ignored. */
 
-import { readFileSync } from "node:fs";
+import { readFileSync, statSync } from "node:fs";
 import { homedir } from "node:os";
 import { dirname, resolve, sep } from "node:path";
 import { parse, TomlError } from "smol-toml";
@@ -66,6 +66,8 @@ export function readConfig(file: string) {
     validatorPeers: count("network.validator_peers", 10),
     discovery: setting("network.discovery", true),
     rpc: address("rpc.listen", "127.0.0.1:9944"),
+    rpcOrigins: setting<string[]>("rpc.origins", []),
+    rpcHosts: setting<string[]>("rpc.hosts", []),
     pairs: toml.validator ? readSeeds(path("validator.seed_file", "seeds.txt")) : [],
     mirror,
     autoResume: setting("validator.auto_resume", true),
@@ -75,6 +77,7 @@ export function readConfig(file: string) {
 }
 
 function readSeeds(file: string): KeyPair[] {
+  if (statSync(file).mode & 0o044) throw new Error(`others can read ${file}: chmod 600 it`);
   const lines = readFileSync(file, "utf8").toLowerCase().split("\n");
   const seeds = new Set(lines.map((line) => line.replace(/#.*/, "").trim()).filter(Boolean));
   return [...seeds].map((seed) => {

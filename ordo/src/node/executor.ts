@@ -1,7 +1,7 @@
 /** Executes and builds blocks, one at a time and in slices, so that votes keep flowing. */
 
 import type { Draft } from "../chain/execution.js";
-import type { Header, Transaction } from "../codec/block.js";
+import type { Header } from "../codec/block.js";
 import type { Duty } from "../consensus/consensus.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import { inSlices } from "../steps.js";
@@ -66,7 +66,8 @@ export class Executor {
       return;
     }
     const startMillis = this.node.now();
-    const candidates = this.until(startMillis + consensus.slots.T, pool.ready());
+    // A late block loses to a backup, and delays finality, so a slow author takes fewer.
+    const candidates = pool.candidates(() => this.node.now() > startMillis + consensus.slots.T);
     const { parent, slot, rank, signer } = duty;
     const draft = await inSlices(chain.building(parent.header, slot, rank, signer.key, candidates));
     if (draft.verdict !== "valid") {
@@ -74,17 +75,8 @@ export class Executor {
       duty.built = null;
       return;
     }
-    pool.doubt(draft.refused);
     this.built = { draft, startMillis, endMillis: this.node.now() };
     duty.built = draft.header;
-  }
-
-  /** A late block loses to a backup, and delays finality, so a slow author takes fewer. */
-  private *until(deadlineMillis: number, candidates: Iterable<Transaction>) {
-    for (const candidate of candidates) {
-      yield candidate;
-      if (this.node.now() > deadlineMillis) return;
-    }
   }
 
   /** Stores the block that was built last, now that it is sealed. */
@@ -107,7 +99,7 @@ export class Executor {
     report(
       `${verb} ${describe(header)}, slot ${header.slot} rank ${header.rank}, ` +
         `${transactions} transactions in ${millis} ms; ` +
-        `final #${tree.finalized.header.number}, ${peerCount} peers, ${pool.size} pooled`,
+        `final #${tree.finalized.header.number}, ${peerCount} peers, ${pool.entries.size} pooled`,
     );
   }
 }

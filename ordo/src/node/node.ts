@@ -7,8 +7,10 @@ import { EventEmitter } from "node:events";
 import { Chain } from "../chain/chain.js";
 import type { ChainStore } from "../chain/store.js";
 import type { Body, Header } from "../codec/block.js";
-import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
+import { encode, toHex } from "../codec/scale.js";
+import { Justification, type Heartbeat, type Vote } from "../codec/votes.js";
 import { Consensus } from "../consensus/consensus.js";
+import { isValidJustification } from "../consensus/justification.js";
 import { fire, type Effect } from "../consensus/rules.js";
 import type { BlockTree } from "../consensus/tree.js";
 import { Pool } from "../pool/pool.js";
@@ -70,6 +72,7 @@ export class Node extends EventEmitter<Events> {
     const active = signers.filter(({ log }) => !log.retired);
     this.consensus = new Consensus(store.genesis, this.records.load(), active, startMillis);
     this.tree = this.consensus.tree;
+    this.tree.admits = (block, parent) => this.blocks.admits(block, parent);
     this.tree.place(this.now());
     const { head, finalized } = this.tree;
     this.told = { head: head.header, finalized: finalized.header, voting: 0, alarm: false };
@@ -83,6 +86,7 @@ export class Node extends EventEmitter<Events> {
   }
 
   async start(): Promise<void> {
+    this.reportConflict();
     await this.retryDivergence();
     this.state = "running";
     this.wake();
@@ -103,7 +107,7 @@ export class Node extends EventEmitter<Events> {
 
   async stop(): Promise<void> {
     this.state = "stopped";
-    this.pool.stop();
+    this.pool.arrivals.stop();
     await this.firing;
     await this.executor.job;
     clearTimeout(this.timer);
@@ -200,6 +204,23 @@ export class Node extends EventEmitter<Events> {
     if (voting !== this.told.voting) report(`${voting} of ${signers.length} keys are voting`);
     if (alarm && !this.told.alarm) report("ALARM: honest members vote for a block rejected here");
     Object.assign(this.told, { voting, alarm });
+  }
+
+  /** D4, for a justification whose target can never be finalized here. */
+  async takeConflict(justification: Justification): Promise<void> {
+    if (this.records.conflict) return;
+    const { records, store, tree } = this;
+    const below = Math.min(justification.targetNumber - 1, tree.finalized.header.number);
+    const set = records.setAfter(store.finalizedHash(Math.max(below, 0))!);
+    if (!isValidJustification(justification, set)) return;
+    await records.saveConflict(justification);
+    this.reportConflict();
+  }
+
+  private reportConflict(): void {
+    const { conflict } = this.records;
+    const proof = conflict && toHex(encode(Justification, conflict));
+    if (proof) report(`ALARM: too many members are faulty. They finalized another chain: ${proof}`);
   }
 
   private reportDivergence(): void {

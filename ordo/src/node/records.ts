@@ -75,7 +75,7 @@ export class Records {
   load(): Saved {
     const { store } = this;
     const { finalized } = store;
-    const set = this.currentSet();
+    const set = this.setAfter(finalized.hash);
     const progress = store.read(Progress, "record/progress");
     const headers = new Map(progress?.unplaced.map((header) => [header.hash, header]));
     for (let hash of progress?.tips ?? []) {
@@ -90,9 +90,10 @@ export class Records {
     return { finalized, set, round, votes, blocks };
   }
 
-  private currentSet(): ValidatorSet {
+  /** The set that is current while this finalized block is F. */
+  setAfter(hash: Hash): ValidatorSet {
     const { store } = this;
-    const last = store.lastChange(store.finalized.hash);
+    const last = store.lastChange(hash);
     let { id } = ValidatorSet.first(store.genesis);
     for (let change: Header | undefined = store.genesis; change.hash !== last.hash; id++) {
       change = this.endOf(id);
@@ -115,6 +116,16 @@ export class Records {
     this.store.write(Justification, "record/divergence/justification", justification);
     this.store.write(SavedDivergence, "record/divergence", divergence);
     await this.store.sync();
+  }
+
+  /** D4 */
+  get conflict(): Justification | undefined {
+    return this.store.read(Justification, "record/conflict");
+  }
+
+  saveConflict(justification: Justification): Promise<void> {
+    this.store.write(Justification, "record/conflict", justification);
+    return this.store.sync();
   }
 
   clearDivergence(): void {

@@ -77,14 +77,14 @@ function requireCaughtUp({ consensus }: Node): void {
   if (!consensus.caughtUp) throw new RpcError("catchingUp");
 }
 
-export function requireOpenPool(node: Node): void {
+export function submit(node: Node, param: unknown, mayBePooled = false): Hash {
   if (node.divergence) throw new RpcError("diverged");
   requireCaughtUp(node);
-}
-
-export function submit({ pool }: Node, transaction: Buffer): void {
-  const refusal = pool.submit(transaction);
+  const transaction = asTransaction(param);
+  const hash = hashOf(transaction);
+  const refusal = mayBePooled && node.pool.entry(hash) ? undefined : node.pool.submit(transaction);
   if (refusal) throw new RpcError(refusal.why, refusal.reason);
+  return hash;
 }
 
 export type Methods = Record<string, (...params: unknown[]) => unknown>;
@@ -159,12 +159,7 @@ export function methods(node: Node): Methods {
     state_getMetadata: (at) =>
       hexOrNull(node.chain.customSection(withState(at), "tessera_metadata")),
     state_getRuntimeVersion: (at) => runtimeVersion(node, withState(at)),
-    author_submitExtrinsic(param) {
-      requireOpenPool(node);
-      const transaction = asTransaction(param);
-      submit(node, transaction);
-      return hashOf(transaction);
-    },
+    author_submitExtrinsic: (transaction) => submit(node, transaction),
     system_accountNextIndex(account) {
       requireCaughtUp(node);
       return node.pool.nextNonce(asAccount(account));
@@ -192,7 +187,7 @@ export function methods(node: Node): Methods {
   };
 }
 
-function status({ consensus, tree, signing, peerCount, divergence }: Node) {
+function status({ consensus, tree, signing, peerCount, divergence, records }: Node) {
   const summary = ({ hash, number, stateRoot }: Header) => ({ hash, number, stateRoot });
   return {
     client: CLIENT.name,
@@ -202,7 +197,7 @@ function status({ consensus, tree, signing, peerCount, divergence }: Node) {
     set: consensus.set.id,
     round: consensus.rounds.current,
     peers: peerCount,
-    alarm: consensus.rounds.alarm,
+    alarm: consensus.rounds.alarm || !!records.conflict,
     divergence: divergence ?? null,
     keys: (signing?.own ?? []).map(({ key, trusted }) => {
       const voting = consensus.signers.some((signer) => signer.key === key && signer.voting);

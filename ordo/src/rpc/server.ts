@@ -2,8 +2,11 @@
 
 import { once } from "node:events";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
+import { isIP } from "node:net";
 import { WebSocketServer } from "ws";
 import { DiskFault } from "../disk.js";
+import { isLoopback } from "../network/addresses.js";
+import type { Config } from "../node/config.js";
 import type { Node } from "../node/node.js";
 import { report } from "../report.js";
 import { Clients, type Client, type Work } from "./clients.js";
@@ -16,7 +19,27 @@ const MAX_CONNECTIONS = 1024;
 const MAX_REQUEST_BYTES = 2 ** 24;
 const MAX_BATCH = 4096;
 
+interface Caller {
+  request: IncomingMessage;
+  session?: Session;
+}
+
 type Handler = (params: unknown[], session?: Session) => unknown;
+
+function hostIn(url: string): string {
+  return URL.canParse(url) ? new URL(url).hostname.replace(/^\[|\]$/g, "") : "";
+}
+
+/** R4: a web page can reach this port from the operator's own browser, under a name of its own. */
+function isAllowed({ headers: { origin, host = "localhost" } }: IncomingMessage, config: Config) {
+  const lists = (list: string[], ...names: string[]) =>
+    list.some((it) => it === "*" || names.includes(it.toLowerCase()));
+  const [page, name] = [hostIn(origin ?? "http://localhost"), hostIn(`http://${host}`)];
+  return (
+    (page === "localhost" || isLoopback(page) || lists(config.rpcOrigins, origin!)) &&
+    (name === "localhost" || isIP(name) > 0 || lists(config.rpcHosts, name, host))
+  );
+}
 
 function respond(client: Client, response: ServerResponse, answer = ""): void {
   // Behind an earlier answer that is still unread, this one waits where the socket cannot count it.
@@ -48,13 +71,17 @@ export class RpcServer {
     this.http.maxConnections = MAX_CONNECTIONS;
     this.http.on("connection", (socket) => this.clients.add(socket));
     this.http.on("upgrade", (request, stream, head) => {
+      if (!isAllowed(request, node.config)) {
+        stream.on("error", () => stream.destroy());
+        return void stream.end("HTTP/1.1 403 Forbidden\r\n\r\n", () => stream.destroy());
+      }
       this.sockets.handleUpgrade(request, stream, head, (socket) => {
         const client = this.clients.get(request.socket);
         if (!client) return socket.terminate();
         const session = new Session(socket, client);
         const send = (answer?: string) => answer && socket.send(answer);
         socket.on("message", (data: Buffer) => {
-          client.takeRequest(data.length, this.answering([data], send, session));
+          client.takeRequest(data.length, this.answering([data], send, { request, session }));
         });
       });
     });
@@ -71,6 +98,9 @@ export class RpcServer {
   }
 
   private post(request: IncomingMessage, response: ServerResponse): void {
+    if (!isAllowed(request, this.node.config)) {
+      return void response.writeHead(403).end("Refused: see rpc.origins and rpc.hosts\n");
+    }
     if (request.method !== "POST") return void response.writeHead(405, { allow: "POST" }).end();
     const chunks: Buffer[] = [];
     let bytes = 0;
@@ -82,22 +112,22 @@ export class RpcServer {
     request.on("end", () => {
       const client = this.clients.get(request.socket);
       const send = (answer?: string) => respond(client!, response, answer);
-      client?.takeRequest(bytes, this.answering(chunks, send));
+      client?.takeRequest(bytes, this.answering(chunks, send, { request }));
     });
   }
 
-  private *answering(chunks: Buffer[], send: (answer?: string) => void, session?: Session) {
-    send(yield* this.handling(Buffer.concat(chunks.splice(0)).toString(), session));
+  private *answering(chunks: Buffer[], send: (answer?: string) => void, caller: Caller) {
+    send(yield* this.handling(Buffer.concat(chunks.splice(0)).toString(), caller));
   }
 
-  private *handling(text: string, session?: Session): Work<string | undefined> {
+  private *handling(text: string, caller: Caller): Work<string | undefined> {
     let request: unknown;
     try {
       request = JSON.parse(text);
     } catch {
       return failure(null, new RpcError("parse"));
     }
-    if (!Array.isArray(request)) return yield* this.calling(request, session);
+    if (!Array.isArray(request)) return yield* this.calling(request, caller);
     if (request.length === 0 || request.length > MAX_BATCH) {
       return failure(null, new RpcError("request", `a batch has 1 to ${MAX_BATCH} calls`));
     }
@@ -107,7 +137,7 @@ export class RpcServer {
       const answer: string | undefined =
         bytes > MAX_ANSWER_BYTES
           ? failure(one?.id, new RpcError("internal", "the batch is too large"))
-          : yield* this.calling(one, session);
+          : yield* this.calling(one, caller);
       if (answer) answers.push(answer);
       bytes += answer?.length ?? 0;
       yield answer?.length ?? 0;
@@ -116,7 +146,7 @@ export class RpcServer {
   }
 
   /** A call with no id is a notification, which gets no answer. */
-  private *calling(request: unknown, session?: Session): Work<string | undefined> {
+  private *calling(request: unknown, caller: Caller): Work<string | undefined> {
     const { jsonrpc, id, method, params } = (request ?? {}) as Record<string, unknown>;
     if (id != null && typeof id !== "string" && typeof id !== "number") {
       return failure(null, new RpcError("request"));
@@ -128,10 +158,13 @@ export class RpcServer {
     try {
       const handler = this.handlers.get(method);
       if (!handler) throw new RpcError("method");
+      if (method === "tessera_signingHistory" && !isOperator(caller.request)) {
+        throw new RpcError("method", "it is served only on loopback, and not to web pages");
+      }
       const list = params ?? [];
       if (!Array.isArray(list)) throw new RpcError("params", "expected a list");
       const given = list.map((param) => param ?? undefined);
-      const result = (yield* resultOf(handler(given, session))) ?? null;
+      const result = (yield* resultOf(handler(given, caller.session))) ?? null;
       answer = JSON.stringify({ jsonrpc: "2.0", id, result });
     } catch (error) {
       if (error instanceof DiskFault) throw error;
@@ -140,6 +173,10 @@ export class RpcServer {
     }
     return id === undefined ? undefined : answer;
   }
+}
+
+function isOperator({ headers, socket }: IncomingMessage): boolean {
+  return headers.origin === undefined && isLoopback(socket.remoteAddress ?? "");
 }
 
 function needs(session?: Session): Session {

@@ -1,14 +1,14 @@
 /** The subscriptions of R2. */
 
 import { isDeepStrictEqual } from "node:util";
-import type { Hash, Header } from "../codec/block.js";
+import type { Header } from "../codec/block.js";
 import { encode, toHex } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
-import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
-import { headerJson, requireOpenPool, runtimeVersion, storageChanges, submit } from "./methods.js";
-import { asKeys, asTransaction } from "./params.js";
-import type { Subscriber, Topic } from "./session.js";
+import { headerJson, runtimeVersion, storageChanges, submit } from "./methods.js";
+import { asKeys } from "./params.js";
+import type { Topic } from "./session.js";
+import { watcher } from "./watches.js";
 
 /** Called with the state of things now, and at each change, but only when caught up (S9). */
 interface Follower {
@@ -18,6 +18,7 @@ interface Follower {
 
 export function topics(node: Node): Record<string, Topic> {
   const follow = followers(node);
+  const watch = watcher(node);
   const newHeads: Topic = {
     notification: "chain_newHead",
     start: ({ notify }) => follow({ head: (head) => notify(() => headerJson(head)) }),
@@ -64,7 +65,7 @@ export function topics(node: Node): Record<string, Topic> {
     author_submitAndWatchExtrinsic: {
       notification: "author_extrinsicUpdate",
       unsubscribe: "author_unwatchExtrinsic",
-      start: watcher(node),
+      start: (subscriber, param) => watch(subscriber, submit(node, param, true)),
     },
   };
 }
@@ -88,52 +89,5 @@ function followers(node: Node): (follower: Follower) => () => void {
     if (node.consensus.caughtUp) begin(follower);
     else silent.add(follower);
     return () => void (active.delete(follower) || silent.delete(follower));
-  };
-}
-
-/** Follows transactions from the pool into blocks, out of them again, and to finality. */
-function watcher(node: Node): Topic["start"] {
-  const watches = new Map<Hash, Map<Subscriber, unknown>>();
-
-  function tell(hash: Hash, status: unknown, isLast: boolean): void {
-    const subscribers = watches.get(hash);
-    for (const [subscriber, earlier] of subscribers ?? []) {
-      if (status !== earlier) subscriber.notify(() => status);
-      subscribers!.set(subscriber, status);
-      if (isLast) subscriber.end();
-    }
-  }
-  function tellBlocks(headers: Header[], event: string): void {
-    for (const { hash } of watches.size > 0 ? headers : []) {
-      for (const transaction of node.store.body(hash)!) {
-        tell(hashOf(transaction), { [event]: hash }, event === "finalized");
-      }
-    }
-  }
-  node.pool.on("status", (hash, status) => {
-    // A peer may offer a transaction that is in a block already, and the pool then refuses it.
-    const [last] = watches.get(hash)?.values() ?? [];
-    if (Object.hasOwn(last ?? {}, "inBlock") && !node.pool.status(hash)) return;
-    tell(hash, status, status !== "ready" && status !== "future");
-  });
-  node.on("head", ({ retracted, enacted }) => {
-    tellBlocks(retracted, "retracted");
-    tellBlocks(enacted, "inBlock");
-  });
-  node.on("finalized", (headers) => tellBlocks(headers, "finalized"));
-
-  return (subscriber, param) => {
-    requireOpenPool(node);
-    const transaction = asTransaction(param);
-    const hash = hashOf(transaction);
-    if (!node.pool.status(hash)) submit(node, transaction);
-    const subscribers = watches.get(hash) ?? new Map();
-    const status = node.pool.status(hash);
-    watches.set(hash, subscribers.set(subscriber, status));
-    subscriber.notify(() => status);
-    return () => {
-      subscribers.delete(subscriber);
-      if (subscribers.size === 0) watches.delete(hash);
-    };
   };
 }

@@ -1,0 +1,73 @@
+/** Transactions that wait to be validated. Their origins share the room, and take turns (N4). */
+
+import { shortId, type Hash, type Transaction } from "../codec/block.js";
+import { inSlices, SHARES, type Steps } from "../steps.js";
+
+const TURN_MILLIS = 1;
+
+/** Roughly the bytes that it takes to hold, so that one bound serves for number and size. */
+export function weightOf({ length }: Transaction): number {
+  return Math.max(length, 1024);
+}
+
+export class Arrivals {
+  /** By short id. */
+  private readonly waiting = new Map<string, Transaction>();
+  private readonly queues = new Map<string, { weight: number; items: [Hash, number][] }>();
+  private weight = 0;
+  private state: "idle" | "working" | "stopped" = "idle";
+
+  constructor(
+    private readonly capacity: number,
+    private readonly check: (hash: Hash, transaction: Transaction) => void,
+  ) {}
+
+  find(id: string): Transaction | undefined {
+    return this.waiting.get(id);
+  }
+
+  /** Returns false if there is no room, and that origin has its share already. */
+  add(hash: Hash, transaction: Transaction, origin: string): boolean {
+    if (this.waiting.has(shortId(hash))) return true;
+    const queue = this.queues.get(origin) ?? { weight: 0, items: [] };
+    if (Math.min(this.weight, queue.weight * this.queues.size) >= this.capacity) return false;
+    queue.items.push([hash, weightOf(transaction)]);
+    queue.weight += weightOf(transaction);
+    this.weight += weightOf(transaction);
+    this.queues.set(origin, queue);
+    this.waiting.set(shortId(hash), transaction);
+    if (this.state === "idle") {
+      this.state = "working";
+      void inSlices(this.working(), SHARES.clients);
+    }
+    return true;
+  }
+
+  delete(id: string): void {
+    this.waiting.delete(id);
+  }
+
+  /** Turns are timed, since refusing a bad signature is slow. */
+  private *working(): Steps<void> {
+    for (const [origin, queue] of this.queues) {
+      if (this.state === "stopped") return;
+      const endMillis = performance.now() + TURN_MILLIS;
+      do {
+        const [hash, weight] = queue.items.shift()!;
+        const transaction = this.find(shortId(hash));
+        queue.weight -= weight;
+        this.weight -= weight;
+        this.delete(shortId(hash));
+        if (transaction) this.check(hash, transaction);
+      } while (queue.items.length > 0 && performance.now() < endMillis);
+      this.queues.delete(origin);
+      if (queue.items.length > 0) this.queues.set(origin, queue);
+      yield;
+    }
+    if (this.state === "working") this.state = "idle";
+  }
+
+  stop(): void {
+    this.state = "stopped";
+  }
+}

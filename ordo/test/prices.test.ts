@@ -1,0 +1,139 @@
+/** What a stranger, or a member, cannot make a running node spend (N4), and the alarm of D4. */
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createConnection } from "node:net";
+import { test, type TestContext } from "node:test";
+import { bodyRoot, sealHeader, shortId, type Body, type Header } from "../src/codec/block.js";
+import { bytes, encode, fromHex } from "../src/codec/scale.js";
+import { PRECOMMIT, voteMessage } from "../src/codec/votes.js";
+import { hashOf } from "../src/crypto.js";
+import { parseAddress } from "../src/network/addresses.js";
+import { dialler } from "./stranger.js";
+import { member, Testnet, until } from "./testnet.js";
+
+/** A lone node, whose only member is the test. Its slot 1 has begun, and lasts for a minute. */
+async function lone(context: TestContext, network = {}) {
+  const net = new Testnet(1, { slotMillis: 60_000, ageMillis: 60_000 });
+  context.after(() => net.close());
+  const node = net.add([], network).start();
+  await node.reaches("it answers", () => true);
+  const dial = (from?: string) => dialler(net.genesis)(node, {}, from);
+  const caller = await dial();
+  const place = { ...net.genesis, parentHash: net.genesis.hash, number: 1, slot: 1 };
+  const seal = (body: Body) =>
+    sealHeader({ ...place, announcement: null, bodyRoot: bodyRoot(body) }, member(0));
+  async function held({ hash }: Header) {
+    const answer = await caller.peer.request({
+      type: "getBlocks",
+      from: hash,
+      count: 1,
+      bodies: true,
+    });
+    return answer!.blocks.map(({ body }) => (body ? "whole" : "header"))[0];
+  }
+  /** Names a block as its head, and gives its header when asked. */
+  async function serve(header: Header, { peer, heard, status } = caller) {
+    peer.send({ ...status, head: header.hash, headNumber: 1 });
+    const { id } = await until("it asks", () =>
+      heard.filter((it) => it.type === "getBlocks").find((it) => it.from === header.hash),
+    );
+    peer.send({ type: "blocks", id, blocks: [{ header, body: null, justification: null }] });
+    await until("it is sent", () => peer.backlogBytes === 0);
+  }
+  return { net, node, dial, caller, seal, held, serve };
+}
+
+const filler = (length: number, fill = 0) => encode(bytes(), Buffer.alloc(length, fill));
+
+test("a body that breaks the limits is taken as missing, however it comes", async (context) => {
+  const { caller, seal, held } = await lone(context);
+  const large = filler(250_000);
+  const [crowded, bomb] = [Array(2001).fill(filler(1)), Array(9).fill(large)];
+  const id = shortId(hashOf(large));
+  caller.peer.send({ type: "announce", header: seal(crowded), entries: crowded });
+  caller.peer.send({ type: "announce", header: seal(bomb), entries: Array(9).fill(id) });
+  const request = await until("it asks", () => caller.heard.find((it) => it.type === "getMissing"));
+  caller.peer.send({ type: "missing", id: request.id, transactions: bomb });
+  await until("it is sent", () => caller.peer.backlogBytes === 0);
+  assert.deepEqual([await held(seal(crowded)), await held(seal(bomb))], ["header", "header"]);
+});
+
+test("a member's rival blocks are bounded, but another peer can still bring one", async (context) => {
+  const { dial, caller, seal, held, serve } = await lone(context);
+  const bodies = Array.from({ length: 8 }, (_, index) => [filler(1, index)]);
+  const rivals = bodies.map(seal);
+  for (const [index, header] of rivals.entries()) {
+    caller.peer.send({ type: "announce", header, entries: bodies[index] });
+  }
+  const count = async () => (await Promise.all(rivals.map(held))).filter(Boolean).length;
+  assert.equal(await count(), 2);
+  for (const index of [2, 3, 4, 5]) await serve(rivals[index]);
+  assert.equal(await count(), 4);
+  caller.peer.send(caller.status);
+  await serve(rivals[6], await dial("127.0.0.9"));
+  await until("it is taken", () => held(rivals[6]));
+});
+
+test("answers are paced in bytes, and reconnecting renews nothing", async (context) => {
+  const { dial, caller, seal, held } = await lone(context);
+  const body = [filler(250_000)];
+  const header = seal(body);
+  caller.peer.send({ type: "announce", header, entries: body });
+  assert.equal(await held(header), "whole");
+  const startMillis = performance.now();
+  for (let connection = 0; connection < 5; connection++) {
+    const { peer } = await dial();
+    const ask = () =>
+      peer.request({ type: "getBlocks", from: header.hash, count: 1, bodies: true });
+    for (const answer of await Promise.all(Array.from({ length: 16 }, ask)))
+      assert.ok(answer?.blocks[0].body);
+    peer.close("to come back");
+  }
+  assert.ok(performance.now() - startMillis > 2000, "20 MB came at over 10 MB a second");
+});
+
+test("one address keeps nobody out, by taking places or by calling and saying nothing", async (context) => {
+  const { node, dial } = await lone(context, { max_peers: 4 });
+  const squatters = [await dial(), await dial(), await dial()];
+  await node.reaches("it is full", ({ peers }) => peers === 4);
+  const idlers = Array.from({ length: 400 }, () => createConnection(parseAddress(node.address)!));
+  context.after(() => idlers.forEach((idler) => idler.destroy()));
+  await Promise.all(
+    idlers.map((idler) =>
+      once(
+        idler.on("error", () => {}),
+        "connect",
+      ),
+    ),
+  );
+  const { peer } = await dial("127.0.0.9");
+  assert.ok(await peer.request({ type: "getJustifications", setId: 0 }));
+  await until("a squatter has gone", () => squatters.some(({ peer }) => peer.closedBy));
+});
+
+test("conflicting finality raises an alarm that outlasts a restart, and a forgery does not", async (context) => {
+  const net = new Testnet(1);
+  context.after(() => net.close());
+  const node = net.addTrusted([0]).start();
+  await node.finalizesMore();
+  const { peer, heard, status } = await dialler(net.genesis)(node);
+  const target = { targetHash: hashOf(fromHex("0x01")), targetNumber: 1, round: 1 };
+  peer.send({ ...status, finalized: target.targetHash, finalizedNumber: 1 });
+  for (const signer of [member(1), member(0)]) {
+    const { id } = await until("it asks", () =>
+      heard.find((it) => it.type === "getJustifications"),
+    );
+    heard.length = 0;
+    assert.equal((await node.finalizesMore(1)).alarm, false);
+    const signature = signer.sign(voteMessage({ ...target, kind: PRECOMMIT, setId: status.setId }));
+    const precommits = [{ hash: target.targetHash, number: 1, signature, key: member(0).key }];
+    const justified = [
+      { header: net.genesis, justification: { ...target, precommits, ancestry: [] } },
+    ];
+    peer.send({ type: "justifications", id, justified });
+  }
+  await until("it is reported", () => node.output.includes("ALARM"));
+  await node.stop();
+  assert.equal((await node.start().reaches("it answers", () => true)).alarm, true);
+});
