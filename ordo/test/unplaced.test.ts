@@ -52,7 +52,7 @@ test("only the headers that are named are kept, with their ancestors, and within
     const request = ({ from }: { from: unknown }) => new Promise(() => asked.push(from));
     return { status, justifications: [], request };
   });
-  const node = { consensus, tree, store: { finalizedHash: () => genesis.hash } };
+  const node = { consensus, tree, blocks: { isFinal: () => true } };
   new Sync(node as unknown as Node, new Set(peers as unknown as Peer[])).pass();
   assert.deepEqual([tree.waiting.size, [...tree.unplaced(voted.hash)].length], [3 + 4 * 200, 3]);
   assert.deepEqual(asked, [ZERO_HASH]);

@@ -78,12 +78,8 @@ export function compactLength(value: number): number {
 }
 
 export class Writer {
-  private target: Buffer;
+  private target = Buffer.allocUnsafe(128);
   length = 0;
-
-  constructor(capacity = 128) {
-    this.target = Buffer.allocUnsafe(capacity);
-  }
 
   private reserve(length: number): number {
     if (this.length + length > this.target.length) {

@@ -101,25 +101,19 @@ export class Answerer {
     let hash = ascending ? ascending[0] : (from as Hash);
     for (let given = 1, header; hash && given <= count && (header = blocks.header(hash)); given++) {
       const body = (bodies && blocks.body(hash)) || null;
-      yield { header, body, justification: this.justification(header) };
+      yield { header, body, justification: blocks.justification(header) };
       hash = ascending ? ascending[given] : header.parentHash;
     }
   }
 
-  /** The store may be a step ahead of F, while the write that F11 asks for is under way. */
-  private justification({ hash, number }: Header): Justification | null {
-    const { store, tree } = this.node;
-    return (number <= tree.finalized.header.number && store.justification(hash)) || null;
-  }
-
   private *justifications(firstSetId: number) {
-    const { consensus, records, tree } = this.node;
+    const { blocks, consensus, records, tree } = this.node;
     const last = Math.min(consensus.set.id, firstSetId + MAX_JUSTIFICATIONS - 1);
     for (let setId = firstSetId; setId <= last; setId++) {
       const isCurrent = setId === consensus.set.id;
       const header = isCurrent ? tree.finalized.header : records.endOf(setId);
       if (!header || (isCurrent && header.announcement)) return;
-      yield { header, justification: this.justification(header)! };
+      yield { header, justification: blocks.justification(header)! };
     }
   }
 

@@ -9,14 +9,14 @@ import type { Identity } from "./identity.js";
 import { frame } from "./link.js";
 import type { Message } from "./messages.js";
 import type { Peer } from "./peer.js";
-import { Peers, type PeerListener } from "./peers.js";
+import { Peers } from "./peers.js";
 import { Sync } from "./sync.js";
 import { TransactionGossip } from "./transactions.js";
 import { VoteGossip } from "./votes.js";
 
 const MAINTAIN_MILLIS = 250;
 
-export class Network implements PeerListener {
+export class Network {
   readonly peers: Peers;
   private readonly votes: VoteGossip;
   private readonly transactions: TransactionGossip;

@@ -17,6 +17,7 @@ import { AddressBook, formatAddress, isPrivate, originOf, parseAddress } from ".
 import { sample, type Contact } from "./addresses.js";
 import { remoteIdentity, type Identity } from "./identity.js";
 import { MAX_ADDRESSES, VERSION, type Message } from "./messages.js";
+import type { Network } from "./network.js";
 import { ALLOWANCE, Peer } from "./peer.js";
 
 const HANDSHAKE_MILLIS = 5000;
@@ -33,12 +34,6 @@ const REFUSAL_MILLIS = 1000;
 /** N5 lets a node with no room keep a newcomer for 2 s. */
 const LONGEST_REFUSAL_MILLIS = 3000;
 const DUPLICATE_MILLIS = 5000;
-
-export interface PeerListener {
-  status(): Message<"status">;
-  joined(peer: Peer): void;
-  receive(peer: Peer, message: Message): void;
-}
 
 export class Peers {
   /** Those that finished the handshake, and were given room. */
@@ -59,7 +54,7 @@ export class Peers {
   constructor(
     private readonly node: Node,
     private readonly identity: Identity,
-    private readonly listener: PeerListener,
+    private readonly listener: Pick<Network, "status" | "joined" | "receive">,
   ) {
     const { config, consensus } = node;
     const options = { ...identity.tls, requestCert: true, handshakeTimeout: HANDSHAKE_MILLIS };

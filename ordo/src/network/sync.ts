@@ -205,8 +205,8 @@ export class Sync {
 
   private *justificationNeed(): Generator<Need> {
     const { set, slots } = this.node.consensus;
-    const isLikely = ({ status }: Peer) =>
-      status.setId > set.id || !this.isFinal(status.finalized, status.finalizedNumber);
+    const isLikely = ({ status: { setId, finalized: hash, finalizedNumber: number } }: Peer) =>
+      setId > set.id || !this.node.blocks.isFinal({ hash, number });
     const ahead = [...this.peers].filter(isLikely);
     if (ahead.length === 0) return;
     const hasEnded = ahead.some(({ status }) => status.setId > set.id);
@@ -218,11 +218,6 @@ export class Sync {
     };
     const timing = { graceMillis: hasEnded ? 0 : slots.T, patienceMillis: slots.millis };
     yield { key: `justifications/${set.id}/${hasEnded}`, isLikely, ask, ...timing };
-  }
-
-  private isFinal(hash: Hash, number: number): boolean {
-    const { store, tree } = this.node;
-    return number <= tree.finalized.header.number && store.finalizedHash(number) === hash;
   }
 
   private async getBlocks(peer: Peer, from: Hash | number, count: number, bodies: boolean) {
@@ -257,11 +252,11 @@ export class Sync {
 
   /** F8, for each whose set is current and whose target is live; and D4. */
   private applyJustifications(peer: Peer): void {
-    const { consensus, tree } = this.node;
+    const { blocks, consensus, tree } = this.node;
     peer.justifications = peer.justifications.filter((justification) => {
       const { targetHash: hash, targetNumber: number } = justification;
       if (number <= tree.finalized.header.number || tree.dead.get(hash)?.number === number) {
-        if (!this.isFinal(hash, number)) void this.node.takeConflict(justification);
+        if (!blocks.isFinal({ hash, number })) void this.node.takeConflict(justification);
         return false;
       }
       if (!tree.live.get(hash)?.isVotable) return true;

@@ -3,6 +3,7 @@
 import { isWithinLimits } from "../chain/execution.js";
 import { bodyRoot, type Body, type Hash, type Header } from "../codec/block.js";
 import { byteLength } from "../codec/scale.js";
+import type { Justification } from "../codec/votes.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import { Recent } from "../recent.js";
 import type { Node } from "./node.js";
@@ -33,6 +34,16 @@ export class Blocks {
 
   body(hash: Hash): Body | undefined {
     return this.unstored.get(hash)?.body ?? this.node.store.body(hash);
+  }
+
+  /** The store may be a step ahead of F, while the write that F11 asks for is under way. */
+  isFinal({ hash, number }: Pick<Header, "hash" | "number">): boolean {
+    const { store, tree } = this.node;
+    return number <= tree.finalized.header.number && store.finalizedHash(number) === hash;
+  }
+
+  justification(header: Header): Justification | null {
+    return (this.isFinal(header) && this.node.store.justification(header.hash)) || null;
   }
 
   /** Whether this block's body would be of use. */

@@ -92,15 +92,11 @@ export type Methods = Record<string, (...params: unknown[]) => unknown>;
 export function methods(node: Node): Methods {
   const { blocks, consensus, store, tree } = node;
 
-  function isFinal({ number, hash }: Header): boolean {
-    return number <= tree.finalized.header.number && store.finalizedHash(number) === hash;
-  }
-
   /** A valid block, by default the head. S9: only a finalized one, until the node is caught up. */
   function find(at: unknown): Header | undefined {
     const hash = at === undefined ? undefined : asHash(at);
     const header = hash && store.isValid(hash) ? store.header(hash) : undefined;
-    if (!header || !isFinal(header)) requireCaughtUp(node);
+    if (!header || !blocks.isFinal(header)) requireCaughtUp(node);
     return hash ? header : tree.head.header;
   }
 
@@ -175,8 +171,8 @@ export function methods(node: Node): Methods {
     }),
     tessera_justification(hash) {
       const header = find(asHash(hash));
-      const justification = header && isFinal(header) && store.justification(header.hash);
-      return justification ? toHex(encode(Justification, justification)) : null;
+      const justification = header && blocks.justification(header);
+      return justification && toHex(encode(Justification, justification));
     },
     tessera_status: () => status(node),
     tessera_signingHistory: () => history(store.genesis.hash, node.signing?.own ?? []),
