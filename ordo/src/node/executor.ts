@@ -1,7 +1,7 @@
 /** Executes and builds blocks, one at a time and in slices, so that votes keep flowing. */
 
 import type { Draft } from "../chain/execution.js";
-import type { Header, Transaction } from "../codec/block.js";
+import type { Header } from "../codec/block.js";
 import type { Duty } from "../consensus/consensus.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import { inSlices } from "../steps.js";
@@ -18,16 +18,17 @@ export class Executor {
 
   constructor(private readonly node: Node) {}
 
-  /** A block that would become the head goes first, since building should start from it. */
+  /** A block that would become the head goes first, so that building starts from it. Early ones go last. */
   startNext(): void {
     const { tree, consensus } = this.node;
     if (this.job || consensus.diverged) return;
-    const next = tree.best(tree.unexecuted, ({ status, parent }) => {
+    const ready = [...tree.unexecuted].filter(({ status, parent }) => {
       return status === "whole" && parent!.status === "valid";
     });
+    const next = tree.best(ready, ({ header }) => !consensus.clock.isEarly(header));
     const duty = consensus.duty?.built === undefined ? consensus.duty : undefined;
     if (duty && !(next && tree.isBetter(next.header, tree.head.header))) this.run(this.build(duty));
-    else if (next) this.run(this.import(next));
+    else if (ready.length > 0) this.run(this.import(next ?? ready[0]));
   }
 
   private run(job: Promise<void>): void {
@@ -66,7 +67,9 @@ export class Executor {
       return;
     }
     const startMillis = this.node.now();
-    const candidates = this.until(performance.now() + consensus.slots.T, pool.ready());
+    // A late block loses to a backup, and delays finality, so a slow author takes fewer.
+    const endMillis = performance.now() + consensus.slots.T;
+    const candidates = pool.candidates(() => performance.now() > endMillis);
     const { parent, slot, rank, signer } = duty;
     const draft = await inSlices(chain.building(parent.header, slot, rank, signer.key, candidates));
     if (draft.verdict !== "valid") {
@@ -74,17 +77,8 @@ export class Executor {
       duty.built = null;
       return;
     }
-    pool.doubt(draft.refused);
     this.built = { draft, startMillis, endMillis: this.node.now() };
     duty.built = draft.header;
-  }
-
-  /** A late block loses to a backup, and delays finality, so a slow author takes fewer. */
-  private *until(deadlineMillis: number, candidates: Iterable<Transaction>) {
-    for (const candidate of candidates) {
-      yield candidate;
-      if (performance.now() > deadlineMillis) return;
-    }
   }
 
   /** Stores the block that was built last, now that it is sealed. */
@@ -107,7 +101,7 @@ export class Executor {
     report(
       `${verb} ${describe(header)}, slot ${header.slot} rank ${header.rank}, ` +
         `${transactions} transactions in ${millis} ms; ` +
-        `final #${tree.finalized.header.number}, ${peerCount} peers, ${pool.size} pooled`,
+        `final #${tree.finalized.header.number}, ${peerCount} peers, ${pool.entries.size} pooled`,
     );
   }
 }
