@@ -1,7 +1,7 @@
 /** Launches, wrong clocks and keys in two places, with real processes. */
 
 import assert from "node:assert/strict";
-import { cpSync, existsSync, mkdirSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, existsSync, mkdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { Testnet, until, type TestNode } from "./testnet.js";
@@ -14,8 +14,6 @@ function testnet(context: TestContext, validators: number): Testnet {
   return net;
 }
 
-const setClock = (node: TestNode, offsetMillis: number) =>
-  writeFileSync(join(node.folder, "clock"), `${offsetMillis}\n`);
 const says = (node: TestNode, text: RegExp) =>
   until(`it says ${text}`, () => text.test(node.output));
 const isCaughtUp = (node: TestNode) => node.reaches("it is caught up", ({ caughtUp }) => caughtUp);
@@ -48,7 +46,7 @@ test("finality goes on through clocks that all jump an hour ahead and back", asy
   const nodes = [net.addTrusted([0, 1]).start(), net.addTrusted([2, 3]).start()];
   await nodes[0].finalizesMore();
   for (const offsetMillis of [HOUR, 0]) {
-    for (const node of nodes) setClock(node, offsetMillis);
+    for (const node of nodes) node.setClock(offsetMillis);
     await nodes[0].finalizesMore(5);
   }
   await says(nodes[0], /clock jumped by -3[56]\d{5} ms/);
@@ -62,25 +60,12 @@ test("a member with an empty disk and a slow clock comes back, and is warned", a
   await slow.finalizesMore();
   await slow.stop();
   rmSync(join(slow.folder, "data"), { recursive: true });
-  setClock(slow, -HOUR);
+  slow.setClock(-HOUR);
   const { finalized } = await others.finalizesMore();
   const status = await isCaughtUp(slow.start());
   assert.ok(status.finalized.number > finalized.number);
   await slow.votes();
   await says(slow, /WARNING: the wall clock is \d+ ms behind/);
-});
-
-test("a node with a slow clock joins a long chain, all of it early", async (context) => {
-  const net = new Testnet(1, { slotMillis: 60 });
-  context.after(() => net.close());
-  await net
-    .addTrusted([0])
-    .start()
-    .reaches("the chain is long", ({ head }) => head.number > 300);
-  const joiner = net.add([]);
-  setClock(joiner, -HOUR);
-  await isCaughtUp(joiner.start());
-  await joiner.finalizesMore(20);
 });
 
 test("a second process with a key gives way, loudly", async (context) => {

@@ -135,6 +135,10 @@ describe("a network of four", { concurrency }, () => {
     await joiner.reaches("it is there", ({ finalized }) => finalized.number > 300);
     const first = Number(/finalized #(\d+)/.exec(joiner.output)![1]);
     assert.ok(first <= 256, `it first finalized #${first}`);
+    // To a node whose clock is an hour slow, the whole chain is early.
+    const slow = net.add([]).setClock(-3_600_000).start();
+    await slow.reaches("it is caught up", ({ caughtUp }) => caughtUp);
+    await slow.finalizesMore(20);
   });
 
   it("redials a boot node that comes back, though it has no room", async (context) => {

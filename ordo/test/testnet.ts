@@ -73,6 +73,11 @@ export class TestNode {
     return this.child?.exitCode ?? null;
   }
 
+  setClock(offsetMillis: number): this {
+    fs.writeFileSync(join(this.folder, "clock"), `${offsetMillis}\n`);
+    return this;
+  }
+
   command(...words: string[]) {
     const args = [MAIN, ...words, "--config", this.config];
     return spawnSync(process.execPath, args, { encoding: "utf8" });
