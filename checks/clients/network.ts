@@ -96,6 +96,7 @@ export class Network {
     const clock = { genesisMillis: Date.now() + LEAD_MILLIS, slotMillis: SLOT_MILLIS };
     const genesis = await makeGenesis(validators, pairs, clock);
     writeFileSync(`${folder}/genesis.bin`, hexToU8a(genesis.file));
+    mkdirSync(`${folder}/genesis.bin.launch`);
 
     let free = await claimPorts();
     const ports = clients.map(() => ({ peers: free++, rpc: free++, http: free++ }));

@@ -318,8 +318,9 @@ public final class Consensus {
     return finalizing.checkpoint();
   }
 
+  /** Once the node has diverged, no clock moves it (D3). */
   public Header head() {
-    return tree.head().header;
+    return (isDiverged() ? progress.notedHead() : tree.head()).header;
   }
 
   public Position position() {

@@ -35,6 +35,10 @@ final class Progress {
     caughtUp |= tree.finalized().isFresh;
   }
 
+  LiveBlock notedHead() {
+    return head;
+  }
+
   boolean isCaughtUp() {
     return caughtUp;
   }

@@ -53,11 +53,12 @@ class BlocksTest {
   }
 
   @Test
-  void anEarlyBlockWaitsForItsWindow() {
+  void anEarlyBlockIsValidButNotTheHeadUntilItsWindow() {
     Story story = new Story(4);
     story.atSlot(1);
     Header early = story.valid(story.block(story.genesis, 1, 1, null));
-    assertThat(story.node.statusOf(early.hash())).isEqualTo(BlockStatus.WAITING);
+    assertThat(story.node.statusOf(early.hash())).isEqualTo(BlockStatus.VALID);
+    assertThat(story.node.head()).isEqualTo(story.genesis);
     assertThat(story.node.wakeMillis()).isEqualTo(story.now + Story.SLOT / 3);
 
     story.at(story.node.wakeMillis());

@@ -120,9 +120,9 @@ class SigningOrderTest {
     story.finishOne();
 
     assertThat(story.own(PREVOTE)).isEmpty();
-    assertThat(story.effects(Effect.Sign.class).getLast().orders())
-        .singleElement()
-        .isInstanceOf(Order.Distrust.class);
+    assertThat(story.effects(Effect.Sign.class))
+        .flatMap(Effect.Sign::orders)
+        .hasExactlyElementsOfTypes(Order.Distrust.class, Order.SignBeat.class);
   }
 
   @Test

@@ -13,7 +13,7 @@ final class Room {
   private final NetworkSettings settings;
   private long madeRoomInSlot = -1;
   private Position position = Position.ZERO;
-  private long movedInSlot;
+  private long movedMillis;
 
   Room(Context context) {
     this.context = context;
@@ -41,14 +41,14 @@ final class Room {
     long slot = context.slot();
     if (!position.equals(context.consensus.position())) {
       position = context.consensus.position();
-      movedInSlot = slot;
+      movedMillis = context.now();
     }
-    // The clock may have been set back.
-    movedInSlot = Math.max(0, Math.min(movedInSlot, slot));
     long finalizedSlot = context.consensus.checkpoint().header().slot();
     boolean isMember = ownSets().contains(context.currentSet());
     return slot - Context.RETRY_SLOTS >= finalizedSlot
-        || (isMember && slot - Context.RETRY_SLOTS >= movedInSlot);
+        || (isMember
+            && slot >= Context.RETRY_SLOTS
+            && context.now() - movedMillis >= context.slots(Context.RETRY_SLOTS));
   }
 
   /** The place that there is for a newcomer, which is {@code LEAVING} if there is none. */

@@ -1,0 +1,40 @@
+# What wrong clocks did in the simulator
+
+The rules for freshness by challenge (B1, S2 to S9) were written before anything ran them. This is what reading and simulating them found.
+
+## The faults
+
+The simulator sets the wall clock of one machine, or of 40%, 70% or all of them, wrong by a few slots, a minute or an hour, either way.
+The errors are alike or different, begin at the start or later, and may come with a restart, on top of every other fault, old and empty disks and twin keys included.
+In 15% of runs clocks are the only fault that strikes at random. There, a block sealed after the clocks are right must be final everywhere within 10 slots,
+plus one for each set change that has piled up. A key that gives up as contested must really be in two places.
+
+## Found by reading
+
+- **An old log that lacked only a seal stayed trusted.** Freshness by the clock had covered that. The mirror now keeps the highest sealed slot.
+- **A key could resume on a fork that then lost**, and never have its challenge echoed again. It now beats until its head is fresh.
+- **A heartbeat from far ahead hid its member's later ones** on a led node. Heartbeats now expire after 4 slots' time.
+
+## Found by running
+
+Each row is `bin/lab sim --seed 1`. No run signed twice, took back an answer or contested a key wrongly.
+
+| Rules | Runs | Stalled past every deadline | Missed the 10 slots |
+|---|---|---|---|
+| A node is led while its chain clock is ahead of its wall clock | 3,000 | 6 | 1 |
+| It is led only while F is ahead of its wall clock | 3,000 | 0 | 1 |
+| A new head far behind also sets the chain clock back | 6,000 | 0 | 1 |
+
+In the stalls, a node with a slow clock was led, heard more than f clocks that were an hour ahead, and followed them. Those clocks were then
+set right, but its chain clock was not. Its heartbeats were no longer near, so the restarted keys never heard a quorum.
+Our first cure, resetting the chain clock when F moves, was already in the first row: it cannot help when F does not move.
+
+The miss in the second row took 16 slots. The chain itself was in the future, so every node was led, and one had been taken a further hour ahead.
+
+## What is left
+
+The miss in the last row (run 4673) took 11.5 slots. The chain was in the future, one of four members had diverged, and two had just restarted.
+The fourth was five slots ahead of them and built its own fork. One member's heartbeats cannot move the others' clocks, since it might be faulty,
+so they had to wait for its blocks' windows. We have kept the promise as it is, so long campaigns will report such runs.
+
+A chain that is in the future and then stalls for longer than its lead has blocks in the slots ahead already. By reading, no key can then author until the wall clock has passed them.
