@@ -70,6 +70,19 @@ test("a member with an empty disk and a slow clock comes back, and is warned", a
   await says(slow, /WARNING: the wall clock is \d+ ms behind/);
 });
 
+test("a node with a slow clock joins a long chain, all of it early", async (context) => {
+  const net = new Testnet(1, { slotMillis: 60 });
+  context.after(() => net.close());
+  await net
+    .addTrusted([0])
+    .start()
+    .reaches("the chain is long", ({ head }) => head.number > 300);
+  const joiner = net.add([]);
+  setClock(joiner, -HOUR);
+  await isCaughtUp(joiner.start());
+  await joiner.finalizesMore(20);
+});
+
 test("a second process with a key gives way, loudly", async (context) => {
   const net = testnet(context, 4);
   const first = net.addTrusted([0, 1, 2, 3]).start();

@@ -2,7 +2,6 @@
 
 import { authorIfPasses } from "../chain/schedule.js";
 import type { Challenge, Hash, Header, Key } from "../codec/block.js";
-import { byteLength } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
 import type { Clock } from "./clock.js";
 
@@ -15,6 +14,7 @@ export class TreeBlock {
   /** Absent in F, and while the header waits. */
   parent?: TreeBlock;
   children: TreeBlock[] = [];
+  author: Key = "";
   /** S2. Settled when the block becomes live. */
   isFresh = false;
   /** This process sealed it. */
@@ -68,6 +68,8 @@ export class BlockTree {
   readonly marks = new Map<TreeBlock, Justification>();
   /** Grows whenever a vote might come to stand for another block. */
   version = 0;
+  /** A running node may discard a header that passes, and fetch it again if it matters (N4). */
+  admits = (_block: TreeBlock, _parent: TreeBlock) => true;
   /** The process's challenge, and the values that fold it (S2). */
   readonly freshValues = new Set<Challenge>();
   /** Who sealed the fresh blocks that have come from elsewhere, until S6 has looked. */
@@ -134,17 +136,18 @@ export class BlockTree {
     }
   }
 
-  /** F10: anyone can make waiting and dead headers, and those that matter are fetched again. */
-  shed(maxCount: number, maxBytes: number): void {
-    const waiting = [...this.waiting.values()].map(({ header }) => header.bytes);
-    const dead = [...this.dead.values()].map(({ bytes }) => bytes);
-    const isOver = (headers: Buffer[]) =>
-      headers.length > maxCount || byteLength(headers) > maxBytes;
-    if (isOver(waiting)) this.waiting.clear();
-    if (isOver(dead)) {
-      this.dead.clear();
-      this.version++;
+  /** A waiting or dead header, and those of its ancestors that are too, descending. */
+  *unplaced(hash: Hash): Generator<Header> {
+    for (let header; !this.get(hash) && (header = this.header(hash)); hash = header.parentHash) {
+      yield header;
     }
+  }
+
+  /** F10: drops the other waiting and dead headers. */
+  shed(kept: Set<Hash>): void {
+    for (const hash of this.waiting.keys()) if (!kept.has(hash)) this.waiting.delete(hash);
+    for (const hash of this.dead.keys())
+      if (!kept.has(hash) && this.dead.delete(hash)) this.version++;
   }
 
   /** Cases 1 and 2 of B4. */
@@ -166,10 +169,11 @@ export class BlockTree {
     const { header } = block;
     const parent = this.get(header.parentHash);
     if (!parent) return false;
-    const author = authorIfPasses(this.genesis, parent.nextAuthors, parent.header, header);
-    if (!author) return true;
+    block.author = authorIfPasses(this.genesis, parent.nextAuthors, parent.header, header) ?? "";
+    if (!block.author) return true;
+    if (!this.admits(block, parent)) return true;
     block.isFresh = parent.isFresh || !!header.echo?.some((value) => this.freshValues.has(value));
-    if (block.isFresh && !block.isOwn) this.freshAuthors.add(author);
+    if (block.isFresh && !block.isOwn) this.freshAuthors.add(block.author);
     block.parent = parent;
     block.nextAuthors = header.announcement ?? parent.nextAuthors;
     block.votable = this.highestVotable(block);
