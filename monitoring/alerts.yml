@@ -14,6 +14,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} rejected a finalized block, and has stopped."
+      - alert: KestrelConflictingFinality
+        expr: kestrel_conflicting_finality == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} holds proof that validators finalized two chains."
       - alert: KestrelDisagrees
         expr: kestrel_condition{condition="alarm"} == 1
         labels: { severity: critical }

@@ -135,6 +135,6 @@ function configure(home: string, validator: Person, own: Ports, others: Ports[])
     `mirror = "mirror"`,
   ];
   mkdirSync(home);
-  writeFileSync(`${home}/seeds.txt`, `${validator.seed}\n`);
+  writeFileSync(`${home}/seeds.txt`, `${validator.seed}\n`, { mode: 0o600 });
   writeFileSync(`${home}/node.toml`, `${lines.join("\n")}\n`);
 }

@@ -181,7 +181,7 @@ describe("a network from bin/lab up", () => {
         `http.listen = "127.0.0.1:${own + 2}"`,
       ];
       writeFileSync(config, lines.join("\n"));
-      const said = execFileSync(kestrel, ["join", "--config", config], {
+      const said = execFileSync(kestrel, ["join", "--from-genesis", "--config", config], {
         encoding: "utf8",
         stdio: "pipe",
         timeout: DEADLINE_MILLIS,

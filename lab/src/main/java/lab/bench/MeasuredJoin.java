@@ -68,7 +68,7 @@ final class MeasuredJoin {
    */
   private boolean join(Predicate<Duration> killNow) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    NodeProcess process = node.start("join");
+    NodeProcess process = node.start("join", "--from-genesis");
     boolean killed = false;
     Duration used = Duration.ZERO;
     for (int polls = 1; process.isAlive(); polls++) {

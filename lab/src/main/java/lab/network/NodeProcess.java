@@ -61,7 +61,8 @@ public final class NodeProcess {
     return startUnder(List.of("taskset", "-c", cores), client, folder, environment, command);
   }
 
-  private static NodeProcess startUnder(
+  /** The same, by way of a program that then becomes the node, as {@code taskset} does. */
+  public static NodeProcess startUnder(
       List<String> launcher,
       Client client,
       Path folder,

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -91,7 +95,11 @@ final class Site implements AutoCloseable {
   }
 
   void start() {
-    process = NodeProcess.start(plan.client(), folder, Map.of(), "run");
+    startUnder(List.of());
+  }
+
+  void startUnder(List<String> launcher) {
+    process = NodeProcess.startUnder(launcher, plan.client(), folder, Map.of(), "run");
   }
 
   /** Asks until the answer satisfies the condition. */
@@ -107,6 +115,14 @@ final class Site implements AutoCloseable {
       }
     }
     throw new AssertionError(plan.name() + " kept answering " + method + " with " + answer);
+  }
+
+  String page(String path) throws IOException, InterruptedException {
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create("http://" + plan.http() + path)).build();
+      return client.send(request, HttpResponse.BodyHandlers.ofString()).body();
+    }
   }
 
   /** Waits until a few more blocks are final. */

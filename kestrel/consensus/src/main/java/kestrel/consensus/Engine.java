@@ -64,6 +64,7 @@ public final class Engine {
       case Event.Received received -> protocol.received(received);
       case Event.Checked result -> protocol.checked(result);
       case Event.Served served -> protocol.served(served.peer());
+      case Event.Doubted doubt -> protocol.doubted(doubt);
       case Event.Pooled pooled -> protocol.pooled(pooled.transactions(), pooled.local());
       case Event.Unpooled unpooled -> protocol.unpooled(unpooled.transactions());
       case Event.Executed verdict -> complete(() -> executed(verdict));

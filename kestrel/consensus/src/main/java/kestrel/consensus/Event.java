@@ -41,6 +41,9 @@ public sealed interface Event {
   /** Answers {@link Effect.Serve}, once the answer has left the peer's queue or been dropped. */
   record Served(PeerId peer) implements Event {}
 
+  /** The peer claims another finalized chain: ask for its justifications from this set on (D4). */
+  record Doubted(PeerId peer, long setId) implements Event {}
+
   /** Answers {@link Effect.Execute}. A local fault is no verdict, and has no event. */
   record Executed(Hash block, boolean valid) implements Event {}
 

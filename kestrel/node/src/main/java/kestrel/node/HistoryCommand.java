@@ -21,7 +21,7 @@ final class HistoryCommand {
       throws IOException, SignerException {
     try (SigningLogs logs = ValidatorKeys.openLogs(config.read())) {
       History history = logs.export();
-      Files.writeString(file, history.toJson());
+      DurableFiles.write(file, history.toJson());
       System.out.printf(
           "Wrote %s. This node no longer signs with those %d keys.%n", file, history.logs().size());
     }

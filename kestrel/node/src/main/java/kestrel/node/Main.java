@@ -8,6 +8,7 @@ import kestrel.node.explain.ExplainCommand;
 import kestrel.node.join.JoinCommand;
 import kestrel.node.keys.KeysCommand;
 import kestrel.node.keys.SwitchCommand;
+import kestrel.node.monitor.CheckpointCommand;
 import kestrel.node.monitor.StatusCommand;
 import picocli.AutoComplete.GenerateCompletion;
 import picocli.CommandLine;
@@ -27,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       RunCommand.class,
       InitCommand.class,
       JoinCommand.class,
+      CheckpointCommand.class,
       StatusCommand.class,
       KeysCommand.class,
       SwitchCommand.class,

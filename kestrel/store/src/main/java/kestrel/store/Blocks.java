@@ -6,6 +6,7 @@ import static kestrel.store.Database.Table.RECORDS;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
 import kestrel.codec.Block;
@@ -34,6 +35,7 @@ public final class Blocks {
   private static final char FINALIZED = 'f';
   private static final char HEADER = 'h';
   private static final char JUSTIFICATION = 'j';
+  private static final char SKIPPED_FROM = 'K';
   private static final char SKIPPED_TO = 'k';
   private static final char HASH_BY_NUMBER = 'n';
   private static final char CHANGE_BY_SET = 's';
@@ -106,6 +108,13 @@ public final class Blocks {
   public long joinedAt() {
     Long number = database.read(RECORDS, Keys.of(SKIPPED_TO), Reader::u64);
     return number == null ? 0 : number;
+  }
+
+  public Optional<Unexecuted> unexecuted() {
+    long last = joinedAt();
+    return last == 0
+        ? Optional.empty()
+        : Optional.of(new Unexecuted(database.number(SKIPPED_FROM, 1), last));
   }
 
   public boolean isFinalized(BlockId block) {
@@ -205,6 +214,8 @@ public final class Blocks {
       byte[] record = new Writer().put(last.header()).u64(last.setId()).toBytes();
       batch.put(RECORDS, Keys.of(FINALIZED), record);
       if (skips) {
+        batch.putNumber(
+            SKIPPED_FROM, unexecuted().map(Unexecuted::first).orElse(finalized().number() + 1));
         batch.put(RECORDS, Keys.of(SKIPPED_TO), new Writer().u64(last.header().number()).toBytes());
       }
     });

@@ -13,10 +13,12 @@ import kestrel.codec.Vote;
 import kestrel.codec.wire.Address;
 import kestrel.codec.wire.Announce;
 import kestrel.codec.wire.Answer;
+import kestrel.codec.wire.GetJustifications;
 import kestrel.codec.wire.GetPeers;
 import kestrel.codec.wire.HaveTransactions;
 import kestrel.codec.wire.Heartbeats;
 import kestrel.codec.wire.Hello;
+import kestrel.codec.wire.Justifications;
 import kestrel.codec.wire.Message;
 import kestrel.codec.wire.Peers;
 import kestrel.codec.wire.Request;
@@ -157,6 +159,21 @@ public final class Protocol {
       withPeer(result.check().peer(), peer -> roster.punish(peer, "it sent a forgery"));
     }
     context.settle();
+  }
+
+  /** Only the driver, which has the chain below F, can judge the answer. */
+  public void doubted(Event.Doubted doubt) {
+    withPeer(
+        doubt.peer(),
+        peer -> {
+          if (peer.isActive() && sync.requests.canAsk(peer)) {
+            sync.requests.ask(
+                peer,
+                id -> new GetJustifications(id, doubt.setId()),
+                Justifications.class,
+                _ -> {});
+          }
+        });
   }
 
   /** This node has sealed the block, which consensus is about to hear. */

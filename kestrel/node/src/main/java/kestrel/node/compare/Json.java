@@ -57,12 +57,15 @@ public final class Json {
     return MAPPER.writeValueAsBytes(tree);
   }
 
+  public static String pretty(Object value) {
+    return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n";
+  }
+
   /** Writes a tree, record or map for people to read. */
   public static void write(Path file, Object value) {
     try {
       Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
-      Files.writeString(
-          file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+      Files.writeString(file, pretty(value));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + file, e);
     }

@@ -1,10 +1,8 @@
 package kestrel.node.db;
 
 import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -17,6 +15,7 @@ import kestrel.codec.Justification;
 import kestrel.codec.Reader;
 import kestrel.codec.Writer;
 import kestrel.crypto.Hash;
+import kestrel.node.DurableFiles;
 import kestrel.node.OperatorError;
 import org.jspecify.annotations.Nullable;
 
@@ -41,14 +40,16 @@ final class BlockFile {
   }
 
   static void write(Path file, Hash genesisHash, Iterator<Item> items) throws IOException {
-    try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file))) {
-      out.write(opening(genesisHash));
-      while (items.hasNext()) {
-        byte[] item = items.next().encode();
-        out.write(new Writer().u32(item.length).toBytes());
-        out.write(item);
-      }
-    }
+    DurableFiles.write(
+        file,
+        out -> {
+          out.write(opening(genesisHash));
+          while (items.hasNext()) {
+            byte[] item = items.next().encode();
+            out.write(new Writer().u32(item.length).toBytes());
+            out.write(item);
+          }
+        });
   }
 
   static void read(Path file, Hash genesisHash, Consumer<Item> items) throws IOException {

@@ -3,6 +3,7 @@ package kestrel.node.db;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.codec.Block;
@@ -13,6 +14,7 @@ import kestrel.node.ConfigOptions;
 import kestrel.node.OperatorError;
 import kestrel.node.config.Config;
 import kestrel.node.run.Chain;
+import kestrel.node.run.HighestFinalized;
 import kestrel.store.Store;
 import kestrel.store.StoreOptions;
 import kestrel.trie.Cursor;
@@ -38,10 +40,12 @@ public final class DbCommand {
       row("State root", finalized.stateRoot());
       row("Set", store.blocks().setId() + ", of " + store.authorsAfter(finalized.hash()).size());
       row("Blocks from", "#" + oldestBlockNumber(store));
+      store.blocks().unexecuted().ifPresent(blocks -> row("Not executed", blocks));
       row("States from", "#" + store.oldestStateNumber());
       row("Unfinalized", store.unfinalized().size() + " blocks");
       row("Votes saved at", saved == null ? "none" : SavedRounds.decode(saved).position());
       row("Diverged", store.divergence() == null ? "no" : "YES");
+      new HighestFinalized(config.data(), store).loss().ifPresent(loss -> row("DATA LOST", loss));
     }
     try (Stream<Path> files = Files.walk(config.chainFolder())) {
       long bytes = files.filter(Files::isRegularFile).mapToLong(f -> f.toFile().length()).sum();
@@ -53,10 +57,20 @@ public final class DbCommand {
       name = "verify",
       description = "Checks the finalized state and blocks against their hashes.")
   void verify(@Mixin ConfigOptions options) {
-    try (Store store = openExisting(options.read())) {
+    Config config = options.read();
+    try (Store store = openExisting(config)) {
+      Optional<String> loss = new HighestFinalized(config.data(), store).loss();
+      if (loss.isPresent()) {
+        throw new OperatorError(
+            loss.get() + ". Check the disk. See \"Restoring\" in docs/operating.md.");
+      }
       Header finalized = store.finalized();
       System.out.printf("%,d keys give the root of %s.%n", verifyState(store), finalized);
       System.out.printf("%,d blocks lead to it, each with its own body.%n", verifyBlocks(store));
+      store
+          .blocks()
+          .unexecuted()
+          .ifPresent(blocks -> System.out.println("Not executed: " + blocks));
     }
   }
 
@@ -164,7 +178,9 @@ public final class DbCommand {
       throw new OperatorError("there is no database in " + config.chainFolder());
     }
     StoreOptions options = StoreOptions.defaults().withHistoryBlocks(StoreOptions.ARCHIVE);
-    return Store.open(config.chainFolder(), config.genesis(), options);
+    Store store = Store.open(config.chainFolder(), config.genesis(), options);
+    store.warnings().forEach(System.err::println);
+    return store;
   }
 
   private static OperatorError damaged(String problem) {

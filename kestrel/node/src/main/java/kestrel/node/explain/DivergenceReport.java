@@ -1,17 +1,13 @@
 package kestrel.node.explain;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import kestrel.codec.Block;
 import kestrel.codec.Justification;
 import kestrel.codec.Witness;
 import kestrel.crypto.Hex;
 import kestrel.execution.Report;
+import kestrel.node.DurableFiles;
 import kestrel.node.compare.Json;
 import kestrel.node.conform.Results;
 import tools.jackson.databind.node.ObjectNode;
@@ -24,13 +20,7 @@ public record DivergenceReport(
 
   /** The file appears whole or not at all. */
   public void write(Path file) throws IOException {
-    Path partial = file.resolveSibling(file.getFileName() + ".partial");
-    Files.createDirectories(file.toAbsolutePath().getParent());
-    Json.write(partial, toJson());
-    try (FileChannel written = FileChannel.open(partial, WRITE)) {
-      written.force(true);
-    }
-    Files.move(partial, file, ATOMIC_MOVE);
+    DurableFiles.write(file, Json.pretty(toJson()));
   }
 
   private ObjectNode toJson() {

@@ -44,14 +44,18 @@ record Join(Store store, Source source, SetTrail trail, Pacing pacing) {
 
   /** Returns once the store is at a proven block, or at once if peers know of no later one. */
   void run() throws InterruptedException {
+    Comparison comparison = new Comparison(store.genesis(), source, trail.last());
     trail.extend();
     if (trail.proven().isEmpty()) {
       return;
     }
+    comparison.check(trail.proven());
     try (StateLoader loader = store.loader(true)) {
       FinalHeader pivot = fetch(loader, firstPlan(loader));
       List<FinalHeader> proven = provenBelow(pivot);
       proven.add(pivot);
+      // A fetch may take long, and move on to a later pivot.
+      comparison.check(trail.proven());
       store.join(loader, proven);
     }
   }

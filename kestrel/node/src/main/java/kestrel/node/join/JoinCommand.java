@@ -2,11 +2,13 @@ package kestrel.node.join;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import kestrel.codec.Header;
 import kestrel.crypto.Hash;
 import kestrel.node.ConfigOptions;
 import kestrel.node.OperatorError;
 import kestrel.node.config.Config;
 import kestrel.node.run.Chain;
+import kestrel.node.run.HighestFinalized;
 import kestrel.store.Store;
 import kestrel.store.StoreOptions;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +31,13 @@ public final class JoinCommand implements Callable<Integer> {
   @Option(
       names = "--checkpoint",
       paramLabel = "SET:HASH",
-      description = "Trust this set id and the block that announced it, instead of genesis.")
+      description = "Trust this, as kestrel checkpoint prints it on a node that you trust.")
   private @Nullable String checkpoint;
+
+  @Option(
+      names = "--from-genesis",
+      description = "Instead, trust every set since genesis, or since this node's finalized block.")
+  private boolean fromGenesis;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -46,21 +53,41 @@ public final class JoinCommand implements Callable<Integer> {
         throw new OperatorError(
             "this node has diverged, and joining would hide that. See docs/operating.md.");
       }
+      if (fromGenesis == (checkpoint != null)) {
+        throw new OperatorError(
+            "say what to trust: either --checkpoint, with what kestrel checkpoint prints on a node"
+                + " that you trust, or --from-genesis, with which validators who have left could"
+                + " lead this node onto a forged chain.");
+      }
       SetTrail trail = new SetTrail(peers, Chain.checkpointOf(store));
       if (checkpoint != null) {
-        trust(trail, checkpoint);
+        trust(store, trail, checkpoint);
       }
       new Join(store, peers, trail, Pacing.USUAL).run();
+      new HighestFinalized(config.data(), store).update();
+      store
+          .blocks()
+          .unexecuted()
+          .ifPresent(blocks -> System.out.println("Not executed: " + blocks));
       System.out.println("Ready to run from " + store.finalized());
     }
     return 0;
   }
 
-  private static void trust(SetTrail trail, String checkpoint) throws InterruptedException {
+  private static void trust(Store store, SetTrail trail, String checkpoint)
+      throws InterruptedException {
     if (!checkpoint.matches("\\d{1,15}:0x\\p{XDigit}{64}")) {
       throw new OperatorError("--checkpoint must be a set id, a colon and a block's hash");
     }
     String[] parts = checkpoint.split(":");
-    trail.trust(Long.parseLong(parts[0]), Hash.fromHex(parts[1]));
+    long setId = Long.parseLong(parts[0]);
+    Hash hash = Hash.fromHex(parts[1]);
+    Header own = store.blocks().endOfSet(setId - 1);
+    if (setId <= trail.last().setId() && (own == null || !own.hash().equals(hash))) {
+      throw new OperatorError(
+          "the checkpoint is not on the chain that this node holds. Check the genesis file, or"
+              + " use a later checkpoint or an empty data folder.");
+    }
+    trail.trust(setId, hash);
   }
 }

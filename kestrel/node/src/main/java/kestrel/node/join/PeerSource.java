@@ -49,6 +49,8 @@ final class PeerSource implements Source, AutoCloseable {
   /** Below N10's 16, since a server may count an answer as open until it has been read. */
   private static final int REQUESTS_PER_PEER = 12;
 
+  private static final int GATHERING_SECONDS = 5;
+  private static final int GATHERING_POLL_MILLIS = 100;
   private static final int ANSWER_SECONDS = 20;
   private static final int SECONDS_PASSED_OVER = 30;
   private static final int QUIET_ROUNDS_BEFORE_WARNING = 10;
@@ -57,6 +59,8 @@ final class PeerSource implements Source, AutoCloseable {
     final PeerId id;
     final Address address;
     final Map<Long, Asked> asked = new HashMap<>();
+    boolean isKestrel;
+    @Nullable Status status;
     boolean ready;
     long lastRequestId;
 
@@ -102,11 +106,51 @@ final class PeerSource implements Source, AutoCloseable {
       while ((link = leastBusy(request)) == null) {
         wait();
       }
-      link.lastRequestId = request.id();
-      link.asked.put(request.id(), new Asked(request, answer));
-      transport.send(link.id, request);
+      send(link, request, answer);
     }
     return await(link, request, answer);
+  }
+
+  /** Gives the peers that are being dialled, and those that they name, a little time to answer. */
+  @Override
+  public synchronized List<Peer> peers() throws InterruptedException {
+    long endNanos = System.nanoTime() + SECONDS.toNanos(GATHERING_SECONDS);
+    while (greeted().size() < Math.min(addresses.size(), MAX_PEERS)
+        && endNanos - System.nanoTime() > 0) {
+      wait(GATHERING_POLL_MILLIS);
+    }
+    return greeted();
+  }
+
+  private List<Peer> greeted() {
+    List<Peer> peers = new ArrayList<>();
+    for (Link link : links.values()) {
+      if (link.status != null) {
+        Source alone = withId -> askOnly(link, withId);
+        peers.add(new Peer(link.address.toString(), link.isKestrel, link.status, alone));
+      }
+    }
+    return peers;
+  }
+
+  private Reply askOnly(Link link, LongFunction<Request> withId) throws InterruptedException {
+    CompletableFuture<Answer> answer = new CompletableFuture<>();
+    Request request;
+    synchronized (this) {
+      request = withId.apply(++requestId);
+      send(link, request, answer);
+    }
+    return await(link, request, answer);
+  }
+
+  private void send(Link link, Request request, CompletableFuture<Answer> answer) {
+    if (!links.containsKey(link.id)) {
+      answer.complete(request.emptyAnswer());
+      return;
+    }
+    link.lastRequestId = request.id();
+    link.asked.put(request.id(), new Asked(request, answer));
+    transport.send(link.id, request);
   }
 
   private Reply await(Link link, Request request, CompletableFuture<Answer> promised)
@@ -159,12 +203,19 @@ final class PeerSource implements Source, AutoCloseable {
         && System.nanoTime() - failure.atNanos() < SECONDS.toNanos(SECONDS_PASSED_OVER);
   }
 
+  /**
+   * It gives up its place, but stays connected if there is room: what looks like a lie may be the
+   * truth about a rival chain, which the {@link Comparison} must see.
+   */
   private synchronized void blame(Link link, String why) {
     link.ready = false;
     if (blamed.add(link.address)) {
       log.warn("Dropping {}: {}", link.address, why);
     }
-    transport.disconnect(link.id, why);
+    inUse.remove(link.address);
+    if (link.status == null || links.size() > 2 * MAX_PEERS) {
+      transport.disconnect(link.id, why);
+    }
   }
 
   private synchronized void keepConnected() {
@@ -227,7 +278,11 @@ final class PeerSource implements Source, AutoCloseable {
     switch (message) {
       case Hello hello when !hello.genesisHash().equals(genesis.hash()) ->
           blame(link, "it is on another chain");
-      case Status _ -> link.ready = !blamed.contains(link.address);
+      case Hello hello -> link.isKestrel = hello.client().startsWith("kestrel/");
+      case Status status -> {
+        link.status = status;
+        link.ready = !blamed.contains(link.address);
+      }
       case Peers(List<Peers.Entry> entries) when discovery -> entries.forEach(this::learn);
       case Request request -> transport.send(link.id, request.emptyAnswer());
       case Answer answer -> {

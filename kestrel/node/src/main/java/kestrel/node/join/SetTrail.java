@@ -24,6 +24,11 @@ final class SetTrail {
     this.last = trusted;
   }
 
+  /** The latest block that is trusted or proven. */
+  Checkpoint last() {
+    return last;
+  }
+
   /** Every change block so far, and then the last finalized block if it is not one. */
   List<FinalHeader> proven() {
     return List.copyOf(proven);

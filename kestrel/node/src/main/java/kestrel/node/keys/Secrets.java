@@ -11,11 +11,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
+import kestrel.node.DurableFiles;
 import kestrel.node.OperatorError;
 import kestrel.node.config.Config;
 import kestrel.signer.KeyFile;
@@ -63,7 +65,7 @@ public final class Secrets {
       throw new OperatorError("the configuration has no place for keys: set validator.keys");
     }
     if (seedFile != null && !Files.exists(seedFile)) {
-      PrivateFiles.write(seedFile, "");
+      DurableFiles.writePrivate(seedFile, "");
     }
     if (config.keys() != null) {
       List<Key> held = encryptedKeys();
@@ -81,7 +83,7 @@ public final class Secrets {
     }
     for (byte[] seed : seeds) {
       Key key = Signer.keyOf(seed);
-      PrivateFiles.write(fileOf(key), KeyFile.encrypt(seed, password(false)));
+      DurableFiles.writePrivate(fileOf(key), KeyFile.encrypt(seed, password(false)));
       decrypt(key, password(false));
     }
   }
@@ -89,7 +91,7 @@ public final class Secrets {
   void remove(Collection<Key> keys) throws IOException {
     for (Key key : encryptedKeys()) {
       if (keys.contains(key)) {
-        PrivateFiles.delete(fileOf(key));
+        DurableFiles.delete(fileOf(key));
       }
     }
     if (config.seedFile() != null) {
@@ -116,13 +118,13 @@ public final class Secrets {
 
   private List<byte[]> plainSeeds() {
     Path file = config.seedFile();
-    return file == null ? List.of() : parseLines(read(file, "seed file"), file);
+    return file == null ? List.of() : parseLines(readPrivate(file, "seed file"), file);
   }
 
   private void writePlain(Stream<byte[]> seeds) throws IOException {
     String text =
         seeds.map(seed -> Hex.encode(seed) + "\n").distinct().collect(Collectors.joining());
-    PrivateFiles.write(requireNonNull(config.seedFile()), text);
+    DurableFiles.writePrivate(requireNonNull(config.seedFile()), text);
   }
 
   private List<Key> encryptedKeys() {
@@ -188,20 +190,14 @@ public final class Secrets {
   }
 
   private static String readPrivate(Path file, String what) {
-    String text = read(file, what);
     try {
-      if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
-        throw new OperatorError("every user can read the " + what + ". Run: chmod 600 " + file);
+      String text = Files.readString(file);
+      Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
+      if (permissions.contains(PosixFilePermission.GROUP_READ)
+          || permissions.contains(PosixFilePermission.OTHERS_READ)) {
+        throw new OperatorError("other users can read the " + what + ". Run: chmod 600 " + file);
       }
-    } catch (IOException e) {
-      throw new OperatorError("cannot check who may read " + file, e);
-    }
-    return text;
-  }
-
-  private static String read(Path file, String what) {
-    try {
-      return Files.readString(file);
+      return text;
     } catch (IOException e) {
       throw new OperatorError("cannot read the " + what + " " + file, e);
     }

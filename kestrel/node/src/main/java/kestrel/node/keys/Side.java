@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.node.DurableFiles;
 import kestrel.node.OperatorError;
 import kestrel.node.ValidatorKeys;
 import kestrel.node.config.Config;
@@ -61,7 +62,7 @@ sealed interface Side {
 
     @Override
     public void takeOver(History history) throws IOException {
-      PrivateFiles.write(historyFile(), history.toJson());
+      DurableFiles.writePrivate(historyFile(), history.toJson());
       run("history", "import", "--file", historyFile().toString());
     }
 

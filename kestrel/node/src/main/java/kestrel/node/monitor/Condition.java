@@ -8,6 +8,7 @@ public enum Condition {
   DIVERGED(false),
   NOT_SIGNING(false),
   CATCHING_UP(false),
+  CONFLICT(true),
   ALARM(true),
   STALLED(true),
   HEALTHY(true);

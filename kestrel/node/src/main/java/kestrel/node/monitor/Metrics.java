@@ -57,6 +57,10 @@ final class Metrics {
             "finality_lag_slots",
             "Slots since that of the finalized block.",
             now.slot() - finality.finalized().slot()),
+        gauge(
+            "conflicting_finality",
+            "1 if the node holds proof that two chains were finalized.",
+            now.conflict() == null ? 0 : 1),
         gauge("round", "The voting round.", finality.round()),
         gauge("validators", "Members of the current set.", finality.members()),
         gauge("threshold_votes", "Votes that make a quorum.", finality.threshold()),

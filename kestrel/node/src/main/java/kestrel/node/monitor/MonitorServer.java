@@ -88,6 +88,7 @@ public final class MonitorServer implements AutoCloseable {
     Map<String, @Nullable Object> body = new LinkedHashMap<>();
     body.put("ready", now.condition().isReady());
     body.put("condition", now.condition());
+    body.put("conflict", now.conflict());
     body.put("divergence", now.divergence());
     return new Answer(
         now.condition().isReady() ? 200 : 503, JSON, JsonMapper.shared().writeValueAsBytes(body));

@@ -20,6 +20,7 @@ public record Overview(
     int pooled,
     StoreStats storage,
     List<Activity.Timing> recent,
+    @Nullable String conflict,
     @Nullable Object divergence) {
 
   /** One of this node's keys. {@code nextSlot} is its next turn at rank 0, if that is soon. */

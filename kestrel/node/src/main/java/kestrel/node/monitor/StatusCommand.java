@@ -1,20 +1,9 @@
 package kestrel.node.monitor;
 
-import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.Callable;
-import kestrel.node.OperatorError;
-import kestrel.node.config.Config;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -23,54 +12,18 @@ import tools.jackson.databind.json.JsonMapper;
     name = "status",
     description = "Says where a running node stands, and why finality is stuck if it is.")
 public final class StatusCommand implements Callable<Integer> {
-  private static final Duration PATIENCE = Duration.ofSeconds(20);
-
-  @Option(names = "--config", paramLabel = "FILE", description = "Ask the node of this TOML file.")
-  private @Nullable Path config;
-
-  @Option(
-      names = "--rpc",
-      paramLabel = "HOST:PORT",
-      description = "Or this one (${DEFAULT-VALUE}).")
-  private String rpc = "127.0.0.1:9944";
+  @Mixin private RunningNode node;
 
   @Option(names = "--all", description = "List every validator, in full.")
   private boolean all;
 
   @Override
   public Integer call() throws InterruptedException {
-    String address = config == null ? rpc : Config.read(config, Map.of()).rpc().toString();
-    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      JsonNode status = ask(client, address, "tessera_status");
-      Finality finality =
-          JsonMapper.shared().treeToValue(ask(client, address, "tessera_finality"), Finality.class);
-      JsonNode shadow = ask(client, address, "tessera_shadow");
-      new StatusText(status, finality, shadow, all).lines().forEach(System.out::println);
-    }
+    JsonNode status = node.ask("tessera_status");
+    Finality finality =
+        JsonMapper.shared().treeToValue(node.ask("tessera_finality"), Finality.class);
+    JsonNode shadow = node.ask("tessera_shadow");
+    new StatusText(status, finality, shadow, all).lines().forEach(System.out::println);
     return 0;
-  }
-
-  private static JsonNode ask(HttpClient client, String address, String method)
-      throws InterruptedException {
-    String body =
-        "{\"jsonrpc\": \"2.0\", \"id\": 1, \"method\": \"" + method + "\", \"params\": []}";
-    try {
-      HttpRequest request =
-          HttpRequest.newBuilder(URI.create("http://" + address.replaceFirst("^\\w+://", "")))
-              .header("Content-Type", "application/json")
-              .timeout(PATIENCE)
-              .POST(HttpRequest.BodyPublishers.ofString(body))
-              .build();
-      JsonNode answer =
-          JsonMapper.shared()
-              .readTree(client.send(request, HttpResponse.BodyHandlers.ofString()).body());
-      if (!answer.has("result")) {
-        throw new OperatorError(
-            address + " did not answer " + method + ": " + answer.path("error"));
-      }
-      return answer.get("result");
-    } catch (IOException | JacksonException | IllegalArgumentException e) {
-      throw new OperatorError("no node answers RPC at " + address + ". Is it running?", e);
-    }
   }
 }

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import kestrel.codec.Heartbeat;
+import kestrel.store.Unexecuted;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A node's answers, as the few lines that an operator needs. */
 record StatusText(JsonNode status, Finality finality, JsonNode shadow, boolean all) {
@@ -14,6 +16,10 @@ record StatusText(JsonNode status, Finality finality, JsonNode shadow, boolean a
     List<String> lines = new ArrayList<>(List.of(verdict(), ""));
     lines.add("Head       " + name(finality.head()));
     lines.add("Finalized  " + name(finality.finalized()));
+    JsonNode unexecuted = status.path("unexecuted");
+    if (unexecuted.isObject()) {
+      lines.add("Unexecuted " + JsonMapper.shared().treeToValue(unexecuted, Unexecuted.class));
+    }
     lines.add("Peers      " + status.path("peers").asLong());
     status.path("keys").forEach(key -> lines.add("Own key    " + describeKey(key)));
     lines.add("");
@@ -55,6 +61,10 @@ record StatusText(JsonNode status, Finality finality, JsonNode shadow, boolean a
     if (divergence.isObject()) {
       return "DIVERGED: a quorum finalized block #%d, which this node rejects by rule %s."
           .formatted(divergence.path("number").asLong(), divergence.path("rule").asString());
+    }
+    if (status.path("conflict").isString()) {
+      return "ALARM: a quorum finalized a block that is not on this node's chain. The proof is in "
+          + status.get("conflict").asString();
     }
     long slots = finality.slot() - finality.finalized().slot();
     String alarm =

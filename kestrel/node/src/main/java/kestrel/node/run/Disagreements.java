@@ -8,20 +8,25 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import kestrel.codec.Block;
+import kestrel.codec.BlockId;
 import kestrel.codec.Encodable;
 import kestrel.codec.Header;
 import kestrel.consensus.Effect;
 import kestrel.consensus.Evidence;
+import kestrel.consensus.ValidJustification;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.execution.Verdict;
+import kestrel.node.DurableFiles;
+import kestrel.node.compare.Json;
 import kestrel.node.explain.DivergenceReport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
 
-/** What the node does when it and other validators cannot both be right (D1 to D3). */
+/** What the node does when it and other validators cannot both be right (D1 to D4). */
 final class Disagreements {
   private static final Logger log = LoggerFactory.getLogger(Disagreements.class);
 
@@ -29,13 +34,22 @@ final class Disagreements {
   private final Path evidenceFolder;
   private volatile @Nullable Header suspected;
   private volatile Divergence.@Nullable Summary summary;
+  private volatile @Nullable String conflict;
 
   Disagreements(Chain chain, Path data) {
     this.chain = chain;
     this.evidenceFolder = data.resolve("evidence");
+    if (Files.exists(conflictFile())) {
+      reportConflict();
+    }
   }
 
-  /** The alarm lasts until finality has gone past the block by another way. */
+  /** D4: the file that proves conflicting finality. */
+  @Nullable String conflict() {
+    return conflict;
+  }
+
+  /** D2's alarm lasts until finality has gone past the block by another way. */
   boolean isAlarmed() {
     Header block = suspected;
     return block != null && block.number() > chain.store().finalized().number();
@@ -98,9 +112,42 @@ final class Disagreements {
           case Evidence.DoubleBlock(_, var first, var second) -> pair("headers", first, second);
         };
     log.warn("Validator {} signed twice. The proof is in {}", evidence.offender().brief(), file);
+    save(file, json);
+  }
+
+  /** D4. The first proof is enough, and the alarm lasts for as long as its file is there. */
+  synchronized void keepConflict(ValidJustification rival) {
+    if (conflict != null) {
+      return;
+    }
+    BlockId target = rival.justification().target();
+    Header finalized = chain.store().finalized();
+    Hash own = chain.store().blocks().finalizedHash(target.number());
+    ObjectNode json = Json.object().put("set_id", rival.setId());
+    json.put("number", target.number()).put("hash", target.hash().toString());
+    json.put("justification", Hex.encode(rival.justification().encode()));
+    json.put("own_hash", own == null ? null : own.toString());
+    json.put("own_finalized", Hex.encode(finalized.encode()));
+    save(conflictFile(), Json.pretty(json));
+    reportConflict();
+  }
+
+  private Path conflictFile() {
+    return evidenceFolder.resolve("conflicting-finality.json").toAbsolutePath();
+  }
+
+  private void reportConflict() {
+    conflict = conflictFile().toString();
+    log.error(
+        "ALARM: a quorum has finalized a block that is not on this node's finalized chain, so over"
+            + " a third of its validators are faulty. The proof is in {}. Rely on no answer until"
+            + " you know which chain the network keeps.",
+        conflict);
+  }
+
+  private static void save(Path file, String json) {
     try {
-      Files.createDirectories(evidenceFolder);
-      Files.writeString(file, json);
+      DurableFiles.write(file, json);
     } catch (IOException e) {
       log.warn("Could not write {}, which was to hold {}", file, json, e);
     }

@@ -94,8 +94,17 @@ public final class Node {
     Chain chain = Chain.open(config);
     files.push(chain);
     chain.store().warnings().forEach(log::warn);
+    chain.highest().loss().ifPresent(Node::logLoss);
+    chain.store().blocks().unexecuted().ifPresent(blocks -> log.info("Not executed: {}", blocks));
     chain.store().forgetVerdictsUnlessBy(Installation.fingerprint());
     return chain;
+  }
+
+  private static void logLoss(String loss) {
+    log.error(
+        "DATA LOST: {}. Unless you deleted or restored it, check the disk. The node will not count"
+            + " as caught up until it has that block again.",
+        loss);
   }
 
   private void logStart(Header finalized, Signer signer) {

@@ -1,11 +1,14 @@
 package kestrel.node.run;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import kestrel.codec.Header;
 import kestrel.consensus.ConsensusStatus;
 import kestrel.consensus.Event;
 import kestrel.crypto.Hash;
 import kestrel.rpc.json.Methods;
+import kestrel.store.Unexecuted;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -14,7 +17,7 @@ record OperatorMethods(
     Loop loop,
     Writes writes,
     Disagreements disagreements,
-    BlockTimes times,
+    Chain chain,
     Overviews overviews,
     ShadowRecord shadow) {
   record Status(
@@ -27,6 +30,9 @@ record OperatorMethods(
       int peers,
       boolean alarm,
       Divergence.@Nullable Summary divergence,
+      @Nullable String conflict,
+      String checkpoint,
+      @Nullable Unexecuted unexecuted,
       List<OwnKey> keys) {}
 
   record Summary(String hash, long number, String stateRoot) {
@@ -43,7 +49,8 @@ record OperatorMethods(
     methods.add("tessera_shadow", _ -> shadow.summary());
     methods.add(
         "tessera_signingHistory", _ -> JsonMapper.shared().readTree(writes.history().toJson()));
-    methods.add("tessera_blockTimes", arguments -> times.of(arguments.parsed(0, Hash::fromHex)));
+    methods.add(
+        "tessera_blockTimes", arguments -> chain.times().of(arguments.parsed(0, Hash::fromHex)));
   }
 
   void addClockSkipping(Methods methods, Clock clock) {
@@ -60,19 +67,27 @@ record OperatorMethods(
     return loop.ask(engine -> engine.peers().size());
   }
 
+  /** N11, as {@code kestrel join} takes it: a set's id, and the block that announced the set. */
+  private String checkpointOf(long setId) {
+    return setId + ":" + requireNonNull(chain.store().blocks().endOfSet(setId - 1)).hash();
+  }
+
   private Status status() {
     ConsensusStatus now = loop.ask(engine -> engine.consensus().status());
     Divergence.Summary divergence = disagreements.summary();
     return new Status(
         "kestrel",
-        now.caughtUp(),
+        chain.isCaughtUp(now),
         new Summary(now.head()),
         new Summary(now.finalized().header()),
         now.position().setId(),
         now.position().round(),
         peers(),
-        disagreements.isAlarmed(),
+        disagreements.isAlarmed() || disagreements.conflict() != null,
         divergence,
+        disagreements.conflict(),
+        checkpointOf(now.finalized().setId()),
+        chain.store().blocks().unexecuted().orElse(null),
         now.keys().stream()
             .map(key ->
                 new OwnKey(

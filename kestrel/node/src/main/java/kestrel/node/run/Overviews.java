@@ -91,6 +91,7 @@ record Overviews(
         pool.size(),
         chain.store().stats(),
         activity.recent(),
+        disagreements.conflict(),
         disagreements.summary());
   }
 
@@ -101,8 +102,11 @@ record Overviews(
     if (!status.signing()) {
       return Condition.NOT_SIGNING;
     }
-    if (!status.caughtUp()) {
+    if (!chain.isCaughtUp(status)) {
       return Condition.CATCHING_UP;
+    }
+    if (disagreements.conflict() != null) {
+      return Condition.CONFLICT;
     }
     if (disagreements.isAlarmed()) {
       return Condition.ALARM;

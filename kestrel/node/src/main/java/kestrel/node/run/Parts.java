@@ -56,12 +56,12 @@ final class Parts {
     writes = new Writes(chain, signer, follower, clock, workers.pool("disk", 1), loop::post);
 
     Header finalized = chain.store().finalized();
-    boolean caughtUp = engine.consensus().isCaughtUp();
+    boolean caughtUp = engine.consensus().isCaughtUp() && chain.highest().isReachedBy(finalized);
     view =
         new ChainView(chain.store(), new Standing(finalized, finalized, caughtUp, startedDiverged));
     overviews = new Overviews(config, chain, loop, pool, disagreements, clock, new Activity());
     OperatorMethods operator =
-        new OperatorMethods(loop, writes, disagreements, chain.times(), overviews, shadow);
+        new OperatorMethods(loop, writes, disagreements, chain, overviews, shadow);
     api = new ChainApi(view, chain.importer(), pool, Main.VERSION, operator::peers);
     operator.addTo(api.methods());
     if (config.test().clockSkips()) {
@@ -85,15 +85,19 @@ final class Parts {
             workers.pool("serve-state", Math.clamp(config.threads() / 2, 1, 4)),
             loop::post);
     BlockWork blocks = new BlockWork(chain, transactions.pool(), clock, workers, loop::post);
-    Publisher publisher = Publisher.of(view, follower, api, workers);
+    Publisher publisher = Publisher.of(view, chain.highest(), follower, api, workers);
     Effects effects =
         new Effects(
             links, blocks, writes, transactions, disagreements, publisher, overviews, shadow);
     SavedAddresses addresses = new SavedAddresses(config.data(), workers.pool("addresses", 1));
     engine.restore(addresses.read());
+    ConflictWatch conflicts =
+        new ConflictWatch(
+            chain.store(), workers.pool("conflicts", 1), loop::post, disagreements::keepConflict);
     Consumer<Event> handled =
         event -> {
           effects.handled(event, engine);
+          conflicts.handled(event, engine.consensus(), clock.nowMillis());
           addresses.saveIfDue(engine, clock.nowMillis());
         };
     workers

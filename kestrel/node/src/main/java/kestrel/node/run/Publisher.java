@@ -12,10 +12,15 @@ import org.slf4j.LoggerFactory;
  * Shows clients where consensus stands. The view changes before anyone is notified, so a client who
  * hears that a block is final and then asks cannot be told less.
  */
-record Publisher(ChainView view, List<Runnable> triggers) {
+record Publisher(ChainView view, HighestFinalized highest, List<Runnable> triggers) {
   private static final Logger log = LoggerFactory.getLogger(Publisher.class);
 
-  static Publisher of(ChainView view, PoolFollower follower, ChainApi api, Workers workers) {
+  static Publisher of(
+      ChainView view,
+      HighestFinalized highest,
+      PoolFollower follower,
+      ChainApi api,
+      Workers workers) {
     Runnable checkSoon = workers.coalescing("pool-check", follower::check);
     Runnable follow =
         () -> {
@@ -24,16 +29,17 @@ record Publisher(ChainView view, List<Runnable> triggers) {
         };
     return new Publisher(
         view,
+        highest,
         List.of(
             workers.coalescing("pool-follow", follow),
             workers.coalescing("subscribers", api::tellSubscribers)));
   }
 
-  static Standing standingOf(Consensus consensus) {
+  private Standing standingOf(Consensus consensus) {
     return new Standing(
         consensus.head(),
         consensus.checkpoint().header(),
-        consensus.isCaughtUp(),
+        consensus.isCaughtUp() && highest.isReachedBy(consensus.checkpoint().header()),
         consensus.isDiverged());
   }
 

@@ -65,6 +65,7 @@ record Writes(
       Header last = finalize.checkpoint().header();
       pool.leaveForksOf(last);
       chain.store().finalize(last.hash(), finalize.justification());
+      chain.highest().update();
       for (Header header : finalize.chain()) {
         chain.times().note(header.hash(), Moment.FINALIZED, clock.nowMillis());
       }

@@ -13,6 +13,10 @@ const CONDITIONS = {
     "Finality is stalled.",
     `No block has been finalized for ${now.slot - now.finality.finalized.slot} slots. The votes below show who is missing.`,
   ],
+  conflict: (now) => [
+    "Conflicting finality.",
+    `A quorum has finalized a block that is not on this node's chain. The proof is in ${now.conflict}.`,
+  ],
   alarm: () => [
     "Alarm.",
     "Over a third of the validators vote for a block that this node rejects. One client has a bug.",

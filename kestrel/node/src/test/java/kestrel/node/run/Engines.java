@@ -5,6 +5,7 @@ import java.util.SplittableRandom;
 import kestrel.codec.Header;
 import kestrel.codec.Params;
 import kestrel.codec.ValidatorSet;
+import kestrel.consensus.Checkpoint;
 import kestrel.consensus.Engine;
 import kestrel.consensus.Start;
 import kestrel.consensus.net.NetworkSettings;
@@ -21,8 +22,13 @@ final class Engines {
   static Engine alone() {
     Header genesis =
         Header.genesis(Params.preset(0, 60), new ValidatorSet(List.of(KEY)), Hash.ZERO);
+    return at(genesis, Checkpoint.genesis(genesis));
+  }
+
+  static Engine at(Header genesis, Checkpoint finalized) {
     NetworkSettings settings =
         new NetworkSettings(KEY, "test", null, List.of(), List.of(), 8, 2, true, false);
-    return new Engine(Start.atGenesis(genesis, List.of(), 0), settings, new SplittableRandom(1));
+    return new Engine(
+        new Start(genesis, finalized, null, List.of(), 0), settings, new SplittableRandom(1));
   }
 }

@@ -1,0 +1,140 @@
+package lab.operating;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import kestrel.crypto.Hash;
+import lab.ledger.Accounts;
+import lab.network.Client;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What real nodes say when their disk, their files or their network cannot be relied on. */
+class TroubleTest {
+  private static final Accounts VALIDATORS = Accounts.validators(1, 2);
+  private static final List<byte[]> ALL_KEYS = List.of(VALIDATORS.secret(0), VALIDATORS.secret(1));
+
+  @TempDir Path root;
+
+  @Test
+  void aJoinStopsAtAFinalizedBlockOnWhichAKestrelHasDiverged() throws Exception {
+    Site.writeGenesis(root);
+    try (Site ordo =
+            new Site(
+                root,
+                "ordo",
+                Client.ORDO,
+                ALL_KEYS,
+                List.of(),
+                Map.of("test.plant", "wrong-root@3"));
+        Site halted = fullNode("halted", ordo)) {
+      ordo.run("history", "trust");
+      List.of(ordo, halted).forEach(Site::start);
+      halted.await("tessera_status", status -> status.get("divergence").isObject());
+      ordo.awaitFinality();
+
+      assertThat(halted.refusalOf("checkpoint")).contains("do not join now");
+      assertThat(fullNode("new", ordo, halted).refusalOf("join", "--from-genesis"))
+          .contains("a quorum finalized #3", "rejects by rule", halted.plan.listen().toString());
+    }
+  }
+
+  @Test
+  void aJoinNeedsAChoiceOfWhatToTrustAndSaysWhatItDidNotExecute() throws Exception {
+    Site.writeGenesis(root);
+    try (Site trusted = validator("trusted", Map.of());
+        Site joiner = fullNode("joiner", trusted)) {
+      trusted.start();
+      trusted.awaitFinality();
+      String checkpoint = trusted.run("checkpoint").strip();
+      String other = checkpoint.replaceFirst(":.*", ":" + Hash.ZERO);
+
+      assertThat(joiner.refusalOf("join")).contains("--checkpoint", "--from-genesis");
+      assertThat(joiner.refusalOf("join", "--checkpoint", other)).contains("is not on the chain");
+      assertThat(joiner.run("join", "--checkpoint", checkpoint)).contains("Not executed: #1 to #");
+      assertThat(joiner.run("db", "verify")).contains("Not executed: #1 to #");
+      joiner.start();
+      joiner.awaitFinality();
+      assertThat(joiner.run("status")).contains("Unexecuted #1 to #");
+    }
+  }
+
+  @Test
+  void aLostWriteAheadLogFailsVerificationUntilTheNodeHasCaughtUp() throws Exception {
+    Site.writeGenesis(root);
+    try (Site validator = validator("validator", Map.of());
+        Site node = fullNode("node", validator)) {
+      List.of(validator, node).forEach(Site::start);
+      node.awaitFinality();
+      node.stop();
+      try (var logs = Files.newDirectoryStream(node.folder.resolve("data/chain/chain"), "*.log")) {
+        for (Path log : logs) {
+          Files.delete(log);
+        }
+      }
+      assertThat(node.refusalOf("db", "verify")).contains("has gone back");
+
+      node.start();
+      node.awaitFinality();
+      node.stop();
+      assertThat(node.folder.resolve("node.log")).content().contains("DATA LOST");
+      assertThat(node.run("db", "verify")).contains("give the root");
+    }
+  }
+
+  /**
+   * The same keys run on two nodes that do not know each other, so each finalizes its own chain.
+   */
+  @Test
+  void conflictingFinalityRaisesAnAlarmThatOutlastsARestartAndStopsAJoin() throws Exception {
+    Site.writeGenesis(root);
+    Map<String, Object> alone = Map.of("network.discovery", false);
+    try (Site first = validator("first", alone);
+        Site second = validator("second", alone);
+        Site node =
+            new Site(root, "node", Client.KESTREL, List.of(), List.of(first, second), alone)) {
+      for (Site side : List.of(first, second)) {
+        side.start();
+        side.awaitFinality();
+      }
+      assertThat(node.refusalOf("join", "--from-genesis")).contains("finalized two chains");
+
+      node.start();
+      node.await("tessera_status", status -> status.get("alarm").asBoolean());
+      List.of(first, second, node).forEach(Site::stop);
+      assertThat(node.folder.resolve("data/evidence/conflicting-finality.json"))
+          .content()
+          .contains("justification");
+      node.start();
+      assertThat(node.await("tessera_status", _ -> true).get("alarm").asBoolean()).isTrue();
+      assertThat(node.page("/health")).contains("conflicting-finality.json");
+      assertThat(node.page("/metrics")).contains("kestrel_conflicting_finality 1");
+    }
+  }
+
+  @Test
+  void aSeedFileThatOthersCanReadIsRefused() throws Exception {
+    Site.writeGenesis(root);
+    Site site = validator("validator", Map.of());
+    Path seeds = site.folder.resolve("seeds.txt");
+    for (String mode : List.of("rw-r-----", "rw----r--")) {
+      Files.setPosixFilePermissions(seeds, PosixFilePermissions.fromString(mode));
+      assertThat(site.refusalOf("keys", "list")).contains("chmod 600 " + seeds);
+    }
+  }
+
+  private Site validator(String name, Map<String, Object> settings) throws IOException {
+    Site site = new Site(root, name, Client.KESTREL, ALL_KEYS, List.of(), settings);
+    site.run("history", "trust");
+    return site;
+  }
+
+  private Site fullNode(String name, Site... boot) throws IOException {
+    return new Site(root, name, Client.KESTREL, List.of(), List.of(boot), Map.of());
+  }
+}
