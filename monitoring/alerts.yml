@@ -24,6 +24,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Over a third of validators vote for a block that {{ $labels.instance }} rejects."
+      - alert: KestrelLocalFault
+        expr: kestrel_condition{condition="local_fault"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "A read on {{ $labels.instance }} met a fault of its disk or memory."
       - alert: KestrelNotSigning
         expr: kestrel_condition{condition="not_signing"} == 1
         labels: { severity: critical }

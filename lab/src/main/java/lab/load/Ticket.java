@@ -9,10 +9,14 @@ public final class Ticket {
   /** Who said that the transaction was final, in which block, and when that was heard. */
   public record Notice(String node, Hash block, long atMillis) {}
 
+  /** Who said that the transaction can never be finalized, and when that was heard. */
+  public record Invalid(String node, long atMillis) {}
+
   private final Transaction transaction;
   private final long intendedMillis;
   private volatile @Nullable Notice notice;
   private volatile @Nullable Notice found;
+  private volatile @Nullable Invalid invalid;
 
   Ticket(Transaction transaction, long intendedMillis) {
     this.transaction = transaction;
@@ -29,6 +33,18 @@ public final class Ticket {
 
   public @Nullable Notice notice() {
     return notice;
+  }
+
+  public @Nullable Invalid invalid() {
+    return invalid;
+  }
+
+  public boolean hasEnded() {
+    return notice != null || invalid != null;
+  }
+
+  void calledInvalid(String node, long atMillis) {
+    invalid = new Invalid(node, atMillis);
   }
 
   /** Where it was seen in the finalized chain, whatever its watch has said. */

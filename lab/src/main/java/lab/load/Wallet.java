@@ -15,7 +15,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Submits transactions and waits for their finality, as a careful client would: if a node fails or
- * loses one, the same bytes go to the next node.
+ * lets one go, the same bytes go to the next node. Only "invalid" says that it never will be (R2).
  */
 public final class Wallet implements AutoCloseable {
   private static final long FIRST_RETRY_MILLIS = 50;
@@ -101,7 +101,13 @@ public final class Wallet implements AutoCloseable {
         return false;
       }
       String word = status.isString() ? status.asString() : "";
-      if (status.has("usurped") || word.equals("dropped") || word.equals("invalid")) {
+      if (word.equals("invalid")) {
+        ticket.calledInvalid(endpoint.name(), nowMillis);
+        open.remove(ticket.transaction().hash());
+        unwatched.remove(ticket.transaction().hash());
+        return false;
+      }
+      if (status.has("usurped") || word.equals("dropped")) {
         retry();
         return false;
       }

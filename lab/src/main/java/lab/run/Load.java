@@ -70,9 +70,7 @@ public final class Load implements AutoCloseable {
 
   /** How many transactions that must be finalized are not yet. */
   long waiting() {
-    return open.stream()
-        .filter(each -> each.mustFinalize() && each.ticket().notice() == null)
-        .count();
+    return open.stream().filter(each -> each.mustFinalize() && !each.ticket().hasEnded()).count();
   }
 
   /** Looks for transactions whose watch was lost with its node, and records all that have ended. */
@@ -97,7 +95,7 @@ public final class Load implements AutoCloseable {
   private synchronized void recordEnded(boolean all) {
     for (Iterator<Open> each = open.iterator(); each.hasNext(); ) {
       Open next = each.next();
-      if (all || next.ticket().notice() != null) {
+      if (all || next.ticket().hasEnded()) {
         each.remove();
         record.write(describe(next));
       }
@@ -120,6 +118,8 @@ public final class Load implements AutoCloseable {
           .put("t", atMillis)
           .put("outcome", "finalized")
           .put("block", block.toString());
+    } else if (ticket.invalid() instanceof Ticket.Invalid(String node, long atMillis)) {
+      line.put("node", node).put("t", atMillis).put("outcome", "invalid");
     }
     return line;
   }

@@ -28,19 +28,27 @@ final class BlockBuilder {
   }
 
   /** Each attempt takes a new session, and has half the candidates of the last at most. */
-  Build build(Supplier<Session> sessions, Iterator<Trial> candidates, BooleanSupplier stop) {
+  Build build(
+      Supplier<Session> sessions,
+      Candidates candidates,
+      Iterator<Trial> trials,
+      BooleanSupplier stop) {
     BlockRun run;
     try {
       run = new BlockRun(context, slot, author, sessions.get());
     } catch (Rejection rejection) {
       return new Build.NoBlock(rejection.verdict());
     }
-    while (!run.isFull() && !stop.getAsBoolean() && candidates.hasNext()) {
-      Trial candidate = candidates.next();
+    while (!run.isFull() && !stop.getAsBoolean() && trials.hasNext()) {
+      Trial candidate = trials.next();
+      if (candidates.isPassedOver(candidate.transaction())) {
+        continue;
+      }
       try {
         run.include(candidate);
       } catch (Rejection rejection) {
         leaveOut(candidate.transaction(), rejection);
+        candidates.leftOut(candidate.transaction());
       }
     }
     List<Transaction> included = run.transactions();
@@ -52,7 +60,8 @@ final class BlockBuilder {
       }
       int half = included.size() / 2;
       included.subList(half, included.size()).forEach(dropped -> leaveOut(dropped, rejection));
-      return build(sessions, Trial.eachUntried(included.subList(0, half)), () -> false);
+      List<Transaction> kept = included.subList(0, half);
+      return build(sessions, Candidates.of(kept), Trial.eachUntried(kept), () -> false);
     }
   }
 

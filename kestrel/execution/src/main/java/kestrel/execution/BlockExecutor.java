@@ -114,16 +114,22 @@ public final class BlockExecutor {
       long slot,
       int rank,
       Key author,
-      List<Transaction> candidates,
+      Candidates candidates,
       BooleanSupplier stop) {
     BlockBuilder builder = new BlockBuilder(context, slot, rank, author);
     return guarded(() -> {
+      List<Transaction> first = candidates.nextBatch();
       if (!options.caches()) {
-        return builder.build(() -> session(context), Trial.eachUntried(candidates), stop);
+        try (var trials =
+            new CandidateTrials(candidates, first, batch -> new RunAhead(batch, _ -> List.of()))) {
+          return builder.build(() -> session(context), candidates, trials, stop);
+        }
       }
-      Scout scout = scouts.forBlock(context, candidates.size());
-      try (RunAhead ahead = scouts.aheadOfBuilding(scout, candidates)) {
-        return builder.build(() -> new Session(scout), ahead, stop);
+      Scout scout = scouts.forBlock(context, first.size());
+      try (var trials =
+          new CandidateTrials(
+              candidates, first, batch -> scouts.aheadOfBuilding(scout, batch, candidates))) {
+        return builder.build(() -> new Session(scout), candidates, trials, stop);
       }
     });
   }

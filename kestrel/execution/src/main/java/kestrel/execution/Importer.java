@@ -75,17 +75,12 @@ public final class Importer {
 
   /** Builds on a parent (X5), and stores nothing. It asks {@code stop} before each candidate. */
   public Build build(
-      Header parent,
-      long slot,
-      int rank,
-      Key author,
-      List<Transaction> candidates,
-      BooleanSupplier stop) {
+      Header parent, long slot, int rank, Key author, Candidates candidates, BooleanSupplier stop) {
     return executor.build(contextAfter(parent), slot, rank, author, candidates, stop);
   }
 
   public Build build(Header parent, long slot, int rank, Key author, List<Transaction> candidates) {
-    return build(parent, slot, rank, author, candidates, () -> false);
+    return build(parent, slot, rank, author, Candidates.of(candidates), () -> false);
   }
 
   /** Stores a draft under its seal, without executing it again. */

@@ -3,7 +3,9 @@ package kestrel.execution;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -83,18 +85,34 @@ final class Scouts {
   }
 
   /** There may be many more candidates than fit, and another's block may yet take them. */
-  RunAhead aheadOfBuilding(Scout scout, List<Transaction> candidates) {
-    return ahead(scout, candidates, kept::get);
+  RunAhead aheadOfBuilding(Scout scout, List<Transaction> batch, Candidates candidates) {
+    return ahead(scout, batch, group -> exploreWanted(scout, group, candidates));
   }
 
   /** Spent trials are dropped at once, or the collector would pause to copy them. */
   RunAhead aheadOfImporting(Scout scout, List<Transaction> transactions) {
-    return ahead(scout, transactions, kept::take);
+    return ahead(scout, transactions, group -> scout.explore(recall(group, kept::take)));
+  }
+
+  /** Spends nothing on candidates that the builder will pass over. */
+  private List<Trial> exploreWanted(Scout scout, List<Transaction> group, Candidates candidates) {
+    List<Transaction> wanted =
+        group.stream().filter(each -> !candidates.isPassedOver(each)).toList();
+    if (wanted.isEmpty()) {
+      return List.of();
+    }
+    Map<Hash, Trial> tried = new HashMap<>();
+    scout
+        .explore(recall(wanted, kept::get))
+        .forEach(each -> tried.put(each.transaction().hash(), each));
+    return recall(group, tried::get);
   }
 
   private RunAhead ahead(
-      Scout scout, List<Transaction> transactions, Function<Hash, @Nullable Trial> earlier) {
-    RunAhead ahead = new RunAhead(transactions, group -> scout.explore(recall(group, earlier)));
+      Scout scout,
+      List<Transaction> transactions,
+      Function<List<Transaction>, List<Trial>> explore) {
+    RunAhead ahead = new RunAhead(transactions, explore);
     if (cores > 1) {
       int fitting = scout.context().params().maxTransactions();
       ahead.start(workers, workers.getMaximumPoolSize(), fitting);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import kestrel.codec.Block;
@@ -105,6 +106,33 @@ class ImporterTest {
   }
 
   @Test
+  void theBuilderDoesNotTryWhatIsPassedOverAfterARefusal() {
+    Transaction barred = Scribe.transaction(0);
+    var batches =
+        List.of(List.of(Scribe.REFUSED, barred), List.of(Scribe.transaction(1))).iterator();
+    AtomicBoolean refused = new AtomicBoolean();
+    Candidates candidates =
+        new Candidates() {
+          @Override
+          public List<Transaction> nextBatch() {
+            return batches.hasNext() ? batches.next() : List.of();
+          }
+
+          @Override
+          public void leftOut(Transaction transaction) {
+            refused.set(true);
+          }
+
+          @Override
+          public boolean isPassedOver(Transaction transaction) {
+            return refused.get() && transaction.equals(barred);
+          }
+        };
+    Build build = importer.build(genesis, 1, 0, AUTHOR, candidates, () -> false);
+    assertThat(((Build.Draft) build).body().transactions()).containsExactly(Scribe.transaction(1));
+  }
+
+  @Test
   void whileEndFailsTheBuilderKeepsTheFirstHalf() {
     Build.Draft draft = draft(transactions(19));
     assertThat(draft.body().transactions()).isEqualTo(transactions(4));
@@ -115,7 +143,9 @@ class ImporterTest {
   void theBuilderTakesNoCandidateOnceToldToStop() {
     List<Transaction> pool = transactions(8);
     AtomicInteger polls = new AtomicInteger();
-    Build build = importer.build(genesis, 1, 0, AUTHOR, pool, () -> polls.incrementAndGet() > 2);
+    Build build =
+        importer.build(
+            genesis, 1, 0, AUTHOR, Candidates.of(pool), () -> polls.incrementAndGet() > 2);
     assertThat(((Build.Draft) build).body().transactions()).isEqualTo(transactions(2));
     assertThat(((Build.Draft) build).leftOut()).isEmpty();
   }

@@ -5,14 +5,21 @@ import java.util.function.IntSupplier;
 import kestrel.execution.Importer;
 import kestrel.execution.pool.Pool;
 import kestrel.rpc.json.Methods;
+import kestrel.rpc.json.RpcLimits;
 
 /** The methods that wallets and indexers use. The node adds its operator's methods to these. */
 public final class ChainApi {
   private final Methods methods = new Methods();
   private final Feeds feeds;
 
-  public ChainApi(ChainView view, Importer importer, Pool pool, String version, IntSupplier peers) {
-    StateMethods state = new StateMethods(view, importer);
+  public ChainApi(
+      ChainView view,
+      Importer importer,
+      Pool pool,
+      String version,
+      IntSupplier peers,
+      RpcLimits limits) {
+    StateMethods state = new StateMethods(view, importer, limits.answerBytes());
     feeds = new Feeds(view, state);
     feeds.addTo(methods);
     state.addTo(methods);

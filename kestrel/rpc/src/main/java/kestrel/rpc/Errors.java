@@ -1,5 +1,6 @@
 package kestrel.rpc;
 
+import java.math.BigInteger;
 import kestrel.crypto.Hash;
 import kestrel.rpc.json.RpcError;
 
@@ -11,8 +12,11 @@ final class Errors {
     return new RpcError(1010, "Invalid Transaction", reason);
   }
 
-  static RpcError outbid() {
-    return new RpcError(1014, "Priority is too low", "that nonce is pooled with as high a tip");
+  static RpcError outbid(BigInteger neededPriority) {
+    return new RpcError(
+        1014,
+        "Priority is too low",
+        "that nonce is pooled; replacing it needs a priority of at least " + neededPriority);
   }
 
   static RpcError poolFull(String reason) {

@@ -130,7 +130,7 @@ final class Feeds {
         }
       } catch (RuntimeException e) {
         log.warn("Dropping a subscriber whose feed failed: {}", e.toString());
-        to.abandon();
+        to.abandon(e);
       }
     }
   }

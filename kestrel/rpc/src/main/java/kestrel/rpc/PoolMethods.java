@@ -44,7 +44,7 @@ record PoolMethods(ChainView view, Pool pool) {
     return switch (pool.submit(transaction, watcher)) {
       case Admission.Added _, Admission.Known _ -> transaction;
       case Admission.Refused(String reason) -> throw Errors.refused(reason);
-      case Admission.Outbid _ -> throw Errors.outbid();
+      case Admission.Outbid(var needed) -> throw Errors.outbid(needed);
       case Admission.Full(String reason) -> throw Errors.poolFull(reason);
     };
   }

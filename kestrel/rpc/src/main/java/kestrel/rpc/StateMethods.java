@@ -12,10 +12,8 @@ import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
 
 /** Storage, proofs and the program's description, at any block whose state is kept (R1). */
-record StateMethods(ChainView view, Importer importer) {
+record StateMethods(ChainView view, Importer importer, int answerBytes) {
   static final int MAX_KEYS = 1_000;
-
-  private static final int MAX_VALUE_BYTES = 16 << 20;
 
   void addTo(Methods methods) {
     methods.add("state_getStorage", this::storage);
@@ -52,15 +50,15 @@ record StateMethods(ChainView view, Importer importer) {
     return view.at(arguments.optionalHash(1), at -> List.of(values(at, keys)));
   }
 
-  /** Refuses values that are too large together. */
+  /** Refuses values that would be too large together as hex, before more are read. */
   Forms.Changes values(Header at, List<byte[]> keys) {
     State state = view.state(at);
     Forms.Changes values = new Forms.Changes(at);
     long bytes = 0;
     for (byte[] key : keys) {
       byte[] value = state.get(key);
-      bytes += value == null ? 0 : value.length;
-      if (bytes > MAX_VALUE_BYTES) {
+      bytes += value == null ? 0 : 2L * value.length;
+      if (bytes > answerBytes) {
         throw RpcError.invalidParams("these values are too large together; ask for fewer keys");
       }
       values.add(key, value);

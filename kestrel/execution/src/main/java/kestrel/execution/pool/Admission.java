@@ -1,5 +1,7 @@
 package kestrel.execution.pool;
 
+import java.math.BigInteger;
+
 /** The pool's answer to a transaction. */
 public sealed interface Admission {
   record Added() implements Admission {}
@@ -10,9 +12,9 @@ public sealed interface Admission {
   /** The program refused it, for the reason given. */
   record Refused(String reason) implements Admission {}
 
-  /** A pooled transaction has the same sender and nonce, and no lower priority. */
-  record Outbid() implements Admission {}
+  /** A pooled transaction has the same sender and nonce, and only this priority replaces it. */
+  record Outbid(BigInteger neededPriority) implements Admission {}
 
-  /** One of the pool's bounds, which the reason names, leaves no room. */
+  /** There is no room. The reason names the bound, and the priority that would do. */
   record Full(String reason) implements Admission {}
 }

@@ -1,22 +1,20 @@
 package kestrel.execution.pool;
 
-import java.util.Comparator;
+import java.math.BigInteger;
 import kestrel.codec.Transaction;
 import kestrel.crypto.Key;
+import kestrel.execution.Validity;
 
 /** A pooled transaction, with what the program said of it. */
 final class Entry {
-  /** Highest priority first, then oldest first. */
-  static final Comparator<Entry> BEST_FIRST =
-      (a, b) ->
-          a.priority != b.priority
-              ? Long.compareUnsigned(b.priority, a.priority)
-              : Long.compare(a.arrival, b.arrival);
-
   final Transaction transaction;
   final Key sender;
   final long nonce;
+
+  /** Unsigned. */
   final long priority;
+
+  final long weight;
   final long arrival;
 
   /** Times, here, are counts of the heads that the pool has seen. */
@@ -25,13 +23,33 @@ final class Entry {
   long checkedAt;
   boolean ready;
 
-  Entry(Transaction transaction, Key sender, long nonce, long priority, long arrival, long now) {
+  /** How many others have held this sender and nonce, each replaced by the next. */
+  int replaced;
+
+  Entry(Transaction transaction, Validity.Valid valid, long weight, long arrival, long now) {
     this.transaction = transaction;
-    this.sender = sender;
-    this.nonce = nonce;
-    this.priority = priority;
+    this.sender = valid.sender();
+    this.nonce = valid.nonce();
+    this.priority = valid.priority();
+    this.weight = weight;
     this.arrival = arrival;
     this.addedAt = now;
     this.checkedAt = now;
+  }
+
+  static BigInteger unsigned(long priority) {
+    return new BigInteger(Long.toUnsignedString(priority));
+  }
+
+  /** The n-th replacement must add n tenths, so that one fee buys only a few dozen (X11). */
+  BigInteger priorityToReplace() {
+    BigInteger own = unsigned(priority);
+    BigInteger tenth = own.add(BigInteger.valueOf(9)).divide(BigInteger.TEN).max(BigInteger.ONE);
+    return own.add(tenth.multiply(BigInteger.valueOf(replaced + 1L)));
+  }
+
+  /** Puts it first in line for the next check. */
+  void suspect() {
+    checkedAt = -1;
   }
 }

@@ -17,9 +17,10 @@ public sealed interface Fate {
   /** Replaced by another of the same sender and nonce, with a higher priority. */
   record Usurped(Hash replacement) implements Fate {}
 
-  /** Pushed out of a full pool, or stuck behind a gap for too long. */
+  /** This node has let it go, but another may yet have it finalized. */
   record Dropped() implements Fate {}
 
+  /** Another transaction has used its nonce in a finalized block. */
   record Invalid() implements Fate {}
 
   /** Whether this is the last that a watcher hears. */

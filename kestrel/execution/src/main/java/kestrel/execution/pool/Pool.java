@@ -1,11 +1,7 @@
 package kestrel.execution.pool;
 
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import kestrel.codec.Block;
@@ -13,6 +9,7 @@ import kestrel.codec.Header;
 import kestrel.codec.Transaction;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.execution.Candidates;
 import kestrel.execution.Validity;
 import kestrel.store.PrunedState;
 import kestrel.store.UnknownState;
@@ -31,12 +28,15 @@ public final class Pool {
     void added(Transaction transaction, boolean local);
 
     void gone(Transaction transaction);
+
+    /** Called outside the lock, with any answer but added or known. */
+    void refused(Admission admission);
   }
 
   private static final int CHECKS_PER_HEAD = 8_192;
   private static final int HEADS_BETWEEN_CHECKS = 3;
-  private static final int CHECKS_OF_PATIENCE = 5;
   private static final int HEADS_BEHIND_A_GAP = 256;
+  private static final int HEADS_READY = 1_024;
 
   private final Judge judge;
   private final Limits limits;
@@ -44,25 +44,15 @@ public final class Pool {
   private final Queues queues;
   private final Watchers watchers = new Watchers();
   private final RecentBlocks recent = new RecentBlocks();
+  private final Doubts doubts;
+  private final Endings endings;
 
-  /**
-   * Transactions that a reorg has put in doubt. One that the new chain refuses may only be waiting
-   * for the transfer that funds it, so it is tried again while {@link #isPatient}.
-   */
-  private final SequencedMap<Hash, Transaction> doubtful = new LinkedHashMap<>();
-
-  /** Those of them that are back in the pool, and so may yet fund the others. */
-  private final Set<Hash> returned = new HashSet<>();
-
-  private int patientChecks;
-  private long doubtfulBytes;
   private Header head;
   private long finalizedNumber;
   private long arrivals;
 
   // These count steps: a block enacted or retracted, or an upgrade.
   private long now;
-  private long patientUntil;
   private long suspectBefore;
 
   public Pool(Judge judge, Limits limits, Header finalized, Listener listener) {
@@ -71,26 +61,29 @@ public final class Pool {
     this.listener = listener;
     this.head = finalized;
     this.finalizedNumber = finalized.number();
-    this.queues = new Queues(limits, this::tell);
+    this.queues = new Queues(limits, this::tell, this::overtaken);
+    this.doubts = new Doubts(limits);
+    this.endings = new Endings(limits);
   }
 
   /** Takes a transaction from a peer. */
   public Admission offer(Transaction transaction) {
-    return admit(transaction, false, null);
+    return reported(admit(transaction, false, null));
   }
 
   /** Takes a transaction from a client. If it is added or known, the watcher hears its fate. */
   public Admission submit(Transaction transaction, @Nullable Consumer<Fate> watcher) {
-    return admit(transaction, true, watcher);
+    return reported(admit(transaction, true, watcher));
   }
 
   public synchronized void unwatch(Hash transaction, Consumer<Fate> watcher) {
     watchers.remove(transaction, watcher);
   }
 
-  /** Candidates for a block, in the order to try them. */
-  public synchronized List<Transaction> best(int count) {
-    return queues.best(count);
+  /** Every ready transaction is on offer, so that no number of refusals leaves the block short. */
+  public synchronized Candidates candidates(Header parent, int batchSize) {
+    return new Selection(
+        queues.firsts(), batchSize, this::readyAfter, sender -> nonceAt(parent, sender));
   }
 
   public synchronized int size() {
@@ -103,8 +96,7 @@ public final class Pool {
 
   /** The nonce for the account's next transaction, counting those pooled. */
   public long nextNonce(Key account) {
-    return atHead(
-        at -> judge.nonce(at, account).orElse(0), nonce -> queues.nextNonce(account, nonce));
+    return atHead(at -> nonceAt(at, account), nonce -> queues.nextNonce(account, nonce));
   }
 
   /** Moves the head to its child. */
@@ -115,7 +107,8 @@ public final class Pool {
     recent.push(block);
     Fate inBlock = new Fate.InBlock(block.hash());
     for (Transaction transaction : block.body().transactions()) {
-      undoubt(transaction);
+      doubts.remove(transaction);
+      endings.remove(transaction);
       Entry entry = queues.get(transaction.hash());
       if (entry != null) {
         queues.include(entry);
@@ -128,27 +121,20 @@ public final class Pool {
   public synchronized void retract(Block block, Header parent) {
     require(block.header().equals(head), block, "the head");
     head = parent;
-    // One count for this step back, one for the block that replaces it, one to include it all
-    // again.
-    patientUntil = Math.max(patientUntil, now + HEADS_BETWEEN_CHECKS) + 3;
-    patientChecks = CHECKS_OF_PATIENCE;
+    doubts.blockRetracted(now + HEADS_BETWEEN_CHECKS);
     suspectAll();
     recent.pop();
     watchers.settle(block.hash(), new Fate.Retracted(block.hash()));
-    // Blocks are retracted newest first, and must return oldest first, so that nonces leave no
-    // gaps.
-    for (Transaction transaction : block.body().transactions().reversed()) {
-      doubt(transaction);
-      if (doubtful.containsKey(transaction.hash())) {
-        doubtful.putFirst(transaction.hash(), transaction);
-      }
-    }
+    // Blocks are retracted newest first, and must return oldest first, or nonces would leave gaps.
+    endings.takeFrom(block.header().number()).forEach(each -> doubt(each.transaction(), true));
+    block.body().transactions().reversed().forEach(each -> doubt(each, true));
   }
 
   /** Call for each finalized block in order, once it has been enacted. */
   public synchronized void finalized(Header block) {
     finalizedNumber = block.number();
     watchers.settle(block.hash(), new Fate.Finalized(block.hash()));
+    tellEndings();
   }
 
   /** For a node that will finalize nothing more (D3), so that its clients turn to another. */
@@ -163,8 +149,7 @@ public final class Pool {
 
   /** Asks again about the transactions most likely to have changed. Call it after each new head. */
   public void check() {
-    spendPatience();
-    for (Transaction transaction : nextDoubtful()) {
+    for (Transaction transaction : beginCheck()) {
       retry(transaction);
     }
     for (Entry entry : due()) {
@@ -177,7 +162,15 @@ public final class Pool {
   private Finding judgeAgain(Header at, Entry entry) {
     return judge.validate(at, entry.transaction) instanceof Validity.Valid valid
         ? new Finding(true, valid.accountNonce())
-        : new Finding(false, judge.nonce(at, entry.sender).orElse(0));
+        : new Finding(false, nonceAt(at, entry.sender));
+  }
+
+  private synchronized @Nullable Entry readyAfter(Entry entry) {
+    return queues.readyAfter(entry);
+  }
+
+  private long nonceAt(Header at, Key account) {
+    return judge.nonce(at, account).orElse(0);
   }
 
   /** Asks outside the lock and uses the answer inside it, starting again if the head has moved. */
@@ -199,6 +192,13 @@ public final class Pool {
         }
       }
     }
+  }
+
+  private Admission reported(Admission admission) {
+    if (!(admission instanceof Admission.Added || admission instanceof Admission.Known)) {
+      listener.refused(admission);
+    }
+    return admission;
   }
 
   private Admission admit(
@@ -234,16 +234,16 @@ public final class Pool {
     }
     return switch (validity) {
       case Validity.Refused(String reason) -> new Admission.Refused(reason);
-      case Validity.Valid(Key sender, long nonce, long accountNonce, long priority) -> {
-        if (nonce < accountNonce || accountNonce < 0) {
+      case Validity.Valid valid -> {
+        if (valid.nonce() < valid.accountNonce() || valid.accountNonce() < 0) {
           yield new Admission.Refused("the nonce is out of range");
         }
-        Entry entry = new Entry(transaction, sender, nonce, priority, arrivals++, now);
-        Admission admission = queues.add(entry, accountNonce);
+        Entry entry = new Entry(transaction, valid, limits.weightOf(transaction), arrivals++, now);
+        Admission admission = queues.add(entry, valid.accountNonce());
         if (admission instanceof Admission.Added) {
-          if (undoubt(transaction)) {
-            returned.add(transaction.hash());
-          }
+          doubts.pooled(transaction);
+          endings.remove(transaction);
+          watchers.noteClaim(entry);
           listener.added(transaction, local);
         }
         yield admission;
@@ -256,6 +256,7 @@ public final class Pool {
     Header holder = recent.holderOf(transaction);
     if (entry != null) {
       watchers.add(transaction, watcher, entry.ready ? new Fate.Ready() : new Fate.Future());
+      watchers.noteClaim(entry);
     } else if (holder != null && holder.number() > finalizedNumber) {
       watchers.add(transaction, watcher, new Fate.InBlock(holder.hash()));
     } else if (holder != null) {
@@ -264,36 +265,57 @@ public final class Pool {
     }
   }
 
-  private synchronized void spendPatience() {
-    patientChecks = returned.isEmpty() ? Math.max(0, patientChecks - 1) : CHECKS_OF_PATIENCE;
-    returned.removeIf(transaction -> queues.get(transaction) == null);
-  }
-
-  /** However deep the reorg, the wait ends soon after nothing is left to come back. */
-  private boolean isPatient() {
-    return patientChecks > 0 && now < patientUntil;
-  }
-
-  private synchronized List<Transaction> nextDoubtful() {
-    return doubtful.values().stream().limit(CHECKS_PER_HEAD).toList();
+  /** Lets go of what has waited too long, and returns the doubtful transactions to try again. */
+  private synchronized List<Transaction> beginCheck() {
+    queues.ageGaps();
+    List<Entry> expired =
+        queues.entries().stream()
+            .takeWhile(entry -> now - entry.addedAt > HEADS_BEHIND_A_GAP)
+            .filter(entry -> !entry.ready || now - entry.addedAt > HEADS_READY)
+            .toList();
+    for (Entry entry : expired) {
+      if (isPooled(entry)) {
+        queues.dropFrom(entry);
+      }
+    }
+    doubts.spendPatience(transaction -> queues.get(transaction) != null);
+    return doubts.next(CHECKS_PER_HEAD);
   }
 
   private void retry(Transaction transaction) {
-    Admission admission = offer(transaction);
+    Admission admission = admit(transaction, false, null);
+    Watchers.Claim claim;
     synchronized (this) {
-      undoubt(transaction);
-      if (knows(transaction.hash())) {
-        return;
-      }
-      if (admission instanceof Admission.Full) {
-        patientChecks = CHECKS_OF_PATIENCE;
-        doubt(transaction);
-      } else if (isPatient()) {
-        doubt(transaction);
-      } else {
-        tell(transaction, new Fate.Invalid());
-      }
+      claim = watchers.claimOf(transaction.hash());
     }
+    atHead(
+        at -> claim != null && claim.nonce() < nonceAt(at, claim.sender()),
+        nonceIsUsed -> retried(transaction, admission, nonceIsUsed));
+  }
+
+  /** Says whether the transaction is still in doubt. */
+  private boolean retried(Transaction transaction, Admission admission, boolean nonceIsUsed) {
+    // One that has entered the pool or the head's chain, even a moment ago, is no longer here.
+    if (!doubts.contains(transaction)) {
+      return false;
+    }
+    boolean full = admission instanceof Admission.Full;
+    if (full) {
+      doubts.renewPatience();
+    }
+    if (!nonceIsUsed && (full || doubts.isPatient(now)) && doubts.tryLater(transaction)) {
+      return true;
+    }
+    doubts.remove(transaction);
+    if (nonceIsUsed) {
+      overtaken(transaction);
+    } else if (watchers.claimOf(transaction.hash()) == null) {
+      // It was first seen in a block, so there is no telling whether a rival holds its nonce.
+      endOnFinality(transaction, new Fate.Dropped());
+    } else {
+      tell(transaction, new Fate.Dropped());
+    }
+    return false;
   }
 
   /**
@@ -314,39 +336,55 @@ public final class Pool {
   /** Says whether the entry is still pooled. */
   private boolean update(Entry entry, Finding finding) {
     queues.setAccountNonce(entry.sender, finding.accountNonce());
-    if (queues.get(entry.transaction.hash()) != entry) {
+    if (!isPooled(entry)) {
       return false;
     }
     entry.checkedAt = now;
-    if (finding.valid() && (entry.ready || now - entry.addedAt <= HEADS_BEHIND_A_GAP)) {
+    if (finding.valid()) {
       return true;
     }
-    queues.remove(entry);
-    if (finding.valid()) {
-      tell(entry.transaction, new Fate.Dropped());
-    } else if (isPatient()) {
+    if (doubts.isPatient(now)) {
+      queues.remove(entry);
       listener.gone(entry.transaction);
-      doubt(entry.transaction);
+      doubt(entry.transaction, false);
     } else {
-      tell(entry.transaction, new Fate.Invalid());
+      queues.dropFrom(entry);
     }
     return false;
   }
 
-  private void doubt(Transaction transaction) {
-    if (doubtful.size() >= 2L * limits.transactions() || doubtfulBytes >= limits.bytes()) {
+  private boolean isPooled(Entry entry) {
+    return queues.get(entry.transaction.hash()) == entry;
+  }
+
+  private void doubt(Transaction transaction, boolean first) {
+    if (!doubts.add(transaction, first)) {
       watchers.tell(transaction.hash(), new Fate.Dropped());
-    } else if (doubtful.put(transaction.hash(), transaction) == null) {
-      doubtfulBytes += transaction.encodedLength();
     }
   }
 
-  private boolean undoubt(Transaction transaction) {
-    boolean wasDoubtful = doubtful.remove(transaction.hash()) != null;
-    if (wasDoubtful) {
-      doubtfulBytes -= transaction.encodedLength();
+  /**
+   * The head's chain has used the transaction's nonce. It does not hold the transaction, which was
+   * valid after every block that the pool has not since seen, so a rival must have.
+   */
+  private void overtaken(Transaction transaction) {
+    endOnFinality(transaction, new Fate.Invalid());
+  }
+
+  /** Until the head is finalized, a reorg may yet let the transaction run (R2). */
+  private void endOnFinality(Transaction transaction, Fate fate) {
+    listener.gone(transaction);
+    if (watchers.isWatched(transaction.hash())
+        && !endings.add(new Endings.Ending(transaction, fate, head.number()))) {
+      watchers.tell(transaction.hash(), new Fate.Dropped());
     }
-    return wasDoubtful;
+    tellEndings();
+  }
+
+  private void tellEndings() {
+    for (Endings.Ending ending : endings.takeUpTo(finalizedNumber)) {
+      watchers.tell(ending.transaction().hash(), ending.fate());
+    }
   }
 
   private void tell(Transaction transaction, Fate fate) {

@@ -1,45 +1,35 @@
 package kestrel.execution.pool;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import kestrel.codec.Transaction;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import org.jspecify.annotations.Nullable;
 
-/** Each sender's transactions in nonce order, within the pool's bounds. Not thread-safe. */
+/** Each sender's transactions in nonce order, within the pool's bounds (X11). Not thread-safe. */
 final class Queues {
-  /** The entries from {@code accountNonce} up to {@code firstGap} are the ready ones. */
-  private static final class Queue {
-    final TreeMap<Long, Entry> entries = new TreeMap<>();
-    long accountNonce;
-    long firstGap;
-
-    Queue(long accountNonce) {
-      this.accountNonce = accountNonce;
-      this.firstGap = accountNonce;
-    }
-  }
-
   private final Limits limits;
   private final BiConsumer<Transaction, Fate> tell;
+  private final Consumer<Transaction> overtaken;
   private final Map<Key, Queue> queues = new HashMap<>();
   private final Map<Hash, Entry> byHash = new LinkedHashMap<>();
-  private final TreeSet<Entry> byWorth = new TreeSet<>(Entry.BEST_FIRST);
-  private long bytes;
-  private int ready;
+  private final EvictionOrder order = new EvictionOrder();
 
-  Queues(Limits limits, BiConsumer<Transaction, Fate> tell) {
+  /**
+   * @param overtaken hears of each transaction that leaves because another has used its nonce
+   */
+  Queues(Limits limits, BiConsumer<Transaction, Fate> tell, Consumer<Transaction> overtaken) {
     this.limits = limits;
     this.tell = tell;
+    this.overtaken = overtaken;
   }
 
   @Nullable Entry get(Hash hash) {
@@ -56,7 +46,7 @@ final class Queues {
   }
 
   boolean isFirstOfItsSender(Entry entry) {
-    return queueOf(entry).entries.firstKey() == entry.nonce;
+    return queueOf(entry.sender).entries.firstKey() == entry.nonce;
   }
 
   /** The nonce that would follow on from the account's and from those pooled. */
@@ -72,109 +62,192 @@ final class Queues {
   Admission add(Entry entry, long accountNonce) {
     setAccountNonce(entry.sender, accountNonce);
     Queue known = queues.get(entry.sender);
-    Queue queue = known != null ? known : new Queue(accountNonce);
+    Queue queue = known != null ? known : new Queue(accountNonce, entry.arrival);
     Entry rival = queue.entries.get(entry.nonce);
-    if (rival != null && Long.compareUnsigned(entry.priority, rival.priority) <= 0) {
-      return new Admission.Outbid();
+    if (rival != null && Entry.unsigned(entry.priority).compareTo(rival.priorityToReplace()) < 0) {
+      return new Admission.Outbid(rival.priorityToReplace());
     }
-    String noRoom = rival == null ? noRoomFor(entry, queue) : null;
-    if (noRoom != null) {
-      return new Admission.Full(noRoom);
+    order.remove(queue);
+    String noRoom = makeRoom(queue, entry, rival);
+    if (noRoom == null) {
+      if (rival != null) {
+        entry.replaced = rival.replaced + 1;
+        unlink(queue, rival);
+        tell.accept(rival.transaction, new Fate.Usurped(entry.transaction.hash()));
+      }
+      link(queue, entry);
     }
-    if (!evictFor(entry)) {
-      return new Admission.Full("the pool is full of transactions that pay as much");
-    }
-    if (rival != null) {
-      unlink(queue, rival);
-      tell.accept(rival.transaction, new Fate.Usurped(entry.transaction.hash()));
-    }
-    link(queue, entry);
-    return new Admission.Added();
+    putBack(entry.sender, queue);
+    return noRoom == null ? new Admission.Added() : new Admission.Full(noRoom);
   }
 
   /** Takes an entry out, which leaves a gap before its sender's later ones. */
   void remove(Entry entry) {
-    Queue queue = queueOf(entry);
-    unlink(queue, entry);
-    if (entry.ready) {
-      demote(queue, entry.nonce);
-    }
-    dropIfEmpty(entry.sender, queue);
+    change(entry.sender, queue -> cut(queue, entry));
+  }
+
+  /** Lets go of an entry, and of its sender's later ones, which cannot run without it. */
+  void dropFrom(Entry entry) {
+    change(
+        entry.sender,
+        queue -> {
+          while (queue.entries.containsKey(entry.nonce)) {
+            dropLast(queue);
+          }
+        });
   }
 
   /** Takes out an entry that a block has used, and moves its account's nonce past it. */
   void include(Entry entry) {
-    unlink(queueOf(entry), entry);
-    moveTo(entry.sender, queueOf(entry), entry.nonce + 1);
+    change(
+        entry.sender,
+        queue -> {
+          unlink(queue, entry);
+          moveTo(queue, entry.nonce + 1);
+        });
   }
 
   /** Entries below the new nonce can never run on this chain. */
   void setAccountNonce(Key sender, long accountNonce) {
-    Queue queue = queues.get(sender);
-    if (queue != null && queue.accountNonce != accountNonce) {
-      moveTo(sender, queue, accountNonce);
+    Queue known = queues.get(sender);
+    if (known != null && known.accountNonce != accountNonce) {
+      change(sender, queue -> moveTo(queue, accountNonce));
     }
   }
 
-  /** The best ready transactions, in an order that keeps each sender's nonces rising. */
-  List<Transaction> best(int count) {
-    PriorityQueue<Entry> fronts = new PriorityQueue<>(Entry.BEST_FIRST);
+  /** Call once for each check, so that a gap that stays can be told from one that is closing. */
+  void ageGaps() {
     for (Queue queue : queues.values()) {
-      offerIfReady(fronts, queue.entries.get(queue.accountNonce));
+      if (queue.futureWeight > 0 && !queue.isStuck()) {
+        order.remove(queue);
+        queue.checksAtGap++;
+        order.add(queue);
+      }
     }
-    List<Transaction> best = new ArrayList<>();
-    while (best.size() < count && !fronts.isEmpty()) {
-      Entry entry = fronts.remove();
-      best.add(entry.transaction);
-      offerIfReady(fronts, queueOf(entry).entries.get(entry.nonce + 1));
-    }
-    return best;
   }
 
-  private static void offerIfReady(PriorityQueue<Entry> fronts, @Nullable Entry entry) {
-    if (entry != null && entry.ready) {
-      fronts.add(entry);
+  /** Each sender's first transaction, if it is ready. */
+  List<Entry> firsts() {
+    List<Entry> firsts = new ArrayList<>(queues.size());
+    for (Queue queue : queues.values()) {
+      if (queue.readyAt(queue.accountNonce) instanceof Entry first) {
+        firsts.add(first);
+      }
     }
+    return firsts;
+  }
+
+  /** The ready transaction that follows this one, which may itself have left. */
+  @Nullable Entry readyAfter(Entry entry) {
+    Queue queue = queues.get(entry.sender);
+    return queue == null ? null : queue.readyAt(Math.max(entry.nonce + 1, queue.accountNonce));
   }
 
   /**
-   * A transaction that fills its sender's gap is let past these bounds, or the queue would stick.
+   * Drops what ranks below the entry until it fits, or else says why it cannot. Its own queue is
+   * out of the order meanwhile, and so is compared with the others as it would be with the entry.
    */
-  private @Nullable String noRoomFor(Entry entry, Queue queue) {
-    boolean future = entry.nonce > queue.firstGap;
-    if (future && size() - ready >= limits.futureTransactions()) {
-      return "too many transactions wait behind nonce gaps";
+  private @Nullable String makeRoom(Queue own, Entry entry, @Nullable Entry rival) {
+    if (rival == null && own.entries.size() >= limits.perSender() && !giveWay(own, entry)) {
+      return "the sender has " + limits.perSender() + " transactions waiting; no priority would do";
     }
-    boolean fillsGap = !future && queue.entries.higherKey(entry.nonce) != null;
-    if (!fillsGap && queue.entries.size() >= limits.perSender()) {
-      return "the sender has " + limits.perSender() + " transactions waiting";
+    long extra = entry.weight - (rival == null ? 0 : rival.weight);
+    return entry.nonce > own.firstGap
+        ? makeRoomForFuture(own, entry, extra)
+        : makeRoomForReady(own, entry, extra);
+  }
+
+  private @Nullable String makeRoomForFuture(Queue own, Entry entry, long extra) {
+    // A reorg may have left more than the bound behind gaps, which are about to be filled.
+    long bound = Math.max(limits.futureWeight(), order.futureWeight() + own.futureWeight);
+    while (isOverfull(own, extra) || order.futureWeight() + own.futureWeight + extra > bound) {
+      Queue other = order.firstWithAGap();
+      if (other != null && (other.isStuck() || other.futureWeight > own.futureWeight + extra)) {
+        evictFrom(other);
+      } else if (!giveWay(own, entry)) {
+        return "there is no room behind nonce gaps; no priority would do, so send nonce %d first"
+            .formatted(own.firstGap);
+      }
     }
     return null;
   }
 
-  /** Drops the last transaction of whoever pays least, until there is room. */
-  private boolean evictFor(Entry entry) {
-    long length = entry.transaction.encodedLength();
-    while (size() >= limits.transactions() || bytes + length > limits.bytes()) {
-      Entry worst = byWorth.isEmpty() ? entry : byWorth.last();
-      if (Entry.BEST_FIRST.compare(entry, worst) >= 0 || worst.sender.equals(entry.sender)) {
-        return false;
+  private @Nullable String makeRoomForReady(Queue own, Entry entry, long extra) {
+    long worth =
+        Long.compareUnsigned(entry.priority, own.worth()) < 0 ? entry.priority : own.worth();
+    while (isOverfull(own, extra)) {
+      if (order.firstWithAGap() instanceof Queue other) {
+        evictFrom(other);
+      } else if (!giveWay(own, entry)) {
+        long mean = (order.weight() + own.weight) / Math.max(1, queues.size());
+        Queue other = order.cheapestRun(mean);
+        if (other == null) {
+          return "the sender holds more than its share of a full pool; no priority would do";
+        }
+        long holds = own.weight + extra;
+        int dearer = Long.compareUnsigned(worth, other.worth());
+        boolean outranks = dearer > 0 || (dearer == 0 && holds < other.weight);
+        if (!outranks && !EvictionOrder.isSmall(holds, mean)) {
+          return "it needs a priority of at least %s, as do its sender's earlier transactions"
+              .formatted(Entry.unsigned(other.worth()).add(BigInteger.ONE));
+        }
+        evictFrom(other);
       }
-      Entry victim = queueOf(worst).entries.lastEntry().getValue();
-      remove(victim);
-      tell.accept(victim.transaction, new Fate.Dropped());
     }
-    return true;
+    return null;
+  }
+
+  private boolean isOverfull(Queue own, long extra) {
+    return order.weight() + own.weight + extra > limits.bytes();
+  }
+
+  /** Drops the queue's last entry if that could run only after the newcomer. */
+  private boolean giveWay(Queue own, Entry newcomer) {
+    boolean hasLater = own.entries.higherKey(newcomer.nonce) != null;
+    if (hasLater) {
+      dropLast(own);
+    }
+    return hasLater;
+  }
+
+  private void evictFrom(Queue queue) {
+    change(queue.last().sender, this::dropLast);
+  }
+
+  private void change(Key sender, Consumer<Queue> change) {
+    Queue queue = queueOf(sender);
+    order.remove(queue);
+    change.accept(queue);
+    putBack(sender, queue);
+  }
+
+  private void putBack(Key sender, Queue queue) {
+    order.add(queue);
+    if (queue.entries.isEmpty()) {
+      queues.remove(sender);
+    } else {
+      queues.put(sender, queue);
+    }
+  }
+
+  private void dropLast(Queue queue) {
+    Entry last = queue.last();
+    cut(queue, last);
+    tell.accept(last.transaction, new Fate.Dropped());
+  }
+
+  private void cut(Queue queue, Entry entry) {
+    unlink(queue, entry);
+    if (entry.ready) {
+      demote(queue, entry.nonce);
+    }
   }
 
   private void link(Queue queue, Entry entry) {
-    queues.put(entry.sender, queue);
-    queue.entries.put(entry.nonce, entry);
+    queue.put(entry);
     byHash.put(entry.transaction.hash(), entry);
-    byWorth.add(entry);
-    bytes += entry.transaction.encodedLength();
     if (entry.nonce < queue.firstGap) {
-      setReady(entry, true);
+      setReady(queue, entry, true);
     } else if (entry.nonce > queue.firstGap) {
       tell.accept(entry.transaction, new Fate.Future());
     } else {
@@ -183,17 +256,14 @@ final class Queues {
   }
 
   private void unlink(Queue queue, Entry entry) {
-    queue.entries.remove(entry.nonce);
+    queue.remove(entry);
     byHash.remove(entry.transaction.hash());
-    byWorth.remove(entry);
-    bytes -= entry.transaction.encodedLength();
-    ready -= entry.ready ? 1 : 0;
   }
 
-  private void moveTo(Key sender, Queue queue, long accountNonce) {
+  private void moveTo(Queue queue, long accountNonce) {
     for (Entry stale : List.copyOf(queue.entries.headMap(accountNonce).values())) {
       unlink(queue, stale);
-      tell.accept(stale.transaction, new Fate.Invalid());
+      overtaken.accept(stale.transaction);
     }
     if (accountNonce < queue.accountNonce) {
       demote(queue, accountNonce);
@@ -201,38 +271,35 @@ final class Queues {
     queue.accountNonce = accountNonce;
     queue.firstGap = Math.max(queue.firstGap, accountNonce);
     promote(queue);
-    dropIfEmpty(sender, queue);
+    // What has just run may have emptied the account.
+    if (queue.readyAt(accountNonce) instanceof Entry first) {
+      first.suspect();
+    }
   }
 
   private void promote(Queue queue) {
     for (Entry next; (next = queue.entries.get(queue.firstGap)) != null; queue.firstGap++) {
-      setReady(next, true);
+      queue.checksAtGap = 0;
+      setReady(queue, next, true);
     }
   }
 
   private void demote(Queue queue, long gap) {
     for (Entry entry : queue.entries.subMap(gap, queue.firstGap).values()) {
-      setReady(entry, false);
+      setReady(queue, entry, false);
     }
     queue.firstGap = gap;
   }
 
-  private void setReady(Entry entry, boolean isReady) {
-    entry.ready = isReady;
-    ready += isReady ? 1 : -1;
-    tell.accept(entry.transaction, isReady ? new Fate.Ready() : new Fate.Future());
+  private void setReady(Queue queue, Entry entry, boolean ready) {
+    queue.setReady(entry, ready);
+    tell.accept(entry.transaction, ready ? new Fate.Ready() : new Fate.Future());
   }
 
-  private void dropIfEmpty(Key sender, Queue queue) {
-    if (queue.entries.isEmpty()) {
-      queues.remove(sender);
-    }
-  }
-
-  private Queue queueOf(Entry entry) {
-    Queue queue = queues.get(entry.sender);
+  private Queue queueOf(Key sender) {
+    Queue queue = queues.get(sender);
     if (queue == null) {
-      throw new IllegalStateException(entry.transaction + " is not in the pool");
+      throw new IllegalStateException(sender + " has nothing in the pool");
     }
     return queue;
   }

@@ -6,15 +6,37 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import org.jspecify.annotations.Nullable;
 
 /** Who waits to hear of which transaction. Not thread-safe. */
 final class Watchers {
+  /** What a transaction would use up. */
+  record Claim(Key sender, long nonce) {}
+
   private final Map<Hash, List<Consumer<Fate>>> byTransaction = new HashMap<>();
 
   /** The watched transactions of each unfinalized block on the head's chain. */
   private final Map<Hash, List<Hash>> byBlock = new HashMap<>();
 
+  /** Known for each watched transaction that has been pooled while it was watched. */
+  private final Map<Hash, Claim> claims = new HashMap<>();
+
   private boolean dismissed;
+
+  boolean isWatched(Hash transaction) {
+    return byTransaction.containsKey(transaction);
+  }
+
+  @Nullable Claim claimOf(Hash transaction) {
+    return claims.get(transaction);
+  }
+
+  void noteClaim(Entry entry) {
+    if (isWatched(entry.transaction.hash())) {
+      claims.put(entry.transaction.hash(), new Claim(entry.sender, entry.nonce));
+    }
+  }
 
   void add(Hash transaction, Consumer<Fate> watcher, Fate now) {
     if (dismissed) {
@@ -29,14 +51,16 @@ final class Watchers {
   void remove(Hash transaction, Consumer<Fate> watcher) {
     List<Consumer<Fate>> watchers = byTransaction.get(transaction);
     if (watchers != null && watchers.remove(watcher) && watchers.isEmpty()) {
-      byTransaction.remove(transaction);
+      forget(transaction);
     }
   }
 
   void tell(Hash transaction, Fate fate) {
-    List<Consumer<Fate>> watchers =
-        fate.isLast() ? byTransaction.remove(transaction) : byTransaction.get(transaction);
+    List<Consumer<Fate>> watchers = byTransaction.get(transaction);
     if (watchers != null) {
+      if (fate.isLast()) {
+        forget(transaction);
+      }
       note(transaction, fate);
       List.copyOf(watchers).forEach(watcher -> watcher.accept(fate));
     }
@@ -54,6 +78,11 @@ final class Watchers {
   void dismiss() {
     dismissed = true;
     List.copyOf(byTransaction.keySet()).forEach(each -> tell(each, new Fate.Dropped()));
+  }
+
+  private void forget(Hash transaction) {
+    byTransaction.remove(transaction);
+    claims.remove(transaction);
   }
 
   private void note(Hash transaction, Fate fate) {

@@ -3,46 +3,41 @@ package kestrel.execution.pool;
 import static kestrel.execution.pool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import kestrel.codec.Block;
-import kestrel.codec.Transaction;
 import org.junit.jupiter.api.Test;
 
-class PoolTest {
-  private final ToyChain chain = new ToyChain();
-  private final Set<Transaction> gossiped = new LinkedHashSet<>();
-  private final Pool pool =
-      new Pool(
-          chain,
-          new Limits(8, 1 << 20, 4),
-          chain.genesis,
-          new Pool.Listener() {
-            @Override
-            public void added(Transaction transaction, boolean local) {
-              gossiped.add(transaction);
-            }
-
-            @Override
-            public void gone(Transaction transaction) {
-              gossiped.remove(transaction);
-            }
-          });
+class PoolTest extends PoolFixture {
+  PoolTest() {
+    super(new Limits(8, 1 << 20, 4));
+  }
 
   @Test
-  void offersTheHighestTipFirstThenTheOldestAndKeepsNoncesRising() {
-    offer(sentBy(1, 0, 0), sentBy(1, 1, 9), sentBy(2, 0, 0), sentBy(3, 0, 5));
-    assertThat(pool.best(9))
-        .containsExactly(sentBy(3, 0, 5), sentBy(1, 0, 0), sentBy(1, 1, 9), sentBy(2, 0, 0));
+  void offersTheHighestTipFirstThenSendersInTurnAndKeepsNoncesRising() {
+    offer(
+        sentBy(1, 0, 0),
+        sentBy(1, 1, 9),
+        sentBy(1, 2, 0),
+        sentBy(2, 0, 0),
+        sentBy(2, 1, 0),
+        sentBy(3, 0, 5));
+    assertThat(candidates())
+        .containsExactly(
+            sentBy(3, 0, 5),
+            sentBy(1, 0, 0),
+            sentBy(1, 1, 9),
+            sentBy(2, 0, 0),
+            sentBy(2, 1, 0),
+            sentBy(1, 2, 0));
   }
 
   @Test
   void holdsATransactionBehindAGapUntilTheGapIsFilled() {
     List<Fate> fates = watch(sentBy(1, 1, 0));
-    assertThat(pool.best(9)).isEmpty();
+    assertThat(candidates()).isEmpty();
     offer(sentBy(1, 0, 0));
     assertThat(fates).containsExactly(new Fate.Future(), new Fate.Ready());
     assertThat(pool.nextNonce(ToyChain.account(1))).isEqualTo(2);
@@ -52,16 +47,16 @@ class PoolTest {
   void aBlockCanFillAGapWithATransactionThatWasNeverPooled() {
     offer(sentBy(1, 1, 0));
     extend(sentBy(1, 0, 0));
-    assertThat(pool.best(9)).containsExactly(sentBy(1, 1, 0));
+    assertThat(candidates()).containsExactly(sentBy(1, 1, 0));
   }
 
   @Test
   void onlyAHigherTipReplacesATransaction() {
     List<Fate> fates = watch(sentBy(1, 0, 5));
-    assertThat(pool.offer(sentBy(1, 0, 4))).isEqualTo(new Admission.Outbid());
+    assertThat(pool.offer(sentBy(1, 0, 4))).isEqualTo(new Admission.Outbid(BigInteger.valueOf(6)));
     offer(sentBy(1, 0, 6));
     assertThat(fates).endsWith(new Fate.Usurped(sentBy(1, 0, 6).hash()));
-    assertThat(pool.best(9)).containsExactly(sentBy(1, 0, 6));
+    assertThat(candidates()).containsExactly(sentBy(1, 0, 6));
     assertThat(gossiped).containsExactly(sentBy(1, 0, 6));
   }
 
@@ -110,7 +105,7 @@ class PoolTest {
     Block lost = extend(sentBy(1, 0, 0));
     pool.retract(lost, chain.genesis);
     extend();
-    assertThat(pool.best(9)).containsExactly(sentBy(1, 0, 0));
+    assertThat(candidates()).containsExactly(sentBy(1, 0, 0));
     Block won = extend(sentBy(1, 0, 0));
     pool.finalized(won.header());
     assertThat(fates)
@@ -131,7 +126,7 @@ class PoolTest {
     extend();
     chain.broke.clear();
     extend();
-    assertThat(pool.best(9)).containsExactly(sentBy(1, 0, 0));
+    assertThat(candidates()).containsExactly(sentBy(1, 0, 0));
   }
 
   @Test
@@ -150,7 +145,7 @@ class PoolTest {
 
     extend(sentBy(1, 0, 0));
     IntStream.range(0, 6).forEach(_ -> extend());
-    assertThat(fates).endsWith(new Fate.Invalid());
+    assertThat(fates).endsWith(new Fate.Dropped());
   }
 
   @Test
@@ -160,17 +155,8 @@ class PoolTest {
     chain.broke.add(1);
     pool.suspectAll();
     pool.check();
-    assertThat(second).endsWith(new Fate.Invalid());
+    assertThat(second).endsWith(new Fate.Dropped());
     assertThat(pool.size()).isZero();
-  }
-
-  @Test
-  void aTransactionWhoseNonceARivalUsedIsInvalid() {
-    List<Fate> fates = watch(sentBy(1, 0, 0));
-    extend(sentBy(1, 0, 7));
-    extend();
-    extend();
-    assertThat(fates).endsWith(new Fate.Invalid());
   }
 
   @Test
@@ -179,24 +165,5 @@ class PoolTest {
     pool.finalized(block.header());
     assertThat(watch(sentBy(1, 0, 0)))
         .containsExactly(new Fate.InBlock(block.hash()), new Fate.Finalized(block.hash()));
-  }
-
-  private void offer(Transaction... transactions) {
-    for (Transaction transaction : transactions) {
-      assertThat(pool.offer(transaction)).isEqualTo(new Admission.Added());
-    }
-  }
-
-  private List<Fate> watch(Transaction transaction) {
-    List<Fate> fates = new ArrayList<>();
-    pool.submit(transaction, fates::add);
-    return fates;
-  }
-
-  private Block extend(Transaction... transactions) {
-    Block block = chain.child(pool.head(), transactions);
-    pool.enact(block);
-    pool.check();
-    return block;
   }
 }

@@ -1,5 +1,6 @@
 package kestrel.execution.pool;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +26,7 @@ final class ToyChain implements Judge {
       Header.genesis(Params.preset(0, 6000), new ValidatorSet(List.of(account(0))), Hash.ZERO);
   final Set<Integer> broke = new HashSet<>();
 
-  private final Map<Hash, long[]> noncesAt = new HashMap<>(Map.of(genesis.hash(), new long[16]));
+  private final Map<Hash, long[]> noncesAt = new HashMap<>(Map.of(genesis.hash(), new long[128]));
   private long slot;
 
   static Key account(int sender) {
@@ -35,13 +36,21 @@ final class ToyChain implements Judge {
   }
 
   static Transaction sentBy(int sender, int nonce, int tip) {
-    return Transaction.ofContent(new byte[] {(byte) sender, (byte) nonce, (byte) tip});
+    return sentBy(sender, nonce, tip, 3);
+  }
+
+  static Transaction sentBy(int sender, int nonce, int tip, int length) {
+    byte[] content = new byte[length];
+    content[length - 3] = (byte) sender;
+    content[length - 2] = (byte) nonce;
+    content[length - 1] = (byte) tip;
+    return Transaction.ofContent(content);
   }
 
   Block child(Header parent, Transaction... transactions) {
     long[] nonces = nonces(parent).clone();
     for (Transaction transaction : transactions) {
-      nonces[transaction.encode()[1]]++;
+      nonces[fields(transaction)[0]]++;
     }
     Body body = new Body(List.of(transactions));
     Header header =
@@ -54,18 +63,23 @@ final class ToyChain implements Judge {
 
   @Override
   public Validity validate(Header at, Transaction transaction) {
-    byte[] bytes = transaction.encode();
-    int sender = bytes[1];
+    byte[] bytes = fields(transaction);
+    int sender = bytes[0];
     long accountNonce = nonces(at)[sender];
-    if (broke.contains(sender) || bytes[2] < accountNonce) {
+    if (broke.contains(sender) || bytes[1] < accountNonce) {
       return new Validity.Refused(broke.contains(sender) ? "fee" : "stale");
     }
-    return new Validity.Valid(account(sender), bytes[2], accountNonce, bytes[3]);
+    return new Validity.Valid(account(sender), bytes[1], accountNonce, bytes[2]);
   }
 
   @Override
   public OptionalLong nonce(Header at, Key account) {
     return OptionalLong.of(nonces(at)[account.toBytes()[0]]);
+  }
+
+  private static byte[] fields(Transaction transaction) {
+    byte[] bytes = transaction.encode();
+    return Arrays.copyOfRange(bytes, bytes.length - 3, bytes.length);
   }
 
   private long[] nonces(Header at) {

@@ -9,6 +9,8 @@ import kestrel.codec.wire.Address;
 import kestrel.crypto.Key;
 import kestrel.execution.pool.Limits;
 import kestrel.node.OperatorError;
+import kestrel.rpc.json.Access;
+import kestrel.rpc.json.RpcLimits;
 import kestrel.store.StoreOptions;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -22,7 +24,7 @@ public record Config(
     Path genesis,
     Path data,
     Network network,
-    Address rpc,
+    Rpc rpc,
     Address http,
     Validator validator,
     List<Key> shadowed,
@@ -51,6 +53,27 @@ public record Config(
           table.number("validator_peers", 10, 1, 100),
           table.flag("discovery", true),
           table.flag("follow_votes", false));
+    }
+  }
+
+  public record Rpc(Address listen, Access access, RpcLimits limits) {
+    static Rpc from(Table table) {
+      RpcLimits fallback = RpcLimits.DEFAULT;
+      return new Rpc(
+          table.address("listen", "127.0.0.1:9944"),
+          new Access(table.texts("origins"), table.texts("hosts")),
+          new RpcLimits(
+              table.number("connections", fallback.connections(), 1, 1 << 16),
+              table.number("connections_per_address", fallback.connectionsPerAddress(), 1, 1 << 16),
+              table.number("subscriptions", fallback.subscriptions(), 0, 1 << 24),
+              table.number(
+                  "subscriptions_per_connection",
+                  fallback.subscriptionsPerConnection(),
+                  0,
+                  1 << 24),
+              table.number("request_kib", fallback.requestBytes() >> 10, 1, 1 << 18) << 10,
+              table.number("answer_kib", fallback.answerBytes() >> 10, 1, 1 << 18) << 10,
+              table.number("batch_length", fallback.batchLength(), 1, 1 << 20)));
     }
   }
 
@@ -142,7 +165,7 @@ public record Config(
 
   private static Config from(Table root) {
     Path data = root.path("data");
-    Address rpc = root.table("rpc").address("listen", "127.0.0.1:9944");
+    Rpc rpc = Rpc.from(root.table("rpc"));
     return new Config(
         root.text("name", "node"),
         root.path("genesis"),
@@ -155,7 +178,7 @@ public record Config(
         Storage.from(root.table("storage")),
         poolLimits(root.table("pool")),
         root.number("threads", Runtime.getRuntime().availableProcessors(), 1, 1_024),
-        Test.from(root.table("test"), rpc));
+        Test.from(root.table("test"), rpc.listen()));
   }
 
   private static Limits poolLimits(Table table) {

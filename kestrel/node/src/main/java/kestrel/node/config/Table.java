@@ -85,6 +85,16 @@ final class Table {
         .toList();
   }
 
+  List<String> texts(String name) {
+    return get(
+            name,
+            list -> list.isArray() && list.valueStream().allMatch(JsonNode::isString),
+            "a list of strings")
+        .valueStream()
+        .map(JsonNode::stringValue)
+        .toList();
+  }
+
   List<Key> keys(String name) {
     Predicate<JsonNode> isKey = item -> item.stringValue("").matches("0x\\p{XDigit}{64}");
     return get(

@@ -10,6 +10,11 @@ import java.util.Locale;
 import kestrel.codec.Vote;
 import kestrel.codec.VoteKind;
 import kestrel.consensus.Signatures;
+import kestrel.execution.pool.Admission;
+import kestrel.rpc.json.Refusal;
+import kestrel.store.PrunedState;
+import kestrel.store.UnknownState;
+import kestrel.trie.LocalFault;
 import org.jspecify.annotations.Nullable;
 
 /** Counts what the node has done since it started. */
@@ -31,6 +36,12 @@ public final class Activity {
   private final Counter votes = counter("votes_cast", "Votes signed by this node.", "kind");
   private final Counter checked =
       counter("signatures_checked", "Peers' consensus signatures that were found good.");
+  private final Counter poolRefusals =
+      counter("pool_refusals", "Transactions that the pool did not take.", "reason");
+  private final Counter rpcRefusals =
+      counter("rpc_refusals", "RPC clients and requests that were refused.", "reason");
+
+  private volatile boolean metLocalFault;
 
   public Activity() {
     // A series that appears only with its first increase hides that increase from rate().
@@ -39,6 +50,40 @@ public final class Activity {
     for (VoteKind kind : VoteKind.values()) {
       votes.initLabelValues(label(kind));
     }
+    List.of("refused", "outbid", "full").forEach(poolRefusals::initLabelValues);
+    for (Refusal refusal : Refusal.values()) {
+      rpcRefusals.initLabelValues(label(refusal));
+    }
+  }
+
+  public void refused(Admission admission) {
+    switch (admission) {
+      case Admission.Refused _ -> poolRefusals.labelValues("refused").inc();
+      case Admission.Outbid _ -> poolRefusals.labelValues("outbid").inc();
+      case Admission.Full _ -> poolRefusals.labelValues("full").inc();
+      case Admission.Added _, Admission.Known _ -> {}
+    }
+  }
+
+  public void refused(Refusal refusal) {
+    rpcRefusals.labelValues(label(refusal)).inc();
+  }
+
+  /**
+   * Remembers a local fault (X6) that a client's read met. The node is not stopped for it, or any
+   * client that had found one bad row could keep a validator down.
+   */
+  public void readFailed(RuntimeException failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      boolean merelyGone = cause instanceof PrunedState || cause instanceof UnknownState;
+      if (cause instanceof LocalFault && !merelyGone) {
+        metLocalFault = true;
+      }
+    }
+  }
+
+  public boolean hasMetLocalFault() {
+    return metLocalFault;
   }
 
   public void executed(boolean valid, @Nullable Long importMillis) {
@@ -75,8 +120,8 @@ public final class Activity {
     return registry;
   }
 
-  private static String label(VoteKind kind) {
-    return kind.name().toLowerCase(Locale.ROOT);
+  private static String label(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
   }
 
   private Counter counter(String name, String help, String... labels) {

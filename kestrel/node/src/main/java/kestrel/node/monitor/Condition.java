@@ -6,6 +6,7 @@ import java.util.Locale;
 /** The worst thing that is true of a node, worst first. */
 public enum Condition {
   DIVERGED(false),
+  LOCAL_FAULT(false),
   NOT_SIGNING(false),
   CATCHING_UP(false),
   CONFLICT(true),

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.function.Supplier;
 import kestrel.codec.wire.Address;
 import kestrel.network.Traffic;
+import kestrel.rpc.json.Access;
+import kestrel.rpc.json.Refusal;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -35,10 +37,18 @@ public final class MonitorServer implements AutoCloseable {
   private final HttpServer server;
   private final Supplier<Overview> overview;
   private final Metrics metrics;
+  private final Access access;
+  private final Activity activity;
 
   public MonitorServer(
-      Address address, Supplier<Overview> overview, Activity activity, Traffic traffic)
+      Address address,
+      Access access,
+      Supplier<Overview> overview,
+      Activity activity,
+      Traffic traffic)
       throws IOException {
+    this.access = access;
+    this.activity = activity;
     this.overview = overview;
     this.metrics = new Metrics(activity, traffic);
     try {
@@ -59,7 +69,10 @@ public final class MonitorServer implements AutoCloseable {
 
   private void serve(HttpExchange exchange) throws IOException {
     try (exchange) {
-      Answer answer = answer(exchange.getRequestURI().getPath());
+      Answer answer =
+          access.allowsHost(exchange.getRequestHeaders().getFirst("Host"))
+              ? answer(exchange.getRequestURI().getPath())
+              : refuseHost();
       boolean headOnly = exchange.getRequestMethod().equals("HEAD");
       exchange.getResponseHeaders().set("Content-Type", answer.type());
       exchange.getResponseHeaders().set("Cache-Control", "no-store");
@@ -68,6 +81,11 @@ public final class MonitorServer implements AutoCloseable {
         exchange.getResponseBody().write(answer.body());
       }
     }
+  }
+
+  private Answer refuseHost() {
+    activity.refused(Refusal.HOST);
+    return new Answer(403, "text/plain", "This Host is not in rpc.hosts.\n".getBytes(UTF_8));
   }
 
   private Answer answer(String path) throws IOException {

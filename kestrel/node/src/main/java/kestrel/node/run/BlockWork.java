@@ -1,12 +1,10 @@
 package kestrel.node.run;
 
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import kestrel.codec.Block;
 import kestrel.codec.Header;
 import kestrel.codec.Params;
-import kestrel.codec.Transaction;
 import kestrel.consensus.Effect;
 import kestrel.consensus.Event;
 import kestrel.crypto.Hash;
@@ -147,15 +145,13 @@ final class BlockWork {
     Params params = store.genesis().params();
     long startedMillis = clock.nowMillis();
     long deadlineMillis = startedMillis + params.gossipMillis();
-    // Twice as many as fit, since some may be left out.
-    List<Transaction> candidates = pool.best(2 * params.maxTransactions());
     Build build =
         importer.build(
             order.parent(),
             order.slot(),
             order.rank(),
             order.author(),
-            candidates,
+            pool.candidates(order.parent(), params.maxTransactions()),
             () -> clock.nowMillis() > deadlineMillis);
     return switch (build) {
       case Build.Draft draft -> {

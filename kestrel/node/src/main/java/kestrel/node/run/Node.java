@@ -117,7 +117,7 @@ public final class Node {
     log.info(
         "Peers: {}  RPC: ws://{}  Status: http://{}",
         config.network().listen(),
-        config.rpc(),
+        config.rpc().listen(),
         config.http());
   }
 

@@ -47,14 +47,14 @@ record OperatorMethods(
     methods.add("tessera_status", _ -> status());
     methods.add("tessera_finality", _ -> overviews.finality());
     methods.add("tessera_shadow", _ -> shadow.summary());
-    methods.add(
+    methods.addForOperator(
         "tessera_signingHistory", _ -> JsonMapper.shared().readTree(writes.history().toJson()));
     methods.add(
         "tessera_blockTimes", arguments -> chain.times().of(arguments.parsed(0, Hash::fromHex)));
   }
 
   void addClockSkipping(Methods methods, Clock clock) {
-    methods.add(
+    methods.addForOperator(
         "test_skipClock",
         arguments -> {
           clock.skip(arguments.number(0, Integer.MAX_VALUE));

@@ -99,6 +99,9 @@ record Overviews(
     if (status.diverged() || disagreements.summary() != null) {
       return Condition.DIVERGED;
     }
+    if (activity.hasMetLocalFault()) {
+      return Condition.LOCAL_FAULT;
+    }
     if (!status.signing()) {
       return Condition.NOT_SIGNING;
     }

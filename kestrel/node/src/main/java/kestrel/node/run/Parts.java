@@ -19,6 +19,7 @@ import kestrel.rpc.ChainApi;
 import kestrel.rpc.ChainView;
 import kestrel.rpc.Standing;
 import kestrel.rpc.json.RpcServer;
+import kestrel.rpc.json.Service;
 import kestrel.signer.Signer;
 
 /** What surrounds the engine, and how each piece is joined to the others. */
@@ -50,7 +51,8 @@ final class Parts {
     shadow = startShadowing(signer);
     loop = new Loop(engine, clock);
 
-    transactions = new PoolGossip(chain, config, workers, loop::post);
+    Activity activity = new Activity();
+    transactions = new PoolGossip(chain, config, workers, activity, loop::post);
     Pool pool = transactions.pool();
     follower = new PoolFollower(chain, pool);
     writes = new Writes(chain, signer, follower, clock, workers.pool("disk", 1), loop::post);
@@ -59,10 +61,12 @@ final class Parts {
     boolean caughtUp = engine.consensus().isCaughtUp() && chain.highest().isReachedBy(finalized);
     view =
         new ChainView(chain.store(), new Standing(finalized, finalized, caughtUp, startedDiverged));
-    overviews = new Overviews(config, chain, loop, pool, disagreements, clock, new Activity());
+    overviews = new Overviews(config, chain, loop, pool, disagreements, clock, activity);
     OperatorMethods operator =
         new OperatorMethods(loop, writes, disagreements, chain, overviews, shadow);
-    api = new ChainApi(view, chain.importer(), pool, Main.VERSION, operator::peers);
+    api =
+        new ChainApi(
+            view, chain.importer(), pool, Main.VERSION, operator::peers, config.rpc().limits());
     operator.addTo(api.methods());
     if (config.test().clockSkips()) {
       operator.addClockSkipping(api.methods(), clock);
@@ -122,11 +126,17 @@ final class Parts {
   }
 
   MonitorServer serveMonitor(Traffic traffic) throws IOException {
-    return new MonitorServer(config.http(), overviews::take, overviews.activity(), traffic);
+    return new MonitorServer(
+        config.http(), config.rpc().access(), overviews::take, overviews.activity(), traffic);
   }
 
   RpcServer serveRpc() throws IOException {
-    return new RpcServer(config.rpc(), api.methods(), workers.shared("rpc", config.threads()));
+    Config.Rpc rpc = config.rpc();
+    Activity activity = overviews.activity();
+    Service service =
+        new Service(
+            api.methods(), rpc.access(), rpc.limits(), activity::refused, activity::readFailed);
+    return new RpcServer(rpc.listen(), service, workers.shared("rpc", config.threads()));
   }
 
   /** A key that has been switched to this node needs no shadow. */

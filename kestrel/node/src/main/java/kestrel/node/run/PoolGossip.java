@@ -14,9 +14,11 @@ import kestrel.consensus.Event;
 import kestrel.crypto.Key;
 import kestrel.execution.Importer;
 import kestrel.execution.Validity;
+import kestrel.execution.pool.Admission;
 import kestrel.execution.pool.Judge;
 import kestrel.execution.pool.Pool;
 import kestrel.node.config.Config;
+import kestrel.node.monitor.Activity;
 
 /** Joins the pool to gossip: peers' transactions go in, and what enters or leaves is reported. */
 final class PoolGossip implements Pool.Listener {
@@ -36,13 +38,16 @@ final class PoolGossip implements Pool.Listener {
   private record Note(Change change, Transaction transaction) {}
 
   private final Pool pool;
+  private final Activity activity;
   private final Executor admitting;
   private final Semaphore room = new Semaphore(MAX_WAITING_BYTES);
   private final Queue<Note> notes = new ConcurrentLinkedQueue<>();
   private final Runnable reportSoon;
   private final Consumer<Event> events;
 
-  PoolGossip(Chain chain, Config config, Workers workers, Consumer<Event> events) {
+  PoolGossip(
+      Chain chain, Config config, Workers workers, Activity activity, Consumer<Event> events) {
+    this.activity = activity;
     this.events = events;
     this.admitting = workers.pool("admit", Math.clamp(config.threads() / 2, 1, 8));
     this.reportSoon = workers.coalescing("pool-news", this::report);
@@ -79,6 +84,11 @@ final class PoolGossip implements Pool.Listener {
   public void gone(Transaction transaction) {
     notes.add(new Note(Change.GONE, transaction));
     reportSoon.run();
+  }
+
+  @Override
+  public void refused(Admission admission) {
+    activity.refused(admission);
   }
 
   /** One event for each run of like changes, so that a full block does not become 2,000 events. */

@@ -21,6 +21,10 @@ const CONDITIONS = {
     "Alarm.",
     "Over a third of the validators vote for a block that this node rejects. One client has a bug.",
   ],
+  local_fault: () => [
+    "Local fault.",
+    "A client's read met a failure of this node's disk or memory. See the log, then run kestrel db verify.",
+  ],
   not_signing: () => [
     "Not signing.",
     "A write to the signing log failed. Repair the disk, then restart the node.",

@@ -18,7 +18,7 @@ class ConfigTest {
   void pathsAreRelativeToTheFileAndRpcIsOnLoopback() throws IOException {
     Config config = read("", Map.of());
     assertThat(config.chainFolder()).isEqualTo(folder.resolve("data/chain"));
-    assertThat(config.rpc().host()).isEqualTo("127.0.0.1");
+    assertThat(config.rpc().listen().host()).isEqualTo("127.0.0.1");
   }
 
   @Test
@@ -28,7 +28,16 @@ class ConfigTest {
             "[network]\nmax_peers = 9",
             Map.of("network.max_peers", "3", "rpc.listen", "127.0.0.1:7"));
     assertThat(config.network().maxPeers()).isEqualTo(3);
-    assertThat(config.rpc().port()).isEqualTo(7);
+    assertThat(config.rpc().listen().port()).isEqualTo(7);
+  }
+
+  @Test
+  void rpcTakesListsAndLimits() throws IOException {
+    Config.Rpc rpc = read("[rpc]\norigins = ['*']\nhosts = ['a']\nanswer_kib = 2", Map.of()).rpc();
+    assertThat(rpc.access().origins()).containsExactly("*");
+    assertThat(rpc.access().hosts()).containsExactly("a");
+    assertThat(rpc.limits().answerBytes()).isEqualTo(2048);
+    refuses("rpc.hosts = '*'", "rpc.hosts must be a list of strings");
   }
 
   @Test

@@ -13,12 +13,15 @@ import org.slf4j.LoggerFactory;
  * Any client may have a large answer waiting, but not all of them at once.
  */
 final class Backlog {
-  private static final long MAX_BYTES = 64 << 20;
-
   private static final Logger log = LoggerFactory.getLogger(Backlog.class);
 
   private final Map<Channel, Long> held = new HashMap<>();
+  private final Service service;
   private long totalBytes;
+
+  Backlog(Service service) {
+    this.service = service;
+  }
 
   synchronized void open(Channel client) {
     held.put(client, 0L);
@@ -29,6 +32,7 @@ final class Backlog {
   void add(Channel client, long bytes) {
     if (count(client, bytes) instanceof Channel fullest) {
       log.info("Dropping the RPC client {}, which holds the most memory", fullest.remoteAddress());
+      service.count(Refusal.BACKLOG);
       fullest.close();
     }
   }
@@ -41,7 +45,7 @@ final class Backlog {
     if (held.computeIfPresent(client, (_, before) -> before + bytes) != null) {
       totalBytes += bytes;
     }
-    if (totalBytes <= MAX_BYTES) {
+    if (totalBytes <= service.limits().backlogBytes()) {
       return null;
     }
     Channel fullest = Collections.max(held.entrySet(), Map.Entry.comparingByValue()).getKey();

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -19,8 +20,12 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -29,31 +34,62 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Carries one client's HTTP requests or WebSocket frames to the workers, and the answers back. */
-final class Connection extends SimpleChannelInboundHandler<Object> {
+final class Connection extends SimpleChannelInboundHandler<Object> implements Places.Client {
   private static final Logger log = LoggerFactory.getLogger(Connection.class);
   private static final int MAX_WAITING_REQUESTS = 64;
 
   private final Channel channel;
+  private final InetAddress address;
+  private final Service service;
+  private final Gate gate;
   private final Executor workers;
   private final Session overHttp;
   private final Session overWebSocket;
   private final Backlog backlog;
   private int waitingRequests;
+  private long activeAtNanos = System.nanoTime();
 
   /** What has come in since the last whole request. */
   private long arrivingBytes;
 
   Connection(
       Channel channel,
-      Methods methods,
+      Service service,
       Executor workers,
       Backlog backlog,
       Semaphore subscriptions) {
     this.backlog = backlog;
     this.channel = channel;
+    this.address = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+    this.service = service;
+    this.gate = new Gate(service);
     this.workers = workers;
-    this.overHttp = new Session(methods, null, channel::close, subscriptions);
-    this.overWebSocket = new Session(methods, this::sendFrame, channel::close, subscriptions);
+    this.overHttp = new Session(service, null, channel::close, subscriptions);
+    this.overWebSocket = new Session(service, this::sendFrame, channel::close, subscriptions);
+  }
+
+  @Override
+  public InetAddress address() {
+    return address;
+  }
+
+  @Override
+  public boolean isIdle() {
+    return waitingRequests == 0 && !overWebSocket.hasSubscriptions();
+  }
+
+  @Override
+  public long activeAtNanos() {
+    return activeAtNanos;
+  }
+
+  @Override
+  public void close() {
+    channel.close();
+  }
+
+  Gate gate() {
+    return gate;
   }
 
   /** Goes first in the pipeline, since a request takes memory long before it is whole. */
@@ -75,6 +111,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> {
   protected void channelRead0(ChannelHandlerContext context, Object message) {
     backlog.remove(channel, arrivingBytes);
     arrivingBytes = 0;
+    activeAtNanos = System.nanoTime();
     if (message instanceof WebSocketFrame frame) {
       dispatch(overWebSocket, ByteBufUtil.getBytes(frame.content()), this::sendFrame);
     } else if (message instanceof FullHttpRequest request) {
@@ -83,6 +120,8 @@ final class Connection extends SimpleChannelInboundHandler<Object> {
       if (wellFormed && request.method().equals(HttpMethod.POST)) {
         byte[] body = ByteBufUtil.getBytes(request.content());
         dispatch(overHttp, body, answer -> respond(HttpResponseStatus.OK, answer, keepAlive));
+      } else if (wellFormed && request.method().equals(HttpMethod.OPTIONS)) {
+        respond(HttpResponseStatus.OK, new byte[0], keepAlive);
       } else {
         String hint = "{\"error\":\"send JSON-RPC by POST or over a WebSocket\"}";
         respond(
@@ -98,17 +137,23 @@ final class Connection extends SimpleChannelInboundHandler<Object> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof TooLongFrameException
+        || (cause instanceof CorruptedWebSocketFrameException frame
+            && frame.closeStatus().equals(WebSocketCloseStatus.MESSAGE_TOO_BIG))) {
+      service.count(Refusal.REQUEST_SIZE);
+    }
     log.debug("Closing the RPC connection from {}", channel.remoteAddress(), cause);
     channel.close();
   }
 
   private void dispatch(Session session, byte[] message, Consumer<byte[]> reply) {
+    boolean fromOperator = address.isLoopbackAddress() && !gate.isRelayed();
     countWaiting(1);
     backlog.add(channel, message.length);
     workers.execute(() -> {
       try {
         if (channel.isActive()) {
-          session.handle(message, reply);
+          session.handle(message, fromOperator, reply);
         }
       } finally {
         backlog.remove(channel, message.length);
@@ -135,6 +180,9 @@ final class Connection extends SimpleChannelInboundHandler<Object> {
     FullHttpResponse response =
         new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
     response.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+    // A page that may not read this never got past the gate.
+    response.headers().set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
+    response.headers().set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "content-type");
     HttpUtil.setContentLength(response, body.length);
     HttpUtil.setKeepAlive(response, keepAlive);
     var written = write(response, body.length);
@@ -157,6 +205,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> {
   private void dropUnlessReading() {
     if (channel.isActive() && !channel.isWritable()) {
       log.info("Dropping the RPC client {}, which is not reading", channel.remoteAddress());
+      service.count(Refusal.BACKLOG);
       channel.close();
     }
   }

@@ -21,6 +21,8 @@ public final class Methods {
 
   record Plain(Call call) implements Method {}
 
+  record ForOperator(Call call) implements Method {}
+
   record Subscribe(String notification, Feed feed) implements Method {}
 
   record Unsubscribe() implements Method {}
@@ -29,6 +31,11 @@ public final class Methods {
 
   public void add(String name, Call call) {
     byName.put(name, new Plain(call));
+  }
+
+  /** Only a program on this machine may call it, and not for a web page (R4). */
+  public void addForOperator(String name, Call call) {
+    byName.put(name, new ForOperator(call));
   }
 
   public void addFeed(String subscribe, String unsubscribe, String notification, Feed feed) {

@@ -13,6 +13,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -29,20 +30,21 @@ import kestrel.codec.wire.Address;
 
 /** Listens on one port for both WebSocket and HTTP clients. */
 public final class RpcServer implements AutoCloseable {
-  private static final int MAX_CONNECTIONS = 512;
-  private static final int MAX_SUBSCRIPTIONS = 262_144;
-  private static final int MAX_REQUEST_BYTES = 2 << 20;
-  private static final int MAX_UNREAD_BYTES = 16 << 20;
-
   private final EventLoopGroup loop =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("rpc-io", true), NioIoHandler.newFactory());
-  private final Semaphore places = new Semaphore(MAX_CONNECTIONS);
-  private final Semaphore subscriptions = new Semaphore(MAX_SUBSCRIPTIONS);
-  private final Backlog backlog = new Backlog();
+  private final Service service;
+  private final Places places;
+  private final Semaphore subscriptions;
+  private final Backlog backlog;
   private final Channel listener;
 
-  public RpcServer(Address address, Methods methods, Executor workers) throws IOException {
+  public RpcServer(Address address, Service service, Executor workers) throws IOException {
+    this.service = service;
+    places = new Places(service);
+    subscriptions = new Semaphore(service.limits().subscriptions());
+    backlog = new Backlog(service);
+    int unreadBytes = service.limits().unreadBytes();
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loop)
@@ -51,12 +53,12 @@ public final class RpcServer implements AutoCloseable {
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(
                 ChannelOption.WRITE_BUFFER_WATER_MARK,
-                new WriteBufferWaterMark(MAX_UNREAD_BYTES / 2, MAX_UNREAD_BYTES))
+                new WriteBufferWaterMark(unreadBytes / 2, unreadBytes))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    accept(channel, methods, workers);
+                    accept(channel, workers);
                   }
                 })
             .bind(address.host(), address.port())
@@ -78,39 +80,54 @@ public final class RpcServer implements AutoCloseable {
     loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private void accept(Channel channel, Methods methods, Executor workers) {
-    if (!places.tryAcquire()) {
+  private void accept(Channel channel, Executor workers) {
+    Connection connection = new Connection(channel, service, workers, backlog, subscriptions);
+    if (!places.take(connection)) {
       channel.close();
       return;
     }
-    channel.closeFuture().addListener(_ -> places.release());
+    channel.closeFuture().addListener(_ -> places.release(connection));
     backlog.open(channel);
-    Connection connection = new Connection(channel, methods, workers, backlog, subscriptions);
     channel
         .pipeline()
         .addLast(connection.meter())
         .addLast(new HttpServerCodec())
-        .addLast(new HttpObjectAggregator(MAX_REQUEST_BYTES))
+        .addLast(connection.gate())
+        .addLast(new Aggregator())
         .addLast(new Upgrade())
         .addLast(connection);
   }
 
+  private final class Aggregator extends HttpObjectAggregator {
+    Aggregator() {
+      super(service.limits().requestBytes());
+    }
+
+    @Override
+    protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage request)
+        throws Exception {
+      service.count(Refusal.REQUEST_SIZE);
+      super.handleOversizedMessage(context, request);
+    }
+  }
+
   /** Turns the connection into a WebSocket if a request asks for that, whatever its path. */
-  private static final class Upgrade extends ChannelInboundHandlerAdapter {
+  private final class Upgrade extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       if (message instanceof HttpRequest request
           && request.headers().containsValue(HttpHeaderNames.UPGRADE, "websocket", true)) {
+        int requestBytes = service.limits().requestBytes();
         var config =
             WebSocketServerProtocolConfig.newBuilder()
                 .websocketPath(request.uri())
-                .maxFramePayloadLength(MAX_REQUEST_BYTES)
+                .maxFramePayloadLength(requestBytes)
                 // A farewell would wait behind the unread answers, and keep them all in memory.
                 .sendCloseFrame(null)
                 .build();
         context
             .pipeline()
-            .addAfter(context.name(), null, new WebSocketFrameAggregator(MAX_REQUEST_BYTES))
+            .addAfter(context.name(), null, new WebSocketFrameAggregator(requestBytes))
             .addAfter(context.name(), null, new WebSocketServerProtocolHandler(config));
       }
       context.fireChannelRead(message);

@@ -22,11 +22,11 @@ final class Session {
   static final JsonMapper JSON = JsonMapper.shared();
 
   private static final Logger log = LoggerFactory.getLogger(Session.class);
-  private static final int MAX_BATCH = 1_000;
-  private static final int MAX_BATCH_ANSWER_BYTES = 16 << 20;
-  private static final int MAX_SUBSCRIPTIONS = 65_536;
 
-  private final Methods methods;
+  /** One message: who sent it, and the subscriptions that it has started. */
+  private record Exchange(boolean fromOperator, List<Subscription> started) {}
+
+  private final Service service;
   private final @Nullable Consumer<byte[]> socket;
   private final Runnable disconnect;
   private final Semaphore places;
@@ -39,18 +39,22 @@ final class Session {
    * @param places one for each subscription, shared by all sessions
    */
   Session(
-      Methods methods, @Nullable Consumer<byte[]> socket, Runnable disconnect, Semaphore places) {
-    this.methods = methods;
+      Service service, @Nullable Consumer<byte[]> socket, Runnable disconnect, Semaphore places) {
+    this.service = service;
     this.socket = socket;
     this.disconnect = disconnect;
     this.places = places;
   }
 
   /** Replies exactly once; with no bytes if the message held only notifications. */
-  void handle(byte[] message, Consumer<byte[]> reply) {
-    List<Subscription> started = new ArrayList<>();
-    reply.accept(answer(message, started));
-    started.forEach(Subscription::open);
+  void handle(byte[] message, boolean fromOperator, Consumer<byte[]> reply) {
+    Exchange exchange = new Exchange(fromOperator, new ArrayList<>());
+    reply.accept(answer(message, exchange));
+    exchange.started().forEach(Subscription::open);
+  }
+
+  boolean hasSubscriptions() {
+    return !stopsById.isEmpty();
   }
 
   void push(byte[] message) {
@@ -68,7 +72,10 @@ final class Session {
     return stop;
   }
 
-  void disconnect() {
+  void abandon(RuntimeException cause) {
+    if (!(cause instanceof RpcError)) {
+      service.failures().accept(cause);
+    }
     disconnect.run();
   }
 
@@ -77,7 +84,7 @@ final class Session {
     stopsById.keySet().forEach(this::unsubscribe);
   }
 
-  private byte[] answer(byte[] message, List<Subscription> started) {
+  private byte[] answer(byte[] message, Exchange exchange) {
     JsonNode request;
     try {
       request = JSON.readTree(message);
@@ -85,25 +92,28 @@ final class Session {
       return failure(NullNode.instance, RpcError.parse());
     }
     if (!request.isArray()) {
-      return answerOne(request, started);
+      return answerOne(request, exchange);
     }
-    if (request.isEmpty() || request.size() > MAX_BATCH) {
-      String why = "a batch holds 1 to " + MAX_BATCH + " requests";
-      return failure(NullNode.instance, RpcError.invalidRequest(why));
+    int most = service.limits().batchLength();
+    if (request.isEmpty() || request.size() > most) {
+      String why = "a batch holds 1 to " + most + " requests";
+      return failure(NullNode.instance, refuse(Refusal.BATCH_LENGTH, why));
     }
-    return answerBatch(request, started);
+    return answerBatch(request, exchange);
   }
 
-  private byte[] answerBatch(JsonNode batch, List<Subscription> started) {
+  private byte[] answerBatch(JsonNode batch, Exchange exchange) {
+    List<Subscription> started = exchange.started();
     var out = new ByteArrayOutputStream();
     // The first notifications wait for the answer, and so count as part of it.
     long notifiedBytes = 0;
     for (JsonNode request : batch) {
       int before = started.size();
       byte[] answer =
-          out.size() + notifiedBytes < MAX_BATCH_ANSWER_BYTES
-              ? answerOne(request, started)
-              : failure(idOf(request), RpcError.invalidRequest("the batch's answer is too large"));
+          out.size() + notifiedBytes < service.limits().answerBytes()
+              ? answerOne(request, exchange)
+              : failure(
+                  idOf(request), refuse(Refusal.ANSWER_SIZE, "the batch's answer is too large"));
       notifiedBytes += started.size() > before ? started.getLast().earlyBytes() : 0;
       if (answer.length > 0) {
         out.write(out.size() == 0 ? '[' : ',');
@@ -116,7 +126,7 @@ final class Session {
     return out.toByteArray();
   }
 
-  private byte[] answerOne(JsonNode request, List<Subscription> started) {
+  private byte[] answerOne(JsonNode request, Exchange exchange) {
     JsonNode id = idOf(request);
     JsonNode name = request.path("method");
     if (!name.isString() || !request.path("jsonrpc").equals(JSON.stringNode("2.0"))) {
@@ -127,25 +137,37 @@ final class Session {
     }
     byte[] answer;
     try {
-      answer = envelope(id, "result", call(name.stringValue(), request.path("params"), started));
+      answer = envelope(id, "result", call(name.stringValue(), request.path("params"), exchange));
+      if (answer.length > service.limits().answerBytes()) {
+        throw refuse(
+            Refusal.ANSWER_SIZE,
+            "the answer would pass " + service.limits().answerBytes() + " bytes");
+      }
     } catch (RpcError error) {
       answer = failure(id, error);
     } catch (RuntimeException e) {
       log.error("{} failed", name.stringValue(), e);
+      service.failures().accept(e);
       answer = failure(id, RpcError.internal(String.valueOf(e.getMessage())));
     }
     return request.has("id") ? answer : new byte[0];
   }
 
-  private @Nullable Object call(String name, JsonNode params, List<Subscription> started) {
-    Methods.Method method = methods.find(name);
+  private @Nullable Object call(String name, JsonNode params, Exchange exchange) {
+    Methods.Method method = service.methods().find(name);
     if (!params.isArray() && !params.isMissingNode() && !params.isNull()) {
       throw RpcError.invalidParams("parameters are positional");
     }
     Arguments arguments = new Arguments(params);
     return switch (method) {
       case Methods.Plain(Methods.Call call) -> call.answer(arguments);
-      case Methods.Subscribe subscribe -> subscribe(subscribe, arguments, started);
+      case Methods.ForOperator(Methods.Call call) when exchange.fromOperator() ->
+          call.answer(arguments);
+      case Methods.ForOperator _ -> {
+        service.count(Refusal.OPERATOR_ONLY);
+        throw RpcError.methodNotFound(name + " is only for a loopback client that sends no Origin");
+      }
+      case Methods.Subscribe subscribe -> subscribe(subscribe, arguments, exchange.started());
       case Methods.Unsubscribe _ -> unsubscribe(arguments.parsed(0, id -> id));
     };
   }
@@ -155,12 +177,12 @@ final class Session {
     if (socket == null) {
       throw RpcError.methodNotFound("subscriptions need a WebSocket");
     }
-    if (stopsById.size() >= MAX_SUBSCRIPTIONS) {
-      throw RpcError.invalidRequest(
-          "a connection may have " + MAX_SUBSCRIPTIONS + " subscriptions");
+    int most = service.limits().subscriptionsPerConnection();
+    if (stopsById.size() >= most) {
+      throw refuse(Refusal.SUBSCRIPTIONS, "a connection may have " + most + " subscriptions");
     }
     if (!places.tryAcquire()) {
-      throw RpcError.invalidRequest("this node has too many subscriptions");
+      throw refuse(Refusal.SUBSCRIPTIONS, "this node has too many subscriptions");
     }
     String id = Long.toString(ids.incrementAndGet(), Character.MAX_RADIX);
     Subscription subscription = new Subscription(this, id, method.notification());
@@ -187,6 +209,11 @@ final class Session {
       stop.run();
     }
     return stop != null;
+  }
+
+  private RpcError refuse(Refusal refusal, String why) {
+    service.count(refusal);
+    return RpcError.invalidRequest(why);
   }
 
   private static JsonNode idOf(JsonNode request) {

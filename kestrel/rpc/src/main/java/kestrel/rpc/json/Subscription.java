@@ -38,8 +38,8 @@ public final class Subscription {
   }
 
   /** Disconnects the client, when that is the only way to tell it that the stream has broken. */
-  public void abandon() {
-    session.disconnect();
+  public void abandon(RuntimeException cause) {
+    session.abandon(cause);
   }
 
   synchronized long earlyBytes() {

@@ -7,7 +7,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import org.junit.jupiter.api.Test;
 
 class BacklogTest {
-  private final Backlog backlog = new Backlog();
+  private final Backlog backlog = new Backlog(RpcServerTest.serviceOf(new Methods()));
 
   @Test
   void theClientThatHoldsTheMostGoesWhenAllTogetherHoldTooMuch() {

@@ -63,7 +63,12 @@ class RpcServerTest {
           subscribed.complete(subscription);
           return () -> stopped.complete(true);
         });
-    server = new RpcServer(new Address("127.0.0.1", 0), methods, Thread::startVirtualThread);
+    server =
+        new RpcServer(new Address("127.0.0.1", 0), serviceOf(methods), Thread::startVirtualThread);
+  }
+
+  static Service serviceOf(Methods methods) {
+    return new Service(methods, Access.DEFAULT, RpcLimits.DEFAULT, _ -> {}, _ -> {});
   }
 
   @AfterEach
@@ -150,8 +155,8 @@ class RpcServerTest {
         });
     String batch = Collections.nCopies(100, SUBSCRIBE).toString();
 
-    new Session(methods, _ -> {}, () -> {}, new Semaphore(100))
-        .handle(batch.getBytes(US_ASCII), _ -> {});
+    new Session(serviceOf(methods), _ -> {}, () -> {}, new Semaphore(100))
+        .handle(batch.getBytes(US_ASCII), false, _ -> {});
 
     assertThat(started).hasValue(16);
   }
@@ -161,15 +166,15 @@ class RpcServerTest {
     Methods methods = new Methods();
     methods.addFeed("sub", "unsub", "news", (_, _) -> () -> {});
     Semaphore places = new Semaphore(1);
-    Session first = new Session(methods, _ -> {}, () -> {}, places);
-    Session second = new Session(methods, _ -> {}, () -> {}, places);
+    Session first = new Session(serviceOf(methods), _ -> {}, () -> {}, places);
+    Session second = new Session(serviceOf(methods), _ -> {}, () -> {}, places);
     List<Boolean> accepted = new ArrayList<>();
     Consumer<byte[]> reply = answer -> accepted.add(Session.JSON.readTree(answer).has("result"));
 
-    first.handle(SUBSCRIBE.getBytes(US_ASCII), reply);
-    second.handle(SUBSCRIBE.getBytes(US_ASCII), reply);
+    first.handle(SUBSCRIBE.getBytes(US_ASCII), false, reply);
+    second.handle(SUBSCRIBE.getBytes(US_ASCII), false, reply);
     first.close();
-    second.handle(SUBSCRIBE.getBytes(US_ASCII), reply);
+    second.handle(SUBSCRIBE.getBytes(US_ASCII), false, reply);
 
     assertThat(accepted).containsExactly(true, false, true);
   }

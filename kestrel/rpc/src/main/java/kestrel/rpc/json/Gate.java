@@ -1,0 +1,69 @@
+package kestrel.rpc.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.ReferenceCountUtil;
+
+/** Judges each HTTP request by its headers, before its body is kept or it becomes a WebSocket. */
+final class Gate extends ChannelInboundHandlerAdapter {
+  private final Service service;
+  private boolean shut;
+  private boolean relayed;
+
+  Gate(Service service) {
+    this.service = service;
+  }
+
+  /** Whether any request so far has come by way of a web page, or of a proxy that says so. */
+  boolean isRelayed() {
+    return relayed;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (!shut && message instanceof HttpRequest request) {
+      judge(context, request.headers());
+    }
+    if (shut) {
+      ReferenceCountUtil.release(message);
+    } else {
+      context.fireChannelRead(message);
+    }
+  }
+
+  private void judge(ChannelHandlerContext context, HttpHeaders headers) {
+    relayed |=
+        headers.contains(HttpHeaderNames.ORIGIN)
+            || headers.contains("Forwarded")
+            || headers.contains("X-Forwarded-For");
+    if (!service.access().allowsOrigin(headers.get(HttpHeaderNames.ORIGIN))) {
+      refuse(context, Refusal.ORIGIN, "this Origin is not in rpc.origins");
+    } else if (!service.access().allowsHost(headers.get(HttpHeaderNames.HOST))) {
+      refuse(context, Refusal.HOST, "this Host is not in rpc.hosts");
+    }
+  }
+
+  private void refuse(ChannelHandlerContext context, Refusal refusal, String why) {
+    shut = true;
+    service.count(refusal);
+    byte[] body = ("{\"error\":\"" + why + "\"}").getBytes(UTF_8);
+    FullHttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.FORBIDDEN, Unpooled.wrappedBuffer(body));
+    HttpUtil.setContentLength(response, body.length);
+    HttpUtil.setKeepAlive(response, false);
+    context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+  }
+}

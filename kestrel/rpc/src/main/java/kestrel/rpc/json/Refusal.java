@@ -1,0 +1,15 @@
+package kestrel.rpc.json;
+
+/** Why a client was refused or dropped. */
+public enum Refusal {
+  ORIGIN,
+  HOST,
+  OPERATOR_ONLY,
+  CONNECTIONS,
+  DISPLACED,
+  SUBSCRIPTIONS,
+  REQUEST_SIZE,
+  ANSWER_SIZE,
+  BATCH_LENGTH,
+  BACKLOG
+}

@@ -1,0 +1,28 @@
+package kestrel.rpc.json;
+
+/**
+ * The most that clients may take.
+ *
+ * @param connectionsPerAddress does not bind localhost, where a proxy may speak for everyone
+ */
+public record RpcLimits(
+    int connections,
+    int connectionsPerAddress,
+    int subscriptions,
+    int subscriptionsPerConnection,
+    int requestBytes,
+    int answerBytes,
+    int batchLength) {
+  public static final RpcLimits DEFAULT =
+      new RpcLimits(512, 128, 262_144, 65_536, 2 << 20, 16 << 20, 1_000);
+
+  /** What one client may leave unread. It always has room for the largest answer. */
+  int unreadBytes() {
+    return Math.max(answerBytes, DEFAULT.answerBytes);
+  }
+
+  /** What all clients together may have waiting, in both directions. */
+  long backlogBytes() {
+    return 4L * Math.max(unreadBytes(), requestBytes);
+  }
+}
