@@ -14,6 +14,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} rejected a finalized block, and has stopped."
+      - alert: KestrelConflictingFinality
+        expr: kestrel_conflicting_finality == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} holds proof that validators finalized two chains."
       - alert: KestrelDisagrees
         expr: kestrel_condition{condition="alarm"} == 1
         labels: { severity: critical }
@@ -30,6 +35,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The clock of {{ $labels.instance }} differs from most of its peers'."
+      - alert: KestrelLocalFault
+        expr: kestrel_condition{condition="local_fault"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "A read on {{ $labels.instance }} met a fault of its disk or memory."
       - alert: KestrelNotSigning
         expr: kestrel_condition{condition="not_signing"} == 1
         labels: { severity: critical }

@@ -6,9 +6,11 @@ import java.util.Locale;
 /** The worst thing that is true of a node, worst first. */
 public enum Condition {
   DIVERGED(false),
+  LOCAL_FAULT(false),
   NOT_SIGNING(false),
   CONTESTED(false),
   CATCHING_UP(false),
+  CONFLICT(true),
   ALARM(true),
   WRONG_CLOCK(true),
   STALLED(true),

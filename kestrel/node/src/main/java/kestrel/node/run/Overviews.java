@@ -93,6 +93,7 @@ record Overviews(
         pool.size(),
         chain.store().stats(),
         activity.recent(),
+        disagreements.conflict(),
         disagreements.summary());
   }
 
@@ -100,14 +101,20 @@ record Overviews(
     if (status.diverged() || disagreements.summary() != null) {
       return Condition.DIVERGED;
     }
+    if (activity.hasMetLocalFault()) {
+      return Condition.LOCAL_FAULT;
+    }
     if (!status.signing()) {
       return Condition.NOT_SIGNING;
     }
     if (status.keys().stream().anyMatch(ConsensusStatus.KeyState::contested)) {
       return Condition.CONTESTED;
     }
-    if (!status.caughtUp()) {
+    if (!chain.isCaughtUp(status)) {
       return Condition.CATCHING_UP;
+    }
+    if (disagreements.conflict() != null) {
+      return Condition.CONFLICT;
     }
     if (disagreements.isAlarmed()) {
       return Condition.ALARM;

@@ -13,6 +13,10 @@ const CONDITIONS = {
     "Finality is stalled.",
     `No block has been finalized for ${now.slot - now.finality.finalized.slot} slots. The votes below show who is missing.`,
   ],
+  conflict: (now) => [
+    "Conflicting finality.",
+    `A quorum has finalized a block that is not on this node's chain. The proof is in ${now.conflict}.`,
+  ],
   alarm: () => [
     "Alarm.",
     "Over a third of the validators vote for a block that this node rejects. One client has a bug.",
@@ -24,6 +28,10 @@ const CONDITIONS = {
   wrong_clock: () => [
     "Wrong clock.",
     "This node's clock differs from most of its peers'. Check the machine's time service.",
+  ],
+  local_fault: () => [
+    "Local fault.",
+    "A client's read met a failure of this node's disk or memory. See the log, then run kestrel db verify.",
   ],
   not_signing: () => [
     "Not signing.",
