@@ -139,7 +139,7 @@ final class BlockTree {
     LiveBlock block = new LiveBlock(header, parent.nextAuthors);
     block.linkTo(parent);
     block.rejected = parent.rejected;
-    block.isFresh = parent.isFresh || freshness.isAmong(header.echo());
+    block.isFresh = parent.isFresh || freshness.isEchoedBy(header);
     parent.children.add(block);
     index(block);
     return block;

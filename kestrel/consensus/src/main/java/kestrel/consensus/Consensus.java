@@ -96,6 +96,12 @@ public final class Consensus {
     }
   }
 
+  /** A header that an earlier run saved. */
+  public void reload(Header header) {
+    freshness.noteReloaded(header);
+    header(header);
+  }
+
   /** The driver holds the body of a header that it has given. */
   public void body(Hash hash) {
     BlockStatus status = placement.statusOf(hash);

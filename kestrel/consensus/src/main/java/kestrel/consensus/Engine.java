@@ -38,7 +38,7 @@ public final class Engine {
 
   /** Before the first event: a stored block above F, and whether its body is stored too. */
   public void restore(Header header, boolean whole) {
-    consensus.header(header);
+    consensus.reload(header);
     if (whole) {
       consensus.body(header.hash());
     }

@@ -2,13 +2,16 @@ package kestrel.consensus;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import kestrel.codec.Challenge;
+import kestrel.codec.Header;
 import kestrel.codec.wire.Folded;
 import kestrel.consensus.net.BoundedMap;
+import kestrel.crypto.Hash;
 
 /** S2 and N12: the values that no block made before this process started can echo. */
 public final class Freshness {
@@ -21,6 +24,8 @@ public final class Freshness {
   private final Map<PeerId, Set<Challenge>> told = new HashMap<>();
 
   private final Set<Challenge> made = BoundedMap.newSet(FOLDS_PER_PEER);
+
+  private final Set<Hash> reloaded = new HashSet<>();
 
   Freshness(Challenge challenge) {
     this.challenge = challenge;
@@ -48,7 +53,18 @@ public final class Freshness {
     told.remove(peer);
   }
 
-  boolean isAmong(List<Challenge> values) {
+  /** A block from the disk is older than this process, even if its challenge was not random. */
+  void noteReloaded(Header header) {
+    if (isAmong(header.echo())) {
+      reloaded.add(header.hash());
+    }
+  }
+
+  boolean isEchoedBy(Header header) {
+    return isAmong(header.echo()) && !reloaded.contains(header.hash());
+  }
+
+  private boolean isAmong(List<Challenge> values) {
     return values.stream()
         .anyMatch(value ->
             value.equals(challenge)

@@ -121,6 +121,7 @@ final class ScriptedNode {
             : start(Checkpoint.genesis(genesis), null, birth);
     verdicts.clear();
     for (Header header : keepsChain ? before.liveAndDeadHeaders() : List.<Header>of()) {
+      consensus.reload(header);
       block(
           header,
           switch (before.statusOf(header.hash())) {
