@@ -15,6 +15,7 @@ Each of these faults was planted alone, and the test failed:
 | `writeDurably` does not sync | What a vote rests on is saved before it is logged |
 | Votes are not saved before signing | The same |
 | The mirror is raised behind the send, or never synced | A vote is mirrored before it is sent |
+| Finality is told while its sync is still running | A block is durably final before that is told |
 | The state is not synced before finalizing | A block's state is durable before it is final |
 
 The test does not cover the syncs of folders after a rename, or of the row files that large blocks get.
