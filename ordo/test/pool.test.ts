@@ -2,12 +2,15 @@ import assert from "node:assert/strict";
 import { EventEmitter } from "node:events";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Header } from "../src/codec/block.js";
+import { ZERO_HASH, type Header } from "../src/codec/block.js";
+import { fromHex } from "../src/codec/scale.js";
 import { hashOf } from "../src/crypto.js";
 import type { Node } from "../src/node/node.js";
+import { Arrivals } from "../src/pool/arrivals.js";
 import { Pool } from "../src/pool/pool.js";
 import { watcher } from "../src/rpc/watches.js";
-import { until } from "./testnet.js";
+import { transfer } from "./program.js";
+import { member, until } from "./testnet.js";
 
 /** A transaction is text: its sender, its nonce and its priority. A head is each sender's nonce. */
 const transaction = (text: string) => Buffer.from(text);
@@ -190,6 +193,25 @@ test("an abandoned block's transactions return, unless the new chain has them", 
   submit("a 2");
   await move({ b: 1 }, ["a 0", "a 1", "b 0"], ["b 0"]);
   assert.deepEqual([ready(), statusOf("b 0")], [["a 0", "a 1", "a 2"], undefined]);
+});
+
+test("a higher tip waits behind no flood, even one from its own origin", async () => {
+  const checked: string[] = [];
+  const arrivals = new Arrivals(100 * 1024, (hash) => {
+    checked.push(hash);
+    for (const end = performance.now() + 2; performance.now() < end;);
+  });
+  function add(nonce: number, tip: number) {
+    const bytes = fromHex(
+      transfer({ hash: ZERO_HASH } as Header, member(0), ZERO_HASH, nonce, tip),
+    );
+    return arrivals.add(hashOf(bytes), bytes, "peer") && hashOf(bytes);
+  }
+  for (let nonce = 0; add(nonce, 63);) nonce++;
+  const tipped = add(0, 64);
+  await until("two are checked", () => checked.length >= 2);
+  arrivals.stop();
+  assert.equal(checked[1], tipped);
 });
 
 test("a flood from one origin takes neither another's room nor its turn", async (context) => {

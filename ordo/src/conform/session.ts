@@ -12,7 +12,7 @@ import type { Hash, Header, Key } from "../codec/block.js";
 import { decode, EMPTY, encode, fromHex, toHex, tryDecode } from "../codec/scale.js";
 import { KeyPair } from "../crypto.js";
 import { finish } from "../steps.js";
-import { prove } from "../trie/proof.js";
+import { Recording } from "../trie/proof.js";
 import { keyAfter } from "../trie/trie.js";
 import { hashIn, listOf, natural, result, text, traceFor, type Request } from "./request.js";
 
@@ -124,8 +124,9 @@ export class ChainSession {
   }
 
   prove(request: Request) {
-    const state = this.store.state(this.known(request.at));
-    return { proof: prove(state, listOf(request.keys, fromHex)).map(toHex) };
+    const recording = new Recording(this.store.state(this.known(request.at)));
+    for (const key of listOf(request.keys, fromHex)) recording.trie.get(key);
+    return { proof: recording.proof().map(toHex) };
   }
 
   witness(request: Request) {

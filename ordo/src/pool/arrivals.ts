@@ -10,10 +10,26 @@ export function weightOf({ length }: Transaction): number {
   return Math.max(length, 1024);
 }
 
+/**
+ * Only `validate` knows a priority, and a flood can outrun it. This reads where today's program
+ * keeps the tip, as a number that grows with it. It decides no more than which queue to wait in, so it may be wrong.
+ */
+function likelyTip(transaction: Transaction): number {
+  const lengthAt = (at: number) => [1, 2, 4, 5 + (transaction[at] >> 2)][transaction[at] & 3];
+  const era = lengthAt(0) + 99;
+  const nonce = era + (transaction[era] === 0 ? 1 : 2);
+  const tip = nonce + lengthAt(nonce);
+  return transaction
+    .subarray(tip, tip + lengthAt(tip))
+    .reduceRight((sum, byte) => 256 * sum + byte, 0);
+}
+
+type Item = { hash: Hash; weight: number; tip: number };
+
 export class Arrivals {
   /** By short id. */
   private readonly waiting = new Map<string, Transaction>();
-  private readonly queues = new Map<string, { weight: number; items: [Hash, number][] }>();
+  private readonly queues = new Map<string, { weight: number; items: Item[] }>();
   private weight = 0;
   private state: "idle" | "working" | "stopped" = "idle";
 
@@ -29,9 +45,11 @@ export class Arrivals {
   /** Returns false if there is no room, and that origin has its share already. */
   add(hash: Hash, transaction: Transaction, origin: string): boolean {
     if (this.waiting.has(shortId(hash))) return true;
+    const tip = likelyTip(transaction);
+    if (tip > (this.queues.get(origin)?.items[0]?.tip ?? Infinity)) origin += "/tipped";
     const queue = this.queues.get(origin) ?? { weight: 0, items: [] };
     if (Math.min(this.weight, queue.weight * this.queues.size) >= this.capacity) return false;
-    queue.items.push([hash, weightOf(transaction)]);
+    queue.items.push({ hash, weight: weightOf(transaction), tip });
     queue.weight += weightOf(transaction);
     this.weight += weightOf(transaction);
     this.queues.set(origin, queue);
@@ -53,7 +71,7 @@ export class Arrivals {
       if (this.state === "stopped") return;
       const endMillis = performance.now() + TURN_MILLIS;
       do {
-        const [hash, weight] = queue.items.shift()!;
+        const { hash, weight } = queue.items.shift()!;
         const transaction = this.find(shortId(hash));
         queue.weight -= weight;
         this.weight -= weight;

@@ -33,12 +33,6 @@ export class Recording {
   }
 }
 
-export function prove(trie: Trie, keys: Buffer[]): Buffer[] {
-  const recording = new Recording(trie);
-  for (const key of keys) recording.trie.get(key);
-  return recording.proof();
-}
-
 /** The answer to GetState (N10). */
 export function* provingRange(trie: Trie, from: Buffer, until: Buffer | null, maxBytes: number) {
   const recording = new Recording(trie);
