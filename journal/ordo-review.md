@@ -98,7 +98,6 @@ connection gets its own allowance.
   the header and not the body. It has not voted for such a block, and fetches it again.
 - LevelDB does not at once sync the directory entry of a new log file. Ordo relies on the file system
   to do that when the file is synced, as ext4 does.
-- A peer that floods in its first slot uses up the allowance of honest newcomers in that slot.
-- A member can seal any number of rival blocks in its own slots, and each that a Status names is stored.
-- Every handshake waits in the strangers' one queue, a member's too, and Ordo checks all proofs, though N4
-  lets it skip a non-member's. Many Hellos of 1,000 proofs could keep new peers out. This was not measured.
+
+Three more were left then, and are now [priced by origin](ordo-prices.md): a flood in a peer's first slot,
+a member's rival blocks, and a flood of Hellos.

@@ -8,9 +8,14 @@ export function overBudget<T extends { heldBytes: number }>(all: Iterable<T>, by
     .flatMap(({ holder, held }) => ((bytes -= held) < 0 ? [holder] : []));
 }
 
-/** Those of the origin that has most. */
-export function largestCrowd<T extends { origin: string }>(all: Iterable<T>): T[] {
+/** Those of the origin, or the group of origins, that has most. */
+export function largestCrowd<T extends { origin: string }>(
+  all: Iterable<T>,
+  groupOf = (origin: string) => origin,
+): T[] {
   const crowds = new Map<string, T[]>();
-  for (const one of all) if (!crowds.get(one.origin)?.push(one)) crowds.set(one.origin, [one]);
+  for (const one of all) {
+    if (!crowds.get(groupOf(one.origin))?.push(one)) crowds.set(groupOf(one.origin), [one]);
+  }
   return [...crowds.values()].reduce((a, b) => (b.length > a.length ? b : a), []);
 }

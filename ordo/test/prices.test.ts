@@ -112,6 +112,19 @@ test("one address keeps nobody out, by taking places or by calling and saying no
   await until("a squatter has gone", () => squatters.some(({ peer }) => peer.closedBy));
 });
 
+test("an address gets few places, and a subnet gives up some of its own", async (context) => {
+  const { dial } = await lone(context, { max_peers: 8 });
+  async function isKept(from: string) {
+    const { peer } = await dial(from);
+    return !!(await peer.request({ type: "getJustifications", setId: 0 }));
+  }
+  const kept = [];
+  for (const last of [1, 1, 1, 1, 1, 2, 3, 4]) kept.push(await isKept(`127.9.9.${last}`));
+  assert.deepEqual(kept, [true, true, true, true, false, true, true, true]);
+  for (const last of [5, 6, 7]) assert.ok(await isKept(`127.9.9.${last}`));
+  assert.deepEqual([await isKept("127.9.9.8"), await isKept("127.8.8.8")], [false, true]);
+});
+
 test("conflicting finality raises an alarm that outlasts a restart, and a forgery does not", async (context) => {
   const net = new Testnet(1);
   context.after(() => net.close());

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { request } from "node:http";
-import { createConnection } from "node:net";
+import { createConnection, type Socket } from "node:net";
 import { after, before, test } from "node:test";
 import WebSocket from "ws";
 import { ZERO_HASH } from "../src/codec/block.js";
@@ -218,4 +218,20 @@ test("web pages and foreign names are refused, unless the operator allows them",
   );
   const page = new WebSocket(`ws://${node.rpcAddress}`, { origin: "https://evil.example" });
   await assert.rejects(once(page, "open"), /403/);
+});
+
+test("one address's idle connections keep no other out", async (context) => {
+  const options = { ...parseAddress(node.rpcAddress)!, localAddress: "127.0.0.9" };
+  const idlers: Socket[] = [];
+  context.after(() => idlers.forEach((idler) => idler.destroy()));
+  while (idlers.length < 1100) {
+    idlers.push(
+      createConnection(options)
+        .on("error", () => {})
+        .resume(),
+    );
+    await once(idlers.at(-1)!, "connect");
+  }
+  await until("some are closed", () => idlers.some(({ destroyed }) => destroyed));
+  assert.ok(await subscribe("chain_subscribeNewHeads"));
 });

@@ -29,6 +29,11 @@ export function originOf(host: string): string {
   return unmapped(host).split("::")[0].split(":").slice(0, 4).join(":");
 }
 
+/** An origin itself, and two wider subnets of it. */
+export const GROUPINGS = [4, 3, 2].map(
+  (parts) => (origin: string) => origin.split(/[.:]/, parts).join(),
+);
+
 export function parseAddress(text: string): { host: string; port: number } | undefined {
   const [, bracketed, plain, port] = /^(?:\[(.+)\]|([\w.-]+)):(\d{1,5})$/.exec(text) ?? [];
   const isUsable = (plain || isIPv6(bracketed ?? "")) && Number(port) < 65_536;

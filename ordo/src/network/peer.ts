@@ -29,7 +29,7 @@ export const ALLOWANCE = {
 export class Peer extends Link {
   readonly openedMillis = performance.now();
   /** Where it really is, whatever its Hello says. */
-  readonly remote: { host: string; port?: number; isPrivate: boolean };
+  readonly remote: { host: string; port?: number; isPrivate: boolean; isHere: boolean };
   /** From its Hello. A proof is checked once its key matters, and then moves to `keys`. */
   greeting?: { address: string; keys: Key[]; unchecked: Map<Key, Buffer> };
   /** Its last Status, which every peer past the handshake has. */
@@ -67,8 +67,9 @@ export class Peer extends Link {
       else this.outstanding.get(id)?.(decode(Message, bytes, MAX_ITEMS));
     });
     const { remoteAddress: host = "", remotePort: port } = socket;
-    this.remote = { host, port, isPrivate: isPrivate(host) };
     this.origin = originOf(host);
+    const isHere = host === socket.localAddress || this.origin === "127.0.0.1";
+    this.remote = { host, port, isPrivate: isPrivate(host), isHere };
     this.peersDue = dialled ? 1 : 0;
     socket.on("close", () => this.outstanding.forEach((settle) => settle()));
   }

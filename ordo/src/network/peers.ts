@@ -13,7 +13,14 @@ import { verify } from "../crypto.js";
 import { CLIENT, type Node } from "../node/node.js";
 import { report } from "../report.js";
 import { SHARES } from "../steps.js";
-import { AddressBook, formatAddress, isPrivate, originOf, parseAddress } from "./addresses.js";
+import {
+  AddressBook,
+  formatAddress,
+  GROUPINGS,
+  isPrivate,
+  originOf,
+  parseAddress,
+} from "./addresses.js";
 import { sample, type Contact } from "./addresses.js";
 import { remoteIdentity, type Identity } from "./identity.js";
 import { MAX_ADDRESSES, VERSION, type Message } from "./messages.js";
@@ -27,8 +34,8 @@ const HANDSHAKE_COST_MILLIS = 1;
 const PROMPT_STRANGERS = 4;
 const BUDGET_BYTES = 2 ** 28;
 const MAX_CALLERS = 256;
-/** Neither bound holds for a private address, which a whole test network may share. */
 const PLACES_PER_ORIGIN = 4;
+/** After an offence. A private address is never barred, since many nodes may share it. */
 const BARRED_MILLIS = 60_000;
 const REFUSAL_MILLIS = 1000;
 /** N5 lets a node with no room keep a newcomer for 2 s. */
@@ -175,10 +182,7 @@ export class Peers {
     const dialling = [...this.book.contacts.values()].filter((contact) => contact.isDialling);
     const peers = [...this.connected];
     const outgoing = peers.filter((peer) => peer.dialled).length;
-    // An origin with most of the places would give one up.
-    const room = largestCrowd(peers).length > config.maxPeers / 2 + 1 ? 1 : 0;
-    const wanted = Math.ceil(config.maxPeers / 2) - outgoing;
-    const lacking = Math.min(wanted, Math.max(room, -this.overflow(peers)));
+    const lacking = Math.min(Math.ceil(config.maxPeers / 2) - outgoing, -this.overflow(peers));
     let isShort = lacking > 0;
     let chosen: Contact[] = [];
     for (const set of this.ownSets) {
@@ -346,12 +350,17 @@ export class Peers {
   private findRoom(peer: Peer): boolean {
     const { consensus, config } = this.node;
     if (peer.dialled && !config.discovery) return true;
-    const held = [...this.connected].filter(({ origin }) => origin === peer.origin).length;
-    const isShared = peer.isStranger && peer.remote.isPrivate;
-    if (this.barred.has(peer.origin) || (held >= PLACES_PER_ORIGIN && !isShared)) return false;
-    if (this.overflow([...this.connected, peer]) <= 0) return true;
-    const crowd = largestCrowd([...this.connected].filter(({ closedBy }) => !closedBy));
-    if (crowd.length > held + 1) {
+    const peers = [...this.connected].filter(({ closedBy }) => !closedBy);
+    const held = (groupOf: (origin: string) => string) =>
+      peers.filter(({ origin }) => groupOf(origin) === groupOf(peer.origin)).length;
+    // A whole test network may be on this machine, or on another that this node calls.
+    const isShared = peer.isStranger && (peer.dialled ? peer.remote.isPrivate : peer.remote.isHere);
+    if (this.barred.has(peer.origin) || (held(String) >= PLACES_PER_ORIGIN && !isShared))
+      return false;
+    if (this.overflow([...peers, peer]) <= 0) return true;
+    for (const groupOf of GROUPINGS) {
+      const crowd = largestCrowd(peers, groupOf);
+      if (crowd.length <= held(groupOf) + 1) continue;
       crowd.at(-1)!.close("making room");
       return true;
     }

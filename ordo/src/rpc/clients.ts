@@ -1,9 +1,11 @@
 /** The connections of RPC clients. Together they get one budget of memory, and one share of time. */
 
 import type { Socket } from "node:net";
-import { overBudget } from "../budget.js";
+import { largestCrowd, overBudget } from "../budget.js";
+import { originOf } from "../network/addresses.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
 
+const MAX_CONNECTIONS = 1024;
 const BUDGET_BYTES = 2 ** 27;
 const CHECK_EVERY_BYTES = 2 ** 22;
 const CHECK_EVERY_MILLIS = 100;
@@ -24,6 +26,7 @@ interface Job {
 }
 
 export class Client {
+  readonly origin: string;
   /** Of its subscriptions and jobs. */
   keptBytes = 0;
   /** Set while it is behind with its reading. */
@@ -39,6 +42,7 @@ export class Client {
     readonly socket: Socket,
     private readonly clients: Clients,
   ) {
+    this.origin = originOf(socket.remoteAddress ?? "");
     socket.on("drain", () => {
       this.readByMillis = undefined;
       clients.schedule(this);
@@ -115,6 +119,9 @@ export class Clients {
   add(socket: Socket): void {
     this.all.set(socket, new Client(socket, this));
     socket.on("close", () => this.all.delete(socket));
+    if (this.all.size <= MAX_CONNECTIONS) return;
+    const { socket: newest } = largestCrowd(this.all.values()).at(-1)!;
+    this.all.delete(newest.destroy());
   }
 
   get(socket: Socket): Client | undefined {

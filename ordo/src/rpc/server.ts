@@ -15,7 +15,6 @@ import { RpcError } from "./params.js";
 import { resultOf, Session } from "./session.js";
 import { topics } from "./subscriptions.js";
 
-const MAX_CONNECTIONS = 1024;
 const MAX_REQUEST_BYTES = 2 ** 24;
 const MAX_BATCH = 4096;
 
@@ -68,7 +67,6 @@ export class RpcServer {
       this.handlers.set(name, (params, session) => needs(session).subscribe(topic, params));
       this.handlers.set(unsubscribe, ([id], session) => needs(session).unsubscribe(String(id)));
     }
-    this.http.maxConnections = MAX_CONNECTIONS;
     this.http.on("connection", (socket) => this.clients.add(socket));
     this.http.on("upgrade", (request, stream, head) => {
       if (!isAllowed(request, node.config)) {
