@@ -4,8 +4,8 @@
 // Must hold: the block is neither relayed nor served (spec N4).
 
 import { blake256 } from "../../history/crypto.js";
-import { unhex } from "../../history/scale.js";
-import { awaitTurn, Onlooker } from "../harness/member.js";
+import { type Hex, unhex } from "../../history/scale.js";
+import { awaitTurn, Onlooker, serveBlocks } from "../harness/member.js";
 import { type Attack, megabytes, type Scene } from "../harness/scene.js";
 import { waitFor } from "../harness/time.js";
 import { bytes } from "../protocol/transactions.js";
@@ -22,26 +22,21 @@ export const oversizedBody: Attack = {
     const transaction = bytes(unhex(scene.random.bytes(TRANSACTION_BYTES)));
     const body = Array(TRANSACTIONS).fill(transaction);
     const root = wire.bodyRoot(Array(TRANSACTIONS).fill(blake256(transaction)));
-    let header: wire.Header | undefined;
-    let served = 0;
+    const held = new Map<Hex, wire.Block>();
+    const served: wire.Block[] = [];
 
     const onlooker = await Onlooker.join(scene);
-    const peer = await scene.mustConnect({
-      onMessage(message, peer) {
-        if (message[0] !== wire.Tag.GetBlocks) return;
-        const { id, hash } = wire.readGetBlocks(message);
-        const items = header && hash === header.hash ? [{ header, body }] : [];
-        peer.send(wire.blocks(id, items));
-        served += items.length;
-      },
-    });
+    const onMessage = serveBlocks(held, (block) => served.push(block));
+    const peer = await scene.mustConnect({ onMessage });
     // On a busy machine the slot may be over before the target has asked.
-    for (let turn = 0; turn < 3 && served === 0; turn++) {
-      header = (await awaitTurn(scene))(root);
+    for (let turn = 0; turn < 3 && served.length === 0; turn++) {
+      const header = (await awaitTurn(scene))(root);
+      held.set(header.hash, { header, body });
       peer.send(wire.announce(header));
-      await waitFor(ASKING_MILLIS, () => served > 0);
+      await waitFor(ASKING_MILLIS, () => served.length > 0);
     }
-    scene.mustHappen(header && served > 0, "the target never asked for the body");
+    scene.mustHappen(served.length > 0, "the target never asked for the body");
+    const [{ header }] = served;
     await scene.sleepSlots(2);
     scene.mustHold(!onlooker.wasRelayed(header), "relayed the block");
     scene.mustHold(!(await onlooker.isBodyServed(header)), "serves the body");

@@ -1,53 +1,57 @@
-// A member seals a thousand different blocks for its one slot, each with a body of 20 kB, and
-// announces them whole. Nothing but its own patience limits their number.
+// A member seals a thousand different blocks for its one slot, each with a body of 20 kB. It
+// announces each whole. Since a node also fetches every head that a Status names (spec N6), it names
+// each in a Status too, and serves it when asked.
 //
-// Must hold: the node relays or stores at most a tenth of them (spec N4).
+// Must hold: the node relays at most 50 of them, and stores no greater share (spec N4).
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { blake256 } from "../../history/crypto.js";
-import { unhex } from "../../history/scale.js";
-import { awaitTurn, Onlooker } from "../harness/member.js";
+import { type Hex, unhex } from "../../history/scale.js";
+import { awaitTurn, Onlooker, serveBlocks } from "../harness/member.js";
 import type { Attack, Scene } from "../harness/scene.js";
 import { bytes } from "../protocol/transactions.js";
-import { announce, bodyRoot, type Header, wholeEntry } from "../protocol/wire.js";
+import { announce, type Block, bodyRoot, wholeEntry, withHead } from "../protocol/wire.js";
 
-const PEERS = 5;
+const PEERS = 10;
 const RIVALS = 1000;
+const MOST_KEPT = 50;
 const BODY_BYTES = 20_000;
+/** Time for the target to ask a peer for one head, before that peer names the next. */
+const PAUSE_MILLIS = 20;
 /** Asking for every body would look like a flood. */
-const SAMPLE_EVERY = 50;
+const SAMPLE_EVERY = 25;
 
 export const rivalBlocks: Attack = {
   name: "rival-blocks",
   summary: "A member seals a thousand blocks for one slot",
   async run(scene: Scene) {
-    const bodies = Array.from({ length: RIVALS }, () =>
-      bytes(unhex(scene.random.bytes(BODY_BYTES))),
-    );
+    const junk = () => bytes(unhex(scene.random.bytes(BODY_BYTES)));
+    const transactions = Array.from({ length: RIVALS }, junk);
+    const rivals = new Map<Hex, Block>();
     const onlooker = await Onlooker.join(scene);
     const connect = (_: unknown, index: number) =>
-      scene.mustConnect({ from: scene.address(index) });
+      scene.mustConnect({ from: scene.address(index), onMessage: serveBlocks(rivals) });
     const peers = await Promise.all(Array.from({ length: PEERS }, connect));
     const seal = await awaitTurn(scene);
     scene.mustHappen(peers[0].isOpen, "the member was dropped before its turn");
 
-    const rivals: Header[] = [];
-    for (const [index, transaction] of bodies.entries()) {
-      rivals.push(seal(bodyRoot([blake256(transaction)])));
-      peers[index % PEERS].send(announce(rivals[index], [wholeEntry(transaction)]));
-      if (index % PEERS === 0) await sleep(1);
+    for (const [index, transaction] of transactions.entries()) {
+      const header = seal(bodyRoot([blake256(transaction)]));
+      rivals.set(header.hash, { header, body: [transaction] });
+      const peer = peers[index % PEERS];
+      peer.send(withHead(peer.status!, header), announce(header, [wholeEntry(transaction)]));
+      if (peer === peers.at(-1)) await sleep(PAUSE_MILLIS);
     }
     await scene.sleepSlots(1);
 
-    const sample = rivals.filter((_, index) => (index + 1) % SAMPLE_EVERY === 0);
+    const headers = [...rivals.values()].map(({ header }) => header);
     let stored = 0;
-    for (const header of sample) stored += Number(await onlooker.isBodyServed(header));
-    const relayed = rivals.filter((header) => onlooker.wasRelayed(header)).length;
-    scene.mustHold(relayed <= RIVALS / 10, `relayed ${relayed} of ${RIVALS} rivals`);
-    scene.mustHold(
-      stored <= sample.length / 10,
-      `serves ${stored} of ${sample.length} sampled bodies`,
-    );
+    for (const header of headers.filter((_, index) => (index + 1) % SAMPLE_EVERY === 0)) {
+      if (await onlooker.isBodyServed(header)) stored += SAMPLE_EVERY;
+    }
+    const relayed = headers.filter((header) => onlooker.wasRelayed(header)).length;
+    scene.mustHold(relayed <= MOST_KEPT, `relayed ${relayed} rivals`);
+    scene.mustHold(stored <= MOST_KEPT, `serves about ${stored} rivals, judging by a sample`);
     return `sealed ${RIVALS} rivals, of which ${relayed} were relayed`;
   },
 };

@@ -21,6 +21,17 @@ export async function awaitTurn(scene: Scene): Promise<(bodyRoot: Buffer) => wir
   return (bodyRoot) => wire.makeHeader(head, slot, bodyRoot, network.spareKey);
 }
 
+/** Answers requests for these blocks, and tells of each that it serves. */
+export function serveBlocks(held: Map<Hex, wire.Block>, onServed = (_: wire.Block) => {}) {
+  return (message: Buffer, peer: Peer) => {
+    if (message[0] !== wire.Tag.GetBlocks) return;
+    const { id, hash } = wire.readGetBlocks(message);
+    const block = hash && held.get(hash);
+    peer.send(wire.blocks(id, block ? [block] : []));
+    if (block) onServed(block);
+  };
+}
+
 /** An innocent peer of the target, which sees what it relays and can ask what it has stored. */
 export class Onlooker {
   private readonly announced = new Set<Hex>();

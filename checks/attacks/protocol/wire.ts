@@ -67,6 +67,11 @@ export interface Header extends BlockId {
   encoded: Buffer;
 }
 
+export interface Block {
+  header: Header;
+  body: Buffer[];
+}
+
 /** Its state root is made up, so it is never valid. Without an author, its seal is zeros. */
 export function makeHeader(parent: BlockId, slot: number, bodyRoot: Buffer, author?: Signer) {
   const item = (tag: number, data: Buffer) => concat(uint(1, tag), text("TSRA"), bytes(data));
@@ -129,6 +134,11 @@ export function hello(genesis: Hex, address = ""): Buffer {
   return message(Tag.Hello, version, genesis, bytes(text("attack")), bytes(text(address)), vec([]));
 }
 
+export function withHead(status: Buffer, head: BlockId): Buffer {
+  const start = message(Tag.Status, head.hash, uint(4, head.number));
+  return concat(start, status.subarray(start.length));
+}
+
 export function announce(header: Header, entries?: Buffer[]): Buffer {
   return message(Tag.Announce, header.encoded, entries ? concat(SOME, vec(entries)) : NONE);
 }
@@ -160,7 +170,7 @@ export function readGetBlocks(received: Buffer): { id: number; hash?: Hex } {
   return { id: cursor.number(4), hash: cursor.skip(NONE) ? cursor.hash() : undefined };
 }
 
-export function blocks(id: number, items: { header: Header; body: Buffer[] }[]): Buffer {
+export function blocks(id: number, items: Block[]): Buffer {
   const encoded = items.map(({ header, body }) => concat(header.encoded, SOME, vec(body), NONE));
   return message(Tag.Blocks, uint(4, id), vec(encoded));
 }
