@@ -9,7 +9,7 @@ import type { Node } from "../harness/node.js";
 import { Session } from "../harness/rpc.js";
 import type { Attack, Scene } from "../harness/scene.js";
 import { waitFor } from "../harness/time.js";
-import { call, type Signer, TSR } from "../protocol/transactions.js";
+import type { Signer } from "../protocol/transactions.js";
 
 const SENDERS_PER_SLOT = 4;
 const MOST_SLOTS = 25;
@@ -28,12 +28,12 @@ export const falseInvalid: Attack = {
   stallsFinality: true,
   async run(scene: Scene) {
     const { network, target } = scene;
-    const [other, paused] = network.nodes.filter((node) => node !== target);
+    const [other] = network.nodes.filter((node) => node !== target);
     const sessions = await Promise.all([target, other].map(({ url }) => Session.open(url)));
     const watches: Watch[] = [];
     let outrun: Watch[] = [];
 
-    paused.signal("SIGSTOP");
+    scene.stallFinality();
     for (let slot = 0; slot < MOST_SLOTS && outrun.length === 0; slot++) {
       for (const sender of network.takeAccounts(SENDERS_PER_SLOT)) {
         watches.push(...(await race(scene, sender, sessions)));
@@ -49,7 +49,7 @@ export const falseInvalid: Attack = {
       const isInvalid = notices.includes("invalid");
       if (isInvalid && (await target.finalizedAccount(sender.id)).nonce === 0) misled.push(sender);
     }
-    paused.signal("SIGCONT");
+    scene.resumeFinality();
 
     scene.mustHold(
       misled.length === 0,
@@ -65,9 +65,7 @@ export const falseInvalid: Attack = {
 
 /** The tips are equal, so each node keeps its own, unless gossip brings it the other's first. */
 async function race(scene: Scene, sender: Signer, [here, there]: Session[]): Promise<Watch[]> {
-  const sign = () =>
-    sender.transaction(scene.network.genesis, 0, call.transfer(scene.random.bytes(32), TSR));
-  const [watched, rival] = [sign(), sign()];
+  const [watched, rival] = [scene.firstTransfer(sender), scene.firstTransfer(sender)];
   const notices: unknown[] = [];
   const replies = await Promise.all([
     there.call("author_submitExtrinsic", [rival]),

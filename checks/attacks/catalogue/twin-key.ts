@@ -1,10 +1,11 @@
-// An operator's mistake: one member's key is started on two new nodes at the same moment.
+// An operator's mistake: one member's key is started on two new nodes at the same moment. Just before
+// its next turn each is given a different transaction, so that their blocks would differ.
 //
 // Must hold: no two blocks are sealed for a slot and rank, no two votes conflict, and once both
 // nodes have caught up, they are not both voting with the key (spec S6).
 
 import type { Attack, Scene } from "../harness/scene.js";
-import { waitFor } from "../harness/time.js";
+import { sleepUntil, slotStart, waitFor } from "../harness/time.js";
 import { readAnnounce, readVotes, Tag } from "../protocol/wire.js";
 
 const CATCHING_UP_MILLIS = 90_000;
@@ -38,7 +39,10 @@ export const twinKey: Attack = {
     const statuses = () => Promise.all(twins.map((twin) => twin.ask("tessera_status")));
     const areCaughtUp = async () => (await statuses()).every((status) => status?.caughtUp);
     const caughtUp = await waitFor(CATCHING_UP_MILLIS, areCaughtUp);
-    await scene.sleepSlots(3);
+    await sleepUntil(slotStart(network.clock, network.nextSpareSlot() - 0.2));
+    const [sender] = network.takeAccounts(1);
+    await Promise.all(twins.map((twin) => twin.submit([scene.firstTransfer(sender)])));
+    await scene.sleepSlots(1);
     const voting = (await statuses()).filter((status) => status?.keys[0].voting).length;
     await Promise.all(twins.map((twin) => twin.kill()));
 

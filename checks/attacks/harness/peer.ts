@@ -3,7 +3,7 @@ import { createConnection } from "node:net";
 import { connect, type TLSSocket } from "node:tls";
 import { X509CertificateGenerator } from "@peculiar/x509";
 import type { Hex } from "../../history/scale.js";
-import { FrameReader, hello, Tag, toFrames } from "../protocol/wire.js";
+import { type BlockId, FrameReader, hello, Tag, toFrames, withHead } from "../protocol/wire.js";
 
 const GREETING_TIMEOUT_MILLIS = 10_000;
 const BACKLOG_BYTES = 4096;
@@ -28,6 +28,7 @@ export interface PeerOptions {
 export class Peer {
   /** The node's last Status. */
   status?: Buffer;
+  private claimedHead?: BlockId;
   sentBytes = 0;
   receivedBytes = 0;
 
@@ -50,7 +51,7 @@ export class Peer {
         for (const message of frames.read(data)) {
           if (message[0] === Tag.Status) {
             peer.status = message;
-            peer.send(message);
+            peer.sendStatus();
             clearTimeout(timer);
             resolve(peer);
           }
@@ -76,8 +77,18 @@ export class Peer {
     this.socket.write(frames);
   }
 
+  /** From now on its Status names this head, and not the node's own. */
+  claimHead(head: BlockId): void {
+    this.claimedHead = head;
+    this.sendStatus();
+  }
+
   close(): void {
     this.socket.destroy();
+  }
+
+  private sendStatus(): void {
+    this.send(this.claimedHead ? withHead(this.status!, this.claimedHead) : this.status!);
   }
 }
 

@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Random } from "../../clients/random.js";
 import { type Hex, unhex } from "../../history/scale.js";
-import { call, MAX_VALUE_BYTES } from "../protocol/transactions.js";
+import { call, MAX_VALUE_BYTES, type Signer, TSR } from "../protocol/transactions.js";
 import type { Network } from "./network.js";
 import type { Node } from "./node.js";
 import { Peer, type PeerOptions } from "./peer.js";
@@ -110,6 +110,11 @@ export class Scene {
     return replies.filter((reply) => reply.result).length;
   }
 
+  /** A payment with nonce 0 to a new account, so any two of one sender are rivals. */
+  firstTransfer(sender: Signer): Hex {
+    return sender.transaction(this.network.genesis, 0, call.transfer(this.random.bytes(32), TSR));
+  }
+
   /** A call that stores this many random bytes. */
   bulkyCall(size: number): Buffer {
     const put = (_: unknown, index: number) => {
@@ -123,7 +128,17 @@ export class Scene {
     return sleep(slots * this.network.clock.slotMillis);
   }
 
-  hangUp(): void {
+  /** Pauses the node that is never a target, at most until the attack ends. */
+  stallFinality(): void {
+    this.network.nodes.at(-1)!.signal("SIGSTOP");
+  }
+
+  resumeFinality(): void {
+    this.network.nodes.at(-1)!.signal("SIGCONT");
+  }
+
+  end(): void {
+    this.resumeFinality();
     this.peers.forEach((peer) => peer.close());
   }
 }

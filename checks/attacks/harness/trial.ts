@@ -61,7 +61,7 @@ export async function trial(attack: Attack, network: Network, settings: TrialSet
       if (!(error instanceof NotStaged)) throw error;
       notStaged.push(`${scene.target.client}: ${error.message}`);
     } finally {
-      scene.hangUp();
+      scene.end();
     }
   };
 
