@@ -30,7 +30,7 @@ final class RunningNode {
   private String rpc = "127.0.0.1:9944";
 
   JsonNode ask(String method) throws InterruptedException {
-    String address = config == null ? rpc : Config.read(config, Map.of()).rpc().toString();
+    String address = config == null ? rpc : Config.read(config, Map.of()).rpc().listen().toString();
     String body =
         "{\"jsonrpc\": \"2.0\", \"id\": 1, \"method\": \"" + method + "\", \"params\": []}";
     try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
