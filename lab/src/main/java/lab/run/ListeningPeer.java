@@ -93,13 +93,13 @@ final class ListeningPeer implements AutoCloseable {
 
   private void handle(Event event) {
     switch (event) {
-      case Event.Connected(PeerId peer, _, Address dialled, _) when dialled != null -> {
+      case Event.Connected(PeerId peer, _, _, Address dialled, _) when dialled != null -> {
         peers.put(peer, dialled);
         transport.send(peer, new Hello(Hello.VERSION, genesis.hash(), "lab", "", List.of()));
         report(peer);
       }
       case Event.DialFailed(Address address, _) -> undialled.add(address);
-      case Event.Disconnected(PeerId peer, _) -> {
+      case Event.Disconnected(PeerId peer, _, _) -> {
         setOfPeer.remove(peer);
         if (peers.remove(peer) instanceof Address address) {
           undialled.add(address);

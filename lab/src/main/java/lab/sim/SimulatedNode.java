@@ -21,6 +21,7 @@ import kestrel.consensus.Event;
 import kestrel.consensus.Evidence;
 import kestrel.consensus.KeyLog;
 import kestrel.consensus.Order;
+import kestrel.consensus.Origin;
 import kestrel.consensus.PeerId;
 import kestrel.consensus.Signatures;
 import kestrel.consensus.Start;
@@ -173,12 +174,18 @@ final class SimulatedNode {
   void open(Wires.End end, @Nullable Address dialled) {
     ends.put(end.id, end);
     world.trace(machine, "meets", end.remote());
-    handle(new Event.Connected(end.id, end.remoteIdentity(), dialled, machine.address));
+    handle(
+        new Event.Connected(
+            end.id,
+            end.remoteIdentity(),
+            Origin.named(end.remote().address.host()),
+            dialled,
+            machine.address));
   }
 
   void lose(PeerId peer) {
     if (ends.remove(peer) != null) {
-      handle(new Event.Disconnected(peer, "it closed the connection"));
+      handle(new Event.Disconnected(peer, "it closed the connection", false));
     }
   }
 
@@ -237,8 +244,9 @@ final class SimulatedNode {
       world.promises.afterDiverging(machine, effect);
     }
     switch (effect) {
+      case Effect.Pause _ -> world.count("peers in debt");
       case Effect.Send(PeerId peer, Message message) -> say(peer, message);
-      case Effect.Dial(Address address) -> world.wires.dial(this, address);
+      case Effect.Dial(Address address, _) -> world.wires.dial(this, address);
       case Effect.Disconnect disconnect -> disconnect(disconnect);
       case Effect.Verify(Check check) -> after(world.workMillis(), () -> handle(check.run()));
       case Effect.Serve serve -> after(world.workMillis(), () -> serve(serve));
@@ -277,7 +285,7 @@ final class SimulatedNode {
 
   private void serve(Effect.Serve serve) {
     say(serve.peer(), serve.query().answerFrom(machine.chain));
-    handle(new Event.Served(serve.peer()));
+    handle(new Event.Served(serve.peer(), 0));
   }
 
   private void disconnect(Effect.Disconnect disconnect) {

@@ -39,6 +39,13 @@ public record Body(List<Transaction> transactions) implements Encodable {
     return length;
   }
 
+  /** X3's {@code limits}. */
+  public boolean isWithin(Params params) {
+    return size() <= params.maxTransactions()
+        && encodedLength() <= params.maxBodyBytes()
+        && transactions.stream().allMatch(each -> each.encodedLength() <= Transaction.MAX_BYTES);
+  }
+
   /** E6: the hash of the transactions' hashes. */
   public Hash root() {
     byte[] hashes = new byte[size() * Hash.BYTES];

@@ -66,8 +66,15 @@ public sealed interface Effect {
    */
   record Store(Block block) implements Effect {}
 
-  /** Connect to this address; answer that it is connected, or that the dial failed. */
-  record Dial(Address address) implements Effect {}
+  /**
+   * Connect to this address; answer that it is connected, or that the dial failed.
+   *
+   * @param mayBePrivate if false, the dial fails should the host be a private or loopback one (N5)
+   */
+  record Dial(Address address, boolean mayBePrivate) implements Effect {}
+
+  /** Hand over no message from this peer for so long, whatever was said before. Needs no answer. */
+  record Pause(PeerId peer, long millis) implements Effect {}
 
   /** Queue this message, behind earlier ones of its lane. Needs no answer. */
   record Send(PeerId peer, Message message) implements Effect {}

@@ -60,11 +60,11 @@ public final class Engine {
       case Event.Tick _ -> {}
       case Event.Connected connection -> protocol.connected(connection);
       case Event.DialFailed failure -> protocol.dialFailed(failure.address());
-      case Event.Disconnected end -> protocol.disconnected(end.peer());
+      case Event.Disconnected end -> protocol.disconnected(end);
       case Event.Received received -> protocol.received(received);
       case Event.Checked result -> protocol.checked(result);
-      case Event.Served served -> protocol.served(served.peer());
       case Event.Doubted doubt -> protocol.doubted(doubt);
+      case Event.Served served -> protocol.served(served);
       case Event.Pooled pooled -> protocol.pooled(pooled.transactions(), pooled.local());
       case Event.Unpooled unpooled -> protocol.unpooled(unpooled.transactions());
       case Event.Executed verdict -> complete(() -> executed(verdict));

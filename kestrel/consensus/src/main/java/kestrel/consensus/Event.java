@@ -22,14 +22,18 @@ public sealed interface Event {
    * @param dialled the address of the {@link Effect.Dial} that this answers, if this node dialled
    * @param local this end's IP, with the port that the node listens on
    */
-  record Connected(PeerId peer, Key identity, @Nullable Address dialled, Address local)
+  record Connected(
+      PeerId peer, Key identity, Origin origin, @Nullable Address dialled, Address local)
       implements Event {}
 
   /** Answers {@link Effect.Dial}. */
   record DialFailed(Address address, String reason) implements Event {}
 
-  /** A connection has ended, whichever side ended it. */
-  record Disconnected(PeerId peer, String reason) implements Event {}
+  /**
+   * A connection has ended, whichever side ended it. {@code garbled} if for bytes that did not
+   * decode.
+   */
+  record Disconnected(PeerId peer, String reason, boolean garbled) implements Event {}
 
   /** A message has arrived, and was this long. */
   record Received(PeerId peer, Message message, int bytes) implements Event {}
@@ -39,7 +43,7 @@ public sealed interface Event {
       implements Event {}
 
   /** Answers {@link Effect.Serve}, once the answer has left the peer's queue or been dropped. */
-  record Served(PeerId peer) implements Event {}
+  record Served(PeerId peer, int bytes) implements Event {}
 
   /** The peer claims another finalized chain: ask for its justifications from this set on (D4). */
   record Doubted(PeerId peer, long setId) implements Event {}

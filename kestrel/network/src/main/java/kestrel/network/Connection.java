@@ -6,23 +6,39 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.ArrayDeque;
+import java.util.EnumSet;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import kestrel.codec.DecodeException;
 import kestrel.codec.wire.Message;
+import kestrel.codec.wire.Tag;
 import kestrel.consensus.Event;
 import kestrel.consensus.PeerId;
+import kestrel.consensus.net.AwaitedAnswers;
 import org.jspecify.annotations.Nullable;
 
 /** One peer, after the handshake: what waits to go to it, and what it has sent that waits. */
 final class Connection extends SimpleChannelInboundHandler<byte[]> {
-  /** Reading pauses while the engine has this much from the peer still to handle. */
+  /** Reading from the socket stops while this much from the peer is still to be handled. */
   private static final long MAX_UNHANDLED_BYTES = 512 << 10;
 
   /** What a message costs besides its bytes, so that tiny ones cannot pile up either. */
   private static final int MESSAGE_OVERHEAD_BYTES = 512;
+
+  /**
+   * A peer's turn: how much of it may be decoded and in the engine's queue at a time. The rest
+   * waits here as bytes, so a message waits for at most one turn of each other peer.
+   */
+  private static final int TURN_MESSAGES = 16;
+
+  private static final int TURN_BYTES = 64 << 10;
+
+  private static final Set<Tag> FAREWELL = EnumSet.of(Tag.HELLO, Tag.STATUS, Tag.PEERS);
 
   private static final int MAX_INLINE_DECODE_BYTES = 256 << 10;
   private static final long MAX_UNSENT_BYTES = 40 << 20;
@@ -35,7 +51,18 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
   private final Traffic traffic;
   private final Inbox inbox;
   private final Outbox outbox = new Outbox();
+  private final AwaitedAnswers awaited = new AwaitedAnswers();
+  private final Queue<byte[]> undecoded = new ArrayDeque<>();
   private long unhandledBytes;
+  private long turnBytes;
+
+  /** It grows from one, so that coming back on a new connection does not buy a whole turn. */
+  private int turnMessages = 1;
+
+  private int messagesInTurn;
+  private @Nullable Future<?> pauseTimer;
+  private boolean hasGreeted;
+  private boolean isGarbled;
   private boolean isPumpDue;
   private @Nullable Future<?> blockedTimer;
 
@@ -68,6 +95,7 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
       whenGone.run();
       return;
     }
+    awaited.sent(message);
     byte[] bytes = message.encode();
     traffic.countSent(message.tag(), bytes.length);
     outbox.add(message.lane(), bytes, whenGone);
@@ -86,13 +114,24 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
 
   void handled(int bytes) {
     unhandledBytes -= bytes + MESSAGE_OVERHEAD_BYTES;
-    channel.config().setAutoRead(unhandledBytes < MAX_UNHANDLED_BYTES);
+    turnBytes -= bytes;
+    messagesInTurn--;
+    turnMessages = Math.min(TURN_MESSAGES, turnMessages + 1);
+    takeTurn();
+  }
+
+  void pause(long millis) {
+    if (pauseTimer != null) {
+      pauseTimer.cancel(false);
+    }
+    pauseTimer = channel.eventLoop().schedule(this::resume, millis, TimeUnit.MILLISECONDS);
   }
 
   void close(String reason) {
     if (closeReason == null) {
       closeReason = reason;
       outbox.discard();
+      undecoded.clear();
       channel.close();
     }
   }
@@ -126,24 +165,55 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
       return;
     }
     unhandledBytes += bytes.length + MESSAGE_OVERHEAD_BYTES;
+    undecoded.add(bytes);
+    takeTurn();
+  }
+
+  private void resume() {
+    pauseTimer = null;
+    takeTurn();
+  }
+
+  private void takeTurn() {
+    try {
+      while (!undecoded.isEmpty()
+          && pauseTimer == null
+          && messagesInTurn < turnMessages
+          && turnBytes < TURN_BYTES) {
+        startDecoding(undecoded.remove());
+      }
+    } catch (DecodeException e) {
+      channel.pipeline().fireExceptionCaught(e);
+    }
     channel.config().setAutoRead(unhandledBytes < MAX_UNHANDLED_BYTES);
+  }
+
+  private void startDecoding(byte[] arrived) {
+    if (!hasGreeted && Tag.of(arrived[0]) != Tag.HELLO) {
+      throw new DecodeException("it did not begin with a Hello");
+    }
+    hasGreeted = true;
+    int length = arrived.length;
+    messagesInTurn++;
+    turnBytes += length;
+    byte[] bytes = awaited.screen(arrived);
     if (bytes.length <= MAX_INLINE_DECODE_BYTES) {
-      deliver(bytes);
+      deliver(bytes, length);
     } else {
       worker.execute(() -> deliverFromWorker(bytes));
     }
   }
 
-  private void deliver(byte[] bytes) {
+  private void deliver(byte[] bytes, int arrivedLength) {
     Message message = Message.decode(bytes);
-    traffic.countReceived(message.tag(), bytes.length);
-    events.accept(new Event.Received(id, message, bytes.length));
+    traffic.countReceived(message.tag(), arrivedLength);
+    events.accept(new Event.Received(id, message, arrivedLength));
   }
 
   private void deliverFromWorker(byte[] bytes) {
     try {
       if (closeReason == null) {
-        deliver(bytes);
+        deliver(bytes, bytes.length);
       }
     } catch (DecodeException e) {
       channel.pipeline().fireExceptionCaught(e);
@@ -152,12 +222,17 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    isGarbled |= error instanceof DecodeException || error.getCause() instanceof DecodeException;
     close(Transport.describe(error));
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    // A node with no room may close straight after its Hello, Status and Peers (N5).
+    undecoded.removeIf(bytes -> !FAREWELL.contains(Tag.of(bytes[0])));
+    turnMessages = FAREWELL.size();
+    takeTurn();
     close("it closed the connection");
-    events.accept(new Event.Disconnected(id, requireNonNull(closeReason)));
+    events.accept(new Event.Disconnected(id, requireNonNull(closeReason), isGarbled));
   }
 }

@@ -1,10 +1,10 @@
 package kestrel.network;
 
 import io.netty.channel.Channel;
-import java.net.InetAddress;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import kestrel.consensus.Origin;
 import kestrel.consensus.net.BoundedMap;
 import kestrel.consensus.net.TokenBucket;
 
@@ -14,15 +14,16 @@ final class Doorway {
   private static final int HANDSHAKES_PER_SECOND = 50;
   private static final int HANDSHAKE_BURST = 250;
 
-  private final Map<InetAddress, TokenBucket> allowances = new BoundedMap<>(1024);
+  private final Map<String, TokenBucket> allowances = new BoundedMap<>(1024);
   private final SequencedSet<Channel> handshaking = new LinkedHashSet<>();
 
   /** Whether this incoming connection may begin its handshake. */
-  boolean admit(Channel channel, InetAddress source) {
+  boolean admit(Channel channel, Origin source) {
     long nowMillis = System.nanoTime() / 1_000_000;
     TokenBucket allowance =
         allowances.computeIfAbsent(
-            source, _ -> new TokenBucket(HANDSHAKES_PER_SECOND, HANDSHAKE_BURST, nowMillis));
+            source.address(),
+            _ -> new TokenBucket(HANDSHAKES_PER_SECOND, HANDSHAKE_BURST, nowMillis));
     if (!allowance.take(1, nowMillis)) {
       return false;
     }

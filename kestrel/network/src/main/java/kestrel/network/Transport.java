@@ -32,6 +32,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import kestrel.codec.wire.Address;
 import kestrel.codec.wire.Message;
 import kestrel.consensus.Event;
+import kestrel.consensus.Origin;
 import kestrel.consensus.PeerId;
 import kestrel.crypto.Key;
 import org.jspecify.annotations.Nullable;
@@ -104,10 +105,15 @@ public final class Transport implements AutoCloseable {
 
   /** Ends in one {@code Connected} or one {@code DialFailed}. */
   public void dial(Address address) {
+    dial(address, true);
+  }
+
+  /** The same, but it can refuse a host that turns out to be private or loopback (N5). */
+  public void dial(Address address, boolean mayBePrivate) {
     // Looking up a name blocks, which the thread that carries votes must never do.
     Thread.startVirtualThread(() -> {
       InetSocketAddress remote = new InetSocketAddress(address.host(), address.port());
-      onLoop(() -> connect(address, remote));
+      onLoop(() -> connect(address, remote, mayBePrivate));
     });
   }
 
@@ -138,6 +144,11 @@ public final class Transport implements AutoCloseable {
     with(received.peer(), connection -> connection.handled(received.bytes()));
   }
 
+  /** Reports no message from the peer for so long, in place of any earlier pause. */
+  public void pause(PeerId peer, long millis) {
+    with(peer, connection -> connection.pause(millis));
+  }
+
   /** Drops what is unsent. A {@code Disconnected} with this reason follows. */
   public void disconnect(PeerId peer, String reason) {
     with(peer, connection -> connection.close(reason));
@@ -158,17 +169,20 @@ public final class Transport implements AutoCloseable {
   }
 
   private void accept(SocketChannel channel) {
-    if (connections.size() < MAX_CONNECTIONS
-        && doorway.admit(channel, channel.remoteAddress().getAddress())) {
+    if (connections.size() < MAX_CONNECTIONS && doorway.admit(channel, originOf(channel))) {
       shakeHands(channel, null);
     } else {
       channel.close();
     }
   }
 
-  private void connect(Address address, InetSocketAddress remote) {
+  private void connect(Address address, InetSocketAddress remote, boolean mayBePrivate) {
     if (remote.isUnresolved()) {
       events.accept(new Event.DialFailed(address, "no such host"));
+      return;
+    }
+    if (!mayBePrivate && Origins.of(remote.getAddress()).isPrivate()) {
+      events.accept(new Event.DialFailed(address, "it is private, and was heard of from outside"));
       return;
     }
     Bootstrap dialler =
@@ -224,7 +238,11 @@ public final class Transport implements AutoCloseable {
         peer, new Connection(peer, channel, events, worker, traffic, this::shedIfOverfull));
     channel.closeFuture().addListener(_ -> connections.remove(peer));
     Address local = new Address(channel.localAddress().getAddress().getHostAddress(), port());
-    events.accept(new Event.Connected(peer, identity, dialled, local));
+    events.accept(new Event.Connected(peer, identity, originOf(channel), dialled, local));
+  }
+
+  private static Origin originOf(SocketChannel channel) {
+    return Origins.of(channel.remoteAddress().getAddress());
   }
 
   private void refuse(Channel channel, @Nullable Address dialled, Throwable why) {

@@ -17,12 +17,15 @@ import kestrel.codec.BlockId;
 import kestrel.codec.Position;
 import kestrel.codec.Transaction;
 import kestrel.codec.wire.Address;
+import kestrel.codec.wire.GetState;
+import kestrel.codec.wire.Hello;
 import kestrel.codec.wire.Message;
 import kestrel.codec.wire.StateNodes;
 import kestrel.codec.wire.Status;
 import kestrel.codec.wire.Tag;
 import kestrel.codec.wire.Transactions;
 import kestrel.consensus.Event;
+import kestrel.consensus.Origin;
 import kestrel.consensus.PeerId;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
@@ -36,6 +39,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TransportTest {
   private static final Status STATUS =
       new Status(new BlockId(Hash.ZERO, 2), new BlockId(Hash.ZERO, 1), new Position(7, 3));
+
+  private static final Hello HELLO = new Hello(Hello.VERSION, Hash.ZERO, "", "", List.of());
+  private static final Origin LOOPBACK = new Origin("7f000001", "7f0000", true);
 
   private final End alice = new End();
   private final End bob = new End();
@@ -79,7 +85,10 @@ class TransportTest {
   private PeerId aliceDialsBob() throws InterruptedException {
     alice.transport.dial(bob.address());
     bob.next(Event.Connected.class);
-    return alice.next(Event.Connected.class).peer();
+    PeerId peer = alice.next(Event.Connected.class).peer();
+    alice.transport.send(peer, HELLO);
+    bob.read();
+    return peer;
   }
 
   private static Message bulky(int bytes) {
@@ -92,9 +101,12 @@ class TransportTest {
 
     assertThat(alice.next(Event.Connected.class))
         .isEqualTo(
-            new Event.Connected(new PeerId(1), bob.identity.key(), bob.address(), alice.address()));
+            new Event.Connected(
+                new PeerId(1), bob.identity.key(), LOOPBACK, bob.address(), alice.address()));
     assertThat(bob.next(Event.Connected.class))
-        .isEqualTo(new Event.Connected(new PeerId(1), alice.identity.key(), null, bob.address()));
+        .isEqualTo(
+            new Event.Connected(
+                new PeerId(1), alice.identity.key(), LOOPBACK, null, bob.address()));
   }
 
   @Test
@@ -165,11 +177,41 @@ class TransportTest {
   }
 
   @Test
-  void aMessageThatWouldSwellWhenDecodedEndsTheConnection() throws InterruptedException {
-    List<byte[]> empties = Collections.nCopies(Message.MAX_LIST_ITEMS + 1, new byte[0]);
-    alice.transport.send(aliceDialsBob(), new StateNodes(1, empties));
+  void anAnswerIsDecodedOnlyIfAskedForAndThenOnlyIfItWouldNotSwell() throws InterruptedException {
+    Message bomb = new StateNodes(1, Collections.nCopies(100_000, new byte[0]));
+    PeerId peer = aliceDialsBob();
+    alice.transport.send(peer, bomb);
+    Event.Received unasked = bob.next(Event.Received.class);
+    assertThat(unasked.message()).isEqualTo(new StateNodes(1, List.of()));
+    assertThat(unasked.bytes()).isEqualTo(bomb.encode().length);
+    bob.transport.handled(unasked);
 
-    assertThat(bob.next(Event.Disconnected.class).reason()).contains("too many items");
+    bob.transport.send(unasked.peer(), HELLO);
+    bob.transport.send(unasked.peer(), new GetState(1, Hash.ZERO, new byte[0], null, 1));
+    alice.read();
+    alice.read();
+    alice.transport.send(peer, bomb);
+    Event.Disconnected end = bob.next(Event.Disconnected.class);
+    assertThat(end.reason()).contains("too many items");
+    assertThat(end.garbled()).isTrue();
+  }
+
+  @Test
+  void aPausedPeerIsNotHeardUntilThePauseIsLifted() throws InterruptedException {
+    PeerId peer = aliceDialsBob();
+    bob.transport.pause(new PeerId(1), 3_600_000);
+    alice.transport.send(peer, STATUS);
+
+    assertThat(bob.events.poll(300, TimeUnit.MILLISECONDS)).isNull();
+    bob.transport.pause(new PeerId(1), 0);
+    assertThat(bob.read()).isEqualTo(STATUS);
+  }
+
+  @Test
+  void aNameThatWasHeardFromOutsideIsNotDialledIfItIsLoopback() throws InterruptedException {
+    alice.transport.dial(new Address("localhost", bob.transport.port()), false);
+
+    assertThat(alice.next(Event.DialFailed.class).reason()).contains("private");
   }
 
   @Test

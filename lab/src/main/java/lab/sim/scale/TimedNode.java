@@ -156,8 +156,9 @@ final class TimedNode {
 
   private void carryOut(Effect effect) {
     switch (effect) {
+      case Effect.Pause _ -> meter.count("paused", 1);
       case Effect.Send(PeerId peer, Message message) -> uplink.send(peer, message);
-      case Effect.Dial(Address to) -> uplink.dial(cluster.nodeAt(to));
+      case Effect.Dial(Address to, _) -> uplink.dial(cluster.nodeAt(to));
       case Effect.Disconnect(PeerId peer, String reason, boolean misbehaved) -> {
         meter.count(misbehaved ? "punished: " + reason : "disconnected", 1);
         uplink.close(peer);
@@ -184,7 +185,7 @@ final class TimedNode {
 
   private void serve(Effect.Serve serve) {
     uplink.send(serve.peer(), serve.query().answerFrom(chain));
-    handle(new Event.Served(serve.peer()));
+    handle(new Event.Served(serve.peer(), 0));
   }
 
   private void admit(List<Transaction> transactions, boolean local) {

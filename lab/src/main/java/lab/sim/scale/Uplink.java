@@ -7,6 +7,7 @@ import kestrel.codec.wire.Announce;
 import kestrel.codec.wire.Lane;
 import kestrel.codec.wire.Message;
 import kestrel.consensus.Event;
+import kestrel.consensus.Origin;
 import kestrel.consensus.PeerId;
 import org.jspecify.annotations.Nullable;
 
@@ -81,12 +82,18 @@ final class Uplink {
 
   private void open(PeerId id, Link link, @Nullable Address dialled) {
     links.put(id, link);
-    node.handle(new Event.Connected(id, link.remote.identity, dialled, node.address));
+    node.handle(
+        new Event.Connected(
+            id,
+            link.remote.identity,
+            Origin.named(link.remote.address.toString()),
+            dialled,
+            node.address));
   }
 
   private void closed(PeerId id) {
     if (links.remove(id) != null) {
-      node.handle(new Event.Disconnected(id, "it closed the connection"));
+      node.handle(new Event.Disconnected(id, "it closed the connection", false));
     }
   }
 

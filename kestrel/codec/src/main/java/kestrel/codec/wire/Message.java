@@ -1,5 +1,6 @@
 package kestrel.codec.wire;
 
+import kestrel.codec.Body;
 import kestrel.codec.Encodable;
 import kestrel.codec.Reader;
 import kestrel.codec.Writer;
@@ -23,7 +24,9 @@ public sealed interface Message extends Encodable
   int MAX_LIST_ITEMS = 1 << 19;
 
   static Message decode(byte[] bytes) {
-    Reader in = new Reader(bytes, MAX_LIST_ITEMS);
+    // Beyond one full body, items must come with bytes, since each is hashed and takes memory.
+    int maxItems = Body.MAX_TRANSACTIONS + 2048 + bytes.length / 16;
+    Reader in = new Reader(bytes, Math.min(MAX_LIST_ITEMS, maxItems));
     Message message = Tag.of(in.u8()).readFields(in);
     in.expectEnd();
     return message;

@@ -51,6 +51,10 @@ public enum Tag {
     return lane;
   }
 
+  public boolean isAnswer() {
+    return ordinal() >= BLOCKS.ordinal() && lane == Lane.BULK;
+  }
+
   Message readFields(Reader in) {
     return fields.apply(in);
   }

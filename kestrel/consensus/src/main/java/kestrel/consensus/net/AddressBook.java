@@ -27,6 +27,9 @@ final class AddressBook {
     /** Whether a dial has got through, so that what follows is proved and not hearsay. */
     boolean isProved;
 
+    /** Whether a peer at a private address, or an earlier run, has named it (N5). */
+    boolean mayBePrivate;
+
     @Nullable Key identity;
     @Nullable Key validator;
 
@@ -61,12 +64,13 @@ final class AddressBook {
   }
 
   /** Notes what a Hello or a Peers says of an address. */
-  void hear(String text, @Nullable Key identity, @Nullable Key validator) {
+  void hear(String text, @Nullable Key identity, @Nullable Key validator, boolean mayBePrivate) {
     Address address = Address.parse(text);
     if (address == null || !address.isDiallable()) {
       return;
     }
     Entry entry = entryOf(address);
+    entry.mayBePrivate |= mayBePrivate;
     if (!entry.isProved) {
       entry.identity = identity == null ? entry.identity : identity;
       entry.validator = validator == null ? entry.validator : validator;
@@ -99,7 +103,7 @@ final class AddressBook {
 
   /** What an earlier run knew. Boot nodes still come first, however many of these are dead. */
   void restore(Peers saved) {
-    saved.entries().forEach(entry -> hear(entry.address(), null, entry.validator()));
+    saved.entries().forEach(entry -> hear(entry.address(), null, entry.validator(), true));
     entries.forEach(entry -> entry.isMissed |= entry.isBoot && !saved.entries().isEmpty());
   }
 
@@ -111,6 +115,8 @@ final class AddressBook {
         entries.stream()
             .filter(entry ->
                 !entry.isBoot && !Objects.equals(entry.identity, context.settings.identity()))
+            // The next run dials whatever it finds saved, private or not.
+            .filter(entry -> entry.isProved || entry.mayBePrivate)
             .sorted(
                 Comparator.<Entry, Boolean>comparing(entry -> !connected.contains(entry.identity))
                     .thenComparing(entry -> !entry.isProved)

@@ -24,6 +24,9 @@ final class BlockFetch {
   /** How far bodies run ahead of execution, which bounds what waits to be stored. */
   private static final int BODY_LOOKAHEAD = 5 * BODIES_PER_REQUEST;
 
+  /** One member's votes can name hundreds of made-up blocks, and the real ones must still come. */
+  private static final int REQUESTS_KEPT_FOR_BODIES = 4;
+
   private static final Hash EMPTY_ROOT = Body.EMPTY.root();
 
   private final Context context;
@@ -43,7 +46,11 @@ final class BlockFetch {
   }
 
   Search searchForBody(Hash block) {
-    return bodySearches.computeIfAbsent(block, _ -> new Search(context, requests, timer));
+    return bodySearches.computeIfAbsent(block, _ -> new Search(context, requests, timer, 0));
+  }
+
+  int searches() {
+    return headerSearches.size() + bodySearches.size();
   }
 
   void advance() {
@@ -69,7 +76,7 @@ final class BlockFetch {
 
   /** A vote for the next block often outruns its announcement, which is cheaper than asking. */
   private Search searchForHeader(BlockId block) {
-    Search search = new Search(context, requests, timer);
+    Search search = new Search(context, requests, timer, REQUESTS_KEPT_FOR_BODIES);
     if (block.number() == consensus.head().number() + 1) {
       search.waitFor(context.params.gossipMillis() / 10);
     }
@@ -91,7 +98,7 @@ final class BlockFetch {
             search.failed(peer);
           } else {
             peer.knownBlocks.add(block.hash());
-            chain.forEach(consensus::header);
+            intake.take(peer, chain);
           }
         });
   }
@@ -148,7 +155,11 @@ final class BlockFetch {
     boolean helped = false;
     for (Blocks.Item item :
         answer.items().subList(0, Math.min(run.size(), answer.items().size()))) {
-      helped |= item.body() != null && intake.body(new Block(item.header(), item.body()));
+      if (item.body() != null && intake.body(new Block(item.header(), item.body()))) {
+        helped = true;
+        // Or a node that is catching up would slow down the peers that help it most.
+        context.charge(peer, -Prices.ofReading(item.body()));
+      }
     }
     for (Header header : run) {
       Search search = bodySearches.get(header.hash());

@@ -24,9 +24,6 @@ final class BlockRelay {
 
   private static final long SHORT_ENTRY_BYTES = 1 + Long.BYTES;
 
-  /** What checking a new header's seal costs its sender. */
-  private static final int HEADER_TOKENS = 20;
-
   /** The two ways to send a transaction; {@code whole} is null if every peer probably has it. */
   private record Choice(Announce.ShortId brief, Announce.@Nullable Whole whole, BitSet holders) {}
 
@@ -74,17 +71,18 @@ final class BlockRelay {
       return;
     }
     if (context.consensus.statusOf(header.hash()) == BlockStatus.UNKNOWN) {
-      peer.spend(HEADER_TOKENS, context.now());
+
       if (!intake.connects(header)) {
         headers.announcedOrphan(peer, header.id());
         return;
       }
-      intake.headers(List.of(header));
+      intake.headers(peer, List.of(header));
     }
     if (isNews && intake.wantsBody(header.hash())) {
       Search search = fetch.searchForBody(header.hash());
       search.forgive(peer);
-      if (announce.entries() != null) {
+      if (announce.entries() != null
+          && announce.entries().size() <= context.params.maxTransactions()) {
         rebuild(peer, header, announce.entries(), search);
       }
     }

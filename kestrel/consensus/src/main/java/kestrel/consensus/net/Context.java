@@ -2,8 +2,10 @@ package kestrel.consensus.net;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.random.RandomGenerator;
 import kestrel.codec.Header;
 import kestrel.codec.Params;
@@ -28,6 +30,11 @@ final class Context {
 
   /** Every open connection, in the order made. */
   final SequencedMap<PeerId, Peer> connections = new LinkedHashMap<>();
+
+  final Ledger ledger = new Ledger(this::now);
+
+  /** The peers whose debts of work the current event has changed. */
+  private final SequencedSet<Peer> charged = new LinkedHashSet<>();
 
   private final List<Timer> timers = new ArrayList<>();
   private List<Effect> effects = new ArrayList<>();
@@ -113,6 +120,25 @@ final class Context {
 
   void send(Peer peer, Message message) {
     emit(new Effect.Send(peer.id, message));
+  }
+
+  /** Charges {@link Budget#WORK}. A negative price is a refund. */
+  void charge(Peer peer, long price) {
+    peer.account.charge(Budget.WORK, price);
+    charged.add(peer);
+  }
+
+  /** N4: a peer in debt is not dropped, but is not read until it has paid. */
+  void pauseDebtors() {
+    while (!charged.isEmpty()) {
+      Peer peer = charged.removeFirst();
+      long millis = peer.account.debtMillis(Budget.WORK);
+      // Its Hello is always read, since that may show that another pays for it.
+      if (peer.hello != null && (millis > 0 || peer.heardMillis > nowMillis)) {
+        emit(new Effect.Pause(peer.id, millis));
+        peer.heardMillis = nowMillis + millis;
+      }
+    }
   }
 
   List<Effect> takeEffects() {

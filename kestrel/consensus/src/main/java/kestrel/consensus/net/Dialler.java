@@ -32,6 +32,7 @@ final class Dialler {
   private final SequencedMap<Address, AddressBook.Entry> dialling = new LinkedHashMap<>();
 
   private long healedInSlot = -1;
+  private long spreadInSlot = -1;
   private long nextAskMillis = Long.MIN_VALUE;
   private long askIntervalMillis = FIRST_ASK_MILLIS;
 
@@ -88,6 +89,10 @@ final class Dialler {
     if (isShort && context.settings.discovery()) {
       askForAddresses();
     }
+    if (slot != spreadInSlot && room.isDiallingCrowded()) {
+      spreadInSlot = slot;
+      dialAnotherHost();
+    }
     if (room.isStalled() && slot != healedInSlot) {
       healedInSlot = slot;
       List<AddressBook.Entry> choices = unconnected(entry -> entry.isProved);
@@ -95,6 +100,17 @@ final class Dialler {
         dial(context.pick(choices));
       }
     }
+  }
+
+  /** If it answers, it takes a place from the crowd. */
+  private void dialAnotherHost() {
+    Set<String> hosts = new HashSet<>();
+    for (Peer peer : context.connections.values()) {
+      if (peer.dialled != null) {
+        hosts.add(peer.dialled.host());
+      }
+    }
+    dialUpTo(1, entry -> !hosts.contains(entry.address.host()));
   }
 
   private long outboundShortfall() {
@@ -156,7 +172,7 @@ final class Dialler {
 
   private void dial(AddressBook.Entry entry) {
     dialling.put(entry.address, entry);
-    context.emit(new Effect.Dial(entry.address));
+    context.emit(new Effect.Dial(entry.address, entry.isBoot || entry.mayBePrivate));
   }
 
   private void askForAddresses() {

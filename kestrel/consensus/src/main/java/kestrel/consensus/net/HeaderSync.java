@@ -120,10 +120,10 @@ final class HeaderSync {
         peer,
         id -> new GetBlocks(id, new GetBlocks.DownFrom(goal.hash()), count, false),
         Blocks.class,
-        answer -> descended(trail, goal, Intake.chainDownFrom(goal.hash(), answer)));
+        answer -> descended(peer, trail, goal, Intake.chainDownFrom(goal.hash(), answer)));
   }
 
-  private void descended(Trail trail, BlockId goal, List<Header> chain) {
+  private void descended(Peer peer, Trail trail, BlockId goal, List<Header> chain) {
     askedUntilMillis.remove(goal.hash());
     if (chain.isEmpty()) {
       return;
@@ -133,7 +133,7 @@ final class HeaderSync {
       trail.restUntilMillis = context.now();
       return;
     }
-    intake.headers(chain);
+    intake.headers(peer, chain);
     if (!lacks(goal)) {
       trail.restUntilMillis = context.now();
     }
@@ -180,7 +180,7 @@ final class HeaderSync {
       return true;
     }
     trail.stepBack = FIRST_STEP_BACK;
-    intake.headers(items.stream().map(Blocks.Item::header).toList());
+    intake.headers(peer, items.stream().map(Blocks.Item::header).toList());
     justifications.cameWithBlocks(peer, items);
     Header last = items.getLast().header();
     if (last.number() > context.finalizedNumber()

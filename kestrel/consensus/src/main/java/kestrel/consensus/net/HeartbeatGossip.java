@@ -34,8 +34,9 @@ final class HeartbeatGossip {
         knownTo(peer).merge(heartbeat.member(), heartbeat.slot(), Math::max);
       }
     }
-    unchecked.offer(
-        peer.id, message.heartbeats().stream().filter(context.consensus::wouldHold).toList());
+    List<Heartbeat> news =
+        message.heartbeats().stream().filter(context.consensus::wouldHold).toList();
+    context.charge(peer, unchecked.offer(peer.id, news) * Prices.SIGNATURE);
   }
 
   /** Returns the good heartbeats. */

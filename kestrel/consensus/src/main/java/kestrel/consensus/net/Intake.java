@@ -60,20 +60,38 @@ final class Intake {
     }
     Header parent = consensus.findHeader(header.parentHash());
     return parent != null
+        && header.number() == parent.number() + 1
         && (consensus.statusOf(parent.hash()) != BlockStatus.WAITING
             || consensus.statusOf(parent.parentHash()).isPlaced());
   }
 
   /** Takes a chain, lowest first, up to the first bad header, so that junk never waits (B4). */
-  void headers(List<Header> chain) {
+  void headers(Peer sender, List<Header> chain) {
     for (Header header : chain) {
       if (!connects(header)) {
         return;
       }
-      consensus.header(header);
-      context.settle();
+      take(sender, List.of(header));
       if (header.number() > tipNumber() && consensus.statusOf(header.hash()).isPlaced()) {
         highest = header;
+      }
+    }
+  }
+
+  /**
+   * Takes headers, connected or not. The sender pays for each new one that does not become live.
+   */
+  void take(Peer sender, List<Header> headers) {
+    List<Header> unknown =
+        headers.stream()
+            .filter(header -> header.number() > context.finalizedNumber())
+            .filter(header -> consensus.statusOf(header.hash()) == BlockStatus.UNKNOWN)
+            .toList();
+    unknown.forEach(consensus::header);
+    context.settle();
+    for (Header header : unknown) {
+      if (!consensus.statusOf(header.hash()).isPlaced()) {
+        context.charge(sender, Prices.IDLE_HEADER);
       }
     }
   }
@@ -84,9 +102,11 @@ final class Intake {
         || (status == BlockStatus.WAITING && !early.containsKey(block));
   }
 
-  /** Returns whether the body was the block's, and was wanted. */
+  /** Returns whether the body was the block's, within the chain's limits (N4), and wanted. */
   boolean body(Block block) {
-    if (!wantsBody(block.hash()) || !block.bodyMatches()) {
+    if (!wantsBody(block.hash())
+        || !block.body().isWithin(context.params)
+        || !block.bodyMatches()) {
       return false;
     }
     if (consensus.statusOf(block.hash()) == BlockStatus.WAITING) {

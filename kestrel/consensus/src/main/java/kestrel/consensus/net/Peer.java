@@ -11,6 +11,7 @@ import kestrel.codec.wire.Address;
 import kestrel.codec.wire.Hello;
 import kestrel.codec.wire.Status;
 import kestrel.consensus.Event;
+import kestrel.consensus.Origin;
 import kestrel.consensus.PeerId;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -28,40 +29,44 @@ final class Peer {
     LEAVING
   }
 
-  private static final int TOKENS_PER_SECOND = 4000;
-  private static final int TOKEN_BURST = 40_000;
   private static final BlockId NOWHERE = new BlockId(Hash.ZERO, 0);
   private static final Status NO_STATUS = new Status(NOWHERE, NOWHERE, Position.ZERO);
 
   final PeerId id;
   final Key identity;
+  final Origin origin;
   final @Nullable Address dialled;
   final long connectedMillis;
 
   /** A small number that no other open connection has, to stand for this one in bitmaps. */
   final int seat;
 
-  /** About a token for each message and each KiB. A peer that runs out is flooding. */
-  final TokenBucket allowance;
-
   final Set<Hash> knownBlocks = BoundedMap.newSet(64);
 
   Standing standing = Standing.GREETING;
   @Nullable Hello hello;
   List<Key> provedKeys = List.of();
+  Ledger.Account account;
+
+  /** The member that pays for it, if its address does not. */
+  @Nullable Key payingMember;
+
+  /** When it was last heard, or when its pause ends: it cannot be called silent while not read. */
   long heardMillis;
+
   long closeMillis = Long.MAX_VALUE;
   String closeReason = "";
   private @Nullable Status status;
 
-  Peer(Event.Connected connection, int seat, long nowMillis) {
+  Peer(Event.Connected connection, int seat, Ledger.Account account, long nowMillis) {
     this.id = connection.peer();
     this.identity = connection.identity();
+    this.origin = connection.origin();
     this.dialled = connection.dialled();
     this.seat = seat;
     this.connectedMillis = nowMillis;
     this.heardMillis = nowMillis;
-    this.allowance = new TokenBucket(TOKENS_PER_SECOND, TOKEN_BURST, nowMillis);
+    this.account = account;
   }
 
   boolean hasStatus() {
@@ -86,18 +91,17 @@ final class Peer {
   }
 
   boolean isMemberOf(ValidatorSet set) {
-    for (Key key : provedKeys) {
-      if (set.contains(key)) {
-        return true;
-      }
-    }
-    return false;
+    return keyIn(set) != null;
   }
 
-  void spend(long tokens, long nowMillis) {
-    if (!allowance.take(tokens, nowMillis)) {
-      throw new Misbehaviour("it floods");
+  /** The first key that it has proved of this set. */
+  @Nullable Key keyIn(ValidatorSet set) {
+    for (Key key : provedKeys) {
+      if (set.contains(key)) {
+        return key;
+      }
     }
+    return null;
   }
 
   PeerSummary summary(ValidatorSet set) {

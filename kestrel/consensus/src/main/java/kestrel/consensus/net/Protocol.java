@@ -36,12 +36,6 @@ import kestrel.consensus.PeerId;
 
 /** The wire protocol as one state machine: it hands each event to the part that it concerns. */
 public final class Protocol {
-  /** Listing or taking in addresses costs about as much as this many small messages. */
-  private static final int ADDRESS_TOKENS = 50;
-
-  /** By going back and forth between sets, a peer could have all votes sent again and again. */
-  private static final int GOING_BACK_TOKENS = 2000;
-
   private final Context context;
   private final Consensus consensus;
   private final RecentTransactions recent = new RecentTransactions();
@@ -88,6 +82,8 @@ public final class Protocol {
     heartbeats.advance();
     transactionFetch.advance();
     transactionGossip.advance();
+    server.advance();
+    context.pauseDebtors();
     return context.takeEffects();
   }
 
@@ -117,8 +113,8 @@ public final class Protocol {
     roster.dialFailed(address);
   }
 
-  public void disconnected(PeerId id) {
-    withPeer(id, roster::remove);
+  public void disconnected(Event.Disconnected end) {
+    withPeer(end.peer(), end.garbled() ? roster::removeOffender : roster::remove);
   }
 
   public void received(Event.Received received) {
@@ -126,15 +122,15 @@ public final class Protocol {
         received.peer(),
         peer -> {
           try {
-            receive(peer, received.message(), 1 + received.bytes() / 1024);
+            receive(peer, received.message(), received.bytes());
           } catch (Misbehaviour misbehaviour) {
             roster.punish(peer, requireNonNull(misbehaviour.getMessage()));
           }
         });
   }
 
-  public void served(PeerId peer) {
-    server.served(peer);
+  public void served(Event.Served served) {
+    server.served(served.peer(), served.bytes());
   }
 
   public void checked(Event.Checked result) {
@@ -197,8 +193,9 @@ public final class Protocol {
     transactions.forEach(transaction -> recent.unpool(transaction, context.now()));
   }
 
-  private void receive(Peer peer, Message message, int tokens) {
-    peer.heardMillis = context.now();
+  private void receive(Peer peer, Message message, int bytes) {
+    peer.heardMillis = Math.max(peer.heardMillis, context.now());
+    context.charge(peer, Prices.ofReading(message, bytes));
     if ((peer.hello == null) != (message instanceof Hello)
         || (peer.hello != null && !peer.hasStatus() && !(message instanceof Status))) {
       throw new Misbehaviour("it did not begin with one Hello and then Status");
@@ -207,7 +204,7 @@ public final class Protocol {
       settle();
       return;
     }
-    peer.spend(tokens, context.now());
+
     switch (message) {
       case Hello hello -> roster.receive(peer, hello);
       case Status status -> receive(peer, status);
@@ -220,14 +217,8 @@ public final class Protocol {
       case HaveTransactions offer -> transactionFetch.receive(peer, offer);
       case WantTransactions want -> transactionGossip.receive(peer, want);
       case Transactions batch -> transactionFetch.receive(peer, batch);
-      case GetPeers _ -> {
-        peer.spend(ADDRESS_TOKENS, context.now());
-        roster.sendAddresses(peer);
-      }
-      case Peers addresses -> {
-        peer.spend(ADDRESS_TOKENS, context.now());
-        roster.receive(addresses);
-      }
+      case GetPeers _ -> roster.sendAddresses(peer);
+      case Peers addresses -> roster.receive(peer, addresses);
       case Request request -> server.receive(peer, request);
       case Answer _ -> {}
     }
@@ -238,7 +229,7 @@ public final class Protocol {
     Position before = peer.status().position();
     peer.setStatus(status);
     if (before.isAfter(status.position())) {
-      peer.spend(GOING_BACK_TOKENS, context.now());
+      context.charge(peer, Prices.GOING_BACK);
     }
     if (isFirst) {
       roster.heardFirstStatus(peer);
@@ -290,7 +281,7 @@ public final class Protocol {
   private void forget(Peer peer) {
     votes.forget(peer);
     heartbeats.forget(peer);
-    transactionGossip.forget(peer);
+
     transactionFetch.forget(peer);
     sync.forget(peer);
     server.forget(peer);

@@ -31,11 +31,16 @@ final class Requests {
   }
 
   boolean canAsk(Peer peer) {
+    return roomAt(peer) > 0;
+  }
+
+  /** How many more requests the peer may be sent now. */
+  int roomAt(Peer peer) {
     SequencedMap<Long, Pending> open = pendingAt(peer);
     if (!open.isEmpty() && ageOfOldest(open) >= GIVE_UP_MILLIS) {
       open.pollFirstEntry();
     }
-    return open.size() < MAX_PER_PEER;
+    return MAX_PER_PEER - open.size();
   }
 
   /** Whether the peer is keeping no request waiting for long. */

@@ -1,10 +1,14 @@
 package kestrel.consensus.net;
 
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import kestrel.codec.Position;
 import kestrel.codec.ValidatorSet;
+import kestrel.crypto.Key;
 import org.jspecify.annotations.Nullable;
 
 /** Whom the node has places for (N5). */
@@ -54,16 +58,29 @@ final class Room {
     if (ownSets().stream().anyMatch(newcomer::isMemberOf) && hasReservedPlace(newcomer)) {
       return Peer.Standing.RESERVED;
     }
+    if (isUnwelcome(newcomer)) {
+      return Peer.Standing.LEAVING;
+    }
     boolean dialled = newcomer.dialled != null;
     int places = dialled ? diallingTarget() : settings.maxPeers() - diallingTarget();
-    boolean fits = ordinaryLike(newcomer).size() < places || (dialled && !settings.discovery());
+    boolean fits = ordinary(dialled).size() < places || (dialled && !settings.discovery());
     return fits ? Peer.Standing.ORDINARY : Peer.Standing.LEAVING;
   }
 
-  /** During a stall, at most once a slot: a random peer whose place the newcomer can have. */
+  /**
+   * A peer whose place the newcomer can have: the newest of a subnet or address that has more than
+   * its share, or else, during a stall and at most once a slot, a random one.
+   */
   @Nullable Peer victimFor(Peer newcomer) {
+    if (isUnwelcome(newcomer)) {
+      return null;
+    }
+    List<Peer> rivals = ordinary(newcomer.dialled != null);
+    List<Peer> crowd = Crowds.largerThan(newcomer.origin, rivals);
+    if (!crowd.isEmpty()) {
+      return crowd.getLast();
+    }
     long slot = context.params.slotAt(context.now());
-    List<Peer> rivals = ordinaryLike(newcomer);
     if (!isStalled() || slot == madeRoomInSlot || rivals.isEmpty()) {
       return null;
     }
@@ -77,11 +94,26 @@ final class Room {
     return reserved().stream().filter(peer -> sets.stream().noneMatch(peer::isMemberOf)).toList();
   }
 
-  /** Members of the current set cannot fill the places that an announced one still needs. */
+  /** Whether one address holds most of the places that this node fills by dialling. */
+  boolean isDiallingCrowded() {
+    int most = Crowds.largest(ordinary(true)).size();
+    return most > 1 && 2 * most > diallingTarget();
+  }
+
+  private static boolean isUnwelcome(Peer newcomer) {
+    return newcomer.dialled == null && newcomer.account.isPayerOverdrawn();
+  }
+
+  /**
+   * One key has one place, under however many identities. Members of the current set cannot fill
+   * the places that an announced one still needs.
+   */
   private boolean hasReservedPlace(Peer newcomer) {
     List<Peer> reserved = reserved();
     int wanted = settings.validatorPeers();
-    if (reserved.size() >= 3 * wanted) {
+    Set<Key> keys = new HashSet<>(newcomer.provedKeys);
+    if (reserved.size() >= 3 * wanted
+        || reserved.stream().anyMatch(peer -> !Collections.disjoint(keys, peer.provedKeys))) {
       return false;
     }
     Predicate<ValidatorSet> isShort =
@@ -98,10 +130,10 @@ final class Room {
         .toList();
   }
 
-  private List<Peer> ordinaryLike(Peer newcomer) {
+  private List<Peer> ordinary(boolean dialled) {
     return context.connections.values().stream()
         .filter(peer -> peer.standing == Peer.Standing.ORDINARY)
-        .filter(peer -> (peer.dialled == null) == (newcomer.dialled == null))
+        .filter(peer -> (peer.dialled != null) == dialled)
         .toList();
   }
 }

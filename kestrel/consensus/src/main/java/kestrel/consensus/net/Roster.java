@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import kestrel.codec.wire.Address;
@@ -26,6 +27,9 @@ final class Roster {
   private static final long OLDER_CONNECTION_MILLIS = 5000;
   private static final long BAN_MILLIS = 60_000;
   private static final int MAX_PROOFS_OF_NON_MEMBERS = 32;
+
+  /** Connections without a place: those that are still greeting, or are about to be closed. */
+  private static final int MAX_VISITORS = 256;
 
   final AddressBook book;
 
@@ -50,7 +54,10 @@ final class Roster {
   }
 
   void connected(Event.Connected connection, Status status) {
-    Peer peer = new Peer(connection, seats.nextClearBit(0), context.now());
+    closeOneVisitorIfTooMany();
+    Ledger.Account account = context.ledger.open(connection.origin(), null);
+    Peer peer = new Peer(connection, seats.nextClearBit(0), account, context.now());
+    context.charge(peer, Prices.CONNECTION);
     seats.set(peer.seat);
     context.connections.put(peer.id, peer);
     if (peer.dialled != null) {
@@ -78,7 +85,8 @@ final class Roster {
       throw new Misbehaviour("its genesis is " + hello.genesisHash());
     }
     peer.hello = hello;
-    List<Hello.Proof> proofs = worthChecking(hello.proofs());
+    List<Hello.Proof> proofs = worthChecking(peer, hello.proofs());
+    context.charge(peer, proofs.size() * Prices.SIGNATURE);
     if (proofs.isEmpty()) {
       greeted(peer, List.of());
     } else {
@@ -90,11 +98,12 @@ final class Roster {
   /** The peer's Hello has been read, and these proofs in it are good. */
   void greeted(Peer peer, List<Hello.Proof> proofs) {
     peer.provedKeys = proofs.stream().map(Hello.Proof::key).toList();
+    choosePayer(peer);
     Key hint =
         peer.provedKeys.stream()
             .min(Comparator.comparing(key -> !context.currentSet().contains(key)))
             .orElse(null);
-    book.hear(requireNonNull(peer.hello).address(), peer.identity, hint);
+    book.hear(requireNonNull(peer.hello).address(), peer.identity, hint, peer.origin.isPrivate());
     if (peer.dialled != null) {
       book.reached(peer.dialled, peer.identity).validator = hint;
     }
@@ -107,9 +116,11 @@ final class Roster {
     activateIfReady(peer);
   }
 
-  void receive(Peers peers) {
+  void receive(Peer peer, Peers peers) {
     if (context.settings.discovery()) {
-      peers.entries().forEach(entry -> book.hear(entry.address(), null, entry.validator()));
+      for (Peers.Entry entry : peers.entries()) {
+        book.hear(entry.address(), null, entry.validator(), peer.origin.isPrivate());
+      }
       dialler.reconsider();
     }
   }
@@ -119,6 +130,7 @@ final class Roster {
   }
 
   void setChanged() {
+    context.connections.values().forEach(this::choosePayer);
     for (Peer peer : room.formerFellows()) {
       peer.standing = room.placeFor(peer);
       if (peer.standing == Peer.Standing.LEAVING) {
@@ -129,12 +141,19 @@ final class Roster {
   }
 
   void punish(Peer peer, String reason) {
-    bannedUntilMillis.put(peer.identity, context.now() + BAN_MILLIS);
     context.emit(new Effect.Disconnect(peer.id, reason, true));
+    removeOffender(peer);
+  }
+
+  /** Honest nodes may share its address, so that is fined, and only the identity is shut out. */
+  void removeOffender(Peer peer) {
+    bannedUntilMillis.put(peer.identity, context.now() + BAN_MILLIS);
+    peer.account.fine();
     remove(peer);
   }
 
   void remove(Peer peer) {
+    peer.account.close();
     context.connections.remove(peer.id);
     context.peersChanged();
     seats.clear(peer.seat);
@@ -149,13 +168,32 @@ final class Roster {
     dialler.advance();
   }
 
+  /** A member pays for itself, so that no stranger at its address can run up its debts. */
+  private void choosePayer(Peer peer) {
+    Key member = peer.keyIn(context.currentSet());
+    if (!Objects.equals(member, peer.payingMember)) {
+      peer.payingMember = member;
+      peer.account.close();
+      peer.account = context.ledger.open(peer.origin, member);
+      context.charge(peer, Prices.CONNECTION);
+    }
+  }
+
+  private void closeOneVisitorIfTooMany() {
+    List<Peer> visitors =
+        context.connections.values().stream().filter(peer -> !peer.isAdmitted()).toList();
+    if (visitors.size() >= MAX_VISITORS) {
+      close(Crowds.largest(visitors).getFirst(), "too many wait for a place");
+    }
+  }
+
   /** Anyone can make a thousand keys, and checking them would hold up the checking of votes. */
-  private List<Hello.Proof> worthChecking(List<Hello.Proof> proofs) {
+  private List<Hello.Proof> worthChecking(Peer peer, List<Hello.Proof> proofs) {
     return Stream.concat(
             proofs.stream().filter(proof -> context.currentSet().contains(proof.key())).distinct(),
             proofs.stream()
                 .filter(proof -> !context.currentSet().contains(proof.key()))
-                .limit(MAX_PROOFS_OF_NON_MEMBERS))
+                .limit(peer.account.isPayerOverdrawn() ? 0 : MAX_PROOFS_OF_NON_MEMBERS))
         .toList();
   }
 
@@ -198,7 +236,7 @@ final class Roster {
         closeAfter(peer, FAREWELL_MILLIS, "there is no room");
         return;
       }
-      close(victim, "finality has stalled, and a new peer may know more");
+      close(victim, "its place goes to a newcomer");
       place = Peer.Standing.ORDINARY;
     }
     peer.standing = place;

@@ -15,11 +15,14 @@ final class Search {
   private final Context context;
   private final Requests requests;
   private final Timer timer;
+  private final int spareRequests;
   private final SequencedSet<PeerId> tried = BoundedMap.newSet(256);
   private long waitUntilMillis = Long.MIN_VALUE;
   private long forgiveMillis;
 
-  Search(Context context, Requests requests, Timer timer) {
+  /** It leaves {@code spareRequests} of those that a peer may be sent at a time to others. */
+  Search(Context context, Requests requests, Timer timer, int spareRequests) {
+    this.spareRequests = spareRequests;
     this.context = context;
     this.requests = requests;
     this.timer = timer;
@@ -81,7 +84,7 @@ final class Search {
     List<Peer> best = new ArrayList<>();
     int bestScore = -1;
     for (Peer peer : context.peers()) {
-      if (tried.contains(peer.id) || !requests.canAsk(peer)) {
+      if (tried.contains(peer.id) || requests.roomAt(peer) <= spareRequests) {
         continue;
       }
       int score =

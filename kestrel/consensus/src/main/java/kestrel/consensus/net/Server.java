@@ -4,13 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import kestrel.codec.Header;
 import kestrel.codec.wire.GetBlocks;
-import kestrel.codec.wire.GetWitness;
 import kestrel.codec.wire.Request;
 import kestrel.consensus.Consensus;
 import kestrel.consensus.Effect;
@@ -22,44 +21,41 @@ final class Server {
   /** An answer is held in memory until it is read, so this bounds what a slow reader costs. */
   private static final int MAX_RUNNING_PER_PEER = 2;
 
-  /** A witness means executing a block. */
-  private static final int WITNESSES_PER_SECOND = 2;
-
-  private static final int WITNESS_BURST = 32;
-
   private static final class Client {
+    final Peer peer;
     final Queue<Request> waiting = new ArrayDeque<>();
-    final TokenBucket witnesses;
     int running;
 
-    Client(long nowMillis) {
-      witnesses = new TokenBucket(WITNESSES_PER_SECOND, WITNESS_BURST, nowMillis);
+    Client(Peer peer) {
+      this.peer = peer;
     }
   }
 
   private final Context context;
-  private final Map<PeerId, Client> clients = new HashMap<>();
+  private final Timer timer;
+  private final Map<PeerId, Client> clients = new LinkedHashMap<>();
 
   Server(Context context) {
     this.context = context;
+    this.timer = context.newTimer();
   }
 
   void receive(Peer peer, Request request) {
-    Client client = clients.computeIfAbsent(peer.id, _ -> new Client(context.now()));
-    if (client.waiting.size() + client.running >= Request.MAX_OUTSTANDING
-        || (request instanceof GetWitness && !client.witnesses.take(1, context.now()))) {
+    Client client = clients.computeIfAbsent(peer.id, _ -> new Client(peer));
+    if (client.waiting.size() + client.running >= Request.MAX_OUTSTANDING) {
       context.send(peer, request.emptyAnswer());
       return;
     }
     client.waiting.add(request);
-    startNext(peer.id, client);
+    startNext(client);
   }
 
-  void served(PeerId peer) {
+  void served(PeerId peer, int bytes) {
     Client client = clients.get(peer);
     if (client != null) {
       client.running--;
-      startNext(peer, client);
+      client.peer.account.charge(Budget.ANSWERS, bytes);
+      startNext(client);
     }
   }
 
@@ -67,13 +63,26 @@ final class Server {
     clients.remove(peer.id);
   }
 
-  private void startNext(PeerId peer, Client client) {
-    if (client.running < MAX_RUNNING_PER_PEER && !client.waiting.isEmpty()) {
+  void advance() {
+    if (timer.fires()) {
+      clients.values().forEach(this::startNext);
+    }
+  }
+
+  private void startNext(Client client) {
+    while (client.running < MAX_RUNNING_PER_PEER && !client.waiting.isEmpty()) {
+      long debtMillis = client.peer.account.debtMillis(Budget.ANSWERS);
+      if (debtMillis > 0) {
+        timer.after(debtMillis);
+        return;
+      }
       client.running++;
       Request request = client.waiting.remove();
+      client.peer.account.charge(Budget.ANSWERS, Prices.ofAnswering(request));
       List<Header> unfinalized = request instanceof GetBlocks get ? unfinalized(get) : List.of();
       context.emit(
-          new Effect.Serve(peer, new Query(request, context.consensus.checkpoint(), unfinalized)));
+          new Effect.Serve(
+              client.peer.id, new Query(request, context.consensus.checkpoint(), unfinalized)));
     }
   }
 

@@ -2,6 +2,11 @@ package kestrel.consensus.net;
 
 /** All that concerns getting blocks and justifications, and the one timer that drives it. */
 final class Sync {
+  /**
+   * Going through this many searches earns a millisecond's rest, however many peers call for more.
+   */
+  private static final int SEARCHES_PER_MILLI = 16;
+
   private final Context context;
   private final Timer timer;
   final Requests requests;
@@ -10,6 +15,7 @@ final class Sync {
   final JustificationSync justifications;
   private final HeaderSync headers;
   private final BlockFetch fetch;
+  private long sweptMillis;
 
   Sync(Context context, RecentTransactions recent) {
     this.context = context;
@@ -38,6 +44,12 @@ final class Sync {
     if (!timer.fires() || context.consensus.isDiverged()) {
       return;
     }
+    long restMillis = fetch.searches() / SEARCHES_PER_MILLI;
+    if (Math.abs(context.now() - sweptMillis) < restMillis) {
+      timer.at(sweptMillis + restMillis);
+      return;
+    }
+    sweptMillis = context.now();
     timer.after(context.slots(1));
     intake.takeInEarlyBlocks();
     justifications.advance();

@@ -1,7 +1,10 @@
 package kestrel.consensus.net;
 
-/** An allowance that refills at a steady rate, up to a limit. It starts full. */
+/** A balance that refills at a steady rate, up to a limit, and may be overdrawn. It starts full. */
 public final class TokenBucket {
+  /** No debt takes longer than this to pay off. */
+  private static final long MAX_DEBT_MILLIS = 60_000;
+
   private final long perSecond;
   private final long capacityMillitokens;
   private long millitokens;
@@ -16,17 +19,27 @@ public final class TokenBucket {
 
   /** Takes this many tokens if they are all there, and otherwise none. */
   public boolean take(long tokens, long nowMillis) {
-    long elapsedMillis = Math.clamp(nowMillis - refilledAtMillis, 0, 3_600_000);
-    millitokens = Math.min(capacityMillitokens, millitokens + elapsedMillis * perSecond);
-    refilledAtMillis = nowMillis;
-    if (millitokens < tokens * 1000) {
-      return false;
-    }
-    millitokens -= tokens * 1000;
-    return true;
+    boolean areThere = balance(nowMillis) >= tokens;
+    spend(areThere ? tokens : 0, nowMillis);
+    return areThere;
   }
 
-  void refund(long tokens) {
-    millitokens = Math.min(capacityMillitokens, millitokens + tokens * 1000);
+  /** Takes this many tokens, there or not. A negative number gives them back. */
+  void spend(long tokens, long nowMillis) {
+    long elapsedMillis = Math.clamp(nowMillis - refilledAtMillis, 0, 3_600_000);
+    long refilled = Math.min(capacityMillitokens, millitokens + elapsedMillis * perSecond);
+    millitokens =
+        Math.clamp(refilled - tokens * 1000, -MAX_DEBT_MILLIS * perSecond, capacityMillitokens);
+    refilledAtMillis = nowMillis;
+  }
+
+  long balance(long nowMillis) {
+    spend(0, nowMillis);
+    return millitokens / 1000;
+  }
+
+  /** How long the debt, if any, takes to pay off. */
+  long debtMillis(long nowMillis) {
+    return Math.max(0, Math.ceilDiv(-balance(nowMillis) * 1000, perSecond));
   }
 }

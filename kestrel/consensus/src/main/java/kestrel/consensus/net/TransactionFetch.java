@@ -20,25 +20,13 @@ final class TransactionFetch {
   /** What each peer can still offer when others have filled the table with made-up ids. */
   private static final int LEAST_WANTED_PER_PEER = 1024;
 
-  /** What a peer may send that does not enter the pool, in transactions and KiB. */
-  private static final int REFUSALS_PER_SECOND = 500;
-
-  private static final int REFUSAL_BURST = 16_384;
-
-  /**
-   * Every connection starts with a full allowance, so one that is being turned away pays more. It
-   * still gets a little, since such visits are all that a node has when nobody has room for it.
-   */
-  private static final int VISITOR_MARKUP = 64;
-
   private static final class Source {
     final Peer peer;
-    final TokenBucket refusals;
+
     int wanted;
 
-    Source(Peer peer, long nowMillis) {
+    Source(Peer peer) {
       this.peer = peer;
-      this.refusals = new TokenBucket(REFUSALS_PER_SECOND, REFUSAL_BURST, nowMillis);
     }
   }
 
@@ -77,13 +65,12 @@ final class TransactionFetch {
   }
 
   void receive(Peer peer, Transactions message) {
-    int markup = peer.standing == Peer.Standing.LEAVING ? VISITOR_MARKUP : 1;
+
     recent.forgetUnpooledBefore(context.staleMillis());
-    Source source = sourceOf(peer);
     List<Transaction> admitting = new ArrayList<>();
     for (Transaction transaction : message.transactions()) {
       RecentTransactions.Entry entry = recent.find(transaction.shortId());
-      if (entry == null && source.refusals.take(markup * cost(transaction), context.now())) {
+      if (entry == null && peer.account.afford(Budget.REFUSALS, Prices.ofValidating(transaction))) {
         entry = recent.arrive(transaction, context.now());
         entry.source = peer.id;
         entry.holders.or(unwant(transaction.shortId()));
@@ -101,9 +88,9 @@ final class TransactionFetch {
   /** A transaction is paid for on arrival, and the price comes back if the pool takes it. */
   void pooled(RecentTransactions.Entry entry) {
     entry.holders.or(unwant(entry.transaction.shortId()));
-    Source source = sources.get(entry.source);
+    Peer source = context.connections.get(entry.source);
     if (source != null) {
-      source.refusals.refund(cost(entry.transaction));
+      source.account.refund(Budget.REFUSALS, Prices.ofValidating(entry.transaction));
     }
     entry.source = null;
   }
@@ -164,10 +151,6 @@ final class TransactionFetch {
   }
 
   private Source sourceOf(Peer peer) {
-    return sources.computeIfAbsent(peer.id, _ -> new Source(peer, context.now()));
-  }
-
-  private static long cost(Transaction transaction) {
-    return 1L + transaction.encodedLength() / 1024;
+    return sources.computeIfAbsent(peer.id, _ -> new Source(peer));
   }
 }

@@ -2,25 +2,17 @@ package kestrel.consensus.net;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import kestrel.codec.Transaction;
 import kestrel.codec.wire.HaveTransactions;
 import kestrel.codec.wire.Transactions;
 import kestrel.codec.wire.WantTransactions;
-import kestrel.consensus.PeerId;
 
 /** N9, outward: offers the pool's transactions, and sends those of the node's own clients whole. */
 final class TransactionGossip {
   private static final int MESSAGE_BYTES = 256 << 10;
-
-  /** What one peer may be sent: well within what it may send without flooding. */
-  private static final int KIB_PER_SECOND = 2000;
-
-  private static final int KIB_BURST = 8000;
 
   private final Context context;
   private final RecentTransactions recent;
@@ -29,7 +21,6 @@ final class TransactionGossip {
   private final Timer repeatTimer;
   private final List<RecentTransactions.Entry> unoffered = new ArrayList<>();
   private final List<RecentTransactions.Entry> unpushed = new ArrayList<>();
-  private final Map<PeerId, TokenBucket> allowances = new HashMap<>();
 
   TransactionGossip(Context context, RecentTransactions recent) {
     this.context = context;
@@ -56,10 +47,6 @@ final class TransactionGossip {
 
   void receive(Peer peer, WantTransactions want) {
     send(peer, want.shortIds().stream().map(recent::find).filter(Objects::nonNull).toList());
-  }
-
-  void forget(Peer peer) {
-    allowances.remove(peer.id);
   }
 
   void advance() {
@@ -123,9 +110,7 @@ final class TransactionGossip {
     }
   }
 
-  private boolean mayBeSent(Peer peer, long bytes) {
-    return allowances
-        .computeIfAbsent(peer.id, _ -> new TokenBucket(KIB_PER_SECOND, KIB_BURST, context.now()))
-        .take(1 + bytes / 1024, context.now());
+  private static boolean mayBeSent(Peer peer, long bytes) {
+    return peer.account.afford(Budget.GOSSIP, 1 + bytes / 1024);
   }
 }

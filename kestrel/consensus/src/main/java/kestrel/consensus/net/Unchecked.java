@@ -44,9 +44,10 @@ final class Unchecked<T extends Encodable> {
     this.newCheck = newCheck;
   }
 
-  void offer(PeerId sender, List<T> items) {
+  /** Returns how many checks this has started. */
+  int offer(PeerId sender, List<T> items) {
     if (counts.getOrDefault(sender, 0) > MAX_PER_PEER || senders.size() > MAX_IN_ALL) {
-      return;
+      return 0;
     }
     List<T> unseen = new ArrayList<>();
     for (T item : items) {
@@ -58,6 +59,7 @@ final class Unchecked<T extends Encodable> {
       itsSenders.add(sender);
     }
     check(sender, unseen);
+    return unseen.size();
   }
 
   /** Returns the good ones. */

@@ -59,7 +59,7 @@ final class VoteGossip {
     }
     List<Vote> votes = message.votes(set);
     votes.removeIf(vote -> !consensus.wouldHold(vote));
-    unchecked.offer(peer.id, votes);
+    context.charge(peer, unchecked.offer(peer.id, votes) * Prices.SIGNATURE);
   }
 
   /** Returns the good votes. */

@@ -11,8 +11,8 @@
  * lying peer and a restart all need the same cure, which is to look again. Catching up over
  * thousands of blocks is no special mode, only these three running at full stretch.
  *
- * <p>Peers are strangers. Every table here has a bound, every message spends from its sender's
- * allowance, and a peer that is slow to answer is not waited for.
+ * <p>Peers are strangers. Every table here has a bound, what a peer causes is charged to it in the
+ * {@code Ledger}, and a peer that is slow to answer is not waited for.
  *
  * <p>Like the rest of consensus, this has no clock, socket or thread. It is handed the time and a
  * seeded generator, and iterates nothing in hash order, so the same events give the same effects.

@@ -18,6 +18,7 @@ import kestrel.codec.Transaction;
 import kestrel.codec.UnsealedHeader;
 import kestrel.codec.ValidatorSet;
 import kestrel.codec.VoteKind;
+import kestrel.codec.Writer;
 import kestrel.codec.wire.Address;
 import kestrel.codec.wire.Hello;
 import kestrel.codec.wire.Message;
@@ -26,6 +27,7 @@ import kestrel.codec.wire.Votes;
 import kestrel.consensus.Effect;
 import kestrel.consensus.Engine;
 import kestrel.consensus.Event;
+import kestrel.consensus.Origin;
 import kestrel.consensus.PeerId;
 import kestrel.consensus.Start;
 import kestrel.crypto.Hash;
@@ -63,6 +65,10 @@ final class Bench {
     return Key.fromBytes(bytes(number));
   }
 
+  long now() {
+    return nowMillis;
+  }
+
   void handle(Event event) {
     effects.addAll(engine.handle(event, nowMillis));
   }
@@ -77,15 +83,31 @@ final class Bench {
   }
 
   PeerId connect(Key identity, boolean dialled) {
+    return connect(identity, Origin.named("host" + connections), dialled);
+  }
+
+  PeerId connect(Key identity, Origin origin, boolean dialled) {
     PeerId peer = new PeerId(++connections);
     Address address = new Address("peer", 1);
-    handle(new Event.Connected(peer, identity, dialled ? address : null, new Address("self", 1)));
+    handle(
+        new Event.Connected(
+            peer, identity, origin, dialled ? address : null, new Address("self", 1)));
     return peer;
   }
 
   PeerId greetedPeer() {
-    PeerId peer = connect(identity((int) connections), false);
-    hear(peer, new Hello(Hello.VERSION, genesis.hash(), "test", "", List.of()));
+    return greetedPeer(Origin.named("host" + connections));
+  }
+
+  /** It has a new identity, and proves these keys. */
+  PeerId greetedPeer(Origin origin, SigningKey... keys) {
+    Key identity = identity((int) connections);
+    byte[] proved = Hello.Proof.message(genesis.hash(), identity);
+    List<Hello.Proof> proofs =
+        Stream.of(keys).map(key -> new Hello.Proof(key.key(), key.sign(proved))).toList();
+    PeerId peer = connect(identity, origin, false);
+    hear(peer, new Hello(Hello.VERSION, genesis.hash(), "test", "", proofs));
+    verify();
     hear(peer, atGenesis);
     return peer;
   }
@@ -158,6 +180,6 @@ final class Bench {
   }
 
   private static byte[] bytes(int first) {
-    return Arrays.copyOf(new byte[] {(byte) first}, 32);
+    return Arrays.copyOf(new Writer().u32(first).toBytes(), 32);
   }
 }

@@ -164,7 +164,7 @@ class GossipTest {
       bench.hear(alice, bench.atGenesis);
     }
 
-    assertThat(bench.punished()).containsExactly(alice);
+    assertThat(bench.take(Effect.Pause.class)).extracting(Effect.Pause::peer).containsOnly(alice);
   }
 
   @Test

@@ -98,14 +98,12 @@ class PeersTest {
   }
 
   @Test
-  void aFloodEndsTheConnectionAndThePeerCannotComeStraightBack() {
-    PeerId peer = bench.greetedPeer();
-    for (int i = 0; i < 1000; i++) {
-      bench.hear(peer, new GetPeers());
-    }
-
+  void anOffenderCannotComeStraightBack() {
+    PeerId peer = bench.connect(Bench.identity(1), false);
+    bench.hear(peer, new GetPeers());
     assertThat(bench.punished()).containsExactly(peer);
-    PeerId again = bench.connect(Bench.identity(0), false);
+
+    PeerId again = bench.connect(Bench.identity(1), false);
     assertThat(bench.dropped()).containsExactly(again);
   }
 
@@ -118,7 +116,7 @@ class PeersTest {
 
     assertThat(bench.sentTo(peer, Answer.class)).containsExactly(new Justifications(17, List.of()));
     assertThat(bench.take(Effect.Serve.class)).hasSize(2);
-    bench.handle(new Event.Served(peer));
+    bench.handle(new Event.Served(peer, 100));
     assertThat(bench.take(Effect.Serve.class))
         .extracting(serve -> serve.query().request().id())
         .containsExactly(3L);

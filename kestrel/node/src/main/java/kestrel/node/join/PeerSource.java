@@ -235,9 +235,9 @@ final class PeerSource implements Source, AutoCloseable {
 
   private synchronized void handle(Event event) {
     switch (event) {
-      case Event.Connected(PeerId peer, _, Address dialled, _) -> greet(peer, dialled);
+      case Event.Connected(PeerId peer, _, _, Address dialled, _) -> greet(peer, dialled);
       case Event.DialFailed(Address address, _) -> inUse.remove(address);
-      case Event.Disconnected(PeerId peer, _) -> forget(peer);
+      case Event.Disconnected(PeerId peer, _, _) -> forget(peer);
       case Event.Received received -> {
         Link link = links.get(received.peer());
         if (link != null) {

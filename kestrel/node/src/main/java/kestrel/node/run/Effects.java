@@ -18,6 +18,7 @@ record Effects(
   void carryOut(Effect effect) {
     switch (effect) {
       case Effect.Dial dial -> links.dial(dial);
+      case Effect.Pause pause -> links.pause(pause);
       case Effect.Send send -> links.send(send);
       case Effect.Disconnect disconnect -> links.disconnect(disconnect);
       case Effect.Verify verify -> links.verify(verify);

@@ -27,7 +27,11 @@ record Links(
   private static final Logger log = LoggerFactory.getLogger(Links.class);
 
   void dial(Effect.Dial dial) {
-    transport.dial(dial.address());
+    transport.dial(dial.address(), dial.mayBePrivate());
+  }
+
+  void pause(Effect.Pause pause) {
+    transport.pause(pause.peer(), pause.millis());
   }
 
   void send(Effect.Send send) {
@@ -52,13 +56,17 @@ record Links(
   }
 
   void serve(Effect.Serve serve) {
-    Runnable served = () -> events.accept(new Event.Served(serve.peer()));
+
     // A validator that lacks part of a block must not queue behind those who are joining or
     // checking.
     Request request = serve.query().request();
     Executor threads =
         request instanceof GetState || request instanceof GetWitness ? stateServers : servers;
-    threads.execute(() -> transport.send(serve.peer(), answer(serve), served));
+    threads.execute(() -> {
+      Message answer = answer(serve);
+      Event served = new Event.Served(serve.peer(), answer.encode().length);
+      transport.send(serve.peer(), answer, () -> events.accept(served));
+    });
   }
 
   /**
