@@ -53,12 +53,17 @@ final class Bench {
 
   /** Its identity is {@code identity(100)}, and it has room for four peers that dial it. */
   Bench(Address... bootNodes) {
-    Start start = Start.atGenesis(genesis, List.of(), 0);
-    engine = new Engine(start, settings(List.of(bootNodes)), new SplittableRandom(1));
+    this(8, bootNodes);
   }
 
-  static NetworkSettings settings(List<Address> bootNodes) {
-    return new NetworkSettings(identity(100), "test", null, List.of(), bootNodes, 8, 2, true, true);
+  Bench(int maxPeers, Address... bootNodes) {
+    Start start = Start.atGenesis(genesis, List.of(), 0);
+    engine = new Engine(start, settings(maxPeers, List.of(bootNodes)), new SplittableRandom(1));
+  }
+
+  static NetworkSettings settings(int maxPeers, List<Address> bootNodes) {
+    return new NetworkSettings(
+        identity(100), "test", null, List.of(), bootNodes, maxPeers, 2, true, true);
   }
 
   static Key identity(int number) {
@@ -101,7 +106,7 @@ final class Bench {
 
   /** It has a new identity, and proves these keys. */
   PeerId greetedPeer(Origin origin, SigningKey... keys) {
-    Key identity = identity((int) connections);
+    Key identity = identity(1000 + (int) connections);
     byte[] proved = Hello.Proof.message(genesis.hash(), identity);
     List<Hello.Proof> proofs =
         Stream.of(keys).map(key -> new Hello.Proof(key.key(), key.sign(proved))).toList();

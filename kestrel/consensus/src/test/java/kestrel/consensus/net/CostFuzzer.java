@@ -52,11 +52,11 @@ import kestrel.crypto.SigningKey;
  */
 final class CostFuzzer {
   private static final long COST_PER_INPUT = 32 << 10;
-  private static final long COST_PER_BYTE = 128;
+  private static final long COST_PER_BYTE = 32;
   private static final long COST_OF_EFFECT = 1 << 10;
   private static final long RESERVE = 64 << 20;
   private static final long RESERVE_PER_SECOND = 32 << 20;
-  private static final int HONEST_PEERS = 2;
+  private static final int HONEST_PEERS = 20;
   private static final int HONEST_MEMBERS = 3;
   private static final int ROGUES = 3;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -75,7 +75,7 @@ final class CostFuzzer {
 
   private final long seed;
   private final SplittableRandom random;
-  private final Bench bench = new Bench();
+  private final Bench bench = new Bench(50);
   private final Adversary adversary;
   private final TokenBucket reserve = new TokenBucket(RESERVE_PER_SECOND, RESERVE, 0);
   private final List<PeerId> honest = new ArrayList<>();
@@ -89,7 +89,10 @@ final class CostFuzzer {
     this.random = new SplittableRandom(seed);
     this.adversary = new Adversary(bench, random);
     for (int i = 0; i < HONEST_PEERS; i++) {
-      honest.add(bench.greetedPeer(Origin.named("shared"), bench.members.get(i)));
+      honest.add(
+          i < HONEST_MEMBERS
+              ? bench.greetedPeer(Origin.named("shared"), bench.members.get(i))
+              : bench.greetedPeer());
     }
     bench.handle(new Event.Pooled(List.of(adversary.large), false));
   }

@@ -6,9 +6,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class CostFuzzerTest {
-  private static final int SLOTS = 6;
+  private static final int SLOTS = Integer.getInteger("fuzz.slots", 6);
 
-  /** {@code -Dfuzz.runs=1000} makes it a long one. */
+  /** {@code -Dfuzz.runs=200 -Dfuzz.slots=30} makes it a long one. */
   @Test
   void noInputCostsFarMoreThanItsSize() {
     long runs = Long.getLong("fuzz.runs", 3);

@@ -42,7 +42,7 @@ class UncheckedTest {
   void forgeriesWithOneHashCodeAreNotEachComparedWithAllTheOthers() {
     Context context =
         new Context(
-            new Bench().engine.consensus(), Bench.settings(List.of()), new SplittableRandom(1));
+            new Bench().engine.consensus(), Bench.settings(8, List.of()), new SplittableRandom(1));
     Unchecked<Colliding> unchecked =
         new Unchecked<>(context, (peer, _) -> new Check.OfVotes(peer, List.of()));
     List<Colliding> forgeries = IntStream.range(0, 6400).mapToObj(Colliding::new).toList();

@@ -31,7 +31,7 @@ class SavedAddressesTest {
     after.restore(atStart().read());
 
     assertThat(after.handle(new Event.Tick(), 0))
-        .contains(new Effect.Dial(new Address("friend", 7)));
+        .contains(new Effect.Dial(new Address("friend", 7), true));
   }
 
   @Test
