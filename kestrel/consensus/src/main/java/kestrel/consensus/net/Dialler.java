@@ -23,6 +23,9 @@ final class Dialler {
 
   private static final long PACE_MILLIS = 20;
 
+  /** A book full of dead addresses would otherwise be gone through, and dialled, without end. */
+  private static final int ADDRESSES_PER_MILLI = 16;
+
   private final Context context;
   private final AddressBook book;
   private final Room room;
@@ -76,7 +79,7 @@ final class Dialler {
   }
 
   void advance() {
-    if (!timer.fires()) {
+    if (!timer.firesAfterResting(book.entries().size() / ADDRESSES_PER_MILLI)) {
       return;
     }
     long slot = context.params.slotAt(context.now());

@@ -15,7 +15,6 @@ final class Sync {
   final JustificationSync justifications;
   private final HeaderSync headers;
   private final BlockFetch fetch;
-  private long sweptMillis;
 
   Sync(Context context, RecentTransactions recent) {
     this.context = context;
@@ -41,15 +40,10 @@ final class Sync {
   }
 
   void advance() {
-    if (!timer.fires() || context.consensus.isDiverged()) {
+    if (!timer.firesAfterResting(fetch.searches() / SEARCHES_PER_MILLI)
+        || context.consensus.isDiverged()) {
       return;
     }
-    long restMillis = fetch.searches() / SEARCHES_PER_MILLI;
-    if (Math.abs(context.now() - sweptMillis) < restMillis) {
-      timer.at(sweptMillis + restMillis);
-      return;
-    }
-    sweptMillis = context.now();
     timer.after(context.slots(1));
     intake.takeInEarlyBlocks();
     justifications.advance();

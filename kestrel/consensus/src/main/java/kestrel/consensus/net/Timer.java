@@ -37,6 +37,14 @@ final class Timer {
     return true;
   }
 
+  /** The same, but for work so long that it must rest in between, however often it is asked for. */
+  boolean firesAfterResting(long restMillis) {
+    if (firedMillis <= context.now()) {
+      dueMillis = Math.max(dueMillis, firedMillis + restMillis);
+    }
+    return fires();
+  }
+
   long dueMillis() {
     return dueMillis;
   }

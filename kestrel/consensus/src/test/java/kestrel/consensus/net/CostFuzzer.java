@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import kestrel.codec.Ballot;
 import kestrel.codec.Block;
@@ -81,6 +82,7 @@ final class CostFuzzer {
   private final List<PeerId> honest = new ArrayList<>();
   private final Map<Integer, Rogue> rogues = new LinkedHashMap<>();
   private final Map<Hash, Block> chain = new HashMap<>();
+  private final Map<String, Long> excessInSlot = new TreeMap<>();
   private Header tip = bench.genesis;
   private long inputs;
 
@@ -100,6 +102,7 @@ final class CostFuzzer {
   /** Returns how many hostile messages the engine was given. */
   long run(int slots) {
     for (long slot = 1; slot <= slots; slot++) {
+      excessInSlot.clear();
       extendChain(slot);
       while (bench.now() < (slot + 1) * Bench.SLOT_MILLIS) {
         attack();
@@ -143,7 +146,7 @@ final class CostFuzzer {
     byte[] bytes = adversary.encode(message);
     inputs++;
     meter(
-        message.tag() + " of " + bytes.length + " bytes",
+        message.tag().name(),
         bytes.length,
         () -> {
           try {
@@ -172,9 +175,11 @@ final class CostFuzzer {
     }
     cost += THREADS.getCurrentThreadAllocatedBytes();
     long excess = Math.max(0, cost - COST_PER_INPUT - size * COST_PER_BYTE);
+    excessInSlot.merge(input, excess, Long::sum);
     if (!reserve.take(excess, bench.now())) {
       throw new AssertionError(
-          "with seed %d, at %d ms, %s cost %d bytes".formatted(seed, bench.now(), input, cost));
+          "with seed %d, at %d ms, %s of %d bytes cost %d. The excess in this slot: %s"
+              .formatted(seed, bench.now(), input, size, cost, excessInSlot));
     }
   }
 

@@ -12,6 +12,7 @@ import kestrel.codec.Position;
 import kestrel.codec.ValidatorSet;
 import kestrel.codec.wire.Address;
 import kestrel.codec.wire.GetState;
+import kestrel.codec.wire.Hello;
 import kestrel.codec.wire.StateNodes;
 import kestrel.codec.wire.Status;
 import kestrel.consensus.Event;
@@ -93,6 +94,9 @@ class PeerSourceTest {
 
     private void handle(Event event) {
       if (event instanceof Event.Connected connected) {
+        transport
+            .join()
+            .send(connected.peer(), new Hello(Hello.VERSION, GENESIS.hash(), "", "", List.of()));
         transport
             .join()
             .send(connected.peer(), new Status(GENESIS.id(), GENESIS.id(), new Position(0, 0)));
