@@ -39,8 +39,9 @@ final class HeartbeatGossip {
         learns(peer, heartbeat);
       }
     }
-    unchecked.offer(
-        peer.id, message.heartbeats().stream().filter(context.consensus::wouldHold).toList());
+    List<Heartbeat> news =
+        message.heartbeats().stream().filter(context.consensus::wouldHold).toList();
+    context.charge(peer, unchecked.offer(peer.id, news) * Prices.SIGNATURE);
   }
 
   /** Returns the good heartbeats. */

@@ -2,6 +2,11 @@ package kestrel.consensus.net;
 
 /** All that concerns getting blocks and justifications, and the one timer that drives it. */
 final class Sync {
+  /**
+   * Going through this many searches earns a millisecond's rest, however many peers call for more.
+   */
+  private static final int SEARCHES_PER_MILLI = 16;
+
   private final Context context;
   private final Timer timer;
   final Requests requests;
@@ -35,7 +40,8 @@ final class Sync {
   }
 
   void advance() {
-    if (!timer.fires() || context.consensus.isDiverged()) {
+    if (!timer.firesAfterResting(fetch.searches() / SEARCHES_PER_MILLI)
+        || context.consensus.isDiverged()) {
       return;
     }
     timer.after(context.slots(1));
