@@ -38,3 +38,7 @@ The fourth was five slots ahead of them and built its own fork. One member's hea
 so they had to wait for its blocks' windows. We have kept the promise as it is, so long campaigns will report such runs.
 
 A chain that is in the future and then stalls for longer than its lead has blocks in the slots ahead already. By reading, no key can then author until the wall clock has passed them.
+
+## Planted bugs
+
+`bin/sim-plants` caught all four new ones: `fresh-by-clock` in run 1, `never-led` in run 40, `no-folding` in run 1 and `own-seal-contested` in run 0.
