@@ -23,6 +23,9 @@ final class Dialler {
 
   private static final long PACE_MILLIS = 20;
 
+  /** A book full of dead addresses would otherwise be gone through, and dialled, without end. */
+  private static final int ADDRESSES_PER_MILLI = 16;
+
   private final Context context;
   private final AddressBook book;
   private final Room room;
@@ -32,6 +35,7 @@ final class Dialler {
   private final SequencedMap<Address, AddressBook.Entry> dialling = new LinkedHashMap<>();
 
   private long healedInSlot = -1;
+  private long spreadInSlot = -1;
   private long nextAskMillis = Long.MIN_VALUE;
   private long askIntervalMillis = FIRST_ASK_MILLIS;
 
@@ -75,7 +79,7 @@ final class Dialler {
   }
 
   void advance() {
-    if (!timer.fires()) {
+    if (!timer.firesAfterResting(book.entries().size() / ADDRESSES_PER_MILLI)) {
       return;
     }
     long slot = context.slot();
@@ -90,6 +94,10 @@ final class Dialler {
     if (isShort && context.settings.discovery()) {
       askForAddresses();
     }
+    if (slot != spreadInSlot && room.isDiallingCrowded()) {
+      spreadInSlot = slot;
+      dialAnotherHost();
+    }
     if (room.isStalled() && slot != healedInSlot) {
       healedInSlot = slot;
       List<AddressBook.Entry> choices = unconnected(entry -> entry.isProved);
@@ -97,6 +105,17 @@ final class Dialler {
         dial(context.pick(choices));
       }
     }
+  }
+
+  /** If it answers, it takes a place from the crowd. */
+  private void dialAnotherHost() {
+    Set<String> hosts = new HashSet<>();
+    for (Peer peer : context.connections.values()) {
+      if (peer.dialled != null) {
+        hosts.add(peer.dialled.host());
+      }
+    }
+    dialUpTo(1, entry -> !hosts.contains(entry.address.host()));
   }
 
   private long outboundShortfall() {
@@ -158,7 +177,7 @@ final class Dialler {
 
   private void dial(AddressBook.Entry entry) {
     dialling.put(entry.address, entry);
-    context.emit(new Effect.Dial(entry.address));
+    context.emit(new Effect.Dial(entry.address, entry.isBoot || entry.mayBePrivate));
   }
 
   private void askForAddresses() {

@@ -15,10 +15,12 @@ import kestrel.codec.wire.Announce;
 import kestrel.codec.wire.Answer;
 import kestrel.codec.wire.AskEcho;
 import kestrel.codec.wire.Folded;
+import kestrel.codec.wire.GetJustifications;
 import kestrel.codec.wire.GetPeers;
 import kestrel.codec.wire.HaveTransactions;
 import kestrel.codec.wire.Heartbeats;
 import kestrel.codec.wire.Hello;
+import kestrel.codec.wire.Justifications;
 import kestrel.codec.wire.Message;
 import kestrel.codec.wire.Peers;
 import kestrel.codec.wire.Request;
@@ -36,12 +38,6 @@ import kestrel.consensus.PeerId;
 
 /** The wire protocol as one state machine: it hands each event to the part that it concerns. */
 public final class Protocol {
-  /** Listing or taking in addresses costs about as much as this many small messages. */
-  private static final int ADDRESS_TOKENS = 50;
-
-  /** By going back and forth between sets, a peer could have all votes sent again and again. */
-  private static final int GOING_BACK_TOKENS = 2000;
-
   private final Context context;
   private final Consensus consensus;
   private final RecentTransactions recent = new RecentTransactions();
@@ -91,6 +87,8 @@ public final class Protocol {
     heartbeats.advance();
     transactionFetch.advance();
     transactionGossip.advance();
+    server.advance();
+    context.pauseDebtors();
     return context.takeEffects();
   }
 
@@ -120,8 +118,8 @@ public final class Protocol {
     roster.dialFailed(address);
   }
 
-  public void disconnected(PeerId id) {
-    withPeer(id, roster::remove);
+  public void disconnected(Event.Disconnected end) {
+    withPeer(end.peer(), end.garbled() ? roster::removeOffender : roster::remove);
   }
 
   public void received(Event.Received received) {
@@ -129,15 +127,15 @@ public final class Protocol {
         received.peer(),
         peer -> {
           try {
-            receive(peer, received.message(), 1 + received.bytes() / 1024);
+            receive(peer, received.message(), received.bytes());
           } catch (Misbehaviour misbehaviour) {
             roster.punish(peer, requireNonNull(misbehaviour.getMessage()));
           }
         });
   }
 
-  public void served(PeerId peer) {
-    server.served(peer);
+  public void served(Event.Served served) {
+    server.served(served.peer(), served.bytes());
   }
 
   public void checked(Event.Checked result) {
@@ -164,6 +162,21 @@ public final class Protocol {
     context.settle();
   }
 
+  /** Only the driver, which has the chain below F, can judge the answer. */
+  public void doubted(Event.Doubted doubt) {
+    withPeer(
+        doubt.peer(),
+        peer -> {
+          if (peer.isActive() && sync.requests.canAsk(peer)) {
+            sync.requests.ask(
+                peer,
+                id -> new GetJustifications(id, doubt.setId()),
+                Justifications.class,
+                _ -> {});
+          }
+        });
+  }
+
   /** This node has sealed the block, which consensus is about to hear. */
   public void authored(Block block) {
     sync.intake.store(block);
@@ -185,8 +198,9 @@ public final class Protocol {
     transactions.forEach(transaction -> recent.unpool(transaction, context.now()));
   }
 
-  private void receive(Peer peer, Message message, int tokens) {
-    peer.heardMillis = context.now();
+  private void receive(Peer peer, Message message, int bytes) {
+    peer.heardMillis = Math.max(peer.heardMillis, context.now());
+    context.charge(peer, Prices.ofReading(message, bytes));
     if ((peer.hello == null) != (message instanceof Hello)
         || (peer.hello != null && !peer.hasStatus() && !(message instanceof Status))) {
       throw new Misbehaviour("it did not begin with one Hello and then Status");
@@ -195,7 +209,7 @@ public final class Protocol {
       settle();
       return;
     }
-    peer.spend(tokens, context.now());
+
     switch (message) {
       case Hello hello -> roster.receive(peer, hello);
       case Status status -> receive(peer, status);
@@ -206,21 +220,12 @@ public final class Protocol {
       case Votes batch -> votes.receive(peer, batch);
       case Heartbeats batch -> heartbeats.receive(peer, batch);
       case AskEcho ask -> folding.receive(peer, ask);
-      case Folded folded -> {
-        peer.spend(folded.challenges().size() / 4, context.now());
-        folding.receive(peer, folded);
-      }
+      case Folded folded -> folding.receive(peer, folded);
       case HaveTransactions offer -> transactionFetch.receive(peer, offer);
       case WantTransactions want -> transactionGossip.receive(peer, want);
       case Transactions batch -> transactionFetch.receive(peer, batch);
-      case GetPeers _ -> {
-        peer.spend(ADDRESS_TOKENS, context.now());
-        roster.sendAddresses(peer);
-      }
-      case Peers addresses -> {
-        peer.spend(ADDRESS_TOKENS, context.now());
-        roster.receive(addresses);
-      }
+      case GetPeers _ -> roster.sendAddresses(peer);
+      case Peers addresses -> roster.receive(peer, addresses);
       case Request request -> server.receive(peer, request);
       case Answer _ -> {}
     }
@@ -232,7 +237,7 @@ public final class Protocol {
     peer.setStatus(status);
     peer.wallOffsetMillis = status.wallMillis() > 0 ? status.wallMillis() - context.now() : null;
     if (before.isAfter(status.position())) {
-      peer.spend(GOING_BACK_TOKENS, context.now());
+      context.charge(peer, Prices.GOING_BACK);
     }
     if (isFirst) {
       roster.heardFirstStatus(peer);
@@ -286,7 +291,6 @@ public final class Protocol {
     votes.forget(peer);
     heartbeats.forget(peer);
     folding.forget(peer);
-    transactionGossip.forget(peer);
     transactionFetch.forget(peer);
     sync.forget(peer);
     server.forget(peer);

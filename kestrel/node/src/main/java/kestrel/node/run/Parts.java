@@ -20,6 +20,7 @@ import kestrel.rpc.ChainApi;
 import kestrel.rpc.ChainView;
 import kestrel.rpc.Standing;
 import kestrel.rpc.json.RpcServer;
+import kestrel.rpc.json.Service;
 import kestrel.signer.Signer;
 
 /** What surrounds the engine, and how each piece is joined to the others. */
@@ -51,21 +52,24 @@ final class Parts {
     shadow = startShadowing(signer);
     loop = new Loop(engine, clock);
 
-    transactions = new PoolGossip(chain, config, workers, loop::post);
+    Activity activity = new Activity();
+    transactions = new PoolGossip(chain, config, workers, activity, loop::post);
     Pool pool = transactions.pool();
     follower = new PoolFollower(chain, pool);
     writes = new Writes(chain, signer, follower, clock, workers.pool("disk", 1), loop::post);
 
     Header finalized = chain.store().finalized();
-    boolean caughtUp = engine.consensus().isCaughtUp();
+    boolean caughtUp = engine.consensus().isCaughtUp() && chain.highest().isReachedBy(finalized);
     view =
         new ChainView(chain.store(), new Standing(finalized, finalized, caughtUp, startedDiverged));
     overviews =
         new Overviews(
-            config, chain, loop, pool, disagreements, clock, new Activity(), new Warnings(clock));
+            config, chain, loop, pool, disagreements, clock, activity, new Warnings(clock));
     OperatorMethods operator =
-        new OperatorMethods(loop, writes, disagreements, chain.times(), overviews, shadow);
-    api = new ChainApi(view, chain.importer(), pool, Main.VERSION, operator::peers);
+        new OperatorMethods(loop, writes, disagreements, chain, overviews, shadow);
+    api =
+        new ChainApi(
+            view, chain.importer(), pool, Main.VERSION, operator::peers, config.rpc().limits());
     operator.addTo(api.methods());
     if (config.test().clockSkips()) {
       operator.addClockSkipping(api.methods(), clock);
@@ -88,19 +92,23 @@ final class Parts {
             workers.pool("serve-state", Math.clamp(config.threads() / 2, 1, 4)),
             loop::post);
     BlockWork blocks = new BlockWork(chain, transactions.pool(), clock, workers, loop::post);
-    Publisher publisher = Publisher.of(view, follower, api, workers);
+    Publisher publisher = Publisher.of(view, chain.highest(), follower, api, workers);
     Effects effects =
         new Effects(
             links, blocks, writes, transactions, disagreements, publisher, overviews, shadow);
     Launch launch = new Launch(config.genesis());
     SavedAddresses addresses = new SavedAddresses(config.data(), workers.pool("addresses", 1));
     engine.restore(addresses.read());
+    ConflictWatch conflicts =
+        new ConflictWatch(
+            chain.store(), workers.pool("conflicts", 1), loop::post, disagreements::keepConflict);
     Consumer<Event> handled =
         event -> {
           effects.handled(event, engine);
           overviews.warnings().look(event, engine);
           launch.follow(engine.consensus().checkpoint().header());
           addresses.saveIfDue(engine, clock.timerMillis());
+          conflicts.handled(event, engine.consensus(), clock.timerMillis());
         };
     workers
         .pool("consensus", 1)
@@ -124,11 +132,17 @@ final class Parts {
   }
 
   MonitorServer serveMonitor(Traffic traffic) throws IOException {
-    return new MonitorServer(config.http(), overviews::take, overviews.activity(), traffic);
+    return new MonitorServer(
+        config.http(), config.rpc().access(), overviews::take, overviews.activity(), traffic);
   }
 
   RpcServer serveRpc() throws IOException {
-    return new RpcServer(config.rpc(), api.methods(), workers.shared("rpc", config.threads()));
+    Config.Rpc rpc = config.rpc();
+    Activity activity = overviews.activity();
+    Service service =
+        new Service(
+            api.methods(), rpc.access(), rpc.limits(), activity::refused, activity::readFailed);
+    return new RpcServer(rpc.listen(), service, workers.shared("rpc", config.threads()));
   }
 
   /** A key that has been switched to this node needs no shadow. */
