@@ -12,6 +12,8 @@ import { tmpdir } from "node:os";
 import { test } from "node:test";
 import { gzipSync } from "node:zlib";
 import { launcher } from "../clients/repository.js";
+import { execute, needsExecutions } from "./executions.js";
+import { checkRecord } from "./report.js";
 import { Story } from "./stories/story.js";
 
 test("check-history merges hosts' files, and exits by what it found", (t) => {
@@ -50,4 +52,23 @@ test("check-history merges hosts' files, and exits by what it found", (t) => {
   const { status, stderr } = run();
   assert.equal(status, 2);
   assert.match(stderr, /host-0.jsonl:\d+: .* needs "t"/);
+});
+
+test("where a bug was planted, both clients execute the blocks afresh", async () => {
+  const story = new Story();
+  const { hash } = story.diverge();
+  story.lines.execution = [];
+  assert.ok(needsExecutions(story.record));
+
+  story.lines.execution = await execute(story.record);
+  const rejections = story.lines.execution.filter(({ result }) => result.verdict === "rejected");
+  assert.deepEqual(
+    rejections.map((line) => [line.client, line.hash]),
+    [
+      ["ordo", hash],
+      ["kestrel", hash],
+    ],
+  );
+  const { checks } = checkRecord(story.record);
+  assert.equal(checks.find(({ name }) => name === "same-execution")!.verdict, "held");
 });

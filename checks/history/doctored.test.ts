@@ -2,11 +2,21 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
+import type { LineTypes } from "./record.js";
 import { Key } from "./ledger/state.js";
 import { checkRecord, CHECKS, describeReport } from "./report.js";
 import type { Hex } from "./scale.js";
-import { justify, reseal, transactionHash, vote } from "./stories/blocks.js";
-import { BALANCE, fork, FORK_POINT, LAST, main, SET_CHANGE, validators } from "./stories/chains.js";
+import { justify, reseal, type StoryBlock, transactionHash, vote } from "./stories/blocks.js";
+import {
+  BALANCE,
+  fork,
+  FORK_POINT,
+  LAST,
+  losers,
+  main,
+  SET_CHANGE,
+  validators,
+} from "./stories/chains.js";
 import {
   HEALED,
   NODES,
@@ -43,6 +53,46 @@ function forge(signed: `0x${string}`): `0x${string}` {
   return `0x${signed.slice(2, -128)}${"00".repeat(64)}`;
 }
 
+function failReads({ lines }: Story, fail: (read: LineTypes["read"]) => unknown): void {
+  lines.read.filter(({ node }) => node.startsWith("kestrel")).forEach(fail);
+}
+
+function deny({ lines }: Story, method: string, code: number, ...params: unknown[]): void {
+  lines.error.push({ node: "ordo-3", sent: time(10), t: time(10, 1), method, code, params });
+}
+
+function noticesOf({ lines }: Story, feed: string): any[] {
+  return lines.notice.filter((notice) => notice.feed === feed);
+}
+
+function plant({ lines }: Story, ...nodes: string[]): void {
+  lines.start
+    .filter(({ node }) => nodes.includes(node))
+    .forEach((line) => (line.plant = "wrong-root@999"));
+}
+
+/** The model finds no flaw in the block that kestrel-0 stops at, and its author has a planted bug. */
+function haltAtPlantedBlock(story: Story, ...rejecters: string[]): void {
+  const { hash } = story.diverge({});
+  const node = NODES[voters.indexOf(main[LAST].author)];
+  assert.notEqual(node, "kestrel-0");
+  for (const client of rejecters) {
+    story.lines.execution.push({
+      client,
+      hash,
+      result: { verdict: "rejected", rule: "state_root" },
+    });
+  }
+}
+
+/** A block on top of the one that kestrel-0 stopped at, which was made after it stopped. */
+function buildOn(story: Story, wrong: StoryBlock): StoryBlock {
+  const next = reseal(wrong, { parentHash: wrong.hash, number: LAST + 1, slot: wrong.slot + 2 });
+  const [hash, t] = [transactionHash(next.transactions[0]), time(LAST + 1)];
+  story.lines.transaction.push({ node: "ordo-2", sent: t, t, hash, outcome: "lost" });
+  return story.publish(next);
+}
+
 const logAfterCut = ({ lines }: Story) => lines.signing_history[0].history.logs[0];
 const statusAfterCut = ({ lines }: Story) => lines.status.at(-1)!.status;
 
@@ -51,6 +101,11 @@ const LIES: Record<string, Record<string, Doctor>> = {
     "a finalized block's body is left out": ({ lines }) => lines.block.splice(5, 1),
     "a node exits unplanned": ({ lines }) => (lines.exit[0].cause = "unplanned"),
     "a node is not in the manifest": ({ record }) => record.manifest.nodes.pop(),
+    "no vote was heard": ({ lines }) => (lines.vote = []),
+    "only forged votes were heard": ({ lines }) =>
+      lines.vote.forEach((line) => (line.vote = forge(line.vote))),
+    "a node never gave a status": ({ lines }) =>
+      drop(lines.status, ({ node }) => node === "kestrel-1"),
     "there is no end": ({ lines }) => lines.end.pop(),
     "required evidence is missing": ({ record }) =>
       (record.manifest.require = { "divergence-stops-the-node": 1 }),
@@ -93,6 +148,8 @@ const LIES: Record<string, Record<string, Doctor>> = {
   "no-double-vote": {
     "a key prevotes twice": ({ lines }) =>
       lines.vote.push({ t: time(9), vote: vote(voters[1], 0, main[8], positionOf(9)) }),
+    "a log contradicts a vote that was heard": (story) =>
+      (logAfterCut(story).votes[0].hash = OTHER),
     "a precommit contradicts a justification": ({ lines }) =>
       lines.vote.push({ t: time(9), vote: vote(voters[1], 1, main[8], positionOf(9)) }),
   },
@@ -105,6 +162,7 @@ const LIES: Record<string, Record<string, Doctor>> = {
   "finalized-height-never-falls": {
     "a node restarts a block lower": (story) =>
       (statusAfterCut(story).finalized = main[POWER_CUT - 1]),
+    "a head is below the finalized block": ({ lines }) => (lines.status[9].status.head = main[1]),
     "a node with an old disk answers from it": (story) => {
       story.lines.start.at(-1)!.lost = ["chain"];
       story.notify("kestrel-0", time(POWER_CUT, 1100), main[3]);
@@ -120,11 +178,21 @@ const LIES: Record<string, Record<string, Doctor>> = {
   "finalized-reads-never-change": {
     "two nodes differ": (story) =>
       (readAt(story, "ordo-3", time(9, 600)).value = main[1].values[0]),
+    "a finalized block is null": ({ lines }) => delete lines.body[0].hash,
+    "a finalized block's proof is denied": (story) =>
+      deny(story, "state_getReadProof", 4003, [BALANCE], main[8].hash),
+    "a finalized height is denied": (story) => deny(story, "chain_getBlockHash", 4002, 8),
     "a recent block is pruned": (story) => (readAt(story, "ordo-3", time(9, 600)).error = 4002),
   },
   "best-reads": {
     "a fork answers with the main chain's balance": (story) =>
       (readAt(story, "kestrel-1", time(40, 1110)).value = main[40].values[0]),
+    "a read at the head is below the finalized block": (story) =>
+      Object.assign(readAt(story, "ordo-3", time(9, 600)), {
+        head: true,
+        at: main[3].hash,
+        value: main[3].values[0],
+      }),
     "a head is invalid": (story) => {
       const { hash, number } = story.publish(reseal(main[LAST], { stateRoot: OTHER }));
       story.lines.head.push({ node: "ordo-3", t: time(LAST, 60), hash, number });
@@ -137,6 +205,25 @@ const LIES: Record<string, Record<string, Doctor>> = {
       story.lines.start.pop();
       story.lines.status.splice(-2, 2, status("kestrel-0", time(LAST + 2), main[LAST - 1]));
     },
+    "the node falls silent instead": (story) => {
+      story.diverge();
+      story.lines.status.splice(-2);
+      story.lines.end[0].t = time(LAST + 4);
+    },
+    "it takes a transaction": (story) => {
+      story.diverge();
+      story.lines.watch.push({
+        node: "kestrel-0",
+        sent: time(LAST, 950),
+        t: time(LAST, 960),
+        hash: OTHER,
+        updates: ["ready"],
+      });
+    },
+    "its log has a later vote": (story) => {
+      const { hash, number } = buildOn(story, story.diverge());
+      logAfterCut(story).votes.push({ ...positionOf(number), kind: 0, hash, number });
+    },
     "a restart forgets it": (story) =>
       story.diverge() && (story.lines.status.at(-1)!.status.divergence = null),
     "the block is reported final": (story) =>
@@ -146,12 +233,7 @@ const LIES: Record<string, Record<string, Doctor>> = {
       story.lines.head.push({ node: "kestrel-0", t: time(LAST, 950), hash: OTHER, number: LAST });
     },
     "the node goes on voting": (story) => {
-      const wrong = story.diverge();
-      const next = story.publish(
-        reseal(wrong, { parentHash: wrong.hash, number: LAST + 1, slot: wrong.slot + 2 }),
-      );
-      const [hash, t] = [transactionHash(next.transactions[0]), time(LAST + 1)];
-      story.lines.transaction.push({ node: "ordo-2", sent: t, t, hash, outcome: "lost" });
+      const next = buildOn(story, story.diverge());
       story.lines.vote.push({
         t: time(LAST + 1, 200),
         vote: vote(voters[0], 0, next, positionOf(LAST + 1)),
@@ -171,6 +253,9 @@ const LIES: Record<string, Record<string, Doctor>> = {
         computedRoot: OTHER,
       };
     },
+    "only its own word is against a planted node's block": (story) => haltAtPlantedBlock(story),
+    "only its own client rejects that block": (story) => haltAtPlantedBlock(story, "kestrel"),
+    "an alarm is raised among honest nodes": ({ lines }) => (lines.status[9].status.alarm = true),
     "the report lacks the node's own root": (story) =>
       story.diverge() && delete story.lines.status.at(-1)!.status.divergence!.computedRoot,
   },
@@ -179,6 +264,10 @@ const LIES: Record<string, Record<string, Doctor>> = {
     "finality is slow to return after healing": ({ lines }) => (lines.partition[1].t -= 5000),
     "one side has a quorum": ({ lines }) =>
       (lines.partition[0].sides = [NODES.slice(0, 1), NODES.slice(1)]),
+    "Kestrel stops while Ordo has a dormant plant": (story) => {
+      plant(story, "ordo-2", "ordo-3");
+      drop(story.lines.finalized, ({ node, t }) => node.startsWith("kestrel") && t > time(HEALED));
+    },
     "one node is left behind": ({ lines }) =>
       drop(lines.finalized, ({ node, t }) => node === "ordo-3" && t > time(HEALED)),
   },
@@ -208,6 +297,8 @@ const LIES: Record<string, Record<string, Doctor>> = {
   },
   "honest-receipts": {
     "a receipt names the wrong block": ({ lines }) => (lines.transaction[0].block = main[2].hash),
+    "a forgery is accepted": ({ lines }) =>
+      Object.assign(lines.transaction[0], { hash: OTHER, outcome: "accepted", expect: "never" }),
     "a transaction is lost": ({ lines }) =>
       Object.assign(lines.transaction[0], { hash: OTHER, outcome: "lost" }),
     "an invalid transaction is finalized": ({ lines }) => (lines.transaction[0].expect = "never"),
@@ -226,6 +317,13 @@ const LIES: Record<string, Record<string, Doctor>> = {
       lines.read
         .filter(({ key, at }) => key === Key.Total && at === main[3].hash)
         .forEach((read) => (read.value = OTHER)),
+    "a proof is cut short": ({ lines }) => lines.proof[0].proof.pop(),
+    "a proof is of another block": ({ lines }) => (lines.proof[0].at = main[3].hash),
+    "a block comes with another body": ({ lines }) => (lines.body[0].body_root = OTHER),
+    "another block is served": ({ lines }) => (lines.body[0].hash = main[3].hash),
+    "a version is wrong": ({ lines }) => (lines.version[1].spec_version = 1),
+    "a storage notice leaves out a change": (story) =>
+      (noticesOf(story, "storage")[1].changes = []),
     "a page lacks a key": ({ lines }) => (lines.keys[0].keys = lines.keys[0].keys.slice(1)),
     "every node finalizes a wrong root": (story) => story.replaceLast({ stateRoot: OTHER }),
   },
@@ -235,6 +333,82 @@ const LIES: Record<string, Record<string, Doctor>> = {
     "a block repeats its parent's slot": (story) =>
       story.replaceLast({ slot: main[LAST - 1].slot, author: main[LAST - 1].author }),
     "a block is sealed by a stranger": (story) => story.replaceLast({ author: validators[0] }),
+  },
+  "invalid-is-final": {
+    "a watch says so of a transaction that is finalized": ({ lines }) =>
+      (lines.watch[0].updates = ["ready", "invalid"]),
+    "a receipt does": ({ lines }) => (lines.transaction[0].outcome = "invalid"),
+    "a node says so before it has finalized the rival": ({ lines }) =>
+      Object.assign(lines.watch[1], { sent: time(-4), t: time(-3) }),
+  },
+  watches: {
+    "an update follows the last": ({ lines }) => lines.watch[0].updates.push("ready"),
+    "a block is finalized that was never named": ({ lines }) => lines.watch[0].updates.splice(1, 1),
+    "the block named lacks the transaction": ({ lines }) =>
+      lines.watch[0].updates.unshift({ inBlock: main[2].hash }, { retracted: main[2].hash }),
+    "the usurper pays no more": ({ lines }) => {
+      const [hash, transaction] = [transactionHash(losers[1]), losers[1]];
+      lines.watch.push({
+        ...lines.watch[1],
+        hash,
+        transaction,
+        updates: [{ usurped: lines.watch[1].hash }],
+      });
+    },
+    "a loser is never told": ({ lines }) =>
+      Object.assign(lines.watch[1], { t: time(9), updates: ["ready"] }),
+    "a good transaction is refused": ({ lines }) =>
+      Object.assign(lines.watch[0], { updates: [], error: 1010, reason: "signature" }),
+  },
+  nonces: {
+    "the next nonce is used": ({ lines }) => (lines.nonce[0].next = 0),
+  },
+  feeds: {
+    "a finalized header is skipped": ({ lines }) => lines.finalized.splice(20, 1),
+    "a head is sent twice": ({ lines }) =>
+      lines.head.push({ ...lines.head[0], t: lines.head[0].t + 1 }),
+    "a justification goes back": (story) => (noticesOf(story, "justification")[2].number = 1),
+    "a change is none": (story) => {
+      const [first, second] = noticesOf(story, "storage");
+      second.changes = first.changes;
+    },
+    "a version is sent twice": (story) => (noticesOf(story, "version")[0].spec_version = 2),
+    "an upgrade is not told": ({ lines }) => lines.notice.pop(),
+  },
+  "kept-justifications": {
+    "the first of a span is gone": ({ lines }) => lines.kept[0].numbers.shift(),
+    "a change block's is gone": ({ lines }) => lines.kept[0].numbers.splice(1, 1),
+  },
+  "catching-up": {
+    "a node is caught up by what it had": (story) => (statusAfterCut(story).caughtUp = true),
+    "a node is caught up at genesis, long after": (story) =>
+      Object.assign(statusAfterCut(story), {
+        caughtUp: true,
+        finalized: { hash: main[1].parentHash, number: 0 },
+      }),
+    "a status says so again": ({ lines }) => (lines.status[9].status.caughtUp = false),
+    "an error says so again": (story) => deny(story, "state_queryStorageAt", 4001),
+  },
+  "nodes-answer": {
+    "every Kestrel read fails": (story) => failReads(story, (read) => (read.error = -32603)),
+    "every Kestrel read times out": (story) => {
+      const { lines } = story;
+      failReads(story, (read) =>
+        lines.error.push({ ...read, method: "state_getStorage", code: 0 }),
+      );
+      drop(lines.read, ({ node }) => node.startsWith("kestrel"));
+    },
+    "the head is pruned": (story) => deny(story, "state_queryStorageAt", 4002),
+    "the signing history is refused": (story) => deny(story, "tessera_signingHistory", 4001),
+  },
+  "keys-vote": {
+    "a member never votes": ({ lines }) => {
+      const others = voters.filter((one) => one !== voters[1]);
+      drop(lines.vote, ({ vote }) => vote.includes(voters[1].id.slice(2)));
+      lines.justification = [
+        { t: time(LAST, 400), justification: justify(others, main[LAST], positionOf(LAST)) },
+      ];
+    },
   },
 };
 
@@ -283,6 +457,12 @@ const ALIBIS: Record<string, Doctor> = {
     lines.fault.push({ name: "clock", nodes: [node], t: time(9), until: time(9, 150) });
     lines.head.push({ node, t: time(9, 200), hash, number });
   },
+  "both clients' targets reject a planted node's block": (story) =>
+    haltAtPlantedBlock(story, "kestrel", "ordo"),
+  "a paused node fails to answer": (story) => {
+    deny(story, "state_getStorage", -32603);
+    story.lines.fault.push({ name: "pause", nodes: ["ordo-3"], t: time(10), until: time(10, 5) });
+  },
   "every line is there twice": ({ lines }) =>
     Object.values(lines).forEach((all: unknown[]) => all.push(...all)),
 };
@@ -306,6 +486,26 @@ test("true histories pass, and between them give every check evidence", () => {
   assert.deepEqual(detailsOf("upgrade"), { "finalized upgrades": 1, "orphaned upgrades": 1 });
   assert.deepEqual(detailsOf("exact-rollback"), { "deepest reorg": 52, nodes: 1 });
   assert.deepEqual(detailsOf("durable-before-sent"), { "power cuts": 1 });
+});
+
+test("a check with nothing to judge does not say that it held", () => {
+  const verdicts = check(({ lines }) => {
+    lines.execution.pop();
+    lines.watch = [];
+    lines.nonce = [];
+    lines.kept = [];
+  }).checks.filter(({ verdict }) => verdict === "no evidence");
+  assert.deepEqual(
+    verdicts.map(({ name }) => name),
+    [
+      "divergence-stops-the-node",
+      "same-execution",
+      "invalid-is-final",
+      "watches",
+      "nonces",
+      "kept-justifications",
+    ],
+  );
 });
 
 for (const [promise, { name }] of CHECKS.entries()) {

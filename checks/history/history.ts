@@ -34,6 +34,8 @@ export class History {
   /** From genesis to the highest block that an honest node finalized, by number. */
   readonly finalChain: Block[];
   readonly verdicts: Map<Block, Verdict>;
+  /** The block of the finalized chain that first holds each transaction. */
+  readonly finalIn = new Map<Hex, Block>();
   private readonly progress: Map<string, Finality[]>;
 
   constructor({ manifest, genesis, lines }: RunRecord) {
@@ -51,14 +53,17 @@ export class History {
 
     this.statuses = this.honest(lines.status);
     this.heads = this.honest(lines.head);
-    this.queries = this.honest(queriesIn(lines));
+    this.queries = this.honest(queriesIn(lines, this.chain));
     this.finalities = this.honest(finalitiesIn(lines, this.chain));
 
     const known = this.finalities.flatMap(({ hash }) => this.chain.get(hash) ?? []);
     this.finalChain = [...lineage(advances(known).at(-1) ?? this.chain.root)].reverse();
+    for (const block of this.finalChain.toReversed()) {
+      block.body?.forEach(({ hash }) => this.finalIn.set(hash, block));
+    }
     const byDisk = groupBy(this.finalities, ({ node, t }) => this.diskOf(node, t));
     this.progress = new Map([...byDisk].map(([disk, reports]) => [disk, advances(reports)]));
-    this.verdicts = replay(this.chain, this.queries, this.rejectedBlocks());
+    this.verdicts = replay(this.chain, this.queries, rejectedBlocks(lines));
   }
 
   honest<Line extends { node: string; t: number }>(lines: Line[]): Line[] {
@@ -91,34 +96,21 @@ export class History {
   private diskOf(node: string, t: number): string {
     return `${node} since ${this.timeline.lastLoss(node, "chain", t)}`;
   }
+}
 
-  /**
-   * The model cannot see a wrong fuel figure. A conformance target can; failing that, an honest
-   * node is believed about a block whose author was known to have a bug.
-   */
-  private rejectedBlocks(): Map<Hex, string> {
-    const rejected = new Map<Hex, string>();
-    for (const { node, status } of this.statuses) {
-      const block = status.divergence && this.chain.get(status.divergence.hash);
-      if (!block?.author) continue;
-      const during = block.seen ?? block.madeAfter;
-      if (
-        this.holders.get(block.author)?.some(({ name }) => !this.timeline.isHonest(name, during))
-      ) {
-        rejected.set(block.hash, `${node} rejects it, and its author was faulty`);
-      }
+/**
+ * The model cannot see a wrong fuel figure, but a conformance target can. No client is believed
+ * alone, or its false halt would certify itself.
+ */
+function rejectedBlocks(lines: Lines): Map<Hex, string> {
+  const rejected = new Map<Hex, string>();
+  for (const [hash, runs] of groupBy(lines.execution, (line) => line.hash)) {
+    const clients = new Set(runs.map(({ client }) => client));
+    if (clients.size > 1 && runs.every(({ result }) => result.verdict === "rejected")) {
+      rejected.set(hash, `both conformance targets reject it by ${runs[0].result.rule}`);
     }
-    for (const [hash, runs] of groupBy(this.lines.execution, (line) => line.hash)) {
-      rejected.delete(hash);
-      if (runs.every(({ result }) => result.verdict === "rejected")) {
-        rejected.set(
-          hash,
-          `${runs[0].client}'s conformance target rejects it by ${runs[0].result.rule}`,
-        );
-      }
-    }
-    return rejected;
   }
+  return rejected;
 }
 
 function finalitiesIn(lines: Lines, chain: Chain): Finality[] {

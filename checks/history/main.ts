@@ -1,5 +1,6 @@
 import { writeFileSync } from "node:fs";
 import { parseArgs } from "node:util";
+import { execute, needsExecutions } from "./executions.js";
 import { readRecord } from "./record.js";
 import { checkRecord, describeReport } from "./report.js";
 
@@ -17,6 +18,11 @@ try {
   console.error(
     `Checking ${block.length} blocks, ${transaction.length} receipts and ${read.length} reads...`,
   );
+
+  if (needsExecutions(record)) {
+    console.error("Executing the blocks on both clients...");
+    record.lines.execution = await execute(record);
+  }
 
   const report = checkRecord(record);
   console.log(describeReport(report));

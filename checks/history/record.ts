@@ -7,6 +7,19 @@ import type { Hex } from "./scale.js";
 
 const FORMAT = "tessera-record-1";
 
+/** Spec R3, and the code that stands for no answer at all. */
+export const Code = {
+  NoAnswer: 0,
+  Refused: 1010,
+  PriorityTooLow: 1014,
+  PoolFull: 1016,
+  CatchingUp: 4001,
+  Pruned: 4002,
+  UnknownBlock: 4003,
+  Diverged: 4004,
+};
+export const DENIALS = [Code.CatchingUp, Code.Pruned, Code.UnknownBlock];
+
 export interface NodeEntry {
   name: string;
   client: string;
@@ -37,6 +50,7 @@ export interface Answer {
 
 export interface Status {
   caughtUp: boolean;
+  alarm?: boolean;
   head: Named & { stateRoot: Hex };
   finalized: Named & { stateRoot: Hex };
   divergence?: (Named & { rule: string; headerRoot: Hex; computedRoot?: Hex | null }) | null;
@@ -62,6 +76,15 @@ export interface Result {
   receipts?: { outcome: number; admit_fuel: number; dispatch_fuel: number; output: Hex }[];
 }
 
+/** Spec R2. */
+export type Update =
+  string | Partial<Record<"inBlock" | "retracted" | "finalized" | "usurped", Hex>>;
+
+export type Notice =
+  | { feed: "justification"; number: number }
+  | { feed: "version"; spec_version: number }
+  | { feed: "storage"; at: Hex; keys: Hex[]; changes: [Hex, Hex | null][] };
+
 export interface LineTypes {
   start: { node: string; t: number; lost?: string[]; plant?: string };
   exit: { node: string; t: number; cause: string };
@@ -74,14 +97,27 @@ export interface LineTypes {
   justification: { t: number; justification: Hex; node?: string };
   execution: { client: string; hash: Hex; result: Result };
   finalized: Answer & Named;
-  head: Omit<Answer, "sent"> & Named;
+  head: Omit<Answer, "sent"> & Named & { sent?: number };
   status: Answer & { status: Status };
   block_hash: Answer & { number: number; hash?: Hex | null };
-  read: Answer & { at: Hex; key: Hex; value?: Hex | null; error?: number };
+  read: Answer & { at: Hex; key: Hex; value?: Hex | null; error?: number; head?: boolean };
+  proof: Answer & { at: Hex; key: Hex; proof: Hex[] };
+  body: Answer & { at: Hex; hash?: Hex; body_root?: Hex };
+  nonce: Answer & { account: Hex; next: number };
+  kept: Answer & { up_to: number; numbers: number[] };
+  notice: Answer & { index: number } & Notice;
+  error: Answer & { method: string; code: number; params?: unknown[] };
   keys: Answer & { at: Hex; prefix: Hex; count: number; after?: Hex | null; keys: Hex[] };
   version: Answer & { at: Hex; spec_version: number };
   signing_history: Answer & { history: { logs: SigningLog[] } };
   transaction: Answer & { hash: Hex; outcome: string; block?: Hex; expect?: "finalized" | "never" };
+  watch: Answer & {
+    hash: Hex;
+    updates: Update[];
+    error?: number;
+    reason?: string;
+    transaction?: Hex;
+  };
 }
 
 export type Lines = { [Type in keyof LineTypes]: LineTypes[Type][] };
@@ -109,6 +145,13 @@ const REQUIRED: { [Type in keyof LineTypes]: (keyof LineTypes[Type])[] } = {
   status: ["node", "sent", "t", "status"],
   block_hash: ["node", "sent", "t", "number"],
   read: ["node", "sent", "t", "at", "key"],
+  proof: ["node", "sent", "t", "at", "key", "proof"],
+  body: ["node", "sent", "t", "at"],
+  nonce: ["node", "sent", "t", "account", "next"],
+  kept: ["node", "sent", "t", "up_to", "numbers"],
+  notice: ["node", "sent", "t", "index", "feed"],
+  error: ["node", "sent", "t", "method", "code"],
+  watch: ["node", "sent", "t", "hash", "updates"],
   keys: ["node", "sent", "t", "at", "prefix", "count", "keys"],
   version: ["node", "sent", "t", "at", "spec_version"],
   signing_history: ["node", "sent", "t", "history"],

@@ -3,9 +3,11 @@
 import { type Block, type Chain, label } from "./chain.js";
 import { groupBy } from "./collections.js";
 import { model, type Modelled, programVersion } from "./ledger/model.js";
+import { proven } from "./ledger/proof.js";
 import { Key } from "./ledger/state.js";
 import { Trie } from "./ledger/trie.js";
-import type { Answer, Lines } from "./record.js";
+import { type Answer, Code, type Lines } from "./record.js";
+import { subscriptions } from "./subscriptions.js";
 import { compact, hex, type Hex } from "./scale.js";
 
 const SHOWN_CHARACTERS = 80;
@@ -33,24 +35,81 @@ export interface Query extends Answer {
   /** The RPC error that came in place of an answer. */
   error?: number;
   isAboutCode: boolean;
+  /** Whether it asks for the block itself, which outlives its state. */
+  isAboutBody?: boolean;
   ask(state: Trie, exact: boolean): string | undefined;
   /** The model's answer, if it has one. */
   expected?: string;
 }
 
-export function queriesIn(lines: Lines): Query[] {
-  const reads = lines.read.map(({ node, sent, t, at, key, value, error }): Query => {
-    const needsFuel = key === Key.Events || key === Key.LastBlock;
-    return {
-      ...{ node, sent, t, at, question: key, error: error ?? undefined },
-      answer: error == null ? (value ?? "null") : undefined,
-      isAboutCode: [Key.Code, Key.NextCode, Key.At, Key.LastBlock].includes(key),
-      ask(state, exact) {
-        if (needsFuel && !exact) return undefined;
-        const found = state.get(key);
-        return found ? hex(found) : "null";
-      },
+/** The place of the block among the parameters of each method that names one. */
+const PLACE_OF_BLOCK: Record<string, number> = {
+  chain_getBlock: 0,
+  state_getRuntimeVersion: 0,
+  state_getReadProof: 1,
+  state_getKeysPaged: 3,
+};
+
+function valueQuery({ node, sent, t }: Answer, at: Hex, key: Hex, answer?: string): Query {
+  const needsFuel = key === Key.Events || key === Key.LastBlock;
+  return {
+    ...{ node, sent, t, at, question: key, answer },
+    isAboutCode: [Key.Code, Key.NextCode, Key.At, Key.LastBlock].includes(key),
+    ask(state, exact) {
+      if (needsFuel && !exact) return undefined;
+      const found = state.get(key);
+      return found ? hex(found) : "null";
+    },
+  };
+}
+
+/** After each notice, all that a subscription has been told must be the state of the block named. */
+function storageNotices(lines: Lines): Query[] {
+  return subscriptions(lines.notice, "storage").flatMap((notices) => {
+    const told = new Map<Hex, Hex | null>();
+    return notices.flatMap((notice) => {
+      notice.changes.forEach(([key, value]) => told.set(key, value));
+      // It is no answer to a question asked at the time of subscribing.
+      const asked = { ...notice, sent: notice.t };
+      return notice.keys.map((key) =>
+        valueQuery(asked, notice.at, key, told.has(key) ? String(told.get(key)) : "nothing"),
+      );
+    });
+  });
+}
+
+export function queriesIn(lines: Lines, chain: Chain): Query[] {
+  const reads = lines.read.map((line): Query => {
+    const { at, key, value, error } = line;
+    return error == null
+      ? valueQuery(line, at, key, value ?? "null")
+      : { ...valueQuery(line, at, key), error };
+  });
+  const proofs = lines.proof.flatMap((line) => {
+    const root = chain.get(line.at)?.stateRoot;
+    if (!root) return [];
+    const shown = proven(line.proof, root, line.key);
+    return valueQuery(
+      line,
+      line.at,
+      line.key,
+      shown === undefined ? "a broken proof" : String(shown),
+    );
+  });
+  const bodies = lines.body.map(({ node, sent, t, at, hash, body_root }): Query => ({
+    ...{ node, sent, t, at, question: "the block", isAboutCode: false, isAboutBody: true },
+    ...(hash ? { answer: `${hash} ${body_root}` } : { error: Code.UnknownBlock }),
+    ask: () => `${at} ${chain.get(at)!.bodyRoot}`,
+  }));
+  const refusals = lines.error.flatMap(({ node, sent, t, method, code, params }): Query[] => {
+    const at = params?.[PLACE_OF_BLOCK[method]] as Hex | undefined;
+    if (!at) return [];
+    const about = {
+      question: method,
+      isAboutCode: false,
+      isAboutBody: method === "chain_getBlock",
     };
+    return [{ node, sent, t, at, error: code, ...about, ask: () => undefined }];
   });
   const pages = lines.keys.map(({ node, sent, t, at, prefix, count, after, keys }): Query => ({
     ...{ node, sent, t, at, answer: String(keys), isAboutCode: false },
@@ -62,7 +121,7 @@ export function queriesIn(lines: Lines): Query[] {
     question: "the program's version",
     ask: (state) => String(programVersion(state)),
   }));
-  return [...reads, ...pages, ...versions];
+  return [reads, proofs, bodies, refusals, pages, versions, storageNotices(lines)].flat();
 }
 
 export function describeQuery({ node, t, at, question, answer, error }: Query): string {

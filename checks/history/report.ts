@@ -3,9 +3,12 @@ import { History } from "./history.js";
 import * as answers from "./promises/answers.js";
 import * as divergence from "./promises/divergence.js";
 import * as execution from "./promises/execution.js";
+import { feeds } from "./promises/feeds.js";
 import * as finality from "./promises/finality.js";
 import { pausesAreLimited } from "./promises/progress.js";
+import * as service from "./promises/service.js";
 import * as signing from "./promises/signing.js";
+import * as wallets from "./promises/wallets.js";
 import { wholeRecord } from "./promises/whole-record.js";
 import type { RunRecord } from "./record.js";
 
@@ -32,6 +35,14 @@ export const CHECKS: Check[] = [
   execution.honestReceipts,
   answers.rightAnswers,
   finality.blockLimits,
+  wallets.invalidIsFinal,
+  wallets.watches,
+  wallets.nonces,
+  feeds,
+  finality.keptJustifications,
+  service.catchingUp,
+  service.nodesAnswer,
+  signing.keysVote,
 ];
 
 export type Report = ReturnType<typeof checkRecord>;

@@ -4,15 +4,13 @@ import { descends, label, lineage } from "../chain.js";
 import { distinctBy, groupBy } from "../collections.js";
 import type { Check, Findings } from "../findings.js";
 import type { History } from "../history.js";
-import type { LineTypes } from "../record.js";
+import { DENIALS, type LineTypes } from "../record.js";
 import { describeQuery, describeVerdict, type Query } from "../replay.js";
 import { headChanges } from "./heads.js";
 
 const DEEP_REORG_BLOCKS = 50;
 /** Spec N11 keeps 256. A node may be some blocks ahead of its last recorded notice. */
 const SURELY_KEPT_BLOCKS = 224;
-/** Catching up, pruned and unknown (spec R3). Other errors say that the node has failed, not lied. */
-const DENIALS = [4001, 4002, 4003];
 const LAST_BLOCK_VERSION_OFFSET = 40;
 
 function holdToModel(history: History, findings: Findings, query: Query): void {
@@ -38,9 +36,9 @@ function holdToRetention(history: History, findings: Findings, query: Query, sin
   const { lowest, highest } = history.finalizedBefore(node, since);
   const oldestKept = Math.max(
     lowest,
-    history.finalizedBefore(node, t).highest - SURELY_KEPT_BLOCKS,
+    query.isAboutBody ? 0 : history.finalizedBefore(node, t).highest - SURELY_KEPT_BLOCKS,
   );
-  findings.expect(number < oldestKept || number > highest, () => describeQuery(query));
+  if (number >= oldestKept && number <= highest) findings.violation(describeQuery(query));
 }
 
 function holdToFinalChain(
@@ -59,6 +57,15 @@ function holdToFinalChain(
   );
 }
 
+/** A denial names no hash. */
+function blockHashes(history: History): LineTypes["block_hash"][] {
+  const denials = history.lines.error
+    .filter(({ method, code }) => method === "chain_getBlockHash" && DENIALS.includes(code))
+    .filter(({ node, sent, t }) => history.timeline.isUndisturbed(node, sent, t))
+    .map((line) => ({ ...line, number: Number(line.params?.[0] ?? Infinity) }));
+  return history.honest([...history.lines.block_hash, ...denials]);
+}
+
 export const stateSurvives: Check = {
   name: "state-survives",
   unit: "answers after a restart about what the node had finalized before it",
@@ -71,7 +78,7 @@ export const stateSurvives: Check = {
       holdToModel(history, findings, query);
       holdToRetention(history, findings, query, start);
     }
-    for (const line of history.honest(history.lines.block_hash)) {
+    for (const line of blockHashes(history)) {
       holdToFinalChain(history, findings, line, startOf(line.node, line.t));
     }
   },
@@ -95,7 +102,7 @@ export const finalizedReadsNeverChange: Check = {
       }
     }
     queries.forEach((query) => holdToRetention(history, findings, query, query.sent));
-    for (const line of history.honest(history.lines.block_hash)) {
+    for (const line of blockHashes(history)) {
       holdToFinalChain(history, findings, line, line.sent);
     }
   },
@@ -112,6 +119,16 @@ export const bestReads: Check = {
         holdToModel(history, findings, query);
       }
       if (onFork) findings.count("about blocks never finalized");
+    }
+    for (const { node, sent, at } of history
+      .honest(history.lines.read)
+      .filter(({ head }) => head)) {
+      const block = history.chain.get(at);
+      if (block && block.number < history.finalizedBefore(node, sent).highest) {
+        findings.violation(
+          `${node} took ${label(block)} for its head at ${sent}, below its finalized block`,
+        );
+      }
     }
     for (const head of distinctBy(history.heads, ({ hash }) => hash)) {
       const verdict = history.verdictAt(head.hash);

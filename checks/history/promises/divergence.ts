@@ -5,7 +5,7 @@ import { groupBy } from "../collections.js";
 import type { Check, Findings } from "../findings.js";
 import { isGenuine } from "../formats.js";
 import type { History } from "../history.js";
-import type { LineTypes } from "../record.js";
+import { Code, type LineTypes } from "../record.js";
 import { describeVerdict } from "../replay.js";
 import { sealedBlocks, seenVotes } from "./signing.js";
 
@@ -46,9 +46,27 @@ export const divergenceStopsTheNode: Check = {
         findings.expect(Boolean(status.divergence), () => `${node} reports no divergence at ${t}`);
       }
     }
+    const lastChance = timeline.end - history.manifest.deadlines.divergence_millis;
+    for (const { name, watched } of lastChance < justifiedAt ? [] : history.manifest.nodes) {
+      const isOwed =
+        watched !== false &&
+        timeline.isHonest(name, lastChance) &&
+        timeline.isUndisturbed(name, lastChance, timeline.end) &&
+        !timeline.sides(name, lastChance, timeline.end);
+      if (isOwed) findings.expect(reports.has(name), () => `${name} never reported a divergence`);
+    }
     findings.count("nodes that reported", reports.size);
     expectNoAdvance(history, findings, reports);
     expectNoSignature(history, findings, reports);
+    for (const { node, sent, t, hash, error } of history.honest(history.lines.watch)) {
+      const report = reports.get(node);
+      if (!report || sent <= report.t || timeline.lastLoss(node, "chain", t) > report.t) continue;
+      findings.expect(
+        error === Code.Diverged,
+        () =>
+          `${node} diverged by ${report.t}, but at ${t} did not say so to the sender of ${hash}`,
+      );
+    }
   },
 };
 
@@ -72,12 +90,16 @@ function expectNoAdvance(history: History, findings: Findings, reports: Map<stri
 function expectNoSignature(history: History, findings: Findings, reports: Map<string, StatusLine>) {
   const { chain, manifest } = history;
   const [votes, blocks] = [seenVotes(history), sealedBlocks(history)];
+  const logs = history.lines.signing_history.flatMap((line) => line.history.logs);
   for (const [node, report] of reports) {
     const stopped = report.t + (manifest.clock_error_millis ?? 0);
     const isLate = (block?: Block) => block !== undefined && block.madeAfter > stopped;
     for (const key of history.timeline.at(node, report.t)!.node.keys ?? []) {
       const lateVotes = votes.get(key)?.filter(({ hash }) => isLate(chain.get(hash)));
-      const late = blocks.get(key)?.find(isLate) ?? lateVotes?.find(isGenuine);
+      const lateLogged = logs
+        .flatMap((log) => (log.key === key ? log.votes : []))
+        .find(({ hash }) => isLate(chain.get(hash)));
+      const late = blocks.get(key)?.find(isLate) ?? lateVotes?.find(isGenuine) ?? lateLogged;
       findings.expect(
         !late,
         () => `${node} diverged by ${report.t}, but later signed ${label(late!)}`,
@@ -91,7 +113,13 @@ export const noFalseHalt: Check = {
   unit: "statuses",
   run(history, findings) {
     const justified = history.justified();
+    const mayDisagree =
+      history.manifest.nodes.some(({ byzantine }) => byzantine) ||
+      history.lines.start.some(({ plant }) => plant);
     for (const line of history.statuses) {
+      if (line.status.alarm && !mayDisagree) {
+        findings.violation(`${line.node} raised an alarm by ${line.t}, among honest nodes`);
+      }
       const flaw = line.status.divergence && flawInReport(line);
       findings.expect(!flaw, () => `${line.node} halted by ${line.t}, but ${flaw}`);
     }

@@ -1,21 +1,24 @@
-// Promises 1, 2, 3, 7, 14 and 20: what nodes call final, and which head they choose.
+// Promises 1, 2, 3, 7, 14, 20 and 25: what nodes call final, and which head they choose.
 
 import { type Block, descends, label, lineage } from "../chain.js";
 import { advances, distinctBy, groupBy, lastBefore } from "../collections.js";
 import type { Check } from "../findings.js";
 import { brokenRule } from "../replay.js";
+import { subscriptions } from "../subscriptions.js";
 import { headChanges } from "./heads.js";
 
 export const agreement: Check = {
   name: "agreement",
-  unit: "reports of a finalized height",
+  unit: "repeated reports of a finalized height",
   run({ finalities, statuses, chain }, findings) {
     for (const reports of groupBy(finalities, ({ number }) => number).values()) {
       const [first] = reports;
-      for (const report of reports) {
-        const number = chain.get(report.hash)?.number ?? report.number;
+      if ((chain.get(first.hash)?.number ?? first.number) !== first.number) {
+        findings.violation(`${first.node} finalized ${label(first)}, which has another number`);
+      }
+      for (const report of reports.slice(1)) {
         findings.expect(
-          report.hash === first.hash && number === report.number,
+          report.hash === first.hash,
           () => `${report.node} finalized ${label(report)}, and ${first.node} ${label(first)}`,
         );
       }
@@ -116,6 +119,11 @@ export const finalizedHeightNeverFalls: Check = {
         if (incarnation.previous.exitCause === "power") findings.count("power cuts");
       }
     }
+    for (const { node, t, status } of history.statuses) {
+      if (status.head.number < status.finalized.number) {
+        findings.violation(`${node}'s head at ${t} is below its finalized block`);
+      }
+    }
   },
 };
 
@@ -144,6 +152,40 @@ export const blockLimits: Check = {
       const broken = brokenRule(chain, block);
       findings.expect(!broken, () => `${label(block)} is final, but ${broken}`);
       findings.greatest("most transactions", block.body?.length ?? 0);
+    }
+  },
+};
+
+/** Spec F11. */
+const SPAN_BLOCKS = 128;
+
+export const keptJustifications: Check = {
+  name: "kept-justifications",
+  unit: "change blocks and spans whose justification a node must still have",
+  run(history, findings) {
+    const notices = subscriptions(history.lines.notice, "justification").flat();
+    for (const { node, sent, t, up_to, numbers } of history.honest(history.lines.kept)) {
+      const { lowest } = history.finalizedBefore(node, sent);
+      for (const block of history.finalChain.slice(lowest + 1, up_to + 1)) {
+        if (!block.announced) continue;
+        findings.expect(
+          numbers.includes(block.number),
+          () => `${node} at ${t} has no justification of the change block ${label(block)}`,
+        );
+      }
+
+      // What it has shown it had stored, so its first of that span is that one or an earlier.
+      const since = history.timeline.lastLoss(node, "chain", t);
+      const shown = notices
+        .filter((one) => one.node === node && one.sent >= since && one.number <= up_to)
+        .map(({ number }) => number);
+      for (const [span, inSpan] of groupBy(shown, (number) => Math.floor(number / SPAN_BLOCKS))) {
+        const first = Math.min(...inSpan);
+        findings.expect(
+          numbers.some((number) => number >= span * SPAN_BLOCKS && number <= first),
+          () => `${node} at ${t} has let go of #${first}'s justification, the first of its span`,
+        );
+      }
     }
   },
 };

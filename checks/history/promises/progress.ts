@@ -1,5 +1,6 @@
 // Promise 13. A pause is a violation if, for a whole deadline, the same nodes could have ended it.
 
+import type { Block } from "../chain.js";
 import { advances, byTime, groupBy, lastBefore } from "../collections.js";
 import type { Check, Findings } from "../findings.js";
 import type { History } from "../history.js";
@@ -24,12 +25,21 @@ export const pausesAreLimited: Check = {
   },
 };
 
+function isPlanted({ holders, timeline }: History, { author, seen }: Block): boolean {
+  const nodes = (author && holders.get(author)) ?? [];
+  return nodes.some(
+    ({ name, byzantine }) => !byzantine && timeline.at(name, seen ?? -Infinity)?.plant,
+  );
+}
+
 class Pauses {
   /** Nodes with a planted bug count here: their finality is finality. */
   private readonly everyones: Notice[];
   private readonly noticesOf: Map<string, Notice[]>;
   private readonly diverged: Set<Incarnation | undefined>;
   private readonly recoveries: number[];
+  /** Until then any planted bug is dormant, and its node agrees with the rest. */
+  private readonly plantsShow: number;
 
   constructor(
     private readonly history: History,
@@ -44,6 +54,16 @@ class Pauses {
     const reports = lines.status.filter(({ status }) => status.divergence);
     this.diverged = new Set(reports.map(({ node, t }) => timeline.at(node, t)));
     this.recoveries = timeline.recoveries();
+    const invalid = [...history.verdicts].filter(
+      ([block, { kind }]) => kind === "invalid" && isPlanted(history, block),
+    );
+    const protests = lines.status.filter(
+      ({ node, t, status }) => (status.alarm || status.divergence) && timeline.at(node, t)?.plant,
+    );
+    this.plantsShow = Math.min(
+      ...invalid.map(([{ seen }]) => seen!),
+      ...protests.map(({ t }) => t),
+    );
   }
 
   /** Goes through the waits of one node, or of the network as a whole. */
@@ -60,11 +80,13 @@ class Pauses {
       const fits = (start: number) => start >= from && start + deadline < to;
       const starts = fits(from) ? [from, ...this.recoveries.filter(fits)] : [];
       const start = starts.find((start) => this.couldFinalize(start, start + deadline, node));
-      this.findings.expect(
-        start === undefined,
-        () =>
+      // Only a wait that ended shows that finality moves.
+      if (index < moves.length) this.findings.evidence++;
+      if (start !== undefined) {
+        this.findings.violation(
           `${node?.name ?? "the network"} finalized nothing from ${from} to ${to}, with a quorum from ${start}`,
-      );
+        );
+      }
       if (node) continue;
       this.findings.greatest("longest pause, ms", to - from);
       if (fits(from) && start === undefined) this.findings.count("long pauses with no quorum");
@@ -91,7 +113,8 @@ class Pauses {
     const incarnation = timeline.at(name, from);
     const isAble =
       !byzantine && timeline.isUndisturbed(name, from, to) && !this.diverged.has(incarnation);
-    return isAble ? `${incarnation!.plant} on ${timeline.sides(name, from, to)}` : undefined;
+    const plant = to >= this.plantsShow ? incarnation?.plant : "";
+    return isAble ? `${plant} on ${timeline.sides(name, from, to)}` : undefined;
   }
 
   /** A key whose log is not trusted is owed no vote until its node has seen finality move (spec S10). */

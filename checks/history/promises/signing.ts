@@ -1,4 +1,4 @@
-// Promises 4, 5 and 6: what validators signed. Hostile peers forge votes by the thousand, and so a
+// Promises 4, 5, 6 and 28: what validators signed. Hostile peers forge votes by the thousand, and so a
 // signature is verified when it is about to be held against someone.
 
 import { type Block, label } from "../chain.js";
@@ -8,6 +8,8 @@ import { isGenuine, readVote, type Vote } from "../formats.js";
 import type { History } from "../history.js";
 import type { SigningLog } from "../record.js";
 import { Cursor, type Hex, unhex } from "../scale.js";
+
+const CHANCES_TO_VOTE = 10;
 
 export type SeenVote = Vote & { t: number };
 type Position = SigningLog["floor"];
@@ -66,9 +68,18 @@ export const noDoubleVote: Check = {
   name: "no-double-vote",
   unit: "rounds and kinds in which an honest key voted",
   run(history, findings) {
-    for (const [key, votes] of seenVotes(history)) {
+    const logged = history.lines.signing_history.flatMap(({ history: { logs } }) =>
+      logs.flatMap(({ key, votes }) =>
+        votes.map((vote) => ({ ...vote, key, signature: undefined })),
+      ),
+    );
+    const seen = [...seenVotes(history).values()].flat();
+    const all = [...seen, ...logged.filter(({ key }) => isHonestKey(history, key))];
+    for (const [key, votes] of groupBy(all, ({ key }) => key)) {
       for (const [when, cast] of groupBy(votes, duty)) {
-        const targets = new Set((cast.length > 1 ? cast.filter(isGenuine) : cast).map(target));
+        const isContested = new Set(cast.map(target)).size > 1;
+        const real = cast.filter((vote) => !isContested || !vote.signature || isGenuine(vote));
+        const targets = new Set(real.map(target));
         findings.expect(targets.size <= 1, () => `${key} voted for ${[...targets]} in ${when}`);
       }
     }
@@ -117,6 +128,34 @@ export const durableBeforeSent: Check = {
       if (wasCut && findings.evidence > evidenceBefore) powerCuts.add(incarnation);
     }
     findings.count("power cuts", powerCuts.size);
+  },
+};
+
+export const keysVote: Check = {
+  name: "keys-vote",
+  unit: "members' keys, in each process that followed finality for long",
+  run(history, findings) {
+    const { timeline, chain, manifest } = history;
+    const votes = seenVotes(history);
+    const notices = history.honest(history.lines.finalized).filter(({ t }) => t <= timeline.end);
+    for (const [incarnation, all] of groupBy(notices, ({ node, t }) => timeline.at(node, t)!)) {
+      const { node, start, exit } = incarnation;
+      const due = all[0].t + manifest.deadlines.finality_millis;
+      const late = all.filter(({ t }) => t > due && timeline.isUndisturbed(node.name, start, t));
+      // Blocks that are finalized together were one chance to vote.
+      const chances = distinctBy(late, ({ t }) => Math.floor(t / chain.genesis.slotMillis));
+      for (const key of node.keys?.filter((key) => history.holders.get(key)!.length === 1) ?? []) {
+        const asMember = chances.filter(({ hash }) =>
+          chain.get(hash)?.parent?.nextSet.members.includes(key),
+        );
+        if (asMember.length < CHANCES_TO_VOTE) continue;
+        findings.expect(
+          votes.get(key)?.some((vote) => vote.t > start && vote.t < exit && isGenuine(vote)) ??
+            false,
+          () => `${node.name} finalized from ${all[0].t} on, but no vote of ${key} was seen`,
+        );
+      }
+    }
   },
 };
 

@@ -1,7 +1,9 @@
 import { label } from "../chain.js";
 import { distinctBy } from "../collections.js";
 import type { Check } from "../findings.js";
+import { isGenuine, readVote } from "../formats.js";
 import { describeVerdict } from "../replay.js";
+import { Cursor, unhex } from "../scale.js";
 
 /** Without this, a record could pass by leaving things out. */
 export const wholeRecord: Check = {
@@ -11,6 +13,29 @@ export const wholeRecord: Check = {
     const { lines, timeline, chain, finalChain } = history;
     findings.expect(lines.end.length > 0, () => "the record has no end line");
     findings.expect(finalChain.length > 1, () => "no honest node finalized a block");
+    // Precommits reach the record in justifications too, but a rival to one would not.
+    findings.expect(
+      lines.vote.some(({ vote }) => {
+        const decoded = Cursor.decode(unhex(vote), readVote);
+        return decoded && history.holders.has(decoded.key) && isGenuine(decoded);
+      }),
+      () => "no listening peer heard a vote",
+    );
+    const answering = new Set(lines.status.map(({ node, t }) => timeline.at(node, t)));
+    for (const { node, t } of history.honest(lines.start)) {
+      const incarnation = timeline.at(node, t)!;
+      const due = t + history.manifest.deadlines.catch_up_millis;
+      if (
+        incarnation.node.watched === false ||
+        due > timeline.end ||
+        !timeline.isUndisturbed(node, t, due)
+      )
+        continue;
+      findings.expect(
+        answering.has(incarnation),
+        () => `${node} gave no status after its start at ${t}`,
+      );
+    }
     for (const { node, t, cause } of lines.exit) {
       findings.expect(cause !== "unplanned", () => `${node} exited unplanned at ${t}`);
     }

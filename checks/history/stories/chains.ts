@@ -88,4 +88,13 @@ const page = await builder.target.ask("keys", {
   count: 3,
 });
 export const firstUserKeys: Hex[] = page.keys;
+export const { proof: balanceProof } = await builder.target.ask("prove", {
+  at: main[FORK_POINT].hash,
+  keys: [BALANCE],
+});
 await builder.target.close();
+
+/** Two rivals of a bond in block 1. None of the three has a tip. */
+export const losers = [1n, 2n].map((amount) =>
+  new Wallet(genesis.hash).sign(validators[2], tx.staking.bond(amount)),
+);

@@ -2,7 +2,7 @@
 // partition stops finality while one node follows a long fork; it heals; another node loses power.
 
 import { Key } from "../ledger/state.js";
-import { type LineTypes, noLines, type RunRecord, type Status } from "../record.js";
+import { type LineTypes, noLines, type Notice, type RunRecord, type Status } from "../record.js";
 import { type Hex, toUint, unhex } from "../scale.js";
 import {
   justify,
@@ -13,6 +13,8 @@ import {
   vote,
 } from "./blocks.js";
 import {
+  BALANCE,
+  balanceProof,
   CLOCK,
   firstUserKeys,
   fork,
@@ -20,6 +22,7 @@ import {
   FORK_POINT,
   genesis,
   LAST,
+  losers,
   main,
   SET_CHANGE,
   UPGRADE,
@@ -38,6 +41,11 @@ const FIRST_SET = Number(toUint(unhex(genesis.hash).subarray(0, 6)));
 /** When main block n is due, plus an offset. */
 export function time(number: number, millis = 0): number {
   return CLOCK.genesisMillis + 2 * number * CLOCK.slotMillis + millis;
+}
+
+function subscribedAt(node: string, t: number): number {
+  const restart = time(POWER_CUT, 900);
+  return node === "kestrel-0" && t > restart ? restart : time(-4);
 }
 
 export function positionOf(number: number): Position {
@@ -103,6 +111,7 @@ export class Story {
     for (const client of ["kestrel", "ordo"]) {
       lines.execution.push({ client, hash: main[5].hash, result: structuredClone(main[5].result) });
     }
+    this.explore();
     lines.end.push({ t: time(LAST + 1) });
   }
 
@@ -126,9 +135,7 @@ export class Story {
   }
 
   notify(node: string, t: number, { hash, number }: StoryBlock): void {
-    const restart = time(POWER_CUT, 900);
-    const sent = node === "kestrel-0" && t > restart ? restart : time(-4);
-    this.lines.finalized.push({ node, sent, t, hash, number });
+    this.lines.finalized.push({ node, sent: subscribedAt(node, t), t, hash, number });
   }
 
   /** Every node finalizes this in place of the last block, as if all had the same bug. */
@@ -147,7 +154,7 @@ export class Story {
   }
 
   /** Three nodes come back with a bug and finalize a wrong root, and kestrel-0 stops. */
-  diverge(): StoryBlock {
+  diverge(flaw: Partial<StoryBlock> = { stateRoot: main[LAST - 1].stateRoot }): StoryBlock {
     const [last, next] = [main[LAST - 1], main[LAST]];
     const { lines } = this;
     for (const type of Object.keys(lines) as (keyof typeof lines)[]) {
@@ -155,7 +162,7 @@ export class Story {
     }
     lines.block = lines.block.filter(({ block }) => block !== next.line.block);
 
-    const wrong = this.publish(reseal(next, { stateRoot: last.stateRoot }));
+    const wrong = this.publish(reseal(next, flaw));
     for (const node of NODES.slice(1)) {
       lines.exit.push({ node, t: time(LAST, -600), cause: "stop" });
       lines.start.push({ node, t: time(LAST, -500), plant: "wrong-root" });
@@ -172,7 +179,7 @@ export class Story {
       number,
       rule: "state_root",
       headerRoot,
-      computedRoot: next.stateRoot,
+      computedRoot: main[1].stateRoot,
     };
     lines.status.push(status("kestrel-0", time(LAST, 900), last, { divergence }));
     lines.exit.push({ node: "kestrel-0", t: time(LAST + 1), cause: "kill" });
@@ -188,7 +195,13 @@ export class Story {
   }
 
   private follow(node: string, t: number, block: StoryBlock): void {
-    this.lines.head.push({ node, t, hash: block.hash, number: block.number });
+    this.lines.head.push({
+      node,
+      t,
+      sent: subscribedAt(node, t),
+      hash: block.hash,
+      number: block.number,
+    });
     this.read(node, t + 10, block);
   }
 
@@ -228,6 +241,63 @@ export class Story {
       this.follow("ordo-2", time(number, 100), main[number]);
     }
     this.lines.partition.push({ t: time(HEALED, -100), sides: [] });
+    for (const block of main.slice(FORK_POINT + 1, HEALED)) {
+      NODES.forEach((node) => this.notify(node, time(HEALED, 500), block));
+    }
+  }
+
+  /** What a wallet and an explorer hear from kestrel-1. */
+  private explore(): void {
+    const { lines } = this;
+    const node = "kestrel-1";
+    const { hash: at, bodyRoot } = main[FORK_POINT];
+    const asked = { node, sent: time(FORK_POINT, 700), t: time(FORK_POINT, 701) };
+    lines.proof.push({ ...asked, at, key: BALANCE, proof: [...balanceProof] });
+    lines.body.push({ ...asked, at, hash: at, body_root: bodyRoot });
+    lines.nonce.push({ ...asked, account: validators[2].id, next: 1 });
+    lines.kept.push({
+      node,
+      sent: time(LAST - 1, 800),
+      t: time(LAST - 1, 801),
+      up_to: LAST - 1,
+      numbers: [1, SET_CHANGE, LAST - 1],
+    });
+
+    const watched = { node, sent: time(0), t: time(1, 500) };
+    const [block, [transaction]] = [main[1].hash, losers];
+    lines.watch.push(
+      {
+        ...watched,
+        hash: transactionHash(main[1].transactions[0]),
+        updates: ["ready", { inBlock: block }, { finalized: block }],
+      },
+      {
+        ...watched,
+        hash: transactionHash(transaction),
+        transaction,
+        updates: ["ready", "invalid"],
+      },
+    );
+
+    const notify = (number: number, notice: Notice) =>
+      lines.notice.push({
+        node,
+        sent: time(-4),
+        t: time(number, 600),
+        index: lines.notice.length,
+        ...notice,
+      });
+    for (const { number, hash, values } of main.slice(1, 4)) {
+      notify(number, { feed: "justification", number });
+      notify(number, {
+        feed: "storage",
+        at: hash,
+        keys: [Key.Total],
+        changes: [[Key.Total, values[1]]],
+      });
+    }
+    notify(1, { feed: "version", spec_version: 1 });
+    notify(UPGRADE, { feed: "version", spec_version: 2 });
   }
 
   private cutPower(): void {

@@ -25,7 +25,8 @@ import tools.jackson.databind.JsonNode;
 final class History {
   record Heard(Ballot ballot, Key voter, long atMillis) {}
 
-  private static final Set<String> UNUSED = Set.of("alive", "justification", "signing_history");
+  private static final Set<String> UNUSED =
+      Set.of("alive", "justification", "signing_history", "watch", "notice", "proof", "error");
 
   private final Plan plan;
   private final Header genesis;

@@ -1,5 +1,7 @@
 package lab.load;
 
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import kestrel.codec.Transaction;
 import kestrel.crypto.Hash;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ public final class Ticket {
 
   private final Transaction transaction;
   private final long intendedMillis;
+  private final List<Watch> watches = new CopyOnWriteArrayList<>();
   private volatile @Nullable Notice notice;
   private volatile @Nullable Notice found;
   private volatile @Nullable Invalid invalid;
@@ -45,6 +48,17 @@ public final class Ticket {
 
   void calledInvalid(String node, long atMillis) {
     invalid = new Invalid(node, atMillis);
+  }
+
+  /** One for each time that it was submitted. */
+  public List<Watch> watches() {
+    return List.copyOf(watches);
+  }
+
+  Watch watchAt(String node) {
+    Watch watch = new Watch(node);
+    watches.add(watch);
+    return watch;
   }
 
   /** Where it was seen in the finalized chain, whatever its watch has said. */

@@ -38,7 +38,7 @@ public final class Wallet implements AutoCloseable {
   public Ticket send(Transaction transaction, int route, long intendedMillis) {
     Ticket ticket = new Ticket(transaction, intendedMillis);
     open.put(transaction.hash(), ticket);
-    new Attempt(ticket, route, FIRST_RETRY_MILLIS).start();
+    submit(ticket, route, FIRST_RETRY_MILLIS);
     return ticket;
   }
 
@@ -72,51 +72,49 @@ public final class Wallet implements AutoCloseable {
     unwatched.remove(ticket.transaction().hash());
   }
 
+  private void submit(Ticket ticket, int route, long retryMillis) {
+    if (!closed && ticket.notice() == null) {
+      Endpoint endpoint = endpoints.get(Math.floorMod(route, endpoints.size()));
+      Attempt attempt = new Attempt(ticket, ticket.watchAt(endpoint.name()), route, retryMillis);
+      String hex = Hex.encode(ticket.transaction().encode());
+      endpoint.rpc().subscribe("author_submitAndWatchExtrinsic", attempt, hex);
+    }
+  }
+
   private final class Attempt implements RpcClient.Listener {
     private final Ticket ticket;
+    private final Watch watch;
     private final int route;
     private final long retryMillis;
-    private final Endpoint endpoint;
 
-    Attempt(Ticket ticket, int route, long retryMillis) {
+    Attempt(Ticket ticket, Watch watch, int route, long retryMillis) {
       this.ticket = ticket;
+      this.watch = watch;
       this.route = route;
       this.retryMillis = retryMillis;
-      this.endpoint = endpoints.get(Math.floorMod(route, endpoints.size()));
-    }
-
-    void start() {
-      if (!closed && ticket.notice() == null) {
-        String hex = Hex.encode(ticket.transaction().encode());
-        endpoint.rpc().subscribe("author_submitAndWatchExtrinsic", this, hex);
-      }
     }
 
     @Override
     public boolean heard(JsonNode status) {
-      long nowMillis = System.currentTimeMillis();
-      if (status.has("finalized")) {
+      boolean isOpen = watch.hear(status);
+      if (isOpen) {
+        unwatched.remove(ticket.transaction().hash());
+      } else if (status.has("finalized")) {
         Hash block = Hash.fromHex(status.get("finalized").asString());
-        settle(ticket, new Ticket.Notice(endpoint.name(), block, nowMillis));
-        return false;
-      }
-      String word = status.isString() ? status.asString() : "";
-      if (word.equals("invalid")) {
-        ticket.calledInvalid(endpoint.name(), nowMillis);
+        settle(ticket, new Ticket.Notice(watch.node(), block, watch.untilMillis()));
+      } else if (status.isString() && status.asString().equals("invalid")) {
+        ticket.calledInvalid(watch.node(), watch.untilMillis());
         open.remove(ticket.transaction().hash());
         unwatched.remove(ticket.transaction().hash());
-        return false;
-      }
-      if (status.has("usurped") || word.equals("dropped")) {
+      } else {
         retry();
-        return false;
       }
-      unwatched.remove(ticket.transaction().hash());
-      return true;
+      return isOpen;
     }
 
     @Override
     public void lost(RpcFailure why) {
+      watch.fail(why);
       retry();
     }
 
@@ -125,8 +123,9 @@ public final class Wallet implements AutoCloseable {
       if (ticket.found() instanceof Ticket.Notice found) {
         settle(ticket, new Ticket.Notice(found.node(), found.block(), System.currentTimeMillis()));
       }
-      Attempt next = new Attempt(ticket, route + 1, Math.min(2 * retryMillis, LAST_RETRY_MILLIS));
-      CompletableFuture.delayedExecutor(retryMillis, MILLISECONDS).execute(next::start);
+      long nextMillis = Math.min(2 * retryMillis, LAST_RETRY_MILLIS);
+      CompletableFuture.delayedExecutor(retryMillis, MILLISECONDS)
+          .execute(() -> submit(ticket, route + 1, nextMillis));
     }
   }
 }

@@ -1,5 +1,6 @@
 package lab.run;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -8,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import kestrel.codec.BlockId;
 import kestrel.codec.Header;
 import kestrel.codec.Justification;
 import kestrel.codec.Writer;
@@ -119,6 +121,16 @@ final class ChainRecord {
           saw(header(rpc.call("chain_getHeader", hash).join()), rpc);
           return found;
         });
+  }
+
+  /** The chain from block 1 to this one, or nothing if a header is missing. */
+  List<BlockId> upTo(BlockId last) {
+    List<BlockId> blocks = new ArrayList<>();
+    Header header = headers.get(last.hash());
+    for (; header != null && header.number() > 0; header = headers.get(header.parentHash())) {
+      blocks.add(header.id());
+    }
+    return header == null ? List.of() : blocks.reversed();
   }
 
   boolean keepsBodies() {

@@ -269,7 +269,7 @@ public final class Host implements AutoCloseable {
    * longer, and all keep their nodes running for that, so that every block that anyone named is
    * recorded.
    */
-  private void finishRecord() throws InterruptedException {
+  private void finishRecord() throws IOException, InterruptedException {
     record.writeNow(Recorder.line("end").put("host", site.host()));
     nodes.forEach(node -> node.watcher().stop());
     long graceMillis = site.isTimed() ? site.slotMillis() + 1_000 : POLL_MILLIS;
@@ -280,6 +280,7 @@ public final class Host implements AutoCloseable {
           .max(comparingLong(node -> requireNonNull(node.watcher().finalized()).number()))
           .ifPresent(node -> chain.closeWith(node.endpoint().rpc()));
     }
+    Activities.onAll(nodes, node -> node.watcher().askWhatIsKept(node.endpoint().rpc()));
     Thread.sleep(site.isTimed() ? FETCH_MILLIS : 0);
     awaitUntil(System.currentTimeMillis() + FETCH_MILLIS, () -> !chain.isFetching());
   }

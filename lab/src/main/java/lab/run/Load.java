@@ -11,14 +11,18 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.random.RandomGenerator;
 import kestrel.codec.Transaction;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import lab.load.Endpoint;
 import lab.load.FinalizedBlocks;
 import lab.load.Ticket;
 import lab.load.Wallet;
+import lab.load.Watch;
+import lab.network.RpcFailure;
 import lab.record.Recorder;
 import lab.scenario.Traffic;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** This host's wallets. It follows each transaction to its end, and records that. */
@@ -98,8 +102,27 @@ public final class Load implements AutoCloseable {
       if (all || next.ticket().hasEnded()) {
         each.remove();
         record.write(describe(next));
+        next.ticket().watches().forEach(watch -> recordWatch(next.ticket(), watch));
       }
     }
+  }
+
+  private void recordWatch(Ticket ticket, Watch watch) {
+    List<JsonNode> updates = watch.updates();
+    ObjectNode line =
+        Recorder.answer("watch", watch.node(), watch.sentMillis())
+            .put("t", watch.untilMillis())
+            .put("hash", ticket.transaction().hash().toString());
+    line.putArray("updates").addAll(updates);
+    if (watch.failure() instanceof RpcFailure failure && failure.code() != RpcFailure.NO_ANSWER) {
+      line.put("error", failure.code()).put("reason", failure.getMessage());
+    } else if (updates.isEmpty()) {
+      return;
+    } else if (!updates.getLast().has("finalized")) {
+      // No recorded block may hold it.
+      line.put("transaction", Hex.encode(ticket.transaction().encode()));
+    }
+    record.write(line);
   }
 
   private static ObjectNode describe(Open ended) {

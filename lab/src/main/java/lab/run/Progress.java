@@ -4,8 +4,13 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import kestrel.codec.BlockId;
 import lab.scenario.Condition;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
-/** How far this host's running nodes have come. One that is still catching up counts as at 0. */
+/**
+ * How far this host's running nodes have come. One that is still catching up counts as at 0, but
+ * for its lag.
+ */
 public record Progress(int running, long head, long finalized, long leastFinalized, long leastLag) {
   static Progress of(List<LiveNode> nodes) {
     LongSummaryStatistics heads = new LongSummaryStatistics();
@@ -18,7 +23,10 @@ public record Progress(int running, long head, long finalized, long leastFinaliz
           long finalized = node.watcher().finalized() instanceof BlockId block ? block.number() : 0;
           heads.accept(head);
           finals.accept(finalized);
-          lags.accept(node.watcher().finalized() == null ? 0 : head - finalized);
+          lags.accept(
+              node.watcher().finalized() == null
+                  ? lagIn(node.watcher().status())
+                  : head - finalized);
         });
     return heads.getCount() == 0
         ? new Progress(0, 0, 0, 0, 0)
@@ -28,6 +36,16 @@ public record Progress(int running, long head, long finalized, long leastFinaliz
             finals.getMax(),
             finals.getMin(),
             Math.max(0, lags.getMin()));
+  }
+
+  /**
+   * A node that restarts in a stall sends no notices until it ends, but its status shows the lag.
+   */
+  private static long lagIn(@Nullable JsonNode status) {
+    return status == null
+        ? 0
+        : status.requiredAt("/head/number").asLong()
+            - status.requiredAt("/finalized/number").asLong();
   }
 
   boolean meets(Condition condition, long finalizedAtFirst) {

@@ -1,10 +1,17 @@
 package lab.run;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
+import kestrel.codec.BlockId;
+import kestrel.codec.Writer;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
+import kestrel.node.compare.Json;
 import lab.network.RpcClient;
 import lab.network.RpcFailure;
 import lab.record.Recorder;
@@ -28,6 +35,8 @@ public record Questions(String node, RpcClient rpc, Recorder record) {
             record.write(line.set("value", value));
           } else if (RpcFailure.of(thrown).code() != RpcFailure.NO_ANSWER) {
             record.write(line.put("error", RpcFailure.of(thrown).code()));
+          } else {
+            recordError(sent, "state_getStorage", List.of(), thrown);
           }
           return line;
         });
@@ -38,6 +47,7 @@ public record Questions(String node, RpcClient rpc, Recorder record) {
         "read",
         (line, answer) ->
             line.put("key", Hex.encode(key))
+                .put("head", true)
                 .set("at", answer.at("/0/block"))
                 .set("value", answer.at("/0/changes/0/1")),
         "state_queryStorageAt",
@@ -76,6 +86,62 @@ public record Questions(String node, RpcClient rpc, Recorder record) {
         at.toString());
   }
 
+  CompletableFuture<?> proof(Hash at, byte[] key) {
+    return ask(
+        "proof",
+        (line, answer) ->
+            line.put("at", at.toString())
+                .put("key", Hex.encode(key))
+                .set("proof", answer.get("proof")),
+        "state_getReadProof",
+        List.of(Hex.encode(key)),
+        at.toString());
+  }
+
+  /** Records only what the header and the transactions hash to. */
+  CompletableFuture<?> body(Hash at) {
+    return ask(
+        "body",
+        (line, answer) -> {
+          line.put("at", at.toString());
+          if (answer.isNull()) {
+            return line;
+          }
+          Writer hashes = new Writer();
+          answer.at("/block/extrinsics").forEach(each -> hashes.hash(Hash.of(Json.bytes(each))));
+          return line.put("hash", ChainRecord.header(answer.at("/block/header")).hash().toString())
+              .put("body_root", Hash.of(hashes.toBytes()).toString());
+        },
+        "chain_getBlock",
+        at.toString());
+  }
+
+  CompletableFuture<?> nonce(Key account) {
+    return ask(
+        "nonce",
+        (line, next) -> line.put("account", account.toString()).set("next", next),
+        "system_accountNextIndex",
+        account.toString());
+  }
+
+  /** Asks for the justification of each block, and records which of them the node still has. */
+  void keptJustifications(List<BlockId> blocks) {
+    long sent = System.currentTimeMillis();
+    List<Long> kept = new ArrayList<>();
+    try {
+      for (BlockId block : blocks) {
+        if (!rpc.call("tessera_justification", block.hash().toString()).join().isNull()) {
+          kept.add(block.number());
+        }
+      }
+      ObjectNode line = Recorder.answer("kept", node, sent).put("up_to", blocks.size());
+      kept.forEach(line.putArray("numbers")::add);
+      record.write(line);
+    } catch (CompletionException e) {
+      recordError(sent, "tessera_justification", List.of(), e);
+    }
+  }
+
   public CompletableFuture<?> signingHistory() {
     return ask(
         "signing_history",
@@ -99,6 +165,17 @@ public record Questions(String node, RpcClient rpc, Recorder record) {
     long sent = System.currentTimeMillis();
     return rpc.call(method, params)
         .thenAccept(answer -> record.write(fill.apply(Recorder.answer(type, node, sent), answer)))
-        .exceptionally(_ -> null);
+        .exceptionally(thrown -> {
+          recordError(sent, method, Arrays.asList(params), thrown);
+          return null;
+        });
+  }
+
+  private void recordError(long sent, String method, List<?> params, Throwable thrown) {
+    record.write(
+        Recorder.answer("error", node, sent)
+            .put("method", method)
+            .put("code", RpcFailure.of(thrown).code())
+            .putPOJO("params", params));
   }
 }

@@ -26,6 +26,7 @@ import tools.jackson.databind.JsonNode;
 final class Sender {
   private static final int PICKS_PER_DRIFT = 200;
   private static final int REPLAY_SLOTS = 5;
+  private static final long AMPLE_TIP = 1_000_000_000;
 
   private final Host host;
   private final Traffic stream;
@@ -125,6 +126,17 @@ final class Sender {
     if (random.nextDouble() < noise.invalid()) {
       sendInvalid(spoil(order));
     }
+    if (noise.rival() > 0 && random.nextDouble() < noise.rival()) {
+      host.load().send(rival(order), stream.name(), List.of(anyNode()), false);
+    }
+  }
+
+  /** The same nonce, with a tip that is too small to replace the first, or with an ample one. */
+  private Transaction rival(TrafficMix.Order order) {
+    Draft draft = order.draft();
+    long tip = random.nextBoolean() ? draft.tip() + 1 : 2 * draft.tip() + AMPLE_TIP;
+    return new Draft(draft.genesis(), draft.era(), draft.nonce(), tip, draft.call())
+        .sign(users.signer(order.sender()));
   }
 
   /** A wrong signature, another chain, a sender with no account, or bytes that are no call. */

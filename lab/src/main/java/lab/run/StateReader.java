@@ -2,6 +2,7 @@ package lab.run;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -17,11 +18,14 @@ import lab.scenario.Reads;
 
 /** This host's share of one stream of reads, mostly of accounts that are busy just then. */
 final class StateReader {
+  private static final int RECENT_HEADS = 16;
+
   private final Host host;
   private final Reads reads;
   private final List<LiveNode> nodes;
   private final int hosts;
   private final Random random;
+  private final List<BlockId> heads = new ArrayList<>();
 
   StateReader(Host host, Reads reads) {
     Plan plan = host.site().plan();
@@ -39,11 +43,37 @@ final class StateReader {
         && (due += 1e3 * hosts * random.nextExponential() / reads.rate()) < untilMillis) {
       Activities.sleepUntil((long) due);
       LiveNode node = anyNode();
-      if (random.nextDouble() < reads.best()) {
+      if (reads.explores()) {
+        explore(node);
+      } else if (random.nextDouble() < reads.best()) {
         ask(node).readAtHead(key());
       } else if (node.watcher().finalized() instanceof BlockId block) {
         askFinalized(node, block);
       }
+    }
+  }
+
+  /**
+   * Any question, about a block that was once some node's head, even to a node that is catching up.
+   */
+  private void explore(LiveNode node) {
+    if (anyNode().watcher().head() instanceof BlockId head) {
+      heads.add(head);
+    }
+    if (heads.isEmpty()) {
+      return;
+    }
+    int among = random.nextBoolean() ? heads.size() : Math.min(heads.size(), RECENT_HEADS);
+    BlockId block = heads.get(heads.size() - 1 - random.nextInt(among));
+    Questions ask = ask(node);
+    switch (random.nextInt(7)) {
+      case 0 -> ask.read(block.hash(), key());
+      case 1 -> ask.proof(block.hash(), key());
+      case 2 -> ask.keys(block.hash(), Storage.userData(account(), new byte[0]));
+      case 3 -> ask.version(block.hash());
+      case 4 -> ask.body(block.hash());
+      case 5 -> ask.blockHash(block.number());
+      default -> ask.nonce(account());
     }
   }
 

@@ -3,17 +3,24 @@ package lab.run;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.net.URI;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import kestrel.codec.BlockId;
 import kestrel.codec.Header;
+import kestrel.codec.Justification;
+import kestrel.crypto.Hex;
+import kestrel.node.compare.Json;
 import lab.ledger.Storage;
 import lab.network.NodeProcess;
 import lab.network.RpcClient;
 import lab.network.RpcFailure;
 import lab.record.Recorder;
+import lab.scenario.Reads;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -27,6 +34,12 @@ public final class Watcher {
   /** Every justification of a larger set would outweigh the rest of a host's record. */
   private static final int MAX_SEATS_FOR_JUSTIFICATIONS = 64;
 
+  /** Some change in every block, some in a few, and some never. */
+  private static final List<String> FOLLOWED_KEYS =
+      Stream.of(Storage.NUMBER, Storage.FEE_TOTAL, Storage.UPGRADE_AT, Storage.AUTHORITY)
+          .map(item -> Hex.encode(item.key()))
+          .toList();
+
   private final Site site;
   private final String node;
   private final URI uri;
@@ -34,6 +47,8 @@ public final class Watcher {
   private final Activities activities;
   private final ChainRecord chain;
   private final boolean asksVersions;
+  private final boolean explores;
+  private final AtomicLong notices = new AtomicLong();
   private volatile @Nullable BlockId head;
   private volatile @Nullable BlockId finalized;
   private volatile @Nullable JsonNode status;
@@ -49,6 +64,7 @@ public final class Watcher {
     this.activities = activities;
     this.chain = chain;
     this.asksVersions = site.scenario().steps("upgrade").findAny().isPresent();
+    this.explores = site.scenario().reads().stream().anyMatch(Reads::explores);
   }
 
   /** Null until the node has caught up since its last start. */
@@ -99,7 +115,7 @@ public final class Watcher {
     askStatus(rpc);
     question(rpc);
     CountDownLatch lost = new CountDownLatch(1);
-    subscribe(rpc, "chain_subscribeNewHeads", lost, (notice, _) -> onHead(rpc, notice));
+    subscribe(rpc, "chain_subscribeNewHeads", lost, (notice, sent) -> onHead(rpc, notice, sent));
     subscribe(
         rpc,
         "chain_subscribeFinalizedHeads",
@@ -110,13 +126,53 @@ public final class Watcher {
           rpc,
           "grandpa_subscribeJustifications",
           lost,
-          (notice, _) -> chain.justified(node, notice));
+          (notice, sent) -> {
+            chain.justified(node, notice);
+            long number = Justification.decode(Json.bytes(notice)).target().number();
+            record.write(notice("justification", sent).put("number", number));
+          });
+    }
+    if (explores) {
+      followState(rpc, lost);
     }
     long periodMillis = Math.max(LEAST_STATUS_MILLIS, STATUS_SLOTS * site.slotMillis());
     while (!lost.await(periodMillis, MILLISECONDS) && process.isAlive() && !stopped) {
       askStatus(rpc);
     }
     Thread.sleep(RETRY_MILLIS);
+  }
+
+  private void followState(RpcClient rpc, CountDownLatch lost) {
+    subscribe(
+        rpc,
+        "state_subscribeRuntimeVersion",
+        lost,
+        (version, sent) ->
+            record.write(notice("version", sent).set("spec_version", version.get("specVersion"))));
+    subscribe(
+        rpc,
+        "state_subscribeStorage",
+        lost,
+        (changes, sent) ->
+            record.write(
+                notice("storage", sent)
+                    .putPOJO("keys", FOLLOWED_KEYS)
+                    .set("at", changes.get("block"))
+                    .set("changes", changes.get("changes"))),
+        FOLLOWED_KEYS);
+  }
+
+  private ObjectNode notice(String feed, long sent) {
+    return Recorder.answer("notice", node, sent)
+        .put("feed", feed)
+        .put("index", notices.getAndIncrement());
+  }
+
+  /** For the end of a run that explores. */
+  void askWhatIsKept(RpcClient rpc) {
+    if (explores && finalized instanceof BlockId last) {
+      new Questions(node, rpc, record).keptJustifications(chain.upTo(last));
+    }
   }
 
   /** Asks for {@code tessera_status} now, and records the answer. */
@@ -144,10 +200,10 @@ public final class Watcher {
         .join();
   }
 
-  private void onHead(RpcClient rpc, JsonNode notice) {
+  private void onHead(RpcClient rpc, JsonNode notice, long sent) {
     Header header = ChainRecord.header(notice);
     head = header.id();
-    record.write(naming(header, Recorder.line("head").put("node", node)));
+    record.write(naming(header, Recorder.answer("head", node, sent)));
     chain.saw(header, rpc);
     if (asksVersions) {
       new Questions(node, rpc, record).version(header.hash());
@@ -167,7 +223,11 @@ public final class Watcher {
   }
 
   private void subscribe(
-      RpcClient rpc, String method, CountDownLatch lost, BiConsumer<JsonNode, Long> notices) {
+      RpcClient rpc,
+      String method,
+      CountDownLatch lost,
+      BiConsumer<JsonNode, Long> listener,
+      Object... params) {
     long sent = System.currentTimeMillis();
     rpc.subscribe(
         method,
@@ -176,7 +236,7 @@ public final class Watcher {
           public boolean heard(JsonNode result) {
             try {
               if (!stopped) {
-                notices.accept(result, sent);
+                listener.accept(result, sent);
               }
             } catch (RuntimeException e) {
               record.problem(
@@ -189,6 +249,7 @@ public final class Watcher {
           public void lost(RpcFailure why) {
             lost.countDown();
           }
-        });
+        },
+        params);
   }
 }

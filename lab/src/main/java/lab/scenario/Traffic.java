@@ -39,7 +39,8 @@ public record Traffic(
   public record Burst(long everyMillis, long lengthMillis, double rate) {}
 
   /** The share of transactions that come with each kind of trouble. */
-  public record Noise(double invalid, double duplicate, double replayed, double reordered) {}
+  public record Noise(
+      double invalid, double duplicate, double replayed, double reordered, double rival) {}
 
   static Traffic read(String name, Section in) {
     Section burst = in.section("burst");
@@ -75,7 +76,8 @@ public record Traffic(
             noise.number("invalid", 0),
             noise.number("duplicate", 0),
             noise.number("replayed", 0),
-            noise.number("reordered", 0)));
+            noise.number("reordered", 0),
+            noise.number("rival", 0)));
   }
 
   public double rateAt(long sinceGenesisMillis) {

@@ -1,0 +1,105 @@
+// Promises 26 and 27: a node that has caught up answers, and no other does.
+
+import { label } from "../chain.js";
+import { groupBy } from "../collections.js";
+import type { Check } from "../findings.js";
+import type { History } from "../history.js";
+import { type Answer, Code, DENIALS } from "../record.js";
+import type { Incarnation } from "../timeline.js";
+
+/** A busy machine may lose some answers, so silence is judged by the share of at least this many. */
+const LEAST_QUESTIONS = 10;
+const WATCH = "author_submitAndWatchExtrinsic";
+
+/** Spec R3. Any other method may be denied. */
+const ALLOWED: Record<string, number[]> = {
+  [WATCH]: [Code.Refused, Code.PriorityTooLow, Code.PoolFull, Code.CatchingUp, Code.Diverged],
+  chain_getBlock: [Code.CatchingUp, Code.Pruned],
+  chain_getBlockHash: [Code.CatchingUp, Code.Pruned],
+  // These two are asked about the head.
+  state_queryStorageAt: [Code.CatchingUp],
+  system_accountNextIndex: [Code.CatchingUp],
+  tessera_signingHistory: [],
+};
+
+/** Every question to an honest node that got an error, or no answer. */
+function failures(history: History): (Answer & { method: string; code: number })[] {
+  const { read, watch, error } = history.lines;
+  const failed = (method: string, lines: (Answer & { error?: number })[]) =>
+    lines.flatMap((line) => (line.error == null ? [] : { ...line, method, code: line.error }));
+  return history.honest([...failed("state_getStorage", read), ...failed(WATCH, watch), ...error]);
+}
+
+export const catchingUp: Check = {
+  name: "catching-up",
+  unit: "answers after a restart, or once a node had caught up",
+  run(history, findings) {
+    const { timeline, chain, lines, manifest } = history;
+    const caughtUpAt = new Map<Incarnation | undefined, number>();
+    const firstFinality = history.finalities.find(({ number }) => number > 0)?.t;
+    const current = history.statuses
+      .filter(({ status }) => status.caughtUp)
+      .map(({ node, t, status }) => ({ ...status.finalized, node, t }));
+    for (const { node, t, hash } of history.honest([...current, ...lines.finalized])) {
+      const incarnation = timeline.at(node, t)!;
+      if (caughtUpAt.has(incarnation)) continue;
+      caughtUpAt.set(incarnation, t);
+      const block = chain.get(hash);
+      if (!block) continue;
+      // Genesis will do only at a launch, when nothing has been finalized.
+      const seen = block.parent ? block.seen : firstFinality;
+      if (seen === undefined) continue;
+      // Only a block that was made after a start shows that the node has caught up (spec S9).
+      findings.expect(
+        seen + (manifest.clock_error_millis ?? 0) >= incarnation.start,
+        () => `${node} was caught up at ${t} with ${label(block)}, which is older than its start`,
+      );
+    }
+
+    const answers = [
+      ...history.statuses
+        .filter(({ status }) => !status.divergence)
+        .map((line) => ({ ...line, isBehind: !line.status.caughtUp })),
+      ...failures(history).map((line) => ({ ...line, isBehind: line.code === Code.CatchingUp })),
+    ];
+    for (const { node, sent, t, isBehind } of answers) {
+      const since = caughtUpAt.get(timeline.at(node, t)) ?? Infinity;
+      if (sent <= since || !timeline.isUndisturbed(node, since, t)) continue;
+      findings.expect(!isBehind, () => `${node} had caught up by ${since}, but not at ${t}`);
+    }
+  },
+};
+
+export const nodesAnswer: Check = {
+  name: "nodes-answer",
+  unit: "questions to a node with no fault on it",
+  run(history, findings) {
+    const { timeline, lines } = history;
+    const upSince = groupBy(history.statuses, ({ node, t }) => timeline.at(node, t));
+    const isOwed = ({ node, sent, t }: Answer) =>
+      sent >= (upSince.get(timeline.at(node, t))?.[0].t ?? Infinity) &&
+      timeline.isUndisturbed(node, sent, t);
+
+    const failed = failures(history).filter(isOwed);
+    for (const { node, t, method, code } of failed) {
+      findings.expect(
+        code === Code.NoAnswer || (ALLOWED[method] ?? DENIALS).includes(code),
+        () => `${node} at ${t} answered ${method} with error ${code}`,
+      );
+    }
+
+    const { read, proof, body, keys, version, block_hash, nonce } = lines;
+    const values = read.filter(({ error }) => error == null);
+    const answers = [values, proof, body, keys, version, block_hash, nonce].flat();
+    const answeredBy = groupBy(history.honest(answers).filter(isOwed), ({ node }) => node);
+    answeredBy.forEach(({ length }) => (findings.evidence += length));
+    const silences = failed.filter(({ code }) => code === Code.NoAnswer);
+    for (const [node, { length }] of groupBy(silences, ({ node }) => node)) {
+      const answered = answeredBy.get(node)?.length ?? 0;
+      if (length >= LEAST_QUESTIONS && length > answered) {
+        findings.violation(`${node} answered ${answered} questions, and left ${length} unanswered`);
+      }
+    }
+    findings.count("unanswered", silences.length);
+  },
+};

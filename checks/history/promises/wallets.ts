@@ -1,0 +1,162 @@
+// Promises 21, 22 and 23: what wallets are told about their transactions and nonces (spec R2).
+
+import { type Block, label } from "../chain.js";
+import { distinctBy, groupBy } from "../collections.js";
+import type { Check } from "../findings.js";
+import type { History } from "../history.js";
+import { readTransaction, type Signed } from "../ledger/transactions.js";
+import { type Answer, Code, type LineTypes, type Update } from "../record.js";
+import { Cursor, type Hex, unhex } from "../scale.js";
+
+/** A block is retracted or finalized only after it was named, and nothing follows the last update. */
+const IN_ORDER =
+  /^(future |ready |inBlock:(\w+) retracted:\2 )*(inBlock:(\w+) (finalized:\4 )?|usurped:\w+ |dropped |invalid )?$/;
+const ENDED = /(finalized:\w+|usurped:\w+|dropped|invalid) $/;
+/** The refusals of an immortal transaction that do not depend on the state (runtime/README.md). */
+const NEVER_VALID = /malformed|signature/;
+
+type Spend = Pick<Signed, "sender" | "nonce" | "tip" | "era">;
+
+/** Who signed each transaction, and which finalized block used each nonce. */
+class Spending {
+  private readonly spends = new Map<Hex, Spend>();
+  private readonly used: Map<Hex, (Spend & { block: Block })[]>;
+
+  constructor({ finalChain, lines }: History) {
+    const finalized = finalChain.flatMap((block) =>
+      (block.body ?? []).flatMap(({ hash, bytes }) => {
+        const spend = this.note(hash, bytes);
+        return spend ? [{ ...spend, block }] : [];
+      }),
+    );
+    this.used = groupBy(finalized, ({ sender }) => sender);
+    lines.watch.forEach(
+      ({ hash, transaction }) => transaction && this.note(hash, unhex(transaction)),
+    );
+  }
+
+  of(hash: Hex): Spend | undefined {
+    return this.spends.get(hash);
+  }
+
+  /** The finalized block that holds this transaction, or a rival of it. */
+  blockThatUsed({ sender, nonce }: Spend): Block | undefined {
+    return this.used.get(sender)?.find((one) => one.nonce === nonce)?.block;
+  }
+
+  lastNonce(sender: Hex, upTo: number): number | undefined {
+    return this.used.get(sender)?.findLast(({ block }) => block.number <= upTo)?.nonce;
+  }
+
+  private note(hash: Hex, bytes: Buffer): Spend | undefined {
+    const signed = Cursor.decode(bytes, readTransaction);
+    if (signed) this.spends.set(hash, signed);
+    return signed;
+  }
+}
+
+const spendings = new WeakMap<History, Spending>();
+
+function spendingIn(history: History): Spending {
+  return spendings.get(history) ?? spendings.set(history, new Spending(history)).get(history)!;
+}
+
+function storyOf(updates: Update[]): string {
+  const word = (one: Update) => (typeof one === "string" ? one : Object.entries(one)[0].join(":"));
+  return updates.map((one) => `${word(one)} `).join("");
+}
+
+export const invalidIsFinal: Check = {
+  name: "invalid-is-final",
+  unit: "times that a node called a transaction invalid",
+  run(history, findings) {
+    const { lines, timeline, manifest } = history;
+    const spending = spendingIn(history);
+    const claims: (Answer & { hash: Hex })[] = [
+      ...lines.watch.filter(({ updates }) => updates.includes("invalid")),
+      ...lines.transaction.filter(({ outcome }) => outcome === "invalid"),
+    ];
+    for (const { node, t, hash } of distinctBy(history.honest(claims), ({ node, hash }) => node + hash)) {
+      const claim = `${node} at ${t} called ${hash} invalid`;
+      const block = history.finalIn.get(hash);
+      findings.expect(!block, () => `${claim}, but it is final in ${label(block!)}`);
+
+      // Otherwise a claim that was too early would be caught only if its transaction went on to win.
+      const spend = spending.of(hash);
+      const heardBy = t + manifest.deadlines.finality_millis;
+      if (block || !spend || heardBy > timeline.end || !timeline.isUndisturbed(node, t, heardBy))
+        continue;
+      const used = spending.blockThatUsed(spend)?.number ?? Infinity;
+      if (used > history.finalizedBefore(node, heardBy).highest) {
+        findings.violation(`${claim}, but had finalized no rival`);
+      }
+    }
+  },
+};
+
+export const watches: Check = {
+  name: "watches",
+  unit: "watched transactions",
+  run(history, findings) {
+    for (const watch of history.honest(history.lines.watch)) {
+      const flaw = flawIn(history, watch);
+      const { node, t, hash, updates } = watch;
+      findings.expect(
+        !flaw,
+        () => `${node}'s watch of ${hash} until ${t} ${flaw}: ${storyOf(updates)}`,
+      );
+    }
+  },
+};
+
+function flawIn(history: History, watch: LineTypes["watch"]): string | undefined {
+  const { node, sent, t, hash, updates, error, reason } = watch;
+  const spending = spendingIn(history);
+  const [spend, story] = [spending.of(hash), storyOf(updates)];
+  if (
+    error === Code.Refused &&
+    NEVER_VALID.test(reason ?? "") &&
+    history.finalIn.has(hash) &&
+    !spend?.era
+  ) {
+    return `refused a good transaction with "${reason}"`;
+  }
+  if (!IN_ORDER.test(story)) return "is out of order";
+
+  for (const { inBlock, finalized, usurped } of updates.filter((one) => typeof one !== "string")) {
+    const body = inBlock && history.chain.get(inBlock)?.body;
+    if (body?.every((one) => one.hash !== hash)) return "names a block that does not hold it";
+    if (finalized && history.finalIn.get(hash)?.hash !== finalized) return "names no final block";
+    const rival = usurped && spending.of(usurped);
+    if (spend && rival && !outbids(rival, spend)) return "was usurped by no better rival";
+  }
+
+  const due = t - history.manifest.deadlines.catch_up_millis;
+  const isOverdue =
+    error == null &&
+    !ENDED.test(story) &&
+    sent < due &&
+    history.timeline.isUndisturbed(node, sent, t) &&
+    ((spend && spending.blockThatUsed(spend))?.number ?? Infinity) <=
+      history.finalizedBefore(node, due).highest;
+  return isOverdue ? "never ended, though its nonce was used" : undefined;
+}
+
+function outbids(rival: Spend, first: Spend): boolean {
+  return rival.sender === first.sender && rival.nonce === first.nonce && rival.tip > first.tip;
+}
+
+export const nonces: Check = {
+  name: "nonces",
+  unit: "next nonces of accounts that had sent something final",
+  run(history, findings) {
+    for (const { node, sent, t, account, next } of history.honest(history.lines.nonce)) {
+      const used = spendingIn(history).lastNonce(
+        account,
+        history.finalizedBefore(node, sent).highest,
+      );
+      if (used === undefined) continue;
+      findings.expect(next > used, () => `${node} at ${t} gave ${account} the used nonce ${next}`);
+    }
+  },
+};
