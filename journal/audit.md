@@ -1,7 +1,7 @@
 # What an outside audit found
 
 The scenarios ask whether the chain stays right. They use a few RPC methods, and the commands only as
-their authors would. So [an audit](../docs/audit.md) was written separately, from the documents, with
+their authors would. So an audit was written separately, from the documents, with
 its own client, model and checks. It found no wrong value, root or signature. It found these.
 
 | Fault | Whose | Fix |
@@ -20,3 +20,15 @@ The audit was wrong four times itself. It took genesis for a block from the futu
 mistook `Array.prototype.at` for a proof's `at`, which raised false alarms and silently skipped most reads at
 the head: only the counts of judged answers showed that. It wanted the body of the block at which a
 node joined, which N11 does not give. And it wanted a pooled import time from Ordo, which is timed with no pool.
+
+## Where it went
+
+The audit last passed at `32e02e6`, with 113,909 calls and 6,853 transactions; `docs/audit.md` at `96f1a63` lists every run.
+It had its own network runner, recorder, ledger model and judge, 3,000 lines in all, and took twelve minutes, so `bin/test`
+never ran it and it guarded nothing. Its checks of a record are now checks 21 to 28 of
+[the history checker](../checks/history/README.md), or parts of older ones, and `lab/scenarios/wallets.toml` asks its questions.
+Its probes of requests, settings, commands and folders are tests in [`checks/clients`](../checks/README.md).
+
+Some things did not move. No scenario has a node join, so nothing from outside now kills a join part way, resumes one after its block
+has been pruned, joins over old history, or tries to join on a diverged node. Nothing from outside sends `lab up` a SIGINT.
+And we gave up a second ledger model, which knew fewer calls than the checker's and computed no roots.

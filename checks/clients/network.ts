@@ -38,8 +38,8 @@ export class Node {
 
   constructor(
     readonly client: Client,
-    private readonly folder: string,
-    private readonly port: number,
+    readonly folder: string,
+    readonly port: number,
   ) {
     const log = openSync(`${folder}/node.log`, "w");
     const command = ["run", "--config", `${folder}/node.toml`];
@@ -72,13 +72,17 @@ export class Node {
       }
       await sleep(POLL_MILLIS);
     }
-    const log = readFileSync(`${this.folder}/node.log`, "utf8").split("\n").slice(-LOG_LINES_SHOWN);
+    const log = this.log().split("\n").slice(-LOG_LINES_SHOWN);
     const report = [JSON.stringify(status), ...log].join("\n");
     throw new Error(`${this.client} did not finalize block ${number}:\n${report}`);
   }
 
-  async kill(): Promise<void> {
-    this.process.kill("SIGKILL");
+  log(): string {
+    return readFileSync(`${this.folder}/node.log`, "utf8");
+  }
+
+  async kill(signal: NodeJS.Signals = "SIGKILL"): Promise<void> {
+    this.process.kill(signal);
     await this.exited;
   }
 }

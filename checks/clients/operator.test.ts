@@ -7,31 +7,27 @@ import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "no
 import { tmpdir } from "node:os";
 import { createInterface } from "node:readline";
 import { after, before, describe, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
+import { hexToU8a, u8aToBigInt, u8aToHex } from "@polkadot/util";
+import { ed25519PairFromSeed } from "@polkadot/util-crypto";
 import { claimPorts } from "./ports.js";
 import { ROOT } from "./repository.js";
+import { post, request } from "./probes.js";
+import { eventually, Shell } from "./shell.js";
+import { account } from "./wallet.js";
 
 const DEADLINE_MILLIS = 300_000;
 const PORT = await claimPorts();
 
 const folder = mkdtempSync(`${tmpdir()}/tessera-operator-`);
 let lab: ChildProcess;
-let nodes: { client: string; http: string; pid: number }[];
+let nodes: { client: string; rpc: string; http: string; pid: number }[];
 
 const needs = (program: string) => ({
   skip: spawnSync(program, ["--version"]).error ? `${program} is not installed` : false,
 });
 
-async function eventually(what: string, holds: () => Promise<unknown> | unknown): Promise<void> {
-  const deadline = Date.now() + DEADLINE_MILLIS;
-  while (
-    !(await Promise.resolve()
-      .then(holds)
-      .catch(() => false))
-  ) {
-    assert.ok(Date.now() < deadline, `it never happened that ${what}`);
-    await sleep(250);
-  }
+async function call(url: string, method: string, ...params: unknown[]) {
+  return JSON.parse(await post(url, request(method, ...params)));
 }
 
 const get = (path: string) => fetch(`${nodes[0].http}${path}`);
@@ -84,6 +80,20 @@ describe("a network from bin/lab up", () => {
   after(() => {
     lab.kill("SIGKILL");
     rmSync(folder, { recursive: true, force: true, maxRetries: 5 });
+  });
+
+  test("every node has the accounts of network.json", async () => {
+    const { accounts } = JSON.parse(readFileSync(`${folder}/network.json`, "utf8"));
+    const [key] = account(u8aToHex(ed25519PairFromSeed(hexToU8a(accounts[0].seed)).publicKey), 0n);
+    for (const { rpc } of nodes) {
+      const { result } = await call(rpc, "state_getStorage", key);
+      assert.ok(u8aToBigInt(hexToU8a(result).subarray(16, 32)) >= 10n ** 18n);
+    }
+  });
+
+  test("a second one leaves its folder alone", async () => {
+    await new Shell(folder).isRefused(`lab up --dir . --rpc-port ${PORT}`);
+    assert.ok(existsSync(`${folder}/network.json`));
   });
 
   test("the metrics pass promtool", needs("promtool"), async () => {
@@ -199,6 +209,9 @@ describe("a network from bin/lab up", () => {
         `it caught up from ${client}`,
         async () => (await fetch(`http://127.0.0.1:${own + 2}/health`)).ok,
       );
+      const { result: skipped } = await call(nodes[0].rpc, "chain_getBlockHash", 1);
+      const { error } = await call(`ws://127.0.0.1:${own + 1}`, "chain_getBlock", skipped);
+      assert.equal(error?.code, 4002, "a block that it skipped is pruned, and not null");
       assert.ok(logged.some((line) => /^\{.*"level":"INFO".*starts as.*\}$/.test(line)));
     }
   });

@@ -42,11 +42,18 @@ class ShortFormsTest {
         tests.add(
             DynamicTest.dynamicTest(
                 name,
-                () -> assertThat(run.get().exitCode()).as("%s", run.get().output()).isZero()));
+                () -> expectPassed(run.get(), folder.resolve(name))));
       }
     }
     assertThat(tests).isNotEmpty();
     return tests;
+  }
+
+  private static void expectPassed(Outcome outcome, Path folder) {
+    assertThat(outcome.exitCode()).as("%s", outcome.output()).isZero();
+    assertThat(folder.resolve("judged/report.json"))
+        .content()
+        .contains("\"passed\"", "\"violations\"", "\"processes\"", "\"finality_p99_s\"");
   }
 
   private static Outcome run(Path scenario, Path folder) throws IOException, InterruptedException {

@@ -28,8 +28,8 @@ final class Await implements Action {
               "caught-up", status -> status.required("caughtUp").asBoolean(),
               "diverged", status -> !status.required("divergence").isNull(),
               "not-diverged", status -> status.required("divergence").isNull(),
-              "silent", status -> allKeysAre(status, false),
-              "voting", status -> allKeysAre(status, true)));
+              "silent", status -> status.required("keys").valueStream().noneMatch(Await::isVoting),
+              "voting", Await::allKeysVote));
 
   private final List<String> states;
   private final long withinMillis;
@@ -71,9 +71,12 @@ final class Await implements Action {
     }
   }
 
-  private static boolean allKeysAre(JsonNode status, boolean voting) {
+  private static boolean allKeysVote(JsonNode status) {
     JsonNode keys = status.required("keys");
-    return !keys.isEmpty()
-        && keys.valueStream().allMatch(key -> key.required("voting").asBoolean() == voting);
+    return !keys.isEmpty() && keys.valueStream().allMatch(Await::isVoting);
+  }
+
+  private static boolean isVoting(JsonNode key) {
+    return key.required("voting").asBoolean();
   }
 }
