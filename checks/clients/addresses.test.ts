@@ -28,7 +28,8 @@ test("Kestrel finds its peers again without its boot node", async (t) => {
     return node;
   }
   // Nobody can dial it, so any peer is one that it found.
-  const startSubject = () => start("kestrel", "subject", PORT + 6, { ...booted, "network.advertise": `"127.0.0.1:1"` });
+  const startSubject = () =>
+    start("kestrel", "subject", PORT + 6, { ...booted, "network.advertise": `"127.0.0.1:1"` });
 
   const boot = start("kestrel", "boot", PORT, {});
   start("ordo", "other", PORT + 3, booted);

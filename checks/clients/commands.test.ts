@@ -19,28 +19,28 @@ const HELPED = [
 ];
 
 const REFUSED = [
-    "test nothing",
-    "lab nothing",
-    "lab diff --seed x",
-    "lab diff --transactions -5",
-    "lab diff --transactions 1 --first false",
-    "lab sim --runs 0",
-    "lab sim --runs -1",
-    "lab sim --runs 1 --report /dev/null/report.json",
-    "lab run nothing.toml",
-    "lab run .",
-    "lab bench import --accounts 0 --blocks 4",
-    "lab bench import --accounts 5000 --blocks 0",
-    "lab bench import --accounts 5000 --blocks 4 --cores 0",
-    "lab bench import --client nothing",
-    "lab up --dir bad --kestrel 0 --ordo 0",
-    "lab up --dir bad --kestrel -1",
-    "lab up --dir bad --slot-millis 0",
-    "lab up --dir bad --rate -1",
-    "lab up --dir /dev/null/up",
-    ...CLIENTS.flatMap((client) => [`${client} nothing`, `${client} run`]),
-    ...CLIENTS.flatMap((client) => [`${client} run --config nothing`, `${client} run --config .`]),
-  ];
+  "test nothing",
+  "lab nothing",
+  "lab diff --seed x",
+  "lab diff --transactions -5",
+  "lab diff --transactions 1 --first false",
+  "lab sim --runs 0",
+  "lab sim --runs -1",
+  "lab sim --runs 1 --report /dev/null/report.json",
+  "lab run nothing.toml",
+  "lab run .",
+  "lab bench import --accounts 0 --blocks 4",
+  "lab bench import --accounts 5000 --blocks 0",
+  "lab bench import --accounts 5000 --blocks 4 --cores 0",
+  "lab bench import --client nothing",
+  "lab up --dir bad --kestrel 0 --ordo 0",
+  "lab up --dir bad --kestrel -1",
+  "lab up --dir bad --slot-millis 0",
+  "lab up --dir bad --rate -1",
+  "lab up --dir /dev/null/up",
+  ...CLIENTS.flatMap((client) => [`${client} nothing`, `${client} run`]),
+  ...CLIENTS.flatMap((client) => [`${client} run --config nothing`, `${client} run --config .`]),
+];
 
 const BENCH = "lab bench import --accounts 5000 --blocks 5 --cores 2";
 const BENCH_FIELDS = "state_bytes unseen_p99_ms catch_up_blocks_per_s peak_rss_bytes wrong_roots";
@@ -68,7 +68,8 @@ describe("commands", SIDE_BY_SIDE, () => {
   });
 
   for (const command of HELPED) {
-    test(`${command} has help`, async () => assert.match(await shell.succeeds(`${command} --help`), /usage/i));
+    test(`${command} has help`, async () =>
+      assert.match(await shell.succeeds(`${command} --help`), /usage/i));
   }
 
   for (const command of REFUSED) {
@@ -76,36 +77,41 @@ describe("commands", SIDE_BY_SIDE, () => {
   }
 
   test("lab up refuses a port that is taken", async () => {
-    createServer().listen(PORT + 11, "127.0.0.1").unref();
+    createServer()
+      .listen(PORT + 11, "127.0.0.1")
+      .unref();
     const ports = `--peer-port ${PORT} --rpc-port ${PORT + 10} --http-port ${PORT + 20}`;
-    await shell.isRefused(`lab up --kestrel 1 --ordo 1 --dir up ${ports}`, new RegExp(`${PORT + 11}`));
+    await shell.isRefused(
+      `lab up --kestrel 1 --ordo 1 --dir up ${ports}`,
+      new RegExp(`${PORT + 11}`),
+    );
   });
 
   for (const client of CLIENTS) {
     test(`${client} conform answers every line, however malformed`, async () => {
-  const failure = /^\{"error": ?"/;
-  const script: [string, RegExp][] = [
-    ...[
-      "{",
-      "[]",
-      "7",
-      "null",
-      "{}",
-      `{"op":"nothing"}`,
-      `{"op":"trie_root"}`,
-      "[".repeat(50_000),
-    ].map((line): [string, RegExp] => [line, failure]),
-    [`{"op":"trie_root","pairs":[["0x1","0x"]]}`, failure],
-    [`{"op":"trie_root","pairs":[["0x01"]]}`, failure],
-    [`{"op":"verify","key":7,"message":"0x","signature":"0x"}`, failure],
-    [`{"op":"verify","key":"0x","message":"0x","signature":"0x00"}`, /"valid": ?false/],
-    [`{"op":"check_code","code":"0x"}`, /^(?=.*"valid": ?false).*"reason"/],
-    [`{"op":"trie_root","pairs":[["0x${"00".repeat(5_000)}","0x"],["0x","0x"]]}\r`, /"root"/],
-    [
-      `{"op":"trie_root","pairs":[]}`,
-      /0x03170a2e7597b7b7e3d84c05391d139a62b157e78786d8c082f29dcf4c111314/,
-    ],
-  ];
+      const failure = /^\{"error": ?"/;
+      const script: [string, RegExp][] = [
+        ...[
+          "{",
+          "[]",
+          "7",
+          "null",
+          "{}",
+          `{"op":"nothing"}`,
+          `{"op":"trie_root"}`,
+          "[".repeat(50_000),
+        ].map((line): [string, RegExp] => [line, failure]),
+        [`{"op":"trie_root","pairs":[["0x1","0x"]]}`, failure],
+        [`{"op":"trie_root","pairs":[["0x01"]]}`, failure],
+        [`{"op":"verify","key":7,"message":"0x","signature":"0x"}`, failure],
+        [`{"op":"verify","key":"0x","message":"0x","signature":"0x00"}`, /"valid": ?false/],
+        [`{"op":"check_code","code":"0x"}`, /^(?=.*"valid": ?false).*"reason"/],
+        [`{"op":"trie_root","pairs":[["0x${"00".repeat(5_000)}","0x"],["0x","0x"]]}\r`, /"root"/],
+        [
+          `{"op":"trie_root","pairs":[]}`,
+          /0x03170a2e7597b7b7e3d84c05391d139a62b157e78786d8c082f29dcf4c111314/,
+        ],
+      ];
       const { child, exit } = shell.launch(`${client} conform`);
       child.stdin.end(script.map(([line]) => line).join("\n"));
       const answers = (await exit).output.split("\n");

@@ -48,16 +48,24 @@ test(
         seed: person(`validator ${index}`).seed,
         log: () => node.log(),
       };
-      await t.test(`${node.client} refuses its folder to others`, () => refusesItsFolderToOthers(node));
+      await t.test(`${node.client} refuses its folder to others`, () =>
+        refusesItsFolderToOthers(node),
+      );
       for (const [name, probe] of Object.entries(PROBES)) {
         await t.test(`${node.client} ${name}`, () => probe(subject));
       }
       await t.test(`${node.client} names what it takes, and counts its nonce`, async () => {
         const next = await node.rpc("system_accountNextIndex", alice.id);
-        const transfer = await api.tx.balances.transferKeepAlive(bob.id, 1).signAsync(alice.pair, { nonce: next });
-        assert.equal(await node.rpc("author_submitExtrinsic", transfer.toHex()), transfer.hash.toHex());
+        const transfer = await api.tx.balances
+          .transferKeepAlive(bob.id, 1)
+          .signAsync(alice.pair, { nonce: next });
+        assert.equal(
+          await node.rpc("author_submitExtrinsic", transfer.toHex()),
+          transfer.hash.toHex(),
+        );
         assert.equal(await node.rpc("system_accountNextIndex", alice.id), next + 1);
-        const isInBlock = async () => (await api.query.system.account<any>(alice.id)).nonce.gtn(next);
+        const isInBlock = async () =>
+          (await api.query.system.account<any>(alice.id)).nonce.gtn(next);
         await eventually("the transfer was in a block", isInBlock);
         await network.finalizedHashes((await api.rpc.chain.getHeader()).number.toNumber());
       });

@@ -15,7 +15,9 @@ const TRACE = "Error: no\n    at main (file:///main.js:1:1)\n";
 const ANSWER = JSON.stringify({ jsonrpc: "2.0", id: 1, result: `0x${"00".repeat(50_000)}` });
 
 const server = createServer((_, response) => response.end(ANSWER)).listen(0, "127.0.0.1");
-new WebSocketServer({ server }).on("connection", (socket) => socket.on("message", () => socket.send(ANSWER)));
+new WebSocketServer({ server }).on("connection", (socket) =>
+  socket.on("message", () => socket.send(ANSWER)),
+);
 await once(server, "listening");
 after(() => server.close().closeAllConnections());
 
@@ -29,6 +31,12 @@ for (const [name, probe] of Object.entries(PROBES)) {
 
 test("a refusal is not a success, a crash, a signal or silence", () => {
   assert.ok(isPlainRefusal({ code: 1, output: "no such file" }));
-  const exits = [[0, "fine"], [1, TRACE], [null, "killed"], [137, "killed"], [1, "\n"]] as const;
+  const exits = [
+    [0, "fine"],
+    [1, TRACE],
+    [null, "killed"],
+    [137, "killed"],
+    [1, "\n"],
+  ] as const;
   for (const [code, output] of exits) assert.ok(!isPlainRefusal({ code, output }), output);
 });

@@ -138,14 +138,18 @@ export const PROBES: Record<string, (node: Subject) => Promise<void>> = {
 
   async "lists every method of the spec"({ url }) {
     const { methods } = await resultOf(url, "rpc_methods");
-    assert.deepEqual(documentedMethods().filter((name) => !methods?.includes(name)), []);
+    assert.deepEqual(
+      documentedMethods().filter((name) => !methods?.includes(name)),
+      [],
+    );
   },
 
   async "ends a subscription when asked, once"({ url }) {
     const socket = new WebSocket(url);
     const heard: any[] = [];
     socket.on("message", (text) => heard.push(JSON.parse(String(text))));
-    const notices = (id: string) => heard.filter(({ params }) => params?.subscription === id).length;
+    const notices = (id: string) =>
+      heard.filter(({ params }) => params?.subscription === id).length;
     async function ask(method: string, ...params: unknown[]) {
       const from = heard.length;
       socket.send(request(method, ...params));

@@ -77,14 +77,19 @@ describe("a wrong setting is refused", SIDE_BY_SIDE, () => {
       for (const mistake of mistakes(portOf(client))) {
         await t.test(mistake[0], () => refuses(client, mistake));
       }
-      await t.test("a seed file for a configuration", () => isRefused(`${client} run --config seeds.txt`));
+      await t.test("a seed file for a configuration", () =>
+        isRefused(`${client} run --config seeds.txt`),
+      );
     });
   }
 });
 
 test("Kestrel lets nobody else move its clock", async () => {
   for (const host of ["0.0.0.0", "[::]"]) {
-    const settings = { "test.clock_skips": "true", "rpc.listen": `"${host}:${portOf("kestrel") + 1}"` };
+    const settings = {
+      "test.clock_skips": "true",
+      "rpc.listen": `"${host}:${portOf("kestrel") + 1}"`,
+    };
     await refuses("kestrel", ["public-clock", settings, /clock_skips/]);
   }
 });

@@ -38,7 +38,10 @@ export class Shell {
   /** Words that may hold a space go in `more`. */
   launch(line: string, ...more: string[]) {
     const [program, ...args] = [...line.split(" "), ...more];
-    const child = spawn(`${ROOT}bin/${program}`, args, { cwd: this.folder, timeout: DEADLINE_MILLIS });
+    const child = spawn(`${ROOT}bin/${program}`, args, {
+      cwd: this.folder,
+      timeout: DEADLINE_MILLIS,
+    });
     let output = "";
     child.stdout.on("data", (text) => (output += text));
     child.stderr.on("data", (text) => (output += text));
@@ -88,13 +91,19 @@ export class Shell {
 
 /** A refusal is an exit of its own accord, with a few words and no stack trace. */
 export function isPlainRefusal({ code, output }: Exit): boolean {
-  return code !== null && code > 0 && code < 128 && output.trim() !== "" && !STACK_TRACE.test(output);
+  return (
+    code !== null && code > 0 && code < 128 && output.trim() !== "" && !STACK_TRACE.test(output)
+  );
 }
 
 /** Waits until this is true. An error counts as false. */
 export async function eventually(what: string, holds: () => unknown): Promise<void> {
   const deadline = Date.now() + DEADLINE_MILLIS;
-  while (!(await Promise.resolve().then(holds).catch(() => false))) {
+  while (
+    !(await Promise.resolve()
+      .then(holds)
+      .catch(() => false))
+  ) {
     assert.ok(Date.now() < deadline, `it never happened that ${what}`);
     await sleep(POLL_MILLIS);
   }

@@ -40,9 +40,7 @@ class ShortFormsTest {
         String name = file.getFileName().toString();
         Future<Outcome> run = runs.submit(() -> run(file, folder.resolve(name)));
         tests.add(
-            DynamicTest.dynamicTest(
-                name,
-                () -> expectPassed(run.get(), folder.resolve(name))));
+            DynamicTest.dynamicTest(name, () -> expectPassed(run.get(), folder.resolve(name))));
       }
     }
     assertThat(tests).isNotEmpty();
