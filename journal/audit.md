@@ -30,5 +30,6 @@ never ran it and it guarded nothing. Its checks of a record are now checks 21 to
 Its probes of requests, settings, commands and folders are tests in [`checks/clients`](../checks/README.md).
 
 Some things did not move. No scenario has a node join, so nothing from outside now kills a join part way, resumes one after its block
-has been pruned, joins over old history, or tries to join on a diverged node. Nothing from outside sends `lab up` a SIGINT.
+has been pruned, joins over old history, or tries to join on a diverged node. Nothing from outside sends `lab up` a SIGINT, and the
+import benchmark's report is read only for Ordo, as Kestrel's run took over two minutes.
 And we gave up a second ledger model, which knew fewer calls than the checker's and computed no roots.

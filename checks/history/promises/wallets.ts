@@ -76,7 +76,10 @@ export const invalidIsFinal: Check = {
       ...lines.watch.filter(({ updates }) => updates.includes("invalid")),
       ...lines.transaction.filter(({ outcome }) => outcome === "invalid"),
     ];
-    for (const { node, t, hash } of distinctBy(history.honest(claims), ({ node, hash }) => node + hash)) {
+    for (const { node, t, hash } of distinctBy(
+      history.honest(claims),
+      ({ node, hash }) => node + hash,
+    )) {
       const claim = `${node} at ${t} called ${hash} invalid`;
       const block = history.finalIn.get(hash);
       findings.expect(!block, () => `${claim}, but it is final in ${label(block!)}`);
