@@ -40,13 +40,18 @@ class ShortFormsTest {
         String name = file.getFileName().toString();
         Future<Outcome> run = runs.submit(() -> run(file, folder.resolve(name)));
         tests.add(
-            DynamicTest.dynamicTest(
-                name,
-                () -> assertThat(run.get().exitCode()).as("%s", run.get().output()).isZero()));
+            DynamicTest.dynamicTest(name, () -> expectPassed(run.get(), folder.resolve(name))));
       }
     }
     assertThat(tests).isNotEmpty();
     return tests;
+  }
+
+  private static void expectPassed(Outcome outcome, Path folder) {
+    assertThat(outcome.exitCode()).as("%s", outcome.output()).isZero();
+    assertThat(folder.resolve("judged/report.json"))
+        .content()
+        .contains("\"passed\"", "\"violations\"", "\"processes\"", "\"finality_p99_s\"");
   }
 
   private static Outcome run(Path scenario, Path folder) throws IOException, InterruptedException {
