@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import kestrel.codec.wire.Address;
 import kestrel.codec.wire.Peers;
+import kestrel.consensus.Origin;
 import kestrel.crypto.Key;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,11 @@ final class AddressBook {
 
     Entry(Address address) {
       this.address = address;
+    }
+
+    /** Whether it may be named to those who would dial it even if it were private (N5). */
+    boolean isVouchedFor() {
+      return isBoot || isProved || mayBePrivate;
     }
 
     Peers.Entry listed() {
@@ -116,7 +122,7 @@ final class AddressBook {
             .filter(entry ->
                 !entry.isBoot && !Objects.equals(entry.identity, context.settings.identity()))
             // The next run dials whatever it finds saved, private or not.
-            .filter(entry -> entry.isProved || entry.mayBePrivate)
+            .filter(Entry::isVouchedFor)
             .sorted(
                 Comparator.<Entry, Boolean>comparing(entry -> !connected.contains(entry.identity))
                     .thenComparing(entry -> !entry.isProved)
@@ -127,11 +133,16 @@ final class AddressBook {
             .toList());
   }
 
-  Peers sample() {
+  /**
+   * A peer at a private address believes private addresses, so it is told no outsider's hearsay.
+   */
+  Peers sample(Origin asker) {
     List<Peers.Entry> sample = new ArrayList<>();
-    for (int i = 0; i < Math.min(entries.size(), Peers.MAX_COUNT); i++) {
+    for (int i = 0; i < entries.size() && sample.size() < Peers.MAX_COUNT; i++) {
       Collections.swap(entries, i, context.random.nextInt(i, entries.size()));
-      sample.add(entries.get(i).listed());
+      if (!asker.isPrivate() || entries.get(i).isVouchedFor()) {
+        sample.add(entries.get(i).listed());
+      }
     }
     return new Peers(sample);
   }

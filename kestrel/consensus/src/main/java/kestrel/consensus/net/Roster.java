@@ -126,7 +126,7 @@ final class Roster {
   }
 
   void sendAddresses(Peer peer) {
-    context.send(peer, book.sample());
+    context.send(peer, book.sample(peer.origin));
   }
 
   void setChanged() {

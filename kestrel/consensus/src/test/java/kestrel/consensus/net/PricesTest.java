@@ -91,7 +91,7 @@ class PricesTest {
   }
 
   @Test
-  void anAddressHeardFromOutsideMustNotBePrivateAndIsNotSavedUntilReached() {
+  void anAddressHeardFromOutsideMustNotBePrivateAndIsNotSavedOrToldToInsiders() {
     PeerId outsider = bench.greetedPeer(new Origin("a1", "a", false));
     bench.hear(outsider, new Peers(List.of(new Peers.Entry("10.0.0.1:22", null))));
     bench.pass(100);
@@ -100,6 +100,9 @@ class PricesTest {
         .extracting(Effect.Dial::mayBePrivate)
         .containsOnly(false);
     assertThat(bench.engine.addresses().entries()).isEmpty();
+    PeerId insider = bench.greetedPeer();
+    bench.hear(insider, new GetPeers());
+    assertThat(bench.sentTo(insider, Peers.class)).containsExactly(new Peers(List.of()));
   }
 
   @Test
