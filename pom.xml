@@ -11,16 +11,21 @@
 
   <modules>
     <module>kestrel/crypto</module>
-    <module>kestrel/codec</module>
+    <module>kestrel/protocol</module>
     <module>kestrel/trie</module>
     <module>kestrel/sandbox</module>
+    <module>kestrel/signer</module>
+    <module>kestrel/engine</module>
+    <module>kestrel/transport</module>
     <module>kestrel/store</module>
     <module>kestrel/execution</module>
-    <module>kestrel/consensus</module>
-    <module>kestrel/signer</module>
-    <module>kestrel/network</module>
+    <module>kestrel/chain</module>
+    <module>kestrel/txpool</module>
+    <module>kestrel/statesync</module>
     <module>kestrel/rpc</module>
+    <module>kestrel/conformance</module>
     <module>kestrel/node</module>
+    <module>kestrel/cli</module>
     <module>lab</module>
   </modules>
 
@@ -37,12 +42,12 @@
     <dependencies>
       <dependency>
         <groupId>org.tessera</groupId>
-        <artifactId>kestrel-codec</artifactId>
+        <artifactId>kestrel-crypto</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>org.tessera</groupId>
-        <artifactId>kestrel-crypto</artifactId>
+        <artifactId>kestrel-protocol</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -57,6 +62,21 @@
       </dependency>
       <dependency>
         <groupId>org.tessera</groupId>
+        <artifactId>kestrel-signer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tessera</groupId>
+        <artifactId>kestrel-engine</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tessera</groupId>
+        <artifactId>kestrel-transport</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tessera</groupId>
         <artifactId>kestrel-store</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -67,17 +87,17 @@
       </dependency>
       <dependency>
         <groupId>org.tessera</groupId>
-        <artifactId>kestrel-consensus</artifactId>
+        <artifactId>kestrel-chain</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>org.tessera</groupId>
-        <artifactId>kestrel-signer</artifactId>
+        <artifactId>kestrel-txpool</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>org.tessera</groupId>
-        <artifactId>kestrel-network</artifactId>
+        <artifactId>kestrel-statesync</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -87,7 +107,17 @@
       </dependency>
       <dependency>
         <groupId>org.tessera</groupId>
+        <artifactId>kestrel-conformance</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tessera</groupId>
         <artifactId>kestrel-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tessera</groupId>
+        <artifactId>kestrel-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
 

@@ -92,7 +92,7 @@ build_java() {
   local builds=$ROOT/target/programs/$program
   java_is_stale "$program" || return 0
   if [[ $program == kestrel ]]; then
-    module=kestrel/node
+    module=kestrel/cli
   fi
 
   echo "Building $program..."

@@ -16,11 +16,19 @@
   <dependencies>
     <dependency>
       <groupId>org.tessera</groupId>
-      <artifactId>kestrel-sandbox</artifactId>
+      <artifactId>kestrel-crypto</artifactId>
     </dependency>
     <dependency>
       <groupId>org.tessera</groupId>
-      <artifactId>kestrel-store</artifactId>
+      <artifactId>kestrel-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
+      <artifactId>kestrel-trie</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
+      <artifactId>kestrel-sandbox</artifactId>
     </dependency>
     <dependency>
       <groupId>org.tessera</groupId>

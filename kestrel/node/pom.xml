@@ -16,19 +16,27 @@
   <dependencies>
     <dependency>
       <groupId>org.tessera</groupId>
-      <artifactId>kestrel-codec</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.tessera</groupId>
       <artifactId>kestrel-crypto</artifactId>
     </dependency>
     <dependency>
       <groupId>org.tessera</groupId>
-      <artifactId>kestrel-trie</artifactId>
+      <artifactId>kestrel-protocol</artifactId>
     </dependency>
     <dependency>
       <groupId>org.tessera</groupId>
       <artifactId>kestrel-sandbox</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
+      <artifactId>kestrel-signer</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
+      <artifactId>kestrel-engine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
+      <artifactId>kestrel-transport</artifactId>
     </dependency>
     <dependency>
       <groupId>org.tessera</groupId>
@@ -40,23 +48,19 @@
     </dependency>
     <dependency>
       <groupId>org.tessera</groupId>
-      <artifactId>kestrel-consensus</artifactId>
+      <artifactId>kestrel-chain</artifactId>
     </dependency>
     <dependency>
       <groupId>org.tessera</groupId>
-      <artifactId>kestrel-signer</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.tessera</groupId>
-      <artifactId>kestrel-network</artifactId>
+      <artifactId>kestrel-txpool</artifactId>
     </dependency>
     <dependency>
       <groupId>org.tessera</groupId>
       <artifactId>kestrel-rpc</artifactId>
     </dependency>
     <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
+      <groupId>org.tessera</groupId>
+      <artifactId>kestrel-conformance</artifactId>
     </dependency>
     <dependency>
       <groupId>tools.jackson.core</groupId>
@@ -71,15 +75,6 @@
       <artifactId>logback-classic</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>io.prometheus</groupId>
       <artifactId>prometheus-metrics-core</artifactId>
     </dependency>
@@ -92,33 +87,15 @@
       <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.tessera</groupId>
-      <artifactId>kestrel-sandbox</artifactId>
+      <artifactId>kestrel-chain</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-dependency-plugin</artifactId>
-      </plugin>
-    </plugins>
-  </build>
-
-  <profiles>
-    <!-- For bin/fuzz, which finds Jazzer in target/classpath. -->
-    <profile>
-      <id>fuzz</id>
-      <dependencies>
-        <dependency>
-          <groupId>com.code-intelligence</groupId>
-          <artifactId>jazzer</artifactId>
-          <scope>runtime</scope>
-        </dependency>
-      </dependencies>
-    </profile>
-  </profiles>
 </project>

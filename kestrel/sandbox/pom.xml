@@ -14,9 +14,5 @@
   <artifactId>kestrel-sandbox</artifactId>
 
   <dependencies>
-    <dependency>
-      <groupId>org.tessera</groupId>
-      <artifactId>kestrel-codec</artifactId>
-    </dependency>
   </dependencies>
 </project>

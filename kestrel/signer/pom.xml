@@ -16,15 +16,11 @@
   <dependencies>
     <dependency>
       <groupId>org.tessera</groupId>
-      <artifactId>kestrel-codec</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.tessera</groupId>
       <artifactId>kestrel-crypto</artifactId>
     </dependency>
     <dependency>
       <groupId>org.tessera</groupId>
-      <artifactId>kestrel-consensus</artifactId>
+      <artifactId>kestrel-protocol</artifactId>
     </dependency>
     <dependency>
       <groupId>tools.jackson.core</groupId>

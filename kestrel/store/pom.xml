@@ -16,6 +16,14 @@
   <dependencies>
     <dependency>
       <groupId>org.tessera</groupId>
+      <artifactId>kestrel-crypto</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
+      <artifactId>kestrel-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
       <artifactId>kestrel-trie</artifactId>
     </dependency>
     <dependency>

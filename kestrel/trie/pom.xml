@@ -16,11 +16,11 @@
   <dependencies>
     <dependency>
       <groupId>org.tessera</groupId>
-      <artifactId>kestrel-codec</artifactId>
+      <artifactId>kestrel-crypto</artifactId>
     </dependency>
     <dependency>
       <groupId>org.tessera</groupId>
-      <artifactId>kestrel-crypto</artifactId>
+      <artifactId>kestrel-protocol</artifactId>
     </dependency>
   </dependencies>
 </project>

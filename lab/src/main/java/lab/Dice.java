@@ -6,8 +6,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import kestrel.codec.Writer;
 import kestrel.crypto.Hash;
+import kestrel.protocol.scale.ScaleWriter;
 
 /**
  * Seeded choices, in the forms that the generators keep needing. Recorded seeds replay only for as
@@ -18,12 +18,12 @@ public final class Dice implements RandomGenerator {
 
   /** For the test with this number, among those of a seed. */
   public Dice(long seed, long number) {
-    random = seeded(new Writer().u64(seed).u64(number));
+    random = seeded(new ScaleWriter().u64(seed).u64(number));
   }
 
   /** Each purpose has dice of its own, so that one's draws do not shift another's. */
   public Dice(long seed, String purpose, long number) {
-    SplittableRandom longs = seeded(new Writer().u64(seed).u64(number).ascii(purpose));
+    SplittableRandom longs = seeded(new ScaleWriter().u64(seed).u64(number).ascii(purpose));
     // These dice cut each int from a long, which gives other ints than SplittableRandom's own.
     random = () -> longs.nextLong();
   }
@@ -80,7 +80,7 @@ public final class Dice implements RandomGenerator {
     return new Hash(nextLong(), nextLong(), nextLong(), nextLong());
   }
 
-  private static SplittableRandom seeded(Writer name) {
+  private static SplittableRandom seeded(ScaleWriter name) {
     return new SplittableRandom(Hash.of(name.toBytes()).w0());
   }
 }

@@ -1,6 +1,6 @@
 package lab;
 
-import kestrel.node.PlainErrors;
+import kestrel.cli.PlainErrors;
 import lab.bench.BenchCommand;
 import lab.diff.DiffCommand;
 import lab.judge.JudgeCommand;

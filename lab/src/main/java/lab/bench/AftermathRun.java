@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import kestrel.codec.Header;
-import kestrel.codec.wire.Announce;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.wire.Announce;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Gives a restarted node the blocks of an {@link Aftermath}, none of which it has seen. */

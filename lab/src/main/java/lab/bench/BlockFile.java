@@ -11,10 +11,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import kestrel.codec.Block;
-import kestrel.codec.Header;
-import kestrel.codec.Reader;
 import kestrel.crypto.Hash;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.scale.ScaleReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +36,8 @@ final class BlockFile implements AutoCloseable {
     for (int i = 0; i < count; i++) {
       int length = file.readInt();
       long offset = file.getFilePointer();
-      Header header = Header.read(new Reader(read(offset, Math.min(length, MAX_HEADER_BYTES))));
+      Header header =
+          Header.read(new ScaleReader(read(offset, Math.min(length, MAX_HEADER_BYTES))));
       headers.add(header);
       places.put(header.hash(), new Place(header, offset, length));
       file.seek(offset + length);

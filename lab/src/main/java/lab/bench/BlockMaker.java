@@ -15,16 +15,17 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import kestrel.codec.Block;
-import kestrel.codec.Challenge;
-import kestrel.codec.Header;
-import kestrel.codec.Transaction;
-import kestrel.codec.Witness;
+import kestrel.chain.BlockImporter;
 import kestrel.crypto.Key;
 import kestrel.crypto.SigningKey;
-import kestrel.execution.Build;
-import kestrel.execution.Importer;
+import kestrel.execution.BuildResult;
+import kestrel.execution.ExecutionOptions;
 import kestrel.execution.Receipt;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.Witness;
 import kestrel.store.Store;
 import lab.ledger.Call;
 import lab.ledger.Draft;
@@ -40,7 +41,7 @@ final class BlockMaker implements AutoCloseable {
   private static final int WITNESSES_AT_ONCE = 4;
 
   private final Store store;
-  private final Importer importer;
+  private final BlockImporter importer;
   private final Committee committee;
   private final DataOutputStream out;
   private final WitnessCheck ordo;
@@ -49,7 +50,7 @@ final class BlockMaker implements AutoCloseable {
 
   BlockMaker(Store store, Workload workload, Path file, int count) throws IOException {
     this.store = store;
-    this.importer = new Importer(store, Importer.Options.defaults());
+    this.importer = new BlockImporter(store, ExecutionOptions.defaults());
     this.committee = new Committee(workload, store.genesis());
     this.out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)));
     this.ordo = new WitnessCheck(Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 8));
@@ -86,7 +87,7 @@ final class BlockMaker implements AutoCloseable {
   }
 
   Header add(Header parent, long slot, List<Transaction> body) throws IOException {
-    Build.Draft draft = draft(parent, slot, body);
+    BuildResult.Draft draft = draft(parent, slot, body);
     if (!draft.leftOut().isEmpty()) {
       throw new IllegalStateException("the traffic did not fit the block after " + parent);
     }
@@ -98,7 +99,7 @@ final class BlockMaker implements AutoCloseable {
    */
   Header fill(Header parent, long slot, List<Transaction> candidates, Receipt.Outcome meant)
       throws IOException {
-    Build.Draft draft = draft(parent, slot, candidates);
+    BuildResult.Draft draft = draft(parent, slot, candidates);
     List<Receipt> receipts = draft.verdict().receipts();
     if (receipts.isEmpty() || receipts.stream().anyMatch(each -> each.outcome() != meant)) {
       throw new IllegalStateException("a call did not end as meant in the block after " + parent);
@@ -106,16 +107,16 @@ final class BlockMaker implements AutoCloseable {
     return keep(draft);
   }
 
-  private Build.Draft draft(Header parent, long slot, List<Transaction> candidates) {
+  private BuildResult.Draft draft(Header parent, long slot, List<Transaction> candidates) {
     if (importer.build(parent, slot, 0, committee.author(slot), candidates)
-        instanceof Build.Draft draft) {
+        instanceof BuildResult.Draft draft) {
       return draft;
     }
     throw new IllegalStateException("no block can follow " + parent);
   }
 
   /** Each block echoes its own number, which a measured node can be given as its challenge. */
-  private Header keep(Build.Draft draft) throws IOException {
+  private Header keep(BuildResult.Draft draft) throws IOException {
     Key author = committee.author(draft.header().slot());
     Block block =
         importer.adopt(

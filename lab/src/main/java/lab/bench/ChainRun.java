@@ -6,11 +6,11 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.List;
 import java.util.function.LongConsumer;
-import kestrel.codec.Block;
-import kestrel.codec.BlockId;
-import kestrel.codec.Header;
-import kestrel.codec.Params;
-import kestrel.codec.wire.Announce;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.wire.Announce;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -24,7 +24,7 @@ final class ChainRun {
   private final MeasuredNode node;
   private final LabPeer peer;
   private final Courier courier;
-  private final Params params;
+  private final ChainParams params;
   private final LongConsumer progress;
   private final Timings catchUp = new Timings("catch_up");
   private final Timings pooled = new Timings("pooled");

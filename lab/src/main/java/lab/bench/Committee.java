@@ -2,18 +2,18 @@ package lab.bench;
 
 import java.util.BitSet;
 import java.util.List;
-import kestrel.codec.Ballot;
-import kestrel.codec.BlockId;
-import kestrel.codec.Header;
-import kestrel.codec.Justification;
-import kestrel.codec.Position;
-import kestrel.codec.Schedule;
-import kestrel.codec.UnsealedHeader;
-import kestrel.codec.ValidatorSet;
-import kestrel.codec.Vote;
-import kestrel.codec.VoteKind;
-import kestrel.codec.wire.Votes;
 import kestrel.crypto.Key;
+import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Justification;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.Votes;
 import lab.ledger.Accounts;
 
 /**
@@ -42,11 +42,11 @@ final class Committee {
   }
 
   Key author(long slot) {
-    return Schedule.authors(genesis, set, slot).getFirst();
+    return AuthorSchedule.authors(genesis, set, slot).getFirst();
   }
 
   boolean isNodeFirstBackup(long slot) {
-    return Schedule.authors(genesis, set, slot).get(1).equals(set.member(NODE));
+    return AuthorSchedule.authors(genesis, set, slot).get(1).equals(set.member(NODE));
   }
 
   /** The next slot that is not the node's own. */
@@ -86,7 +86,7 @@ final class Committee {
   }
 
   boolean isNodes(Header header) {
-    return Schedule.authors(genesis, set, header.slot())
+    return AuthorSchedule.authors(genesis, set, header.slot())
         .get(header.rank())
         .equals(set.member(NODE));
   }

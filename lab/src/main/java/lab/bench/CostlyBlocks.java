@@ -12,13 +12,13 @@ import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import kestrel.codec.Header;
-import kestrel.codec.Transaction;
-import kestrel.codec.Writer;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
 import kestrel.execution.Receipt;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.scale.ScaleWriter;
 import lab.bench.BlockMaker.Order;
 import lab.ledger.Accounts;
 import lab.ledger.Amounts;
@@ -184,7 +184,7 @@ final class CostlyBlocks {
       EdwardsPoint ofOrderFour = new CompressedEdwardsY(new byte[32]).decompress();
       EdwardsPoint r = Constants.ED25519_BASEPOINT_TABLE.multiply(s).add(ofOrderFour);
       return Signature.fromBytes(
-          new Writer().raw(r.compress().toByteArray()).raw(s.toByteArray()).toBytes());
+          new ScaleWriter().raw(r.compress().toByteArray()).raw(s.toByteArray()).toBytes());
     } catch (InvalidEncodingException e) {
       throw new IllegalStateException("zero is the encoding of a point", e);
     }

@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import kestrel.codec.Header;
-import kestrel.codec.Params;
-import kestrel.codec.Reader;
-import kestrel.codec.wire.Announce;
+import kestrel.conformance.Json;
 import kestrel.crypto.Hex;
-import kestrel.node.compare.Json;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.wire.Announce;
 import lab.ledger.Storage;
 import lab.network.RpcClient;
 import lab.network.RpcFailure;
@@ -26,12 +26,12 @@ final class Courier implements RpcClient.Listener {
   private final MeasuredNode node;
   private final LabPeer peer;
   private final Library library;
-  private final Params params;
+  private final ChainParams params;
 
   /** What to do on hearing of a head, by its state root. */
   private final Map<String, Runnable> awaited = new ConcurrentHashMap<>();
 
-  Courier(MeasuredNode node, LabPeer peer, Library library, Params params) {
+  Courier(MeasuredNode node, LabPeer peer, Library library, ChainParams params) {
     this.node = node;
     this.peer = peer;
     this.library = library;
@@ -128,7 +128,7 @@ final class Courier implements RpcClient.Listener {
   }
 
   private void check(Header block, JsonNode value) {
-    if (new Reader(Json.bytes(value)).u64() != block.slot()) {
+    if (new ScaleReader(Json.bytes(value)).u64() != block.slot()) {
       throw new IllegalStateException("the state of " + block + " is another block's");
     }
     FinalizedReads.check(node.rpc(), block.hash().toString(), block.stateRoot(), KEY, value).join();

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import kestrel.store.StoreOptions;
+import kestrel.store.api.StoreOptions;
 import lab.AnySeed;
 import lab.Folders;
 import picocli.CommandLine.Command;

@@ -9,11 +9,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
-import kestrel.codec.Header;
-import kestrel.codec.Params;
-import kestrel.codec.wire.Address;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.wire.Address;
 import kestrel.store.Store;
-import kestrel.store.StoreOptions;
+import kestrel.store.api.StoreOptions;
 import lab.AnySeed;
 import lab.Folders;
 import lab.ledger.Accounts;
@@ -143,7 +143,7 @@ final class JoinBench implements Callable<Integer> {
 
   private Header retime(Header genesis) {
     return Header.genesis(
-        Params.preset(0, slotMillis),
+        ChainParams.preset(0, slotMillis),
         Objects.requireNonNull(genesis.announcement()),
         genesis.stateRoot());
   }

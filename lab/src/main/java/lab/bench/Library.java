@@ -1,23 +1,23 @@
 package lab.bench;
 
 import static java.util.Objects.requireNonNull;
-import static kestrel.store.Blocks.JUSTIFIED_SPAN;
-import static kestrel.store.StoreOptions.MIN_HISTORY_BLOCKS;
+import static kestrel.store.api.StoreOptions.MIN_HISTORY_BLOCKS;
+import static kestrel.store.blocks.BlockStore.JUSTIFIED_SPAN;
 
 import java.util.ArrayList;
 import java.util.List;
-import kestrel.codec.Block;
-import kestrel.codec.Header;
-import kestrel.codec.wire.Blocks;
-import kestrel.codec.wire.GetBlocks;
-import kestrel.codec.wire.GetJustifications;
-import kestrel.codec.wire.GetMissing;
-import kestrel.codec.wire.Justifications;
-import kestrel.codec.wire.Message;
-import kestrel.codec.wire.Missing;
-import kestrel.codec.wire.Request;
-import kestrel.codec.wire.Status;
 import kestrel.crypto.Hash;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.wire.Blocks;
+import kestrel.protocol.wire.GetBlocks;
+import kestrel.protocol.wire.GetJustifications;
+import kestrel.protocol.wire.GetMissing;
+import kestrel.protocol.wire.Justifications;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.Missing;
+import kestrel.protocol.wire.Request;
+import kestrel.protocol.wire.Status;
 import org.jspecify.annotations.Nullable;
 
 /** Answers requests (N10) from prepared blocks, as a node with the default settings would. */

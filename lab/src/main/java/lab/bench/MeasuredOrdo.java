@@ -5,10 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import kestrel.codec.Header;
+import kestrel.conformance.Json;
+import kestrel.conformance.compare.TargetProcess;
 import kestrel.crypto.Hex;
-import kestrel.node.compare.Json;
-import kestrel.node.compare.Target;
+import kestrel.protocol.block.Header;
 import lab.Folders;
 import lab.network.Client;
 import me.tongfei.progressbar.ProgressBar;
@@ -30,7 +30,7 @@ final class MeasuredOrdo {
     Path data = Files.createDirectories(workspace.node()).resolve("data");
     init.put("dir", data.toString()).putArray("seeds");
     System.err.println("Ordo is loading the state...");
-    try (Target loader = Target.start("ordo", Client.ORDO.conformCommand())) {
+    try (TargetProcess loader = TargetProcess.start("ordo", Client.ORDO.conformCommand())) {
       succeed(loader.ask(init));
     }
     try (Pinned ordo = Pinned.start("ordo", Client.ORDO.conformCommand(), cores)) {
@@ -43,7 +43,7 @@ final class MeasuredOrdo {
     }
   }
 
-  private static ObjectNode importAll(Target ordo, Workspace workspace, int count)
+  private static ObjectNode importAll(TargetProcess ordo, Workspace workspace, int count)
       throws IOException {
     Timings unseen = new Timings("unseen");
     Queue<Header> unfinalized = new ArrayDeque<>();

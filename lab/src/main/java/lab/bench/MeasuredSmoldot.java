@@ -7,16 +7,17 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import kestrel.codec.Block;
-import kestrel.codec.Header;
+import kestrel.chain.BlockImporter;
+import kestrel.conformance.Json;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
-import kestrel.execution.CallTrace;
-import kestrel.execution.Importer;
-import kestrel.node.compare.Json;
+import kestrel.execution.ExecutionOptions;
+import kestrel.execution.host.CallTrace;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
 import kestrel.sandbox.HostFunction;
 import kestrel.store.Store;
-import kestrel.store.StoreOptions;
+import kestrel.store.api.StoreOptions;
 import kestrel.trie.Changes;
 import kestrel.trie.State;
 import lab.Folders;
@@ -45,7 +46,7 @@ final class MeasuredSmoldot {
         Pinned smoldot = Pinned.start("smoldot", "node '" + script + "'", cores);
         ProgressBar bar = Progress.of("Executing", count)) {
       Committee committee = new Committee(workload, store.genesis());
-      Importer importer = new Importer(store, Importer.Options.defaults());
+      BlockImporter importer = new BlockImporter(store, ExecutionOptions.defaults());
       for (Header header : blocks.headers()) {
         Block block = blocks.block(header.hash());
         Key author = committee.author(header.slot());

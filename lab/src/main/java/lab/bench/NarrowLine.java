@@ -7,7 +7,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import kestrel.codec.wire.Address;
+import kestrel.protocol.wire.Address;
 
 /** A way to some peers on which all that they send shares one limited rate. */
 final class NarrowLine implements AutoCloseable {

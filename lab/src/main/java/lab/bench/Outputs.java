@@ -5,9 +5,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
-import kestrel.node.Scratch;
-import kestrel.node.compare.Json;
-import kestrel.node.compare.Target;
+import kestrel.conformance.Json;
+import kestrel.conformance.TempFolder;
+import kestrel.conformance.compare.TargetProcess;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
@@ -32,13 +32,13 @@ final class Outputs {
   /** Gives the exit code. A run that fails still shows the figures that it got, and its failure. */
   int run(Benchmark benchmark) throws InterruptedException {
     ObjectNode report = Json.object();
-    try (Scratch scratch = new Scratch("tessera-bench")) {
+    try (TempFolder scratch = new TempFolder("tessera-bench")) {
       Path folder = dir == null ? scratch.folder() : Files.createDirectories(dir);
       benchmark.run(folder.toAbsolutePath(), report);
     } catch (IllegalArgumentException
         | IllegalStateException
         | CompletionException
-        | Target.Failure
+        | TargetProcess.Failure
         | IOException e) {
       report.put("failure", String.valueOf(e.getMessage()));
     }

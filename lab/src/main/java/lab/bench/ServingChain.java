@@ -2,7 +2,7 @@ package lab.bench;
 
 import java.io.IOException;
 import java.util.List;
-import kestrel.codec.Header;
+import kestrel.protocol.block.Header;
 import lab.ledger.TrafficMix;
 import lab.load.Arrivals;
 import lab.load.Wallet;

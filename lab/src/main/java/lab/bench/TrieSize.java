@@ -2,10 +2,10 @@ package lab.bench;
 
 import java.util.stream.IntStream;
 import kestrel.crypto.Hash;
-import kestrel.trie.Node;
 import kestrel.trie.NodeCodec;
 import kestrel.trie.State;
 import kestrel.trie.Subtree;
+import kestrel.trie.TrieNode;
 import kestrel.trie.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ final class TrieSize {
     if (subtree == null || !subtree.isHashed()) {
       return 0;
     }
-    Node node = subtree.open();
+    TrieNode node = subtree.open();
     Value value = node.value();
     long bytes = Hash.BYTES + (long) NodeCodec.length(node);
     if (value != null && value.isHashed()) {
@@ -32,7 +32,7 @@ final class TrieSize {
     if (node.children() == 0) {
       return bytes;
     }
-    IntStream nibbles = IntStream.range(0, Node.WIDTH);
+    IntStream nibbles = IntStream.range(0, TrieNode.WIDTH);
     return bytes
         + (level < PARALLEL_LEVELS ? nibbles.parallel() : nibbles)
             .mapToLong(nibble -> below(node.child(nibble), level + 1))

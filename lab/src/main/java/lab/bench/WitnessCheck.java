@@ -4,19 +4,19 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
-import kestrel.codec.Header;
-import kestrel.codec.Witness;
+import kestrel.conformance.Json;
+import kestrel.conformance.compare.TargetProcess;
 import kestrel.crypto.Hex;
-import kestrel.node.compare.Json;
-import kestrel.node.compare.Target;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Witness;
 import lab.network.Client;
 import tools.jackson.databind.JsonNode;
 
 /** Has several Ordo processes execute blocks from their witnesses, and counts disagreements. */
 final class WitnessCheck implements AutoCloseable {
-  private record Asked(Header header, Target.Reply reply) {}
+  private record Asked(Header header, TargetProcess.Reply reply) {}
 
-  private final List<Target> ordos;
+  private final List<TargetProcess> ordos;
   private final Queue<Asked> asked = new ArrayDeque<>();
   private int sent;
   private int wrong;
@@ -24,7 +24,7 @@ final class WitnessCheck implements AutoCloseable {
   WitnessCheck(int processes) {
     ordos =
         IntStream.range(0, processes)
-            .mapToObj(i -> Target.start("ordo-" + i, Client.ORDO.conformCommand()))
+            .mapToObj(i -> TargetProcess.start("ordo-" + i, Client.ORDO.conformCommand()))
             .toList();
   }
 
@@ -61,6 +61,6 @@ final class WitnessCheck implements AutoCloseable {
 
   @Override
   public void close() {
-    ordos.forEach(Target::close);
+    ordos.forEach(TargetProcess::close);
   }
 }

@@ -1,10 +1,10 @@
 package lab.bench;
 
 import java.util.SplittableRandom;
-import kestrel.codec.Header;
-import kestrel.codec.Params;
-import kestrel.codec.ValidatorSet;
 import kestrel.crypto.Hash;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
 import kestrel.store.StateLoader;
 import kestrel.trie.Changes;
 import lab.ledger.AccountState;
@@ -34,7 +34,7 @@ record Workload(long seed, int accounts) {
   }
 
   Genesis genesis() {
-    return new Genesis(seed, Params.preset(0, 6000), VALIDATORS, users())
+    return new Genesis(seed, ChainParams.preset(0, 6000), VALIDATORS, users())
         .fillers(fillers())
         .userStorage(accounts / ACCOUNTS_PER_OWNER, ITEMS_EACH, MEAN_ITEM_BYTES);
   }

@@ -8,13 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import kestrel.codec.Header;
-import kestrel.codec.Writer;
-import kestrel.node.compare.Json;
+import kestrel.conformance.Json;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.scale.ScaleWriter;
 import kestrel.store.GenesisFile;
 import kestrel.store.Store;
-import kestrel.store.StoreOptions;
-import kestrel.trie.Cursor;
+import kestrel.store.api.StoreOptions;
+import kestrel.trie.TrieCursor;
 import lab.Folders;
 
 /**
@@ -172,9 +172,9 @@ record Workspace(Path path) {
     try (Store store = openExisting(base(), StoreOptions.defaults());
         OutputStream out = new BufferedOutputStream(Files.newOutputStream(file))) {
       out.write(GenesisFile.opening(store.genesis()));
-      Cursor pairs = new Cursor(store.state(store.genesis().hash()), new byte[0], null);
+      TrieCursor pairs = new TrieCursor(store.state(store.genesis().hash()), new byte[0], null);
       while (pairs.advance()) {
-        out.write(new Writer().bytes(pairs.key()).bytes(pairs.value()).toBytes());
+        out.write(new ScaleWriter().bytes(pairs.key()).bytes(pairs.value()).toBytes());
       }
     }
     return file;

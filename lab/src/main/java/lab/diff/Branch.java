@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import kestrel.codec.Block;
-import kestrel.codec.Header;
-import kestrel.codec.ValidatorSet;
 import kestrel.crypto.Key;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
 
 /**
  * One way that the chain may go on from where an episode began, and what a wallet knows at its

@@ -1,6 +1,6 @@
 package lab.diff;
 
-import kestrel.codec.Block;
+import kestrel.protocol.block.Block;
 import tools.jackson.databind.JsonNode;
 
 /** A valid block, where it stands, and the result (C3) of executing it. */

@@ -6,10 +6,10 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import kestrel.codec.Header;
-import kestrel.codec.Params;
 import kestrel.crypto.Key;
 import kestrel.crypto.SigningKey;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
 import lab.ledger.Accounts;
 import lab.ledger.Genesis;
 
@@ -42,7 +42,7 @@ final class Cast {
 
   Cast(Settings settings) {
     seed = settings.seed();
-    genesis = new Genesis(seed, Params.preset(0, 6000), SEATS, settings.accounts());
+    genesis = new Genesis(seed, ChainParams.preset(0, 6000), SEATS, settings.accounts());
     users = genesis.users();
     hoarders = senders(new Accounts("hoarder", seed, 3));
     mayflies = senders(new Accounts("mayfly", seed, 8));

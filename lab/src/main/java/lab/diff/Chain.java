@@ -3,15 +3,15 @@ package lab.diff;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
-import kestrel.codec.Block;
-import kestrel.codec.Header;
-import kestrel.codec.Schedule;
-import kestrel.codec.Transaction;
+import kestrel.conformance.Json;
+import kestrel.conformance.compare.Answers;
+import kestrel.conformance.compare.ClientAnswer;
+import kestrel.conformance.compare.TargetProcess;
 import kestrel.crypto.Key;
-import kestrel.node.compare.Answers;
-import kestrel.node.compare.Claim;
-import kestrel.node.compare.Json;
-import kestrel.node.compare.Target;
+import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
 import lab.Dice;
 import lab.ledger.AccountState;
 import lab.ledger.Storage;
@@ -35,7 +35,7 @@ final class Chain {
   private final Tally tally;
   private final Dice dice;
   private final Dice roles;
-  private Target builder;
+  private TargetProcess builder;
 
   /**
    * @param dice decide what the blocks are
@@ -60,7 +60,7 @@ final class Chain {
   Turn turnAfter(Branch branch) {
     long gap = dice.oneIn(5000) ? 1L << 32 : dice.oneOf(1, 1, 1, 2, 7);
     long slot = branch.head().slot() + gap;
-    List<Key> authors = Schedule.authors(genesis, branch.authors(), slot);
+    List<Key> authors = AuthorSchedule.authors(genesis, branch.authors(), slot);
     int rank = dice.nextInt(authors.size());
     return new Turn(branch.head(), slot, rank, cast.author(authors.get(rank)));
   }
@@ -87,8 +87,8 @@ final class Chain {
     ObjectNode request = turn.build(candidates);
     Subject subject = new Subject.Candidates(turn, candidates);
     JsonNode result = targets.ask(builder, request, subject);
-    Claim claim = new Claim(builder.name(), result);
-    Target follower = targets.other(builder);
+    ClientAnswer claim = new ClientAnswer(builder.name(), result);
+    TargetProcess follower = targets.other(builder);
     if (!Answers.isValid(result)) {
       targets.expect(follower, request, subject, claim);
       targets.settle();

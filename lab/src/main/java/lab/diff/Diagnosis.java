@@ -5,16 +5,16 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import kestrel.codec.Block;
-import kestrel.codec.Transaction;
-import kestrel.codec.ValidatorSet;
+import kestrel.conformance.Json;
+import kestrel.conformance.compare.Answers;
+import kestrel.conformance.compare.ClientAnswer;
+import kestrel.conformance.compare.FirstDifference;
+import kestrel.conformance.compare.TargetProcess;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
-import kestrel.node.compare.Answers;
-import kestrel.node.compare.Claim;
-import kestrel.node.compare.Json;
-import kestrel.node.compare.Parting;
-import kestrel.node.compare.Target;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.ValidatorSet;
 import lab.Shrinker;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -88,7 +88,7 @@ final class Diagnosis {
   /** What the more lenient builder includes: the other then rejects the first that it left out. */
   private List<Transaction> mostIncluded(Turn turn, List<Transaction> candidates) {
     List<Transaction> longest = List.of();
-    for (Target target : targets.both()) {
+    for (TargetProcess target : targets.both()) {
       JsonNode built = target.ask(turn.build(candidates)).path("block");
       List<Transaction> body =
           built.isString() ? Block.decode(Json.bytes(built)).body().transactions() : List.of();
@@ -98,9 +98,10 @@ final class Diagnosis {
   }
 
   private void locate(JsonNode traced, List<Transaction> transactions) {
-    Claim first = new Claim(targets.first().name(), targets.first().ask(traced));
-    Claim second = new Claim(targets.second().name(), targets.second().ask(traced));
-    Parting.of(first, second).ifPresent(parting -> findings.accept(parting.place(transactions)));
+    ClientAnswer first = new ClientAnswer(targets.first().name(), targets.first().ask(traced));
+    ClientAnswer second = new ClientAnswer(targets.second().name(), targets.second().ask(traced));
+    FirstDifference.of(first, second)
+        .ifPresent(parting -> findings.accept(parting.place(transactions)));
     describe(first, second);
   }
 
@@ -112,7 +113,7 @@ final class Diagnosis {
     }
     List<byte[]> keys = writtenKeys(results.getFirst());
     List<JsonNode> values = new ArrayList<>();
-    for (Target target : targets.both()) {
+    for (TargetProcess target : targets.both()) {
       Hash root = Hash.fromHex(results.get(values.size()).path("root").asString());
       Block own = turn.forge(block.body().transactions(), root, block.header().announcement());
       target.ask(Requests.importing(own.encode()));
@@ -155,7 +156,7 @@ final class Diagnosis {
 
   /** Replaces the request by a witness, which needs no chain, if the mismatch survives that. */
   private void detach(Block block) {
-    for (Target writer : targets.both()) {
+    for (TargetProcess writer : targets.both()) {
       JsonNode witness = writer.ask(Requests.witness(block.encode())).path("witness");
       if (witness.isString()) {
         ObjectNode executing = Requests.executeWitness(witness.asString()).put("trace", true);
@@ -169,7 +170,8 @@ final class Diagnosis {
         "They agree on its witness, so the case needs the chain's history: suspect a cache or the database.");
   }
 
-  private void describe(Claim first, Claim second) {
-    Parting.of(first, second).ifPresent(parting -> parting.details(request).forEach(findings));
+  private void describe(ClientAnswer first, ClientAnswer second) {
+    FirstDifference.of(first, second)
+        .ifPresent(parting -> parting.details(request).forEach(findings));
   }
 }

@@ -13,9 +13,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
-import kestrel.node.Scratch;
-import kestrel.node.compare.Json;
-import kestrel.node.compare.Target;
+import kestrel.conformance.Json;
+import kestrel.conformance.TempFolder;
+import kestrel.conformance.compare.TargetProcess;
 import lab.AnySeed;
 import lab.network.Client;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +113,7 @@ public final class DiffCommand implements Callable<Integer> {
     if (dir != null) {
       return compareIn(Files.createDirectories(dir.toAbsolutePath()));
     }
-    try (Scratch scratch = new Scratch("lab-diff")) {
+    try (TempFolder scratch = new TempFolder("lab-diff")) {
       int status = compareIn(scratch.folder());
       if (status == MISMATCH) {
         scratch.keep();
@@ -150,7 +150,7 @@ public final class DiffCommand implements Callable<Integer> {
     } catch (Mismatch mismatch) {
       explain(targets, mismatch, run, folder.resolve("mismatch.jsonl"));
       return MISMATCH;
-    } catch (Target.Failure failure) {
+    } catch (TargetProcess.Failure failure) {
       throw new IOException(failure.getMessage() + ", " + whereIn(run), failure);
     }
     run.coverage().counts().forEach((name, count) -> say("%,14d  %s", count, name));
@@ -187,7 +187,7 @@ public final class DiffCommand implements Callable<Integer> {
       say(
           "The case is in %s. Check its \"expect\" against the spec before making it a vector.",
           file);
-    } catch (Target.Failure failure) {
+    } catch (TargetProcess.Failure failure) {
       say("The diagnosis stops here: %s.", String.valueOf(failure.getMessage()));
     }
     writeReport(run, findings);
@@ -227,10 +227,10 @@ public final class DiffCommand implements Callable<Integer> {
             run.elapsed().toSeconds());
   }
 
-  private Target start(String target, String role) {
+  private TargetProcess start(String target, String role) {
     boolean ours = target.equals("kestrel") || target.equals("ordo");
     String name = ours && !first.equals(second) ? target : role;
-    return Target.start(
+    return TargetProcess.start(
         name, ours ? Client.valueOf(target.toUpperCase(Locale.ROOT)).conformCommand() : target);
   }
 

@@ -2,7 +2,7 @@ package lab.diff;
 
 import java.util.ArrayList;
 import java.util.List;
-import kestrel.node.compare.Json;
+import kestrel.conformance.Json;
 
 /** Episodes in which branches compete. They spend the same nonces on different transactions. */
 record Forks(Stage stage) {

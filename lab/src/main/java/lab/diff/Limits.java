@@ -2,9 +2,9 @@ package lab.diff;
 
 import java.util.List;
 import java.util.function.LongFunction;
-import kestrel.codec.Params;
-import kestrel.codec.Transaction;
-import kestrel.codec.Writer;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.scale.ScaleWriter;
 import lab.Dice;
 import lab.ledger.Call;
 import tools.jackson.databind.JsonNode;
@@ -88,7 +88,7 @@ record Limits(Stage stage) {
               new Call.Put(new byte[0], new byte[(int) lastBytes]));
         };
     long tried = Call.MAX_VALUE_BYTES / 2;
-    long used = Writer.compactLength(count);
+    long used = ScaleWriter.compactLength(count);
     for (Transaction transaction : transactionsOf(endingWith.apply(tried))) {
       used += transaction.encodedLength();
     }
@@ -115,7 +115,7 @@ record Limits(Stage stage) {
     return new Offer(stage.chain.genesis().hash(), branch);
   }
 
-  private Params params() {
+  private ChainParams params() {
     return stage.chain.genesis().params();
   }
 }

@@ -14,9 +14,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
-import kestrel.codec.Block;
-import kestrel.codec.Reader;
-import kestrel.node.compare.Json;
+import kestrel.conformance.Json;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.scale.ScaleReader;
 
 /**
  * What lets a run resume after its processes were stopped or killed.
@@ -62,8 +62,8 @@ final class Logbook {
   List<Block> tail() throws IOException {
     List<Block> blocks = new ArrayList<>();
     if (tailBytes > 0) {
-      Reader in =
-          new Reader(Arrays.copyOf(Files.readAllBytes(tailFile), Math.toIntExact(tailBytes)));
+      ScaleReader in =
+          new ScaleReader(Arrays.copyOf(Files.readAllBytes(tailFile), Math.toIntExact(tailBytes)));
       while (in.remaining() > 0) {
         blocks.add(Block.read(in));
       }

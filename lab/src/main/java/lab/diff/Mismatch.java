@@ -1,17 +1,17 @@
 package lab.diff;
 
-import kestrel.node.compare.Answers;
-import kestrel.node.compare.Claim;
+import kestrel.conformance.compare.Answers;
+import kestrel.conformance.compare.ClientAnswer;
 import tools.jackson.databind.JsonNode;
 
 /** Ends a run: two answers that should be alike are not. */
 final class Mismatch extends RuntimeException {
   final JsonNode request;
   final Subject subject;
-  final Claim first;
-  final Claim second;
+  final ClientAnswer first;
+  final ClientAnswer second;
 
-  Mismatch(JsonNode request, Subject subject, Claim first, Claim second) {
+  Mismatch(JsonNode request, Subject subject, ClientAnswer first, ClientAnswer second) {
     super(
         first.source() + " and " + second.source() + " differ on " + request.path("op").asString());
     this.request = request;
@@ -21,7 +21,7 @@ final class Mismatch extends RuntimeException {
   }
 
   /** Throws unless the claims are alike. */
-  static void check(JsonNode request, Subject subject, Claim first, Claim second) {
+  static void check(JsonNode request, Subject subject, ClientAnswer first, ClientAnswer second) {
     if (Answers.firstDifference(first.answer(), second.answer()).isPresent()) {
       throw new Mismatch(request, subject, first, second);
     }

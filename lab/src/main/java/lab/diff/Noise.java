@@ -4,10 +4,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
-import kestrel.codec.Reader;
-import kestrel.codec.Transaction;
 import kestrel.crypto.Hash;
 import kestrel.crypto.SigningKey;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.scale.ScaleReader;
 import lab.Dice;
 import lab.ledger.Call;
 import lab.ledger.Draft;
@@ -73,7 +73,7 @@ final class Noise {
   }
 
   private static Transaction damaged(Transaction transaction, long seed) {
-    byte[] content = Reader.decode(transaction.encode(), Reader::bytes);
+    byte[] content = ScaleReader.decode(transaction.encode(), ScaleReader::bytes);
     return Transaction.ofContent(Mutations.damaged(content, new SplittableRandom(seed)));
   }
 }

@@ -12,11 +12,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
-import kestrel.codec.Writer;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
+import kestrel.protocol.scale.ScaleWriter;
 
 /** Signers whose signatures are valid by E7, and which most Ed25519 libraries refuse. */
 final class OddSigners {
@@ -75,9 +75,9 @@ final class OddSigners {
   private static Signature sign(Scalar secret, byte[] key, byte[] message) {
     Scalar nonce = scalarOf(message);
     byte[] r = offCentre(nonce, torsionFor(message));
-    Scalar challenge = scalarOf(new Writer().raw(r).raw(key).raw(message).toBytes());
+    Scalar challenge = scalarOf(new ScaleWriter().raw(r).raw(key).raw(message).toBytes());
     byte[] s = challenge.multiplyAndAdd(secret, nonce).toByteArray();
-    return Signature.fromBytes(new Writer().raw(r).raw(s).toBytes());
+    return Signature.fromBytes(new ScaleWriter().raw(r).raw(s).toBytes());
   }
 
   private static byte[] torsionFor(byte[] message) {

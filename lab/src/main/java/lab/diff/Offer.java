@@ -5,9 +5,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import kestrel.codec.Transaction;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.protocol.block.Transaction;
 import lab.ledger.Call;
 import lab.ledger.Draft;
 

@@ -6,13 +6,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import kestrel.codec.Header;
-import kestrel.codec.Writer;
+import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Signature;
-import kestrel.node.compare.Json;
-import kestrel.trie.Pair;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.scale.ScaleWriter;
+import kestrel.trie.KeyValue;
 import lab.Dice;
 import lab.ledger.Storage;
 import lab.wasm.Mutations;
@@ -46,14 +46,14 @@ record PrimitiveChecks(Stage stage) {
 
   private void trieRoot() {
     OddPairs odd = new OddPairs(stage.dice, MAX_KEY_BYTES);
-    Map<byte[], Pair> distinct = new TreeMap<>(Arrays::compareUnsigned);
+    Map<byte[], KeyValue> distinct = new TreeMap<>(Arrays::compareUnsigned);
     for (int left = stage.dice.nextInt(1 << stage.dice.nextInt(7)); left > 0; left--) {
       byte[] key = odd.key();
-      distinct.put(key, new Pair(key, odd.value()));
+      distinct.put(key, new KeyValue(key, odd.value()));
     }
-    List<Pair> pairs = new ArrayList<>(distinct.values());
+    List<KeyValue> pairs = new ArrayList<>(distinct.values());
     Collections.shuffle(pairs, stage.dice);
-    Subject.Parts<Pair> subject =
+    Subject.Parts<KeyValue> subject =
         new Subject.Parts<>(
             pairs, kept -> Json.request("trie_root").set("pairs", Requests.pairs(kept)));
     stage.targets.agree(subject.request().apply(pairs), subject);
@@ -80,7 +80,7 @@ record PrimitiveChecks(Stage stage) {
 
   private void compact() {
     long value = (1L << stage.dice.oneOf(6, 14, 30, 31)) - stage.dice.nextInt(2);
-    decode("compact", Mutations.damaged(new Writer().compact(value).toBytes(), stage.dice));
+    decode("compact", Mutations.damaged(new ScaleWriter().compact(value).toBytes(), stage.dice));
   }
 
   private void decode(String type, byte[] bytes) {

@@ -3,14 +3,14 @@ package lab.diff;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import kestrel.codec.Block;
-import kestrel.codec.Header;
-import kestrel.codec.Transaction;
+import kestrel.conformance.Json;
+import kestrel.conformance.compare.ClientAnswer;
+import kestrel.conformance.compare.TargetProcess;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
-import kestrel.node.compare.Claim;
-import kestrel.node.compare.Json;
-import kestrel.node.compare.Target;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
 import lab.Dice;
 import lab.ledger.Call;
 import lab.ledger.Storage;
@@ -62,7 +62,7 @@ final class Probes {
     JsonNode values = targets.agree(Requests.read(at, keys)).path("values");
     coverage.add("state: keys read", keys.size());
     page(at, keys);
-    for (Target prover : targets.both()) {
+    for (TargetProcess prover : targets.both()) {
       int from = dice.nextInt(keys.size() - PROVED_KEYS);
       List<byte[]> proved = keys.subList(from, from + PROVED_KEYS);
       ObjectNode proving = Requests.at("prove", at).set("keys", Json.hexArray(proved));
@@ -79,8 +79,8 @@ final class Probes {
   void witness(Turn turn, Block block) {
     Subject subject = new Subject.Imported(turn, block);
     ObjectNode importing = Requests.importing(block.encode()).put("trace", true);
-    Target writer = dice.oneOf(targets.both());
-    Claim result = new Claim(writer.name(), targets.agree(importing, subject));
+    TargetProcess writer = dice.oneOf(targets.both());
+    ClientAnswer result = new ClientAnswer(writer.name(), targets.agree(importing, subject));
     String witness =
         targets.ask(writer, Requests.witness(block.encode()), subject).path("witness").asString();
     ObjectNode executing = Requests.executeWitness(witness).put("trace", true);
@@ -88,12 +88,13 @@ final class Probes {
     coverage.count("state: witnesses of " + writer.name() + " executed by the other, with traces");
   }
 
-  private void readProof(Target prover, Header at, JsonNode proof, byte[] key, JsonNode value) {
+  private void readProof(
+      TargetProcess prover, Header at, JsonNode proof, byte[] key, JsonNode value) {
     ObjectNode request =
         Json.request("read_proof")
             .put("root", at.stateRoot().toString())
             .put("key", Hex.encode(key));
-    Claim expected = new Claim("the value read", Json.object().set("value", value));
+    ClientAnswer expected = new ClientAnswer("the value read", Json.object().set("value", value));
     targets.expect(
         targets.other(prover), request.set("proof", proof), new Subject.Whole(), expected);
     coverage.count(

@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import kestrel.conformance.Json;
+import kestrel.conformance.compare.ClientAnswer;
 import kestrel.crypto.Hex;
-import kestrel.node.compare.Claim;
-import kestrel.node.compare.Json;
-import kestrel.trie.Pair;
+import kestrel.trie.KeyValue;
 import lab.wasm.Assembly;
 import lab.wasm.Boundaries;
 import lab.wasm.Mutations;
@@ -56,14 +56,14 @@ record ProgramChecks(Stage stage) {
       boolean aborted = stage.targets.agree(request).path("aborted").asBoolean();
       fate = aborted ? Boundaries.Fate.ABORTS : Boundaries.Fate.RETURNS;
     }
-    Claim expected =
-        new Claim(
+    ClientAnswer expected =
+        new ClientAnswer(
             "the spec, on " + program.name(), Json.object().put("verdict", program.fate().name()));
     Mismatch.check(
         request,
         new Subject.Whole(),
         expected,
-        new Claim("both targets", Json.object().put("verdict", fate.name())));
+        new ClientAnswer("both targets", Json.object().put("verdict", fate.name())));
     stage.coverage.count("programs: on a boundary, " + fate);
   }
 
@@ -89,7 +89,7 @@ record ProgramChecks(Stage stage) {
   /** With ample fuel; then, if it returns, with its exact need, one below, and some way below. */
   private void run(RandomProgram program) {
     byte[] input = stage.dice.bytes(stage.dice.nextInt(40));
-    List<Pair> state = stateFor(program);
+    List<KeyValue> state = stateFor(program);
     Function<Long, JsonNode> call =
         fuel -> agree(program.assembly(), code -> calling(code, input, state, fuel));
     JsonNode ample = call.apply(AMPLE_FUEL);
@@ -105,12 +105,12 @@ record ProgramChecks(Stage stage) {
     }
   }
 
-  private List<Pair> stateFor(RandomProgram program) {
+  private List<KeyValue> stateFor(RandomProgram program) {
     OddPairs odd = new OddPairs(stage.dice, 0);
-    Map<byte[], Pair> pairs = new TreeMap<>(Arrays::compareUnsigned);
+    Map<byte[], KeyValue> pairs = new TreeMap<>(Arrays::compareUnsigned);
     for (int left = stage.dice.nextInt(12); left > 0; left--) {
       byte[] key = program.storageKey();
-      pairs.put(key, new Pair(key, odd.value()));
+      pairs.put(key, new KeyValue(key, odd.value()));
     }
     return new ArrayList<>(pairs.values());
   }
@@ -133,7 +133,7 @@ record ProgramChecks(Stage stage) {
     return Json.request("check_code").put("code", Hex.encode(code));
   }
 
-  private static ObjectNode calling(byte[] code, byte[] input, List<Pair> state, long fuel) {
+  private static ObjectNode calling(byte[] code, byte[] input, List<KeyValue> state, long fuel) {
     return Json.request("call")
         .put("code", Hex.encode(code))
         .put("entry", RandomProgram.ENTRY)

@@ -1,10 +1,10 @@
 package lab.diff;
 
 import java.util.List;
-import kestrel.codec.Header;
+import kestrel.conformance.Json;
 import kestrel.crypto.Hex;
-import kestrel.node.compare.Json;
-import kestrel.trie.Pair;
+import kestrel.protocol.block.Header;
+import kestrel.trie.KeyValue;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -32,7 +32,7 @@ final class Requests {
     return at("read", block).set("keys", Json.hexArray(keys));
   }
 
-  static ArrayNode pairs(List<Pair> pairs) {
+  static ArrayNode pairs(List<KeyValue> pairs) {
     ArrayNode array = Json.array();
     pairs.forEach(pair -> array.add(Json.hexArray(List.of(pair.key(), pair.value()))));
     return array;

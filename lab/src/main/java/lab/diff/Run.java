@@ -10,15 +10,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Gatherers;
-import kestrel.codec.Block;
-import kestrel.codec.Header;
-import kestrel.codec.Reader;
-import kestrel.codec.ValidatorSet;
+import kestrel.conformance.Json;
+import kestrel.conformance.compare.ClientAnswer;
+import kestrel.conformance.compare.TargetProcess;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
-import kestrel.node.compare.Claim;
-import kestrel.node.compare.Json;
-import kestrel.node.compare.Target;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.scale.ScaleReader;
 import lab.Dice;
 import lab.ledger.AccountState;
 import lab.ledger.Storage;
@@ -147,13 +147,13 @@ final class Run {
   }
 
   private void open(Path dir) {
-    Claim expected =
-        new Claim(
+    ClientAnswer expected =
+        new ClientAnswer(
             "the genesis file",
             Json.object()
                 .put("hash", genesis.hash().toString())
                 .put("root", genesis.stateRoot().toString()));
-    for (Target target : targets.both()) {
+    for (TargetProcess target : targets.both()) {
       ObjectNode init =
           Json.request("init")
               .put("genesis_file", dir.resolve("genesis").toString())
@@ -176,7 +176,7 @@ final class Run {
       targets.both().stream()
           .map(target -> target.send(importing))
           .toList()
-          .forEach(Target.Reply::get);
+          .forEach(TargetProcess.Reply::get);
     }
     Header head = Header.decode(Hex.decode(saved.head()));
     finalizeAt(head);
@@ -215,6 +215,6 @@ final class Run {
   private long reapedNonce(Header head, Key account) {
     JsonNode value =
         targets.agree(Requests.read(head, List.of(Storage.reapedNonce(account)))).at("/values/0");
-    return value.isNull() ? 0 : Reader.decode(Json.bytes(value), Reader::u32);
+    return value.isNull() ? 0 : ScaleReader.decode(Json.bytes(value), ScaleReader::u32);
   }
 }

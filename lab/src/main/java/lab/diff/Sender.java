@@ -1,10 +1,10 @@
 package lab.diff;
 
 import java.util.function.Function;
-import kestrel.codec.Transaction;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
+import kestrel.protocol.block.Transaction;
 import lab.ledger.Draft;
 
 /** An account and a way to sign for it, which need not be RFC 8032's. */

@@ -1,6 +1,6 @@
 package lab.diff;
 
-import kestrel.codec.Header;
+import kestrel.protocol.block.Header;
 import lab.Dice;
 
 /** All that one episode works with. Nothing in it outlives the episode but the coverage. */

@@ -2,8 +2,8 @@ package lab.diff;
 
 import java.util.List;
 import java.util.function.Function;
-import kestrel.codec.Block;
-import kestrel.codec.Transaction;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Transaction;
 import tools.jackson.databind.JsonNode;
 
 /** What a request was made from, so that a mismatch can be made smaller. */

@@ -2,9 +2,9 @@ package lab.diff;
 
 import java.util.ArrayList;
 import java.util.List;
-import kestrel.codec.Transaction;
+import kestrel.conformance.Json;
 import kestrel.crypto.Key;
-import kestrel.node.compare.Json;
+import kestrel.protocol.block.Transaction;
 import lab.ledger.Event;
 import tools.jackson.databind.JsonNode;
 

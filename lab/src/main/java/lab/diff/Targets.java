@@ -3,42 +3,43 @@ package lab.diff;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import kestrel.node.compare.Answers;
-import kestrel.node.compare.Claim;
-import kestrel.node.compare.Json;
-import kestrel.node.compare.Target;
+import kestrel.conformance.Json;
+import kestrel.conformance.compare.Answers;
+import kestrel.conformance.compare.ClientAnswer;
+import kestrel.conformance.compare.TargetProcess;
 import tools.jackson.databind.JsonNode;
 
 /**
  * The two targets. One may run ahead while the other works through a queue, so that the slower is
  * never idle. Comparisons are made in order, so the mismatch that is thrown is always the first.
  */
-record Targets(Target first, Target second, Queue<Runnable> comparisons) implements AutoCloseable {
+record Targets(TargetProcess first, TargetProcess second, Queue<Runnable> comparisons)
+    implements AutoCloseable {
   private static final int MAX_AHEAD = 8;
 
-  Targets(Target first, Target second) {
+  Targets(TargetProcess first, TargetProcess second) {
     this(first, second, new ArrayDeque<>());
   }
 
-  List<Target> both() {
+  List<TargetProcess> both() {
     return List.of(first, second);
   }
 
-  Target other(Target target) {
+  TargetProcess other(TargetProcess target) {
     return target.equals(first) ? second : first;
   }
 
   /** Asks both, and returns what they agree on, which may be an error. */
   JsonNode agree(JsonNode request, Subject subject) {
-    Target.Reply ofFirst = first.send(request);
-    Target.Reply ofSecond = second.send(request);
+    TargetProcess.Reply ofFirst = first.send(request);
+    TargetProcess.Reply ofSecond = second.send(request);
     settle();
     JsonNode answer = ofFirst.get();
     Mismatch.check(
         request,
         subject,
-        new Claim(first.name(), answer),
-        new Claim(second.name(), ofSecond.get()));
+        new ClientAnswer(first.name(), answer),
+        new ClientAnswer(second.name(), ofSecond.get()));
     return answer;
   }
 
@@ -49,15 +50,15 @@ record Targets(Target first, Target second, Queue<Runnable> comparisons) impleme
   }
 
   /** Asks one for something that cannot fail. */
-  JsonNode ask(Target target, JsonNode request, Subject subject) {
+  JsonNode ask(TargetProcess target, JsonNode request, Subject subject) {
     return required(target.name(), request, subject, target.ask(request));
   }
 
   /** Sends a request, to be compared later with an answer that is already known. */
-  void expect(Target target, JsonNode request, Subject subject, Claim known) {
-    Target.Reply reply = target.send(request);
-    comparisons.add(
-        () -> Mismatch.check(request, subject, known, new Claim(target.name(), reply.get())));
+  void expect(TargetProcess target, JsonNode request, Subject subject, ClientAnswer known) {
+    TargetProcess.Reply reply = target.send(request);
+    comparisons.add(() ->
+        Mismatch.check(request, subject, known, new ClientAnswer(target.name(), reply.get())));
     if (comparisons.size() > MAX_AHEAD) {
       comparisons.remove().run();
     }
@@ -72,7 +73,7 @@ record Targets(Target first, Target second, Queue<Runnable> comparisons) impleme
 
   /** Whether they differ, outside the order of comparisons. */
   boolean differ(JsonNode request) {
-    Target.Reply ofFirst = first.send(request);
+    TargetProcess.Reply ofFirst = first.send(request);
     return Answers.firstDifference(second.ask(request), ofFirst.get()).isPresent();
   }
 
@@ -87,7 +88,10 @@ record Targets(Target first, Target second, Queue<Runnable> comparisons) impleme
       // An earlier mismatch may be the cause.
       settle();
       throw new Mismatch(
-          request, subject, new Claim("the spec", Json.object()), new Claim(source, answer));
+          request,
+          subject,
+          new ClientAnswer("the spec", Json.object()),
+          new ClientAnswer(source, answer));
     }
     return answer;
   }

@@ -1,15 +1,15 @@
 package lab.diff;
 
 import java.util.List;
-import kestrel.codec.Block;
-import kestrel.codec.Body;
-import kestrel.codec.Header;
-import kestrel.codec.Transaction;
-import kestrel.codec.UnsealedHeader;
-import kestrel.codec.ValidatorSet;
+import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
 import kestrel.crypto.SigningKey;
-import kestrel.node.compare.Json;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.block.ValidatorSet;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 

@@ -3,7 +3,7 @@ package lab.diff;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import kestrel.codec.Transaction;
+import kestrel.protocol.block.Transaction;
 import lab.ledger.Call;
 import lab.ledger.LastBlock;
 import lab.ledger.Program;

@@ -8,14 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
-import kestrel.codec.Header;
-import kestrel.codec.Params;
-import kestrel.codec.Position;
-import kestrel.codec.Schedule;
-import kestrel.codec.ValidatorSet;
-import kestrel.codec.VoteKind;
+import kestrel.conformance.Json;
 import kestrel.crypto.Key;
-import kestrel.node.compare.Json;
+import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.VoteKind;
 import lab.scenario.Member;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -57,7 +57,7 @@ final class Duties {
   }
 
   private void countBlocks() {
-    Params params = history.params();
+    ChainParams params = history.params();
     Map<Turn, Long> seen = new HashMap<>();
     history
         .headers()
@@ -67,7 +67,7 @@ final class Duties {
     long slot = 1;
     for (Header block : history.finalizedChain()) {
       for (; slot <= block.slot(); slot++) {
-        List<Key> authors = Schedule.authors(history.genesis(), set, slot);
+        List<Key> authors = AuthorSchedule.authors(history.genesis(), set, slot);
         long deadline = params.windowMillis(slot, 1);
         judge(
             "blocks",
@@ -77,7 +77,7 @@ final class Duties {
       }
       if (block.rank() < set.size()
           && availability.owner(
-                  Schedule.authors(history.genesis(), set, block.slot()).get(block.rank()))
+                  AuthorSchedule.authors(history.genesis(), set, block.slot()).get(block.rank()))
               instanceof Member author) {
         add(author, "blocks_finalized", 1);
       }

@@ -9,13 +9,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import kestrel.codec.Ballot;
-import kestrel.codec.Header;
-import kestrel.codec.Params;
-import kestrel.codec.Vote;
+import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
-import kestrel.node.compare.Json;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Vote;
 import lab.record.Lines;
 import lab.scenario.Member;
 import lab.scenario.Plan;
@@ -84,7 +84,7 @@ final class History {
     return genesis;
   }
 
-  Params params() {
+  ChainParams params() {
     return genesis.params();
   }
 

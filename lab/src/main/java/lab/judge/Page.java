@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import kestrel.node.compare.Json;
+import kestrel.conformance.Json;
 import lab.load.Spread;
 import lab.load.Wait;
 import tools.jackson.databind.JsonNode;

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
-import kestrel.node.compare.Json;
+import kestrel.conformance.Json;
 import lab.network.Client;
 import lab.scenario.Member;
 import tools.jackson.databind.JsonNode;

@@ -1,14 +1,14 @@
 package lab.ledger;
 
 import java.math.BigInteger;
-import kestrel.codec.Encodable;
-import kestrel.codec.Reader;
-import kestrel.codec.Writer;
+import kestrel.protocol.scale.Encodable;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
 
 /** The value at {@link Storage#account}. The stake is {@code reserved}. */
 public record AccountState(long nonce, BigInteger free, BigInteger reserved) implements Encodable {
   /** Reference counts that Polkadot's clients expect, and that never change here. */
-  private static final byte[] COUNTS = new Writer().u32(0).u32(1).u32(0).toBytes();
+  private static final byte[] COUNTS = new ScaleWriter().u32(0).u32(1).u32(0).toBytes();
 
   private static final byte[] UNUSED = new byte[32];
 
@@ -17,10 +17,10 @@ public record AccountState(long nonce, BigInteger free, BigInteger reserved) imp
   }
 
   public static AccountState decode(byte[] bytes) {
-    return Reader.decode(bytes, AccountState::read);
+    return ScaleReader.decode(bytes, AccountState::read);
   }
 
-  private static AccountState read(Reader in) {
+  private static AccountState read(ScaleReader in) {
     long nonce = in.u32();
     in.expect(COUNTS, "an account's reference counts");
     AccountState account = new AccountState(nonce, Amounts.readU128(in), Amounts.readU128(in));
@@ -29,7 +29,7 @@ public record AccountState(long nonce, BigInteger free, BigInteger reserved) imp
   }
 
   @Override
-  public void write(Writer out) {
+  public void write(ScaleWriter out) {
     Amounts.writeU128(out.u32(nonce).raw(COUNTS), free);
     Amounts.writeU128(out, reserved).raw(UNUSED);
   }

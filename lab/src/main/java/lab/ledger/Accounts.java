@@ -4,10 +4,10 @@ import java.util.AbstractList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
-import kestrel.codec.Writer;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.SigningKey;
+import kestrel.protocol.scale.ScaleWriter;
 
 /**
  * A numbered family of key pairs, derived from a name and a seed. Families with different names
@@ -86,6 +86,6 @@ public final class Accounts {
   }
 
   private static byte[] derive(String family, long seed, long index) {
-    return Hash.of(new Writer(64).u64(seed).u64(index).ascii(family).toBytes()).toBytes();
+    return Hash.of(new ScaleWriter(64).u64(seed).u64(index).ascii(family).toBytes()).toBytes();
   }
 }

@@ -1,8 +1,8 @@
 package lab.ledger;
 
 import java.math.BigInteger;
-import kestrel.codec.Reader;
-import kestrel.codec.Writer;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
 
 /** Money, which unlike any number in the protocol itself can take 128 bits. */
 public final class Amounts {
@@ -14,7 +14,7 @@ public final class Amounts {
 
   private Amounts() {}
 
-  public static Writer writeCompact(Writer out, BigInteger amount) {
+  public static ScaleWriter writeCompact(ScaleWriter out, BigInteger amount) {
     if (amount.bitLength() <= 30) {
       return out.compact(amount.longValue());
     }
@@ -22,11 +22,11 @@ public final class Amounts {
     return out.u8(4 * (length - 4) + 3).raw(littleEndian(amount), 0, length);
   }
 
-  public static Writer writeU128(Writer out, BigInteger amount) {
+  public static ScaleWriter writeU128(ScaleWriter out, BigInteger amount) {
     return out.raw(littleEndian(amount));
   }
 
-  public static BigInteger readU128(Reader in) {
+  public static BigInteger readU128(ScaleReader in) {
     return new BigInteger(1, reversed(in.raw(16)));
   }
 
@@ -35,7 +35,10 @@ public final class Amounts {
   }
 
   private static byte[] littleEndian(BigInteger amount) {
-    return new Writer(16).u64(amount.longValue()).u64(amount.shiftRight(64).longValue()).toBytes();
+    return new ScaleWriter(16)
+        .u64(amount.longValue())
+        .u64(amount.shiftRight(64).longValue())
+        .toBytes();
   }
 
   private static byte[] reversed(byte[] bytes) {

@@ -2,9 +2,9 @@ package lab.ledger;
 
 import java.math.BigInteger;
 import java.util.List;
-import kestrel.codec.Encodable;
-import kestrel.codec.Writer;
 import kestrel.crypto.Key;
+import kestrel.protocol.scale.Encodable;
+import kestrel.protocol.scale.ScaleWriter;
 
 /** What a transaction asks of the program. Bounds are not checked, so that tests can cross them. */
 public sealed interface Call extends Encodable {
@@ -23,7 +23,7 @@ public sealed interface Call extends Encodable {
     }
 
     @Override
-    public void write(Writer out) {
+    public void write(ScaleWriter out) {
       Amounts.writeCompact(out.u8(1).u8(keepAlive ? 3 : 0).u8(0).key(to), value);
     }
 
@@ -35,7 +35,7 @@ public sealed interface Call extends Encodable {
 
   record TransferAll(Key to, boolean keepAlive) implements Call {
     @Override
-    public void write(Writer out) {
+    public void write(ScaleWriter out) {
       out.u8(1).u8(4).u8(0).key(to).bool(keepAlive);
     }
 
@@ -47,7 +47,7 @@ public sealed interface Call extends Encodable {
 
   record Put(byte[] key, byte[] value) implements Call {
     @Override
-    public void write(Writer out) {
+    public void write(ScaleWriter out) {
       out.u8(3).u8(0).bytes(key).bytes(value);
     }
 
@@ -59,7 +59,7 @@ public sealed interface Call extends Encodable {
 
   record Delete(byte[] key) implements Call {
     @Override
-    public void write(Writer out) {
+    public void write(ScaleWriter out) {
       out.u8(3).u8(1).bytes(key);
     }
 
@@ -71,7 +71,7 @@ public sealed interface Call extends Encodable {
 
   record ClearPrefix(byte[] prefix, int count) implements Call {
     @Override
-    public void write(Writer out) {
+    public void write(ScaleWriter out) {
       out.u8(3).u8(2).bytes(prefix).u32(count);
     }
 
@@ -84,7 +84,7 @@ public sealed interface Call extends Encodable {
   /** Loops, recurses through narrow and wide frames, then allocates up to {@code memory}. */
   record Compute(long loops, int depth, int wideDepth, long memory, long limit) implements Call {
     @Override
-    public void write(Writer out) {
+    public void write(ScaleWriter out) {
       out.u8(4).u8(0).u32(loops).u16(depth).u16(wideDepth).u32(memory).u32(limit);
     }
 
@@ -96,8 +96,8 @@ public sealed interface Call extends Encodable {
   /** All of the calls take effect, or none. */
   record Batch(List<Call> calls) implements Call {
     @Override
-    public void write(Writer out) {
-      out.u8(5).u8(2).list(calls, Writer::put);
+    public void write(ScaleWriter out) {
+      out.u8(5).u8(2).list(calls, ScaleWriter::put);
     }
 
     @Override
@@ -108,7 +108,7 @@ public sealed interface Call extends Encodable {
 
   record Bond(BigInteger value) implements Call {
     @Override
-    public void write(Writer out) {
+    public void write(ScaleWriter out) {
       Amounts.writeCompact(out.u8(6).u8(0), value);
     }
 
@@ -120,7 +120,7 @@ public sealed interface Call extends Encodable {
 
   record Unbond(BigInteger value) implements Call {
     @Override
-    public void write(Writer out) {
+    public void write(ScaleWriter out) {
       Amounts.writeCompact(out.u8(6).u8(1), value);
     }
 
@@ -133,7 +133,7 @@ public sealed interface Call extends Encodable {
   /** Block {@code at + 1} is the first to run the code. */
   record Upgrade(byte[] code, long at) implements Call {
     @Override
-    public void write(Writer out) {
+    public void write(ScaleWriter out) {
       out.u8(7).u8(0).bytes(code).u32(at);
     }
 

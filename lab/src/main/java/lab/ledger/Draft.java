@@ -1,12 +1,12 @@
 package lab.ledger;
 
 import java.math.BigInteger;
-import kestrel.codec.Transaction;
-import kestrel.codec.Writer;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.scale.ScaleWriter;
 
 /** A transaction that lacks only its sender and signature. */
 public record Draft(Hash genesis, Era era, long nonce, long tip, Call call) {
@@ -25,18 +25,19 @@ public record Draft(Hash genesis, Era era, long nonce, long tip, Call call) {
 
   /** What the sender signs. */
   public byte[] message() {
-    Writer out = new Writer().put(call);
+    ScaleWriter out = new ScaleWriter().put(call);
     writeTerms(out).u32(TRANSACTION_VERSION).hash(genesis).hash(era.birthHash());
     byte[] message = out.toBytes();
     return message.length > LONGEST_UNHASHED_MESSAGE ? Hash.of(message).toBytes() : message;
   }
 
   public Transaction withSignature(Key sender, Signature signature) {
-    Writer out = new Writer().u8(SIGNED_VERSION_4).u8(0).key(sender).u8(0).signature(signature);
+    ScaleWriter out =
+        new ScaleWriter().u8(SIGNED_VERSION_4).u8(0).key(sender).u8(0).signature(signature);
     return Transaction.ofContent(writeTerms(out).put(call).toBytes());
   }
 
-  private Writer writeTerms(Writer out) {
+  private ScaleWriter writeTerms(ScaleWriter out) {
     return Amounts.writeCompact(out.raw(era.encoded()).compact(nonce), BigInteger.valueOf(tip));
   }
 }

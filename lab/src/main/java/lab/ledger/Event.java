@@ -2,8 +2,8 @@ package lab.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
-import kestrel.codec.DecodeException;
-import kestrel.codec.Reader;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleReader;
 
 /**
  * One record of {@link Storage#EVENTS}.
@@ -42,7 +42,7 @@ public record Event(int transaction, Kind kind, byte[] fields) {
       this.fieldBytes = fieldBytes;
     }
 
-    private static Kind read(Reader in) {
+    private static Kind read(ScaleReader in) {
       int index = in.u8() << 8 | in.u8();
       for (Kind kind : ALL) {
         if (kind.index == index) {
@@ -54,21 +54,21 @@ public record Event(int transaction, Kind kind, byte[] fields) {
   }
 
   public static List<Event> decodeAll(byte[] events) {
-    return Reader.decode(events, in -> in.list(Event::read));
+    return ScaleReader.decode(events, in -> in.list(Event::read));
   }
 
   /** The events that a dispatch which succeeded announces in its output. */
   public static List<Kind> kindsIn(byte[] output) {
-    Reader in = new Reader(output);
+    ScaleReader in = new ScaleReader(output);
     in.expect(new byte[1], "a success");
     List<Kind> kinds = new ArrayList<>();
     while (in.remaining() > 0) {
-      kinds.add(Kind.read(new Reader(in.raw(in.u8()))));
+      kinds.add(Kind.read(new ScaleReader(in.raw(in.u8()))));
     }
     return kinds;
   }
 
-  private static Event read(Reader in) {
+  private static Event read(ScaleReader in) {
     int transaction = in.bool() ? OF_BLOCK : (int) in.u32();
     Kind kind = Kind.read(in);
     int start = in.position();

@@ -15,14 +15,14 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import kestrel.codec.Header;
-import kestrel.codec.Params;
-import kestrel.codec.ValidatorSet;
-import kestrel.codec.Writer;
 import kestrel.crypto.Key;
 import kestrel.node.Launch;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.scale.ScaleWriter;
 import kestrel.store.GenesisFile;
-import kestrel.trie.Pair;
+import kestrel.trie.KeyValue;
 import lab.Folders;
 
 /**
@@ -45,16 +45,16 @@ public final class Genesis {
   private static final int PAIRS_PER_CHUNK = 16_384;
 
   private final long seed;
-  private final Params params;
+  private final ChainParams params;
   private final Accounts validators;
   private final Accounts users;
-  private final NavigableMap<byte[], Pair> chosen = new TreeMap<>(Arrays::compareUnsigned);
+  private final NavigableMap<byte[], KeyValue> chosen = new TreeMap<>(Arrays::compareUnsigned);
   private int fillers;
   private int owners;
   private int itemsEach;
   private int meanValueBytes;
 
-  public Genesis(long seed, Params params, int validatorCount, int userCount) {
+  public Genesis(long seed, ChainParams params, int validatorCount, int userCount) {
     this.seed = seed;
     this.params = params;
     this.validators = Accounts.validators(seed, validatorCount);
@@ -62,7 +62,9 @@ public final class Genesis {
     Key authority = Accounts.authority(seed).key();
     put(Storage.CODE.key(), Program.V1.code());
     put(Storage.AUTHORITY.key(), authority.toBytes());
-    put(Storage.VALIDATORS.key(), new Writer().list(validators.keys(), Writer::key).toBytes());
+    put(
+        Storage.VALIDATORS.key(),
+        new ScaleWriter().list(validators.keys(), ScaleWriter::key).toBytes());
     account(authority, FUNDS, 0);
     for (int i = 0; i < validatorCount; i++) {
       account(validators.key(i), FUNDS, STAKE - i);
@@ -71,13 +73,13 @@ public final class Genesis {
 
   /** The user's key of an account's nth stored item. Traffic goes back to the same keys. */
   public static byte[] itemKey(int n) {
-    return new Writer().raw(ITEM_PREFIX).u8(n).toBytes();
+    return new ScaleWriter().raw(ITEM_PREFIX).u8(n).toBytes();
   }
 
   /** Every {@code epochBlocks} blocks, the greatest stakes take the seats. Otherwise none do. */
   public Genesis elections(int epochBlocks, int seats) {
-    put(Storage.EPOCH_LENGTH.key(), new Writer().u32(epochBlocks).toBytes());
-    return put(Storage.VALIDATOR_COUNT.key(), new Writer().u32(seats).toBytes());
+    put(Storage.EPOCH_LENGTH.key(), new ScaleWriter().u32(epochBlocks).toBytes());
+    return put(Storage.VALIDATOR_COUNT.key(), new ScaleWriter().u32(seats).toBytes());
   }
 
   /** Adds {@link Accounts#filler} 0 to count - 1. Each takes 160 bytes of keys and values. */
@@ -104,7 +106,7 @@ public final class Genesis {
 
   /** Adds any pair, or replaces one. */
   public Genesis put(byte[] key, byte[] value) {
-    chosen.put(key, new Pair(key, value));
+    chosen.put(key, new KeyValue(key, value));
     return this;
   }
 
@@ -120,7 +122,7 @@ public final class Genesis {
     return users;
   }
 
-  public Params params() {
+  public ChainParams params() {
     return params;
   }
 
@@ -138,15 +140,15 @@ public final class Genesis {
   }
 
   /** The state, in ascending key order. */
-  public Iterator<Pair> pairs() {
+  public Iterator<KeyValue> pairs() {
     int accounts = Math.addExact(users.count(), fillers);
     if (owners > accounts) {
       throw new IllegalArgumentException(
           owners + " owners of storage, in " + accounts + " accounts");
     }
-    Iterator<Pair> storage =
+    Iterator<KeyValue> storage =
         inOrder(new KeyOrder(owners, 0, i -> holder(i).toBytes()), itemsEach, this::items);
-    Iterator<Pair> balances =
+    Iterator<KeyValue> balances =
         inOrder(
             new KeyOrder(accounts, PREFIX_BYTES, i -> Storage.account(holder(i))),
             1,
@@ -159,22 +161,23 @@ public final class Genesis {
   }
 
   /** Fillers' balances differ, so that the state does not compress better than a real one. */
-  private List<Pair> balance(int index) {
+  private List<KeyValue> balance(int index) {
     long free =
         index < users.count() ? FUNDS : randomOf(index).nextLong(Amounts.MINIMUM_BALANCE, STAKE);
-    return List.of(new Pair(Storage.account(holder(index)), AccountState.funded(free, 0).encode()));
+    return List.of(
+        new KeyValue(Storage.account(holder(index)), AccountState.funded(free, 0).encode()));
   }
 
-  private List<Pair> items(int index) {
+  private List<KeyValue> items(int index) {
     Key owner = holder(index);
     SplittableRandom random = randomOf(index);
-    List<Pair> items = new ArrayList<>();
+    List<KeyValue> items = new ArrayList<>();
     for (int n = 0; n < itemsEach; n++) {
       byte[] value =
           new byte
               [Math.min(Call.MAX_VALUE_BYTES, (int) (meanValueBytes * random.nextExponential()))];
       random.nextBytes(value);
-      items.add(new Pair(Storage.userData(owner, itemKey(n)), value));
+      items.add(new KeyValue(Storage.userData(owner, itemKey(n)), value));
     }
     return items;
   }
@@ -184,8 +187,8 @@ public final class Genesis {
   }
 
   /** Derives the pairs a chunk at a time, each chunk on all cores. */
-  private static Iterator<Pair> inOrder(
-      KeyOrder order, int pairsEach, IntFunction<List<Pair>> pairsOf) {
+  private static Iterator<KeyValue> inOrder(
+      KeyOrder order, int pairsEach, IntFunction<List<KeyValue>> pairsOf) {
     int step = PAIRS_PER_CHUNK / Math.max(1, pairsEach);
     return Stream.iterate(0L, start -> start < order.count(), start -> start + step)
         .flatMap(start ->

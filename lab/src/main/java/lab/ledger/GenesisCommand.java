@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import kestrel.codec.Header;
-import kestrel.codec.Params;
+import kestrel.conformance.Json;
 import kestrel.crypto.Hex;
-import kestrel.node.compare.Json;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
 import lab.AnySeed;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -69,7 +69,7 @@ public final class GenesisCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     long start = genesisMillis == null ? System.currentTimeMillis() : genesisMillis;
     Genesis genesis =
-        new Genesis(seed, Params.preset(start, slotMillis), validators, users)
+        new Genesis(seed, ChainParams.preset(start, slotMillis), validators, users)
             .fillers(fillers)
             .userStorage(owners, items, itemBytes)
             .elections(epochBlocks, validators);

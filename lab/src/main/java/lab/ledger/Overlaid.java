@@ -2,17 +2,17 @@ package lab.ledger;
 
 import java.util.Iterator;
 import java.util.NoSuchElementException;
-import kestrel.trie.Pair;
+import kestrel.trie.KeyValue;
 import org.jspecify.annotations.Nullable;
 
 /** Two runs of pairs in key order, merged. Where both have a key, the upper one's value stands. */
-final class Overlaid implements Iterator<Pair> {
-  private final Iterator<Pair> upper;
-  private final Iterator<Pair> lower;
-  private @Nullable Pair above;
-  private @Nullable Pair below;
+final class Overlaid implements Iterator<KeyValue> {
+  private final Iterator<KeyValue> upper;
+  private final Iterator<KeyValue> lower;
+  private @Nullable KeyValue above;
+  private @Nullable KeyValue below;
 
-  Overlaid(Iterator<Pair> upper, Iterator<Pair> lower) {
+  Overlaid(Iterator<KeyValue> upper, Iterator<KeyValue> lower) {
     this.upper = upper;
     this.lower = lower;
     above = nextOf(upper);
@@ -25,10 +25,10 @@ final class Overlaid implements Iterator<Pair> {
   }
 
   @Override
-  public Pair next() {
-    Pair least = above;
+  public KeyValue next() {
+    KeyValue least = above;
     if (below != null) {
-      int order = least == null ? 1 : Pair.BY_KEY.compare(least, below);
+      int order = least == null ? 1 : KeyValue.BY_KEY.compare(least, below);
       if (order > 0) {
         least = below;
         below = nextOf(lower);
@@ -45,7 +45,7 @@ final class Overlaid implements Iterator<Pair> {
     return least;
   }
 
-  private static @Nullable Pair nextOf(Iterator<Pair> pairs) {
+  private static @Nullable KeyValue nextOf(Iterator<KeyValue> pairs) {
     return pairs.hasNext() ? pairs.next() : null;
   }
 }

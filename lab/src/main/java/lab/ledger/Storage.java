@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.math.BigInteger;
 import java.util.HexFormat;
-import kestrel.codec.Writer;
 import kestrel.crypto.Blake2b;
 import kestrel.crypto.Key;
+import kestrel.protocol.scale.ScaleWriter;
 
 /** Where the program keeps things. Each item is one key, or the prefix of a family of keys. */
 public enum Storage {
@@ -64,7 +64,7 @@ public enum Storage {
     return start().raw(Blake2b.digest(16, bytes)).raw(bytes).toBytes();
   }
 
-  private Writer start() {
-    return new Writer(80).raw(prefix);
+  private ScaleWriter start() {
+    return new ScaleWriter(80).raw(prefix);
   }
 }

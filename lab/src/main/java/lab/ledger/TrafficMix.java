@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import kestrel.codec.Transaction;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.protocol.block.Transaction;
 
 /**
  * Everyday traffic from the users of a {@link Genesis}: an endless, seeded sequence of transactions

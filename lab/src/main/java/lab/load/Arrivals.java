@@ -2,7 +2,7 @@ package lab.load;
 
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import kestrel.codec.Transaction;
+import kestrel.protocol.block.Transaction;
 import lab.ledger.TrafficMix;
 
 /** Sends a mix of calls at random (Poisson) times, whatever has become of the earlier ones. */

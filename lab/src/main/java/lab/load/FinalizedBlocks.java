@@ -3,9 +3,9 @@ package lab.load;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
-import kestrel.codec.Transaction;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
+import kestrel.protocol.block.Transaction;
 import tools.jackson.databind.JsonNode;
 
 /** Reads the finalized chain in order, from whichever node answers. One thread polls it. */

@@ -2,8 +2,8 @@ package lab.load;
 
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import kestrel.codec.Transaction;
 import kestrel.crypto.Hash;
+import kestrel.protocol.block.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /** One transaction on its way to finality. */

@@ -12,9 +12,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import kestrel.codec.wire.Address;
 import kestrel.crypto.Hex;
-import kestrel.node.OperatorError;
+import kestrel.protocol.OperatorError;
+import kestrel.protocol.wire.Address;
 import tools.jackson.databind.json.JsonMapper;
 
 /**

@@ -12,9 +12,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
-import kestrel.codec.Header;
-import kestrel.codec.Reader;
-import kestrel.node.compare.Json;
+import kestrel.conformance.Json;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.scale.ScaleReader;
 import tools.jackson.databind.JsonNode;
 
 /** Reads records back. */
@@ -55,6 +55,6 @@ public final class Lines {
 
   /** The header of a {@code header} or {@code block} line. */
   public static Header header(JsonNode line) {
-    return Header.read(new Reader(Json.bytes(line.get(line.get("type").asString()))));
+    return Header.read(new ScaleReader(Json.bytes(line.get(line.get("type").asString()))));
   }
 }

@@ -11,7 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import kestrel.node.OperatorError;
+import kestrel.protocol.OperatorError;
 import lab.record.Recorder;
 
 /** Loops that run side by side, and end together. */

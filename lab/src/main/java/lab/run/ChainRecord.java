@@ -9,13 +9,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import kestrel.codec.BlockId;
-import kestrel.codec.Header;
-import kestrel.codec.Justification;
-import kestrel.codec.Writer;
+import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
-import kestrel.node.compare.Json;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.vote.Justification;
 import lab.ledger.Storage;
 import lab.network.RpcClient;
 import lab.network.RpcFailure;
@@ -67,8 +67,8 @@ final class ChainRecord {
   /** A header in the form of R1. */
   static Header header(JsonNode json) {
     JsonNode logs = json.at("/digest/logs");
-    Writer out =
-        new Writer()
+    ScaleWriter out =
+        new ScaleWriter()
             .raw(Json.bytes(json.get("parentHash")))
             .compact(Long.decode(json.get("number").asString()))
             .raw(Json.bytes(json.get("stateRoot")))
@@ -167,7 +167,7 @@ final class ChainRecord {
     if (!transactions.isArray()) {
       return false;
     }
-    Writer block = new Writer().put(header).compact(transactions.size());
+    ScaleWriter block = new ScaleWriter().put(header).compact(transactions.size());
     transactions.forEach(each -> block.raw(Json.bytes(each)));
     ObjectNode line = Recorder.line("block").put("block", Hex.encode(block.toBytes()));
     try {

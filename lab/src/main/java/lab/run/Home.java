@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import kestrel.node.OperatorError;
+import kestrel.protocol.OperatorError;
 import lab.network.Client;
 import lab.network.NodePlan;
 import lab.network.NodeProcess;

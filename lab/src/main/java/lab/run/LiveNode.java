@@ -5,7 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import kestrel.node.OperatorError;
+import kestrel.protocol.OperatorError;
 import lab.load.Endpoint;
 import lab.network.NodeProcess;
 import lab.record.Recorder;

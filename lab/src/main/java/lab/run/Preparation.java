@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import kestrel.codec.Header;
+import kestrel.protocol.block.Header;
 import lab.Folders;
 import lab.scenario.Member;
 import lab.scenario.Plan;

@@ -2,7 +2,7 @@ package lab.run;
 
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import kestrel.codec.BlockId;
+import kestrel.protocol.block.BlockId;
 import lab.scenario.Condition;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;

@@ -6,12 +6,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
-import kestrel.codec.BlockId;
-import kestrel.codec.Writer;
+import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
-import kestrel.node.compare.Json;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.scale.ScaleWriter;
 import lab.network.RpcClient;
 import lab.network.RpcFailure;
 import lab.record.Recorder;
@@ -107,7 +107,7 @@ public record Questions(String node, RpcClient rpc, Recorder record) {
           if (answer.isNull()) {
             return line;
           }
-          Writer hashes = new Writer();
+          ScaleWriter hashes = new ScaleWriter();
           answer.at("/block/extrinsics").forEach(each -> hashes.hash(Hash.of(Json.bytes(each))));
           return line.put("hash", ChainRecord.header(answer.at("/block/header")).hash().toString())
               .put("body_root", Hash.of(hashes.toBytes()).toString());

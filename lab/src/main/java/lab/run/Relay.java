@@ -19,7 +19,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
-import kestrel.codec.wire.Address;
+import kestrel.protocol.wire.Address;
 import lab.record.Recorder;
 import lab.scenario.Member;
 import lab.scenario.Plan;

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import kestrel.node.OperatorError;
+import kestrel.protocol.OperatorError;
 import lab.record.Recorder;
 import lab.scenario.Condition;
 import lab.scenario.Member;

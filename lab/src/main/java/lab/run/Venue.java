@@ -6,8 +6,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import kestrel.codec.wire.Address;
-import kestrel.node.OperatorError;
+import kestrel.protocol.OperatorError;
+import kestrel.protocol.wire.Address;
 import lab.scenario.Member;
 
 /** Where nodes listen. */

@@ -14,10 +14,10 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import kestrel.codec.ValidatorSet;
-import kestrel.codec.Writer;
 import kestrel.crypto.Hash;
-import kestrel.node.OperatorError;
+import kestrel.protocol.OperatorError;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.scale.ScaleWriter;
 import lab.ledger.Accounts;
 import lab.ledger.Genesis;
 import lab.network.Client;
@@ -77,7 +77,7 @@ public final class Plan {
   /** Each purpose has its own draws, so that changing one part of a scenario leaves the others. */
   public Random random(String purpose) {
     return new Random(
-        Hash.of(new Writer().u64(seed).raw(purpose.getBytes(UTF_8)).toBytes()).firstU64());
+        Hash.of(new ScaleWriter().u64(seed).raw(purpose.getBytes(UTF_8)).toBytes()).firstU64());
   }
 
   public List<Member> targetOf(Step step, int turn) {

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import kestrel.codec.Params;
+import kestrel.protocol.block.ChainParams;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -48,15 +48,15 @@ public record Scenario(
     }
   }
 
-  public record Chain(Params params, int epochBlocks) {
+  public record Chain(ChainParams params, int epochBlocks) {
     static Chain read(Section in) {
-      Params preset = Params.preset(0, in.count("slot_millis", DEFAULT_SLOT_MILLIS));
+      ChainParams preset = ChainParams.preset(0, in.count("slot_millis", DEFAULT_SLOT_MILLIS));
       int ranks = in.count("ranks", preset.ranks());
       if (preset.slotMillis() < 60 || ranks < 1 || ranks > 3) {
         throw in.wrong("slot_millis", "must be at least 60, and ranks from 1 to 3");
       }
-      Params params =
-          new Params(
+      ChainParams params =
+          new ChainParams(
               0,
               preset.slotMillis(),
               ranks,
@@ -69,8 +69,8 @@ public record Scenario(
       return new Chain(params, in.count("epoch_blocks", 0));
     }
 
-    Params startingAt(long genesisMillis) {
-      return new Params(
+    ChainParams startingAt(long genesisMillis) {
+      return new ChainParams(
           genesisMillis,
           params.slotMillis(),
           params.ranks(),

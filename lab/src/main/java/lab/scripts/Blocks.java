@@ -5,13 +5,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import kestrel.codec.Header;
-import kestrel.codec.Schedule;
-import kestrel.codec.UnsealedHeader;
-import kestrel.codec.ValidatorSet;
+import kestrel.conformance.Json;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
-import kestrel.node.compare.Json;
+import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.block.ValidatorSet;
 import lab.Dice;
 import lab.scripts.Chain.Link;
 import tools.jackson.databind.node.ObjectNode;
@@ -71,7 +71,7 @@ final class Blocks {
 
   private boolean isOwnTurn(long slot, int rank) {
     return stage.ownKeys.contains(
-        Schedule.authors(stage.genesis, stage.head().nextAuthors(), slot).get(rank));
+        AuthorSchedule.authors(stage.genesis, stage.head().nextAuthors(), slot).get(rank));
   }
 
   /** A rival that only B6's later tests tell from the head. */
@@ -111,7 +111,7 @@ final class Blocks {
       default -> slot++;
     }
     Key author =
-        Schedule.authors(stage.genesis, parent.nextAuthors(), Math.min(slot, good.slot()))
+        AuthorSchedule.authors(stage.genesis, parent.nextAuthors(), Math.min(slot, good.slot()))
             .getFirst();
     UnsealedHeader bad =
         new UnsealedHeader(
@@ -172,7 +172,7 @@ final class Blocks {
     UnsealedHeader fields =
         new UnsealedHeader(
             header.hash(), header.number() + 1, dice.hash(), dice.hash(), slot, rank, next);
-    List<Key> authors = Schedule.authors(stage.genesis, parent.nextAuthors(), slot);
+    List<Key> authors = AuthorSchedule.authors(stage.genesis, parent.nextAuthors(), slot);
     Key author = authors.get(rank % authors.size());
     // A fresh seal by the node's own key contests it, after which a script shows little.
     boolean isPlain = stage.ownKeys.contains(author) && !hasTwin;

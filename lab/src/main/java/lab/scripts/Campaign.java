@@ -11,7 +11,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import kestrel.node.compare.Json;
+import kestrel.conformance.Json;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Runs one seed's scripts on several pairs of targets, until the end or enough mismatches. */

@@ -7,9 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import kestrel.codec.Header;
-import kestrel.codec.ValidatorSet;
 import kestrel.crypto.Hash;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
 import org.jspecify.annotations.Nullable;
 
 /** Every block that a script has made or seen signed, whether or not the node has been given it. */

@@ -4,9 +4,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import kestrel.codec.Vote;
-import kestrel.codec.VoteKind;
-import kestrel.node.compare.Json;
+import kestrel.conformance.Json;
+import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.VoteKind;
 import tools.jackson.databind.JsonNode;
 
 /** How often scripts made a node do each thing, as far as its answers show (C6). */

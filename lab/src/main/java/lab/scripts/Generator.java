@@ -5,15 +5,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
-import kestrel.codec.Header;
-import kestrel.codec.Params;
-import kestrel.codec.ValidatorSet;
-import kestrel.consensus.KeyLog;
+import kestrel.conformance.Json;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
-import kestrel.node.compare.Json;
-import kestrel.signer.History;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.signing.SigningLog;
 import kestrel.signer.SignerException;
+import kestrel.signer.SigningHistory;
 import lab.Dice;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -53,9 +53,9 @@ final class Generator {
     return request;
   }
 
-  private static Params params(Dice dice) {
+  private static ChainParams params(Dice dice) {
     int slotMillis = dice.oneOf(6000, 6000, 6000, 2000, 1003, 600, 61);
-    return new Params(GENESIS_MILLIS, slotMillis, dice.oneOf(3, 3, 3, 2, 1), 1, 1, 1, 1, 1, 1);
+    return new ChainParams(GENESIS_MILLIS, slotMillis, dice.oneOf(3, 3, 3, 2, 1), 1, 1, 1, 1, 1, 1);
   }
 
   private static ObjectNode opening(Dice dice, Header genesis, List<Key> ownKeys) {
@@ -64,7 +64,7 @@ final class Generator {
     if (dice.percent(60)) {
       ArrayNode logs = request.putArray("logs");
       for (Key key : ownKeys) {
-        logs.add(new History.Entry(KeyLog.empty(key, dice.percent(80)), false).toJson());
+        logs.add(new SigningHistory.Entry(SigningLog.empty(key, dice.percent(80)), false).toJson());
       }
     }
     if (dice.percent(15)) {

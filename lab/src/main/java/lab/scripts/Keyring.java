@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import kestrel.codec.Ballot;
-import kestrel.codec.Vote;
-import kestrel.codec.Writer;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
+import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Vote;
 
 /** The keys that scripts draw their members from. They are made once, since that is slow. */
 final class Keyring {
@@ -37,7 +37,7 @@ final class Keyring {
   }
 
   private static Key make(int index) {
-    byte[] seed = Hash.of(new Writer().ascii("scripts").u32(index).toBytes()).toBytes();
+    byte[] seed = Hash.of(new ScaleWriter().ascii("scripts").u32(index).toBytes()).toBytes();
     SigningKey secret = SigningKey.fromSeed(seed);
     SEEDS.put(secret.key(), seed);
     SECRETS.put(secret.key(), secret);

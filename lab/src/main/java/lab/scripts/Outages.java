@@ -2,18 +2,18 @@ package lab.scripts;
 
 import java.util.ArrayList;
 import java.util.List;
-import kestrel.codec.Beat;
-import kestrel.codec.Challenge;
-import kestrel.codec.Heartbeat;
-import kestrel.codec.Params;
-import kestrel.codec.Position;
-import kestrel.codec.Vote;
-import kestrel.consensus.KeyLog;
-import kestrel.consensus.Order;
+import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
-import kestrel.node.compare.Json;
-import kestrel.signer.History;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Beat;
+import kestrel.protocol.vote.Heartbeat;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.Vote;
+import kestrel.signer.SigningHistory;
 import lab.Dice;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -23,7 +23,7 @@ final class Outages {
 
   private final Stage stage;
   private final Dice dice;
-  private final Params params;
+  private final ChainParams params;
 
   Outages(Stage stage) {
     this.stage = stage;
@@ -142,10 +142,11 @@ final class Outages {
     for (Key key : stage.ownKeys) {
       long slot = dice.percent(15) ? Math.max(0, stage.slot() + dice.nextInt(5)) : lastSlot;
       boolean isFloor = dice.percent(50);
-      KeyLog log = KeyLog.empty(key, dice.percent(75)).withSlots(isFloor ? slot : 0, List.of(slot));
+      SigningLog log =
+          SigningLog.empty(key, dice.percent(75)).withSlots(isFloor ? slot : 0, List.of(slot));
       for (Vote vote : stage.ownVotes.subList(0, kept)) {
         if (vote.voter().equals(key)) {
-          log = log.after(new Order.Cast(key, vote.ballot()));
+          log = log.after(new SigningRequest.Cast(key, vote.ballot()));
         }
       }
       if (dice.percent(15)) {
@@ -153,7 +154,7 @@ final class Outages {
         log = log.withFloor(new Position(now.setId(), now.round() + dice.oneOf(-1, 0, 1)));
       }
       if (dice.percent(75)) {
-        logs.add(new History.Entry(log, dice.percent(10)).toJson());
+        logs.add(new SigningHistory.Entry(log, dice.percent(10)).toJson());
       }
     }
     return logs;

@@ -2,8 +2,8 @@ package lab.scripts;
 
 import java.util.List;
 import java.util.function.Supplier;
-import kestrel.node.compare.Json;
-import kestrel.node.compare.Target;
+import kestrel.conformance.Json;
+import kestrel.conformance.compare.TargetProcess;
 import lab.Shrinker;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -51,18 +51,18 @@ final class Pair implements AutoCloseable {
     }
   }
 
-  private final Target first;
-  private final Target second;
+  private final TargetProcess first;
+  private final TargetProcess second;
 
   Pair(String firstCommand, String secondCommand) {
-    first = Target.start("the first target", firstCommand);
-    second = Target.start("the second target", secondCommand);
+    first = TargetProcess.start("the first target", firstCommand);
+    second = TargetProcess.start("the second target", secondCommand);
   }
 
   /** Returns at once, so that the next script can be made while the targets work. */
   Supplier<Answers> send(ObjectNode script) {
-    Target.Reply ours = first.send(script);
-    Target.Reply theirs = second.send(script);
+    TargetProcess.Reply ours = first.send(script);
+    TargetProcess.Reply theirs = second.send(script);
     return () -> new Answers(ours.get(), theirs.get());
   }
 

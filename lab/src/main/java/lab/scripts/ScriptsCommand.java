@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import kestrel.node.compare.Json;
+import kestrel.conformance.Json;
 import lab.AnySeed;
 import lab.network.Client;
 import me.tongfei.progressbar.ProgressBar;

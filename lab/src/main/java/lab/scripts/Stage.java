@@ -2,19 +2,19 @@ package lab.scripts;
 
 import java.util.ArrayList;
 import java.util.List;
-import kestrel.codec.Challenge;
-import kestrel.codec.Encodable;
-import kestrel.codec.Header;
-import kestrel.codec.Params;
-import kestrel.codec.Position;
-import kestrel.codec.Reader;
-import kestrel.codec.ValidatorSet;
-import kestrel.codec.Vote;
+import kestrel.conformance.Json;
+import kestrel.conformance.ops.Script;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
-import kestrel.node.compare.Json;
-import kestrel.node.conform.Script;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.scale.Encodable;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.Vote;
 import kestrel.signer.SignerException;
 import lab.Dice;
 import lab.scripts.Chain.Link;
@@ -33,7 +33,7 @@ final class Stage {
 
   final Dice dice;
   final Header genesis;
-  final Params params;
+  final ChainParams params;
   final Chain chain;
   final List<Key> cast;
   final List<Key> ownKeys;
@@ -88,7 +88,7 @@ final class Stage {
   }
 
   private static Challenge challengeOf(JsonNode owner) {
-    return Reader.decode(Json.bytes(owner.get("challenge")), Challenge::read);
+    return ScaleReader.decode(Json.bytes(owner.get("challenge")), Challenge::read);
   }
 
   int stepCount() {

@@ -1,11 +1,11 @@
 package lab.sim;
 
 import java.util.BitSet;
-import kestrel.codec.wire.Blocks;
-import kestrel.codec.wire.Votes;
-import kestrel.consensus.Effect;
-import kestrel.consensus.Event;
-import kestrel.consensus.net.Check;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
+import kestrel.engine.api.SignatureCheck;
+import kestrel.protocol.wire.Blocks;
+import kestrel.protocol.wire.Votes;
 
 /** Events and effects in a line of the trace. */
 final class Brief {
@@ -24,7 +24,7 @@ final class Brief {
       case Effect.Persist persist ->
           "Persist " + persist.rounds().position() + " " + persist.headers();
       case Effect.Finalize finalize -> "Finalize " + finalize.chain();
-      case Event.Checked(Check.OfJustification check, int good, _) ->
+      case Event.Checked(SignatureCheck.OfJustification check, int good, _) ->
           "Checked " + check.justification().target() + ": " + good + " good";
       default -> what.toString().replaceAll("(0x\\p{XDigit}{8})\\p{XDigit}+", "$1");
     };

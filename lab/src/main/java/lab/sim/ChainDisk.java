@@ -9,17 +9,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import kestrel.codec.Block;
-import kestrel.codec.BlockId;
-import kestrel.codec.Body;
-import kestrel.codec.Header;
-import kestrel.codec.Justification;
-import kestrel.codec.Witness;
-import kestrel.consensus.Checkpoint;
-import kestrel.consensus.Effect;
-import kestrel.consensus.SavedRounds;
-import kestrel.consensus.net.StoredChain;
 import kestrel.crypto.Hash;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.SavedRounds;
+import kestrel.engine.api.StoredChain;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Witness;
+import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.Justification;
 import org.jspecify.annotations.Nullable;
 
 /** A chain database that makes durable only what an effect says it must. */

@@ -8,13 +8,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
-import kestrel.codec.Body;
-import kestrel.codec.Header;
-import kestrel.codec.Transaction;
-import kestrel.codec.UnsealedHeader;
-import kestrel.consensus.Effect;
-import kestrel.consensus.Event;
 import kestrel.crypto.Hash;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.UnsealedHeader;
 
 /** A process's stand-in for executing and building blocks, and for the pool. */
 final class Executor {

@@ -1,10 +1,10 @@
 package lab.sim;
 
 import java.util.List;
-import kestrel.codec.wire.Announce;
-import kestrel.codec.wire.Message;
-import kestrel.codec.wire.Votes;
-import kestrel.consensus.Effect;
+import kestrel.engine.api.Effect;
+import kestrel.protocol.wire.Announce;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.Votes;
 import kestrel.signer.MemoryDisk;
 import lab.Dice;
 

@@ -1,9 +1,9 @@
 package lab.sim;
 
 import java.util.List;
-import kestrel.codec.Header;
-import kestrel.codec.wire.Address;
 import kestrel.crypto.Key;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.wire.Address;
 import kestrel.signer.MemoryDisk;
 import org.jspecify.annotations.Nullable;
 

@@ -8,25 +8,25 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import kestrel.codec.Ballot;
-import kestrel.codec.BlockId;
-import kestrel.codec.Header;
-import kestrel.codec.Justification;
-import kestrel.codec.Position;
-import kestrel.codec.UnsealedHeader;
-import kestrel.codec.ValidatorSet;
-import kestrel.codec.Vote;
-import kestrel.codec.VoteKind;
-import kestrel.consensus.BlockStatus;
-import kestrel.consensus.Checkpoint;
-import kestrel.consensus.Consensus;
-import kestrel.consensus.Effect;
-import kestrel.consensus.Evidence;
-import kestrel.consensus.KeyLog;
-import kestrel.consensus.Order;
-import kestrel.consensus.SavedRounds;
-import kestrel.consensus.Signatures;
 import kestrel.crypto.Key;
+import kestrel.engine.api.BlockStatus;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.SavedRounds;
+import kestrel.engine.consensus.Consensus;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.signing.SigningResult;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.Equivocation;
+import kestrel.protocol.vote.Justification;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.VoteKind;
 import kestrel.signer.Signer;
 
 /** Watches all that happens, and throws a {@link Violation} when a promise is broken. */
@@ -66,7 +66,7 @@ final class Promises {
     machine.seeds.forEach(seed -> excused.add(Signer.keyOf(seed)));
   }
 
-  void started(Machine machine, List<KeyLog> logs) {
+  void started(Machine machine, List<SigningLog> logs) {
     Record record = recordOf(machine);
     if (machine.hasLostChain) {
       record.told = 0;
@@ -79,7 +79,7 @@ final class Promises {
     machine.hasLostLog = false;
     long number = machine.chain.checkpoint().header().number();
     require(number >= record.told, "finalized height never falls", machine, "restarted lower");
-    for (KeyLog log : logs) {
+    for (SigningLog log : logs) {
       for (Slot sealed : record.slots) {
         boolean isBarred = !log.maySeal(sealed.slot());
         require(
@@ -97,7 +97,7 @@ final class Promises {
     }
   }
 
-  void signed(Machine machine, List<Order> orders, Signatures signatures) {
+  void signed(Machine machine, List<SigningRequest> orders, SigningResult signatures) {
     Record record = recordOf(machine);
     SavedRounds saved = machine.chain.rounds();
     for (Vote vote : signatures.cast()) {
@@ -115,12 +115,12 @@ final class Promises {
       boolean isOnly = earlier == null || earlier.equals(ballot.target());
       require(isOnly || excused.contains(vote.voter()), "no double vote", machine, ballot);
     }
-    for (Order order : orders) {
-      if (order instanceof Order.Trust(_, Position floor, _)) {
+    for (SigningRequest order : orders) {
+      if (order instanceof SigningRequest.Trust(_, Position floor, _)) {
         boolean isPast = saved != null && saved.position().isAfter(floor);
         require(isPast, "a key is barred only from rounds that are over", machine, order);
       }
-      if (order instanceof Order.Seal(Key author, UnsealedHeader header, _)) {
+      if (order instanceof SigningRequest.Seal(Key author, UnsealedHeader header, _)) {
         record.slots.add(new Slot(author, header.slot()));
         UnsealedHeader earlier = seals.put(new Slot(author, header.slot()), header);
         boolean isOnly = earlier == null || earlier.equals(header);
@@ -214,7 +214,7 @@ final class Promises {
     return Set.copyOf(seals.values());
   }
 
-  void accused(Evidence evidence) {
+  void accused(Equivocation evidence) {
     require(excused.contains(evidence.offender()), "no double vote", "evidence", evidence);
   }
 

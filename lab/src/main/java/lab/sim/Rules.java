@@ -1,13 +1,13 @@
 package lab.sim;
 
 import java.util.List;
-import kestrel.codec.Body;
-import kestrel.codec.Header;
-import kestrel.codec.UnsealedHeader;
-import kestrel.codec.ValidatorSet;
-import kestrel.codec.Writer;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.scale.ScaleWriter;
 import lab.Dice;
 
 /** Stands in for execution: a state root is a hash, and the next set is drawn from it. */
@@ -27,7 +27,8 @@ final class Rules {
   UnsealedHeader build(Header parent, long slot, int rank, Body body) {
     long number = parent.number() + 1;
     Hash bodyRoot = body.root();
-    Hash root = Hash.of(new Writer().hash(parent.stateRoot()).hash(bodyRoot).u64(slot).toBytes());
+    Hash root =
+        Hash.of(new ScaleWriter().hash(parent.stateRoot()).hash(bodyRoot).u64(slot).toBytes());
     boolean changes = scenario.changeEvery() > 0 && number % scenario.changeEvery() == 0;
     return new UnsealedHeader(
         parent.hash(), number, root, bodyRoot, slot, rank, changes ? draw(root) : null);

@@ -8,16 +8,16 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import kestrel.codec.Header;
-import kestrel.codec.Transaction;
-import kestrel.codec.UnsealedHeader;
-import kestrel.consensus.Consensus;
-import kestrel.consensus.ConsensusStatus;
-import kestrel.consensus.net.PeerSummary;
 import kestrel.crypto.Key;
+import kestrel.engine.api.PeerSummary;
+import kestrel.engine.consensus.Consensus;
+import kestrel.engine.consensus.ConsensusStatus;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.UnsealedHeader;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
-import kestrel.signer.SigningLogs;
+import kestrel.signer.SlashingProtection;
 import org.jspecify.annotations.Nullable;
 
 /** One run: faults, healing, and then the demand for progress. */
@@ -74,8 +74,8 @@ final class Run {
   /** S1: generating a key creates a trusted log. */
   private void generateKeys(Machine machine) {
     List<Key> keys = machine.seeds.stream().map(Signer::keyOf).toList();
-    try (SigningLogs logs =
-        SigningLogs.open(world.genesis.hash(), keys, machine.log, machine.mirror, true)) {
+    try (SlashingProtection logs =
+        SlashingProtection.open(world.genesis.hash(), keys, machine.log, machine.mirror, true)) {
       logs.trust(keys);
     } catch (SignerException e) {
       throw new IllegalStateException(e);

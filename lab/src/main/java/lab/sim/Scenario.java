@@ -3,7 +3,7 @@ package lab.sim;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import kestrel.codec.Params;
+import kestrel.protocol.block.ChainParams;
 import lab.Dice;
 
 /**
@@ -15,7 +15,7 @@ import lab.Dice;
  * @param encodes whether messages cross the wires as bytes, which is slower
  */
 record Scenario(
-    Params params,
+    ChainParams params,
     List<Role> roles,
     int validators,
     int smallestSet,
@@ -55,7 +55,7 @@ record Scenario(
     // Machines start within a second of time 0. If slot 0 has started, their keys start silent
     // (S2).
     long genesisMillis = dice.percent(70) ? 4000 : 0;
-    Params preset = Params.preset(genesisMillis, slotMillis);
+    ChainParams preset = ChainParams.preset(genesisMillis, slotMillis);
     boolean isCramped = dice.percent(25);
     return new Scenario(
         preset,

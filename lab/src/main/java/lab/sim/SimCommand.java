@@ -11,7 +11,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import kestrel.node.compare.Json;
+import kestrel.conformance.Json;
 import lab.AnySeed;
 import lab.sim.scale.ScaleCommand;
 import me.tongfei.progressbar.ProgressBar;

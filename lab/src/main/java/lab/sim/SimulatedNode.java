@@ -9,26 +9,26 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
-import kestrel.codec.Block;
-import kestrel.codec.Challenge;
-import kestrel.codec.Header;
-import kestrel.codec.Transaction;
-import kestrel.codec.wire.Address;
-import kestrel.codec.wire.Message;
-import kestrel.codec.wire.Status;
-import kestrel.consensus.Effect;
-import kestrel.consensus.Engine;
-import kestrel.consensus.Event;
-import kestrel.consensus.Evidence;
-import kestrel.consensus.KeyLog;
-import kestrel.consensus.Order;
-import kestrel.consensus.Origin;
-import kestrel.consensus.PeerId;
-import kestrel.consensus.Signatures;
-import kestrel.consensus.Start;
-import kestrel.consensus.net.Check;
-import kestrel.consensus.net.NetworkSettings;
 import kestrel.crypto.Key;
+import kestrel.engine.Engine;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
+import kestrel.engine.api.NetworkSettings;
+import kestrel.engine.api.SignatureCheck;
+import kestrel.engine.api.StartState;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.signing.SigningResult;
+import kestrel.protocol.vote.Equivocation;
+import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.Origin;
+import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Status;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import org.jspecify.annotations.Nullable;
@@ -72,10 +72,10 @@ final class SimulatedNode {
         Signer.open(
             world.genesis.hash(), machine.seeds, machine.log, machine.mirror, machine.autoResume);
     boolean isTraitor = machine.role == Scenario.Role.TRAITOR;
-    List<KeyLog> logs = isTraitor ? List.of() : signer.logs();
+    List<SigningLog> logs = isTraitor ? List.of() : signer.logs();
     ChainDisk chain = machine.chain;
-    Start start =
-        new Start(
+    StartState start =
+        new StartState(
             world.genesis,
             chain.checkpoint(),
             chain.rounds(),
@@ -263,7 +263,8 @@ final class SimulatedNode {
       case Effect.Send(PeerId peer, Message message) -> say(peer, message);
       case Effect.Dial(Address address, _) -> world.wires.dial(this, address);
       case Effect.Disconnect disconnect -> disconnect(disconnect);
-      case Effect.Verify(Check check) -> after(world.workMillis(), () -> handle(check.run()));
+      case Effect.Verify(SignatureCheck check) ->
+          after(world.workMillis(), () -> handle(check.run()));
       case Effect.Serve serve -> after(world.workMillis(), () -> serve(serve));
       case Effect.Store(Block block) -> machine.chain.store(block);
       case Effect.Execute(Header header) -> executor.execute(header);
@@ -274,14 +275,15 @@ final class SimulatedNode {
         write(() -> machine.chain.persist(persist), new Event.Persisted());
       }
       case Effect.Finalize finalize -> write(() -> finalizeBy(finalize), new Event.Finalized());
-      case Effect.Sign(List<Order> orders) -> after(world.workMillis(), () -> sign(orders));
+      case Effect.Sign(List<SigningRequest> orders) ->
+          after(world.workMillis(), () -> sign(orders));
       case Effect.Diverged diverged -> {
         hasDiverged = true;
         world.count("divergences");
         world.promises.diverged(machine, diverged);
       }
       case Effect.Alarm _ -> world.count("alarms");
-      case Effect.Equivocated(Evidence evidence) -> {
+      case Effect.Equivocated(Equivocation evidence) -> {
         world.count("equivocations seen");
         world.promises.accused(evidence);
       }
@@ -330,12 +332,13 @@ final class SimulatedNode {
     executor.finalized();
   }
 
-  private void sign(List<Order> orders) {
+  private void sign(List<SigningRequest> orders) {
     try {
-      Signatures signatures = signer.carryOut(orders);
+      SigningResult signatures = signer.carryOut(orders);
       world.promises.signed(machine, orders, signatures);
       if (orders.stream()
-          .anyMatch(order -> order instanceof Order.Distrust(_, var vote) && vote == null)) {
+          .anyMatch(
+              order -> order instanceof SigningRequest.Distrust(_, var vote) && vote == null)) {
         world.note(machine, "contested keys");
         world.promises.contested(machine);
       }

@@ -5,12 +5,12 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import kestrel.codec.wire.Address;
-import kestrel.codec.wire.Lane;
-import kestrel.codec.wire.Message;
-import kestrel.consensus.Event;
-import kestrel.consensus.PeerId;
 import kestrel.crypto.Key;
+import kestrel.engine.api.Event;
+import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.Lane;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.PeerId;
 
 /**
  * TCP between machines. Within a lane nothing is lost or reordered, so packet loss shows as delay,

@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import kestrel.node.OperatorError;
+import kestrel.protocol.OperatorError;
 import lab.Folders;
 import lab.load.Endpoint;
 import lab.network.NodePlan;

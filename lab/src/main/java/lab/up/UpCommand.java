@@ -10,12 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
-import kestrel.codec.Header;
-import kestrel.codec.Params;
-import kestrel.codec.wire.Address;
+import kestrel.conformance.Json;
 import kestrel.crypto.Hex;
-import kestrel.node.OperatorError;
-import kestrel.node.compare.Json;
+import kestrel.protocol.OperatorError;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.wire.Address;
 import lab.AnySeed;
 import lab.Repository;
 import lab.ledger.Accounts;
@@ -160,7 +160,7 @@ public final class UpCommand implements Callable<Integer> {
 
   private Genesis genesis(long genesisMillis) {
     Genesis genesis =
-        new Genesis(seed, Params.preset(genesisMillis, slotMillis), kestrels + ordos, USERS);
+        new Genesis(seed, ChainParams.preset(genesisMillis, slotMillis), kestrels + ordos, USERS);
     guests().keys().forEach(guest -> genesis.account(guest, Genesis.FUNDS, 0));
     return genesis;
   }

@@ -3,7 +3,7 @@ package lab.wasm;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import kestrel.codec.Writer;
+import kestrel.protocol.scale.ScaleWriter;
 import lab.wasm.Assembly.Section;
 
 /** Small damage. Sizes are written afterwards, so a decoder gets as far as the damage itself. */
@@ -64,7 +64,7 @@ public final class Mutations {
     }
     int at = random.nextInt(bytes.length);
     int old = bytes[at] & 0xff;
-    Writer out = new Writer().raw(bytes, 0, at);
+    ScaleWriter out = new ScaleWriter().raw(bytes, 0, at);
     switch (random.nextInt(10)) {
       case 0 -> {}
       case 1 -> out.u8(old).u8(random.nextInt(256));

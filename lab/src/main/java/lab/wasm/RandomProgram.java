@@ -9,8 +9,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
-import kestrel.codec.Transaction;
-import kestrel.codec.Writer;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.scale.ScaleWriter;
 import lab.Dice;
 import lab.wasm.Assembly.Section;
 
@@ -61,13 +61,13 @@ public final class RandomProgram {
   public Transaction transaction() {
     byte[] note = new byte[dice.oneOf(245, 246, 8, 8, 8, 12, 63, 64)];
     dice.nextBytes(note);
-    Writer wish =
-        new Writer()
+    ScaleWriter wish =
+        new ScaleWriter()
             .u8(dice.oneOf(0, 0, 0, 0, 1, 255))
             .u16(dice.oneOf(0, 1, 16, 16, 64, 4096, 4097));
     System.arraycopy(wish.toBytes(), 0, note, note.length - wish.length(), wish.length());
     long limit = dice.oneIn(8) ? dice.oneOf(0, -1, -90_000, 30_000, 400_000) : 20_000_000;
-    Writer content = new Writer().u8(dice.oneIn(20) ? 1 : 0).u64(limit).bytes(note);
+    ScaleWriter content = new ScaleWriter().u8(dice.oneIn(20) ? 1 : 0).u64(limit).bytes(note);
     return Transaction.ofContent((dice.oneIn(20) ? content.u8(0) : content).toBytes());
   }
 
@@ -108,12 +108,12 @@ public final class RandomProgram {
     endings.add(new byte[0]);
     endings.add(new byte[] {0, 0});
     endings.add(new byte[] {1, 0});
-    endings.add(new Writer().u8(1).compact(2).raw(key).raw(key).toBytes());
-    endings.add(new Writer().u8(1).compact(1).raw(key).toBytes());
+    endings.add(new ScaleWriter().u8(1).compact(2).raw(key).raw(key).toBytes());
+    endings.add(new ScaleWriter().u8(1).compact(1).raw(key).toBytes());
     endings.addAll(Collections.nCopies(ENDING_COUNT - endings.size(), new byte[] {0}));
     Collections.shuffle(endings, dice);
-    Writer spans = new Writer();
-    Writer contents = new Writer();
+    ScaleWriter spans = new ScaleWriter();
+    ScaleWriter contents = new ScaleWriter();
     for (byte[] ending : endings) {
       spans.u32(Layout.ENDINGS + 8L * ENDING_COUNT + contents.length()).u32(ending.length);
       contents.raw(ending);

@@ -7,10 +7,10 @@ import java.nio.file.Path;
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.store.Store;
-import kestrel.store.StoreOptions;
-import kestrel.trie.Pair;
+import kestrel.store.api.StoreOptions;
+import kestrel.trie.KeyValue;
 import kestrel.trie.State;
-import kestrel.trie.StateRange;
+import kestrel.trie.range.StateRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,9 +36,9 @@ class WorkspaceTest {
     State state =
         State.of(
             List.of(
-                new Pair(new byte[] {1}, new byte[80]),
-                new Pair(new byte[] {1, 2}, new byte[3]),
-                new Pair(new byte[40], new byte[33])));
+                new KeyValue(new byte[] {1}, new byte[80]),
+                new KeyValue(new byte[] {1, 2}, new byte[3]),
+                new KeyValue(new byte[40], new byte[33])));
     List<byte[]> entries = StateRange.prove(state, new byte[0], null, Long.MAX_VALUE);
 
     assertThat(TrieSize.of(state))

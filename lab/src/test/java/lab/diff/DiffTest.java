@@ -11,9 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import kestrel.node.compare.Answers;
-import kestrel.node.compare.Json;
-import kestrel.node.compare.Target;
+import kestrel.conformance.Json;
+import kestrel.conformance.compare.Answers;
+import kestrel.conformance.compare.TargetProcess;
 import lab.Repository;
 import lab.Shrinker;
 import lab.network.Client;
@@ -133,8 +133,8 @@ class DiffTest {
 
     JsonNode request = caught.vector().path("request");
     JsonNode expected = caught.vector().path("expect");
-    try (Target sound = Target.start("sound", ORDO);
-        Target buggy = Target.start("buggy", planted)) {
+    try (TargetProcess sound = TargetProcess.start("sound", ORDO);
+        TargetProcess buggy = TargetProcess.start("buggy", planted)) {
       assertThat(Answers.firstDifference(expected, sound.ask(request))).isEmpty();
       assertThat(Answers.firstDifference(expected, buggy.ask(request))).isPresent();
     }

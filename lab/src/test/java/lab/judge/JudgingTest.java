@@ -3,14 +3,14 @@ package lab.judge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import kestrel.codec.Header;
-import kestrel.codec.Params;
-import kestrel.codec.UnsealedHeader;
-import kestrel.codec.ValidatorSet;
+import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Signature;
-import kestrel.node.compare.Json;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.block.ValidatorSet;
 import lab.ledger.Accounts;
 import lab.load.Spread;
 import lab.scenario.Plan;
@@ -103,7 +103,8 @@ class JudgingTest {
   private static History history(String steps) {
     Plan plan = new Plan(Scenario.of(json(FOUR_VALIDATORS + ", 'steps': {" + steps + "}")), 1, 1);
     ValidatorSet set = new ValidatorSet(Accounts.validators(1, 4).keys());
-    History history = new History(plan, Header.genesis(Params.preset(0, 1_000), set, Hash.ZERO));
+    History history =
+        new History(plan, Header.genesis(ChainParams.preset(0, 1_000), set, Hash.ZERO));
     plan.members()
         .forEach(node -> add(history, "'type': 'start', 't': 0, 'node': '" + node.name() + "'"));
     add(history, "'type': 'end', 't': 100000, 'host': 0");

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import kestrel.codec.Block;
-import kestrel.codec.Header;
-import kestrel.codec.Params;
-import kestrel.codec.Transaction;
-import kestrel.node.compare.Json;
-import kestrel.node.compare.Target;
+import kestrel.conformance.Json;
+import kestrel.conformance.compare.TargetProcess;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
 import lab.network.Client;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,14 +25,14 @@ class FullBlockTest {
   @Test
   void aFullBlockOfTrafficFitsAndSucceeds() {
     Genesis genesis =
-        new Genesis(5, Params.preset(0, 6000), 4, 1000).fillers(3000).userStorage(1500, 3, 40);
+        new Genesis(5, ChainParams.preset(0, 6000), 4, 1000).fillers(3000).userStorage(1500, 3, 40);
     Header first = genesis.write(folder.resolve("genesis"));
     TrafficMix mix =
         new TrafficMix(genesis.users(), 5, first.hash(), TrafficMix.Shape.of(1000, 3000), 6);
     List<byte[]> transactions = mix.take(TRANSACTIONS).stream().map(Transaction::encode).toList();
     List<byte[]> seeds = IntStream.range(0, 4).mapToObj(genesis.validators()::secret).toList();
 
-    try (Target ordo = Target.start("ordo", Client.ORDO.conformCommand())) {
+    try (TargetProcess ordo = TargetProcess.start("ordo", Client.ORDO.conformCommand())) {
       ordo.ask(
           Json.request("init")
               .put("genesis_file", folder.resolve("genesis").toString())

@@ -12,9 +12,9 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import kestrel.codec.Writer;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
+import kestrel.protocol.scale.ScaleWriter;
 import org.junit.jupiter.api.Test;
 
 class LedgerTest {
@@ -76,6 +76,6 @@ class LedgerTest {
   }
 
   private static String compact(BigInteger amount) {
-    return Hex.encode(Amounts.writeCompact(new Writer(), amount).toBytes());
+    return Hex.encode(Amounts.writeCompact(new ScaleWriter(), amount).toBytes());
   }
 }

@@ -9,8 +9,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import kestrel.crypto.Hex;
-import kestrel.signer.History;
 import kestrel.signer.Signer;
+import kestrel.signer.SigningHistory;
 import lab.ledger.Accounts;
 import lab.network.Client;
 import org.junit.jupiter.api.Test;
@@ -81,7 +81,7 @@ class OperatingTest {
     assertThat(site.run("keys", "list")).contains(generated + "  encrypted", MOVED_KEY);
     Path history = root.resolve("history.json");
     site.run("history", "export", "--file", history.toString());
-    assertThat(History.fromJson(Files.readString(history)).logs())
+    assertThat(SigningHistory.fromJson(Files.readString(history)).logs())
         .hasSize(2)
         .allMatch(entry -> entry.log().trusted() == entry.log().key().toString().equals(generated));
   }

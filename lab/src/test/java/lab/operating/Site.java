@@ -19,8 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
-import kestrel.codec.Params;
-import kestrel.codec.wire.Address;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.wire.Address;
 import lab.ledger.Genesis;
 import lab.network.Client;
 import lab.network.NodePlan;
@@ -77,7 +77,7 @@ final class Site implements AutoCloseable {
 
   /** A chain of two validators, both of whom finality needs. */
   static void writeGenesis(Path root) throws IOException {
-    new Genesis(1, Params.preset(System.currentTimeMillis(), 600), 2, 10)
+    new Genesis(1, ChainParams.preset(System.currentTimeMillis(), 600), 2, 10)
         .launch(root.resolve("genesis.bin"));
   }
 

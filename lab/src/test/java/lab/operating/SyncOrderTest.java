@@ -11,23 +11,23 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import kestrel.codec.Ballot;
-import kestrel.codec.BlockId;
-import kestrel.codec.Encodable;
-import kestrel.codec.Header;
-import kestrel.codec.Params;
-import kestrel.codec.VoteKind;
-import kestrel.codec.Writer;
-import kestrel.codec.wire.Address;
-import kestrel.codec.wire.Announce;
-import kestrel.codec.wire.Hello;
-import kestrel.codec.wire.Status;
-import kestrel.codec.wire.Votes;
-import kestrel.consensus.Event;
 import kestrel.crypto.Hash;
-import kestrel.network.Identity;
-import kestrel.network.Transport;
+import kestrel.engine.api.Event;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.scale.Encodable;
+import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.Announce;
+import kestrel.protocol.wire.Hello;
+import kestrel.protocol.wire.Status;
+import kestrel.protocol.wire.Votes;
 import kestrel.store.GenesisFile;
+import kestrel.transport.Identity;
+import kestrel.transport.Transport;
 import lab.ledger.Accounts;
 import lab.ledger.Genesis;
 import lab.network.Client;
@@ -84,7 +84,7 @@ class SyncOrderTest {
           .isTrue();
     });
     blocks.forEach((block, heard) -> {
-      assertThat(disk.isDurable(log, new Writer().u64(block.slot()).toBytes(), heard))
+      assertThat(disk.isDurable(log, new ScaleWriter().u64(block.slot()).toBytes(), heard))
           .as("S4: the slot of %s is logged before it is sent", block)
           .isTrue();
       Instant told = finality.get(block.id());
@@ -104,18 +104,18 @@ class SyncOrderTest {
   }
 
   private static byte[] mirrored(Ballot vote) {
-    return new Writer().put(vote.position()).u8(MIRROR_STAGES.indexOf(vote.kind())).toBytes();
+    return new ScaleWriter().put(vote.position()).u8(MIRROR_STAGES.indexOf(vote.kind())).toBytes();
   }
 
   /** The store's record of a finalized block: a big-endian number, and a hash with its length. */
   private static byte[] finalizedAtItsNumber(Header block) {
     byte[] number = ByteBuffer.allocate(Long.BYTES).putLong(block.number()).array();
-    return new Writer().raw(number).u8(Hash.BYTES).hash(block.hash()).toBytes();
+    return new ScaleWriter().raw(number).u8(Hash.BYTES).hash(block.hash()).toBytes();
   }
 
   private Path listenToAValidator(Path traces) throws Exception {
     long genesisMillis = System.currentTimeMillis() - SLOTS_SINCE_GENESIS * SLOT_MILLIS;
-    new Genesis(1, Params.preset(genesisMillis, SLOT_MILLIS), 1, 10)
+    new Genesis(1, ChainParams.preset(genesisMillis, SLOT_MILLIS), 1, 10)
         .write(root.resolve("genesis.bin"));
     Hash genesis = GenesisFile.header(root.resolve("genesis.bin")).hash();
     try (Transport transport =

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.ToLongFunction;
-import kestrel.codec.Params;
+import kestrel.protocol.block.ChainParams;
 import lab.Dice;
 import org.junit.jupiter.api.Test;
 
@@ -62,7 +62,7 @@ class LongStoriesTest {
       List<Scenario.Role> roles = Collections.nCopies(validators + fullNodes, Scenario.Role.SOUND);
       Scenario scenario =
           new Scenario(
-              Params.preset(4000, 1200),
+              ChainParams.preset(4000, 1200),
               roles,
               validators,
               validators,

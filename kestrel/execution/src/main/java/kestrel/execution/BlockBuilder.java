@@ -5,22 +5,25 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import kestrel.codec.Body;
-import kestrel.codec.Header;
-import kestrel.codec.Transaction;
-import kestrel.codec.UnsealedHeader;
 import kestrel.crypto.Key;
-import kestrel.execution.Build.LeftOut;
+import kestrel.execution.BuildResult.LeftOut;
+import kestrel.execution.host.BlockContext;
+import kestrel.execution.speculation.Candidates;
+import kestrel.execution.speculation.SpeculatedTransaction;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.UnsealedHeader;
 
 /** Builds one block by X5. */
 final class BlockBuilder {
-  private final Context context;
+  private final BlockContext context;
   private final long slot;
   private final int rank;
   private final Key author;
   private final List<LeftOut> leftOut = new ArrayList<>();
 
-  BlockBuilder(Context context, long slot, int rank, Key author) {
+  BlockBuilder(BlockContext context, long slot, int rank, Key author) {
     this.context = context;
     this.slot = slot;
     this.rank = rank;
@@ -28,19 +31,19 @@ final class BlockBuilder {
   }
 
   /** Each attempt takes a new session, and has half the candidates of the last at most. */
-  Build build(
-      Supplier<Session> sessions,
+  BuildResult build(
+      Supplier<CallSession> sessions,
       Candidates candidates,
-      Iterator<Trial> trials,
+      Iterator<SpeculatedTransaction> trials,
       BooleanSupplier stop) {
     BlockRun run;
     try {
       run = new BlockRun(context, slot, author, sessions.get());
     } catch (Rejection rejection) {
-      return new Build.NoBlock(rejection.verdict());
+      return new BuildResult.NoBlock(rejection.verdict());
     }
     while (!run.isFull() && !stop.getAsBoolean() && trials.hasNext()) {
-      Trial candidate = trials.next();
+      SpeculatedTransaction candidate = trials.next();
       if (candidates.isPassedOver(candidate.transaction())) {
         continue;
       }
@@ -56,12 +59,13 @@ final class BlockBuilder {
       return draft(new Body(included), run.end());
     } catch (Rejection rejection) {
       if (included.isEmpty()) {
-        return new Build.NoBlock(rejection.verdict());
+        return new BuildResult.NoBlock(rejection.verdict());
       }
       int half = included.size() / 2;
       included.subList(half, included.size()).forEach(dropped -> leaveOut(dropped, rejection));
       List<Transaction> kept = included.subList(0, half);
-      return build(sessions, Candidates.of(kept), Trial.eachUntried(kept), () -> false);
+      return build(
+          sessions, Candidates.of(kept), SpeculatedTransaction.eachUntried(kept), () -> false);
     }
   }
 
@@ -69,7 +73,7 @@ final class BlockBuilder {
     leftOut.add(new LeftOut(candidate, why.rule, why.detail));
   }
 
-  private Build.Draft draft(Body body, BlockRun.Ended ended) {
+  private BuildResult.Draft draft(Body body, BlockRun.Ended ended) {
     Header parent = context.parent();
     Verdict.Valid verdict = ended.verdict();
     UnsealedHeader header =
@@ -81,6 +85,6 @@ final class BlockBuilder {
             slot,
             rank,
             verdict.announcement());
-    return new Build.Draft(header, body, verdict, leftOut, ended.state());
+    return new BuildResult.Draft(header, body, verdict, leftOut, ended.state());
   }
 }

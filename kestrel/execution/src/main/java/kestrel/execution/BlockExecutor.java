@@ -7,17 +7,29 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import kestrel.codec.Block;
-import kestrel.codec.Header;
-import kestrel.codec.Transaction;
-import kestrel.codec.Witness;
 import kestrel.crypto.Key;
-import kestrel.execution.CallTrace.Detail;
+import kestrel.execution.host.BlockContext;
+import kestrel.execution.host.CallTrace;
+import kestrel.execution.host.CallTrace.Detail;
+import kestrel.execution.host.HostFunctions;
+import kestrel.execution.host.ProgramCache;
+import kestrel.execution.host.SignatureCache;
+import kestrel.execution.host.StorageOverlay;
+import kestrel.execution.host.TwoGenerationCache;
+import kestrel.execution.speculation.Candidates;
+import kestrel.execution.speculation.SpeculatedTransaction;
+import kestrel.execution.speculation.SpeculationPipeline;
+import kestrel.execution.speculation.SpeculationPool;
+import kestrel.execution.speculation.Speculator;
+import kestrel.protocol.LocalFault;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.Witness;
 import kestrel.sandbox.Entry;
 import kestrel.sandbox.Program;
 import kestrel.sandbox.SandboxThread;
-import kestrel.trie.LocalFault;
-import kestrel.trie.Pair;
+import kestrel.trie.KeyValue;
 import kestrel.trie.ProofBuilder;
 import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockExecutor {
   /** The state is null unless the block is valid. */
-  record Executed(Verdict verdict, @Nullable State state) {}
+  public record Executed(Verdict verdict, @Nullable State state) {}
 
   private static final int PROGRAMS_KEPT = 8;
 
@@ -36,21 +48,25 @@ public final class BlockExecutor {
   private static final long RECENT_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 64, 1 << 20, 32 << 20);
 
-  private final Importer.Options options;
-  private final Programs programs;
-  private final Signatures signatures;
-  private final Scouts scouts;
+  private final ExecutionOptions options;
+  private final ProgramCache programs;
+  private final SignatureCache signatures;
+  private final SpeculationPool scouts;
 
-  public BlockExecutor(Importer.Options options) {
+  public BlockExecutor(ExecutionOptions options) {
     this.options = options;
-    programs = options.caches() ? new Programs(PROGRAMS_KEPT) : Programs.UNCACHED;
+    programs = options.caches() ? new ProgramCache(PROGRAMS_KEPT) : ProgramCache.UNCACHED;
     signatures =
-        options.caches() ? new Signatures(new Recent<>(RECENT_BYTES)) : Signatures.UNCACHED;
-    scouts = new Scouts(options.threads(), programs, signatures, new Recent<>(2 * RECENT_BYTES));
+        options.caches()
+            ? new SignatureCache(new TwoGenerationCache<>(RECENT_BYTES))
+            : SignatureCache.UNCACHED;
+    scouts =
+        new SpeculationPool(
+            options.threads(), programs, signatures, new TwoGenerationCache<>(2 * RECENT_BYTES));
   }
 
   /** H2's sizes. */
-  public static boolean isStorable(Pair pair) {
+  public static boolean isStorable(KeyValue pair) {
     return pair.key().length <= HostFunctions.MAX_KEY_BYTES
         && pair.value().length <= HostFunctions.MAX_VALUE_BYTES;
   }
@@ -65,7 +81,8 @@ public final class BlockExecutor {
       byte[] code, String entry, byte[] input, long fuel, State state, boolean hostCalls) {
     return guarded(() -> {
       Detail detail = hostCalls ? Detail.HOST_CALLS : Detail.CALLS;
-      Session session = new Session(programs.of(code), signatures, new Overlay(state), detail);
+      CallSession session =
+          new CallSession(programs.of(code), signatures, new StorageOverlay(state), detail);
       session.call(entry, input, fuel);
       return session.calls().getFirst();
     });
@@ -73,11 +90,11 @@ public final class BlockExecutor {
 
   /** The program that executes a witness's block. */
   public static byte[] codeOf(Witness witness) {
-    return requireNonNull(stateOf(witness).get(Programs.CODE));
+    return requireNonNull(stateOf(witness).get(ProgramCache.CODE));
   }
 
   /** X8. */
-  public Report execute(Witness witness, Detail detail) {
+  public ExecutionTrace execute(Witness witness, Detail detail) {
     Header parent = witness.parent();
     Header header = witness.block().header();
     if (witness.genesis().number() != 0) {
@@ -91,13 +108,13 @@ public final class BlockExecutor {
     }
     State state = stateOf(witness);
     // A witness that lacks the code must fail even if the program is in the cache.
-    state.get(Programs.CODE);
-    Context context = new Context(witness.genesis(), parent, state);
+    state.get(ProgramCache.CODE);
+    BlockContext context = new BlockContext(witness.genesis(), parent, state);
     return trace(context, witness.block(), witness.author(), detail, null);
   }
 
   /** A rejection stands only if a second run, which trusts no cache, ends the same way. */
-  Executed execute(Context context, Block block, Key author) {
+  public Executed execute(BlockContext context, Block block, Key author) {
     Executed executed = executeQuickly(context, block, author);
     if (executed.verdict() instanceof Verdict.Rejected rejected
         && !rejected.equals(executeAfresh(context, block, author).verdict())) {
@@ -109,8 +126,8 @@ public final class BlockExecutor {
   }
 
   /** X5. */
-  Build build(
-      Context context,
+  public BuildResult build(
+      BlockContext context,
       long slot,
       int rank,
       Key author,
@@ -121,26 +138,27 @@ public final class BlockExecutor {
       List<Transaction> first = candidates.nextBatch();
       if (!options.caches()) {
         try (var trials =
-            new CandidateTrials(candidates, first, batch -> new RunAhead(batch, _ -> List.of()))) {
+            new CandidateTrials(
+                candidates, first, batch -> new SpeculationPipeline(batch, _ -> List.of()))) {
           return builder.build(() -> session(context), candidates, trials, stop);
         }
       }
-      Scout scout = scouts.forBlock(context, first.size());
+      Speculator scout = scouts.forBlock(context, first.size());
       try (var trials =
           new CandidateTrials(
               candidates, first, batch -> scouts.aheadOfBuilding(scout, batch, candidates))) {
-        return builder.build(() -> new Session(scout), candidates, trials, stop);
+        return builder.build(() -> new CallSession(scout), candidates, trials, stop);
       }
     });
   }
 
   /** X7. */
-  Validity validate(Context context, Transaction transaction) {
+  public Validity validate(BlockContext context, Transaction transaction) {
     byte[] input = context.input(transaction);
     long fuel = context.params().admitFuel();
     return guarded(() -> {
-      Scout scout = scouts.forPool(context);
-      Validity validity = Validity.of(new Session(scout).call(Entry.VALIDATE, input, fuel));
+      Speculator scout = scouts.forPool(context);
+      Validity validity = Validity.of(new CallSession(scout).call(Entry.VALIDATE, input, fuel));
       if (options.caches() && validity instanceof Validity.Valid) {
         scouts.tryPooled(scout, transaction);
       }
@@ -148,61 +166,70 @@ public final class BlockExecutor {
     });
   }
 
-  Executed executeQuickly(Context context, Block block, Key author) {
+  public Executed executeQuickly(BlockContext context, Block block, Key author) {
     if (!options.caches()) {
       return executeAfresh(context, block, author);
     }
     return guarded(() -> {
-      Scout scout = scouts.forBlock(context, block.body().size());
-      try (RunAhead ahead = scouts.aheadOfImporting(scout, block.body().transactions())) {
-        return run(context, block, author, new Session(scout), ahead);
+      Speculator scout = scouts.forBlock(context, block.body().size());
+      try (SpeculationPipeline ahead =
+          scouts.aheadOfImporting(scout, block.body().transactions())) {
+        return run(context, block, author, new CallSession(scout), ahead);
       }
     });
   }
 
   /** Trusts nothing that an earlier run left: no cached node, signature or compiled code. */
-  private static Executed executeAfresh(Context context, Block block, Key author) {
+  private static Executed executeAfresh(BlockContext context, Block block, Key author) {
     State state = context.state().checked();
     return guarded(() -> {
-      Program program = Programs.UNCACHED.of(state);
-      Session session =
-          new Session(program, Signatures.UNCACHED, new Overlay(state), Detail.NOTHING);
-      Iterator<Trial> body = Trial.eachUntried(block.body().transactions());
+      Program program = ProgramCache.UNCACHED.of(state);
+      CallSession session =
+          new CallSession(
+              program, SignatureCache.UNCACHED, new StorageOverlay(state), Detail.NOTHING);
+      Iterator<SpeculatedTransaction> body =
+          SpeculatedTransaction.eachUntried(block.body().transactions());
       return run(context, block, author, session, body);
     });
   }
 
-  Report trace(
-      Context context, Block block, Key author, Detail detail, @Nullable ProofBuilder witness) {
+  public ExecutionTrace trace(
+      BlockContext context,
+      Block block,
+      Key author,
+      Detail detail,
+      @Nullable ProofBuilder witness) {
     return guarded(() -> {
-      Overlay storage = new Overlay(context.state(), witness);
-      Session session = new Session(program(context.state()), signatures, storage, detail);
-      Iterator<Trial> body = Trial.eachUntried(block.body().transactions());
-      return new Report(run(context, block, author, session, body).verdict(), session.calls());
+      StorageOverlay storage = new StorageOverlay(context.state(), witness);
+      CallSession session = new CallSession(program(context.state()), signatures, storage, detail);
+      Iterator<SpeculatedTransaction> body =
+          SpeculatedTransaction.eachUntried(block.body().transactions());
+      return new ExecutionTrace(
+          run(context, block, author, session, body).verdict(), session.calls());
     });
   }
 
-  Program program(State state) {
+  public Program program(State state) {
     return programs.of(state);
   }
 
   /** It starts from the parent's state. */
-  Session session(Context context) {
+  public CallSession session(BlockContext context) {
     State state = context.state();
-    return new Session(program(state), signatures, new Overlay(state), Detail.NOTHING);
+    return new CallSession(program(state), signatures, new StorageOverlay(state), Detail.NOTHING);
   }
 
-  void compileAhead(State state) {
+  public void compileAhead(State state) {
     programs.compileAhead(state, scouts.workers());
   }
 
   /** The state as this executor should read it. */
-  State view(State state) {
+  public State view(State state) {
     return options.caches() ? state : state.checked();
   }
 
   /** Runs a task on a sandbox thread, and names the JVM's own failures as what they are (X6). */
-  static <T> T guarded(Supplier<T> task) {
+  public static <T> T guarded(Supplier<T> task) {
     try {
       return SandboxThread.call(task);
     } catch (VirtualMachineError | LinkageError e) {
@@ -216,7 +243,11 @@ public final class BlockExecutor {
 
   /** X3. */
   private static Executed run(
-      Context context, Block block, Key author, Session session, Iterator<Trial> body) {
+      BlockContext context,
+      Block block,
+      Key author,
+      CallSession session,
+      Iterator<SpeculatedTransaction> body) {
     try {
       BlockRun.checkLimits(context.params(), block.body());
       BlockRun run = new BlockRun(context, block.header().slot(), author, session);

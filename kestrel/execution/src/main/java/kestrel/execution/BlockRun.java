@@ -2,14 +2,17 @@ package kestrel.execution;
 
 import java.util.ArrayList;
 import java.util.List;
-import kestrel.codec.Body;
-import kestrel.codec.DecodeException;
-import kestrel.codec.Params;
-import kestrel.codec.Reader;
-import kestrel.codec.Transaction;
-import kestrel.codec.ValidatorSet;
-import kestrel.codec.Writer;
 import kestrel.crypto.Key;
+import kestrel.execution.host.AdmitResult;
+import kestrel.execution.host.BlockContext;
+import kestrel.execution.speculation.SpeculatedTransaction;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
 import kestrel.sandbox.CallResult;
 import kestrel.sandbox.Entry;
 import kestrel.trie.State;
@@ -22,9 +25,9 @@ final class BlockRun {
 
   private static final int END_FUEL_PER_BYTE = 200;
 
-  private final Context context;
-  private final Params params;
-  private final Session session;
+  private final BlockContext context;
+  private final ChainParams params;
+  private final CallSession session;
   private final byte[] beginInput;
   private final long beginFuel;
   private final List<Transaction> transactions = new ArrayList<>();
@@ -33,7 +36,7 @@ final class BlockRun {
   private long fuelUsed;
 
   /** Calls begin. */
-  BlockRun(Context context, long slot, Key author, Session session) throws Rejection {
+  BlockRun(BlockContext context, long slot, Key author, CallSession session) throws Rejection {
     this.context = context;
     this.params = context.params();
     this.session = session;
@@ -46,7 +49,7 @@ final class BlockRun {
   }
 
   /** An imported body must pass step 1 as a whole, before any call. */
-  static void checkLimits(Params params, Body body) throws Rejection {
+  static void checkLimits(ChainParams params, Body body) throws Rejection {
     int count = 0;
     long bytes = 0;
     for (Transaction transaction : body.transactions()) {
@@ -64,7 +67,7 @@ final class BlockRun {
   }
 
   /** Admits and dispatches a transaction. One that is rejected leaves no trace in the block. */
-  void include(Trial trial) throws Rejection {
+  void include(SpeculatedTransaction trial) throws Rejection {
     Transaction transaction = trial.transaction();
     int index = transactions.size();
     checkRoom(params, index, transactionBytes, transaction);
@@ -72,7 +75,7 @@ final class BlockRun {
 
     int beforeAdmit = session.storage.mark();
     CallResult admit = session.call(Entry.ADMIT, index, input, params.admitFuel(), trial.admit());
-    Admission admission;
+    AdmitResult admission;
     try {
       admission = checkAdmission(admit);
     } catch (Rejection rejection) {
@@ -98,7 +101,7 @@ final class BlockRun {
 
   Ended end() throws Rejection {
     byte[] input =
-        new Writer().raw(beginInput).u64(beginFuel).list(receipts, Writer::put).toBytes();
+        new ScaleWriter().raw(beginInput).u64(beginFuel).list(receipts, ScaleWriter::put).toBytes();
     long fuel = params.endFuel() + (long) END_FUEL_PER_BYTE * input.length;
     CallResult end = session.call(Entry.END, input, fuel);
     ValidatorSet announcement = announcement(end);
@@ -107,10 +110,10 @@ final class BlockRun {
         new Verdict.Valid(state.root(), beginFuel, end.fuelUsed(), receipts, announcement), state);
   }
 
-  private Admission checkAdmission(CallResult admit) throws Rejection {
-    Admission admission = Admission.of(admit);
+  private AdmitResult checkAdmission(CallResult admit) throws Rejection {
+    AdmitResult admission = AdmitResult.of(admit);
     if (admission == null) {
-      throw new Rejection(Rule.ADMIT, Admission.refusal(admit));
+      throw new Rejection(Rule.ADMIT, AdmitResult.refusal(admit));
     }
     long left = params.blockFuel() - fuelUsed - admit.fuelUsed();
     if (left < 0 || Long.compareUnsigned(admission.fuelLimit(), left) > 0) {
@@ -120,7 +123,7 @@ final class BlockRun {
     return admission;
   }
 
-  private static void checkRoom(Params params, int count, long bytes, Transaction next)
+  private static void checkRoom(ChainParams params, int count, long bytes, Transaction next)
       throws Rejection {
     if (count >= params.maxTransactions()) {
       throw new Rejection(Rule.LIMITS, "over " + params.maxTransactions() + " transactions");
@@ -128,7 +131,8 @@ final class BlockRun {
     if (next.encodedLength() > Transaction.MAX_BYTES) {
       throw new Rejection(Rule.LIMITS, "a transaction of " + next.encodedLength() + " bytes");
     }
-    if (Writer.compactLength(count + 1) + bytes + next.encodedLength() > params.maxBodyBytes()) {
+    if (ScaleWriter.compactLength(count + 1) + bytes + next.encodedLength()
+        > params.maxBodyBytes()) {
       throw new Rejection(Rule.LIMITS, "a body of over " + params.maxBodyBytes() + " bytes");
     }
   }
@@ -138,8 +142,8 @@ final class BlockRun {
       throw new Rejection(Rule.END, "aborted");
     }
     try {
-      Reader in = new Reader(end.output());
-      List<Key> members = in.option(some -> some.list(ValidatorSet.MAX_MEMBERS, Reader::key));
+      ScaleReader in = new ScaleReader(end.output());
+      List<Key> members = in.option(some -> some.list(ValidatorSet.MAX_MEMBERS, ScaleReader::key));
       in.expectEnd();
       return members == null ? null : new ValidatorSet(members);
     } catch (DecodeException e) {

@@ -3,16 +3,21 @@ package kestrel.execution;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
-import kestrel.codec.Transaction;
+import kestrel.execution.speculation.Candidates;
+import kestrel.execution.speculation.SpeculatedTransaction;
+import kestrel.execution.speculation.SpeculationPipeline;
+import kestrel.protocol.block.Transaction;
 
 /** Hands the builder its candidates, drawing another batch only when the last has run out. */
-final class CandidateTrials implements Iterator<Trial>, AutoCloseable {
+final class CandidateTrials implements Iterator<SpeculatedTransaction>, AutoCloseable {
   private final Candidates candidates;
-  private final Function<List<Transaction>, RunAhead> start;
-  private RunAhead batch;
+  private final Function<List<Transaction>, SpeculationPipeline> start;
+  private SpeculationPipeline batch;
 
   CandidateTrials(
-      Candidates candidates, List<Transaction> first, Function<List<Transaction>, RunAhead> start) {
+      Candidates candidates,
+      List<Transaction> first,
+      Function<List<Transaction>, SpeculationPipeline> start) {
     this.candidates = candidates;
     this.start = start;
     batch = start.apply(first);
@@ -28,7 +33,7 @@ final class CandidateTrials implements Iterator<Trial>, AutoCloseable {
   }
 
   @Override
-  public Trial next() {
+  public SpeculatedTransaction next() {
     return batch.next();
   }
 

@@ -1,7 +1,7 @@
 package kestrel.execution;
 
-import kestrel.codec.Encodable;
-import kestrel.codec.Writer;
+import kestrel.protocol.scale.Encodable;
+import kestrel.protocol.scale.ScaleWriter;
 import kestrel.sandbox.CallResult;
 
 /** What became of one transaction (X4). */
@@ -24,7 +24,7 @@ public record Receipt(
   }
 
   @Override
-  public void write(Writer out) {
+  public void write(ScaleWriter out) {
     out.bytes(note).u8(outcome.ordinal()).bytes(output).u64(admitFuel).u64(dispatchFuel);
   }
 }

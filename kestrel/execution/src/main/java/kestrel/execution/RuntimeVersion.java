@@ -3,7 +3,7 @@ package kestrel.execution;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
-import kestrel.codec.Reader;
+import kestrel.protocol.scale.ScaleReader;
 
 /** How a program describes itself to clients (P12). */
 public record RuntimeVersion(
@@ -19,7 +19,7 @@ public record RuntimeVersion(
   public record Api(byte[] id, long version) {}
 
   /** More bytes may follow. */
-  public static RuntimeVersion read(Reader in) {
+  public static RuntimeVersion read(ScaleReader in) {
     return new RuntimeVersion(
         new String(in.bytes(), UTF_8),
         new String(in.bytes(), UTF_8),

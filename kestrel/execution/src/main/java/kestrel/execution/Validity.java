@@ -1,8 +1,9 @@
 package kestrel.execution;
 
-import kestrel.codec.DecodeException;
-import kestrel.codec.Reader;
 import kestrel.crypto.Key;
+import kestrel.execution.host.AdmitResult;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleReader;
 import kestrel.sandbox.CallResult;
 
 /** Whether the program would have a transaction in a pool (X7). */
@@ -14,13 +15,13 @@ public sealed interface Validity {
 
   static Validity of(CallResult validate) {
     try {
-      Reader in = new Reader(validate.output());
+      ScaleReader in = new ScaleReader(validate.output());
       in.expect(new byte[1], "an acceptance");
       Valid valid = new Valid(in.key(), in.u64(), in.u64(), in.u64());
       in.expectEnd();
       return valid;
     } catch (DecodeException _) {
-      return new Refused(Admission.refusal(validate));
+      return new Refused(AdmitResult.refusal(validate));
     }
   }
 }

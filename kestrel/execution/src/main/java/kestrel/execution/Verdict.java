@@ -1,8 +1,8 @@
 package kestrel.execution;
 
 import java.util.List;
-import kestrel.codec.ValidatorSet;
 import kestrel.crypto.Hash;
+import kestrel.protocol.block.ValidatorSet;
 import org.jspecify.annotations.Nullable;
 
 /** What executing a block showed. A local fault is not here: it is thrown, and judges no block. */

@@ -3,9 +3,9 @@ package kestrel.execution;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static kestrel.sandbox.Code.code;
 
-import kestrel.codec.Transaction;
-import kestrel.codec.Writer;
 import kestrel.crypto.Key;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.scale.ScaleWriter;
 import kestrel.sandbox.Code;
 import kestrel.sandbox.HostFunction;
 import kestrel.sandbox.Instance;
@@ -15,12 +15,13 @@ import kestrel.sandbox.ModuleSource;
  * A small program for tests. Admit stores a key for each transaction, and then refuses a long one.
  * Dispatch copies the value at {@link #SOURCE} to {@link #COPY}. End aborts over eight receipts.
  */
-final class Scribe {
-  static final byte[] SOURCE = "source".getBytes(US_ASCII);
-  static final byte[] COPY = "copy".getBytes(US_ASCII);
-  static final long FUEL_LIMIT = 1_000_000;
-  static final Validity.Valid VALIDITY = new Validity.Valid(Key.fromBytes(new byte[32]), 7, 5, 9);
-  static final Transaction REFUSED = Transaction.ofContent(new byte[20]);
+public final class Scribe {
+  public static final byte[] SOURCE = "source".getBytes(US_ASCII);
+  public static final byte[] COPY = "copy".getBytes(US_ASCII);
+  public static final long FUEL_LIMIT = 1_000_000;
+  public static final Validity.Valid VALIDITY =
+      new Validity.Valid(Key.fromBytes(new byte[32]), 7, 5, 9);
+  public static final Transaction REFUSED = Transaction.ofContent(new byte[20]);
 
   private static final int LONGEST_INPUT = 68 + 10;
   private static final int END_INPUT_WITH_EIGHT = 68 + 49 + 8 * 20;
@@ -32,30 +33,31 @@ final class Scribe {
 
   private Scribe() {}
 
-  static Transaction transaction(int number) {
-    return Transaction.ofContent(new Writer().u32(number).toBytes());
+  public static Transaction transaction(int number) {
+    return Transaction.ofContent(new ScaleWriter().u32(number).toBytes());
   }
 
-  static byte[] program() {
+  public static byte[] program() {
     return new Scribe().assemble();
   }
 
   private byte[] assemble() {
     long zero = constant(new byte[1]);
-    Code refusal = code().i64(constant(new Writer().u8(1).compact(4).ascii("long").toBytes()));
-    long admission = constant(new Writer().u8(0).u64(FUEL_LIMIT).compact(0).toBytes());
+    Code refusal = code().i64(constant(new ScaleWriter().u8(1).compact(4).ascii("long").toBytes()));
+    long admission = constant(new ScaleWriter().u8(0).u64(FUEL_LIMIT).compact(0).toBytes());
     long validity =
-        constant(new Writer().u8(0).key(VALIDITY.sender()).u64(7).u64(5).u64(9).toBytes());
+        constant(new ScaleWriter().u8(0).key(VALIDITY.sender()).u64(7).u64(5).u64(9).toBytes());
     Code admit = code().input().i64(zero).call(SET).returnIfInputOver(LONGEST_INPUT, refusal);
     Code copy = code().i64(constant(COPY)).i64(constant(SOURCE)).call(GET).call(SET);
-    Writer version = new Writer().compact(6).ascii("scribe").compact(0).u32(1).u32(2).u32(3);
+    ScaleWriter version =
+        new ScaleWriter().compact(6).ascii("scribe").compact(0).u32(1).u32(2).u32(3);
     return source
         .entry("Tessera_admit", admit.i64(admission))
         .entry("Tessera_dispatch", copy.i64(zero))
         .entry(
             "Tessera_end", code().returnIfInputOver(END_INPUT_WITH_EIGHT, code().trap()).i64(zero))
         .entry("Tessera_validate", code().returnIfInputOver(LONGEST_INPUT, refusal).i64(validity))
-        .entry("Tessera_nonce", code().i64(constant(new Writer().u64(5).toBytes())))
+        .entry("Tessera_nonce", code().i64(constant(new ScaleWriter().u64(5).toBytes())))
         .custom("runtime_version", version.compact(0).u32(4).u8(1).ascii("more").toBytes())
         .custom("tessera_metadata", "meta1".getBytes(US_ASCII))
         .custom("tessera_metadata", "meta2".getBytes(US_ASCII))

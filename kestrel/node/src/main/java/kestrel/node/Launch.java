@@ -10,9 +10,9 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import kestrel.codec.Header;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.protocol.block.Header;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

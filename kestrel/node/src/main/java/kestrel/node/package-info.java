@@ -1,8 +1,12 @@
 /**
- * The command line: one class for each command, here or in the package named after it.
+ * The running node: the world in which the consensus {@link kestrel.engine.Engine} lives.
  *
- * <p>To see the modules joined into a node, start at {@link kestrel.node.run.Node}. A mistake that
- * the operator can put right is thrown as an {@link kestrel.node.OperatorError}, which is printed
- * as one plain sentence, with no stack trace.
+ * <p>One thread, the {@link kestrel.node.loop.EventLoop}, feeds events to the engine and hands each
+ * effect to whoever carries it out. It never waits for a disk, a program or a socket. Blocks are
+ * executed and built by {@code BlockWork}; everything durable goes in order through {@code Writes};
+ * and each reports back with an event. Clients see the chain only through what the loop publishes.
+ *
+ * <p>An exception on any of these threads stops the node. Carrying on would mean trusting state
+ * that something has just failed to keep, and a restart costs only time.
  */
 package kestrel.node;

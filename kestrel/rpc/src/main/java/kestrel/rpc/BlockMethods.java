@@ -1,10 +1,10 @@
 package kestrel.rpc;
 
-import kestrel.codec.Block;
-import kestrel.codec.Header;
-import kestrel.codec.Justification;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.vote.Justification;
 import kestrel.rpc.json.Arguments;
 import kestrel.rpc.json.Methods;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,7 @@ record BlockMethods(ChainView view) {
 
   private @Nullable Object header(Arguments arguments) {
     Header header = view.header(arguments.optionalHash(0));
-    return header == null ? null : Forms.header(header);
+    return header == null ? null : JsonShapes.header(header);
   }
 
   private @Nullable Object block(Arguments arguments) {
@@ -41,7 +41,7 @@ record BlockMethods(ChainView view) {
     if (block == null) {
       throw Errors.pruned();
     }
-    return Forms.block(block);
+    return JsonShapes.block(block);
   }
 
   private @Nullable String justification(Arguments arguments) {

@@ -2,25 +2,25 @@ package kestrel.rpc;
 
 import java.util.Map;
 import java.util.function.IntSupplier;
-import kestrel.execution.Importer;
-import kestrel.execution.pool.Pool;
+import kestrel.chain.BlockImporter;
 import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.RpcLimits;
+import kestrel.txpool.TransactionPool;
 
 /** The methods that wallets and indexers use. The node adds its operator's methods to these. */
 public final class ChainApi {
   private final Methods methods = new Methods();
-  private final Feeds feeds;
+  private final Subscriptions feeds;
 
   public ChainApi(
       ChainView view,
-      Importer importer,
-      Pool pool,
+      BlockImporter importer,
+      TransactionPool pool,
       String version,
       IntSupplier peers,
       RpcLimits limits) {
     StateMethods state = new StateMethods(view, importer, limits.answerBytes());
-    feeds = new Feeds(view, state);
+    feeds = new Subscriptions(view, state);
     feeds.addTo(methods);
     state.addTo(methods);
     new BlockMethods(view).addTo(methods);

@@ -1,30 +1,31 @@
 package kestrel.rpc;
 
 import java.util.function.Function;
-import kestrel.codec.Header;
+import kestrel.chain.ChainHead;
 import kestrel.crypto.Hash;
-import kestrel.store.PrunedState;
+import kestrel.protocol.block.Header;
 import kestrel.store.Store;
-import kestrel.store.UnknownState;
+import kestrel.store.api.PrunedState;
+import kestrel.store.api.UnknownState;
 import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
 
 /** The chain as clients may see it. The node publishes; any thread reads. */
 public final class ChainView {
   private final Store store;
-  private volatile Standing standing;
+  private volatile ChainHead standing;
 
-  public ChainView(Store store, Standing first) {
+  public ChainView(Store store, ChainHead first) {
     this.store = store;
     this.standing = first;
   }
 
   /** The finalized block must be durable already (F11). */
-  public void publish(Standing next) {
+  public void publish(ChainHead next) {
     standing = next;
   }
 
-  public Standing standing() {
+  public ChainHead standing() {
     return standing;
   }
 
@@ -32,8 +33,8 @@ public final class ChainView {
     return store;
   }
 
-  Standing caughtUp() {
-    Standing now = standing;
+  ChainHead caughtUp() {
+    ChainHead now = standing;
     if (!now.caughtUp()) {
       throw Errors.catchingUp();
     }
@@ -70,7 +71,7 @@ public final class ChainView {
     if (at == null) {
       return caughtUp().head();
     }
-    Standing now = standing;
+    ChainHead now = standing;
     Header header = store.blocks().header(at);
     if (header != null
         && header.number() <= now.finalized().number()

@@ -1,18 +1,18 @@
 package kestrel.rpc;
 
 import java.util.function.Consumer;
-import kestrel.codec.Transaction;
 import kestrel.crypto.Hex;
-import kestrel.execution.pool.Admission;
-import kestrel.execution.pool.Fate;
-import kestrel.execution.pool.Pool;
+import kestrel.protocol.block.Transaction;
 import kestrel.rpc.json.Arguments;
 import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.Subscription;
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.TransactionPool;
+import kestrel.txpool.TransactionStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Submitting and watching transactions (R1, R2). */
-record PoolMethods(ChainView view, Pool pool) {
+record PoolMethods(ChainView view, TransactionPool pool) {
   void addTo(Methods methods) {
     methods.add("author_submitExtrinsic", arguments -> submit(arguments, null).hash().toString());
     methods.addFeed(
@@ -24,9 +24,9 @@ record PoolMethods(ChainView view, Pool pool) {
   }
 
   private Runnable submitAndWatch(Arguments arguments, Subscription subscription) {
-    Consumer<Fate> watcher =
+    Consumer<TransactionStatus> watcher =
         fate -> {
-          subscription.send(Forms.fate(fate));
+          subscription.send(JsonShapes.fate(fate));
           if (fate.isLast()) {
             subscription.finish();
           }
@@ -35,17 +35,17 @@ record PoolMethods(ChainView view, Pool pool) {
     return () -> pool.unwatch(transaction.hash(), watcher);
   }
 
-  private Transaction submit(Arguments arguments, @Nullable Consumer<Fate> watcher) {
+  private Transaction submit(Arguments arguments, @Nullable Consumer<TransactionStatus> watcher) {
     Transaction transaction = arguments.parsed(0, hex -> Transaction.decode(Hex.decode(hex)));
     if (view.standing().diverged()) {
       throw Errors.diverged();
     }
     view.caughtUp();
     return switch (pool.submit(transaction, watcher)) {
-      case Admission.Added _, Admission.Known _ -> transaction;
-      case Admission.Refused(String reason) -> throw Errors.refused(reason);
-      case Admission.Outbid(var needed) -> throw Errors.outbid(needed);
-      case Admission.Full(String reason) -> throw Errors.poolFull(reason);
+      case SubmitResult.Added _, SubmitResult.Known _ -> transaction;
+      case SubmitResult.Refused(String reason) -> throw Errors.refused(reason);
+      case SubmitResult.Outbid(var needed) -> throw Errors.outbid(needed);
+      case SubmitResult.Full(String reason) -> throw Errors.poolFull(reason);
     };
   }
 

@@ -2,9 +2,9 @@ package kestrel.rpc;
 
 import java.math.BigInteger;
 import java.util.Arrays;
-import kestrel.codec.Writer;
 import kestrel.crypto.Blake2b;
 import kestrel.crypto.Key;
+import kestrel.protocol.scale.ScaleWriter;
 
 /** Addresses as wallets write them: base 58 of a network prefix, the key and a checksum. */
 final class Ss58 {
@@ -25,7 +25,7 @@ final class Ss58 {
     if (bytes.length != CHECKSUM_AT + 2 || bytes[0] != PREFIX) {
       throw new IllegalArgumentException("not an address with prefix " + PREFIX);
     }
-    byte[] checked = new Writer().ascii("SS58PRE").raw(bytes, 0, CHECKSUM_AT).toBytes();
+    byte[] checked = new ScaleWriter().ascii("SS58PRE").raw(bytes, 0, CHECKSUM_AT).toBytes();
     if (!Arrays.equals(Blake2b.digest(64, checked), 0, 2, bytes, CHECKSUM_AT, bytes.length)) {
       throw new IllegalArgumentException("the address has a wrong checksum");
     }

@@ -2,9 +2,9 @@ package kestrel.rpc;
 
 import java.util.List;
 import java.util.Map;
-import kestrel.codec.Header;
-import kestrel.execution.Importer;
+import kestrel.chain.BlockImporter;
 import kestrel.execution.RuntimeVersion;
+import kestrel.protocol.block.Header;
 import kestrel.rpc.json.Arguments;
 import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.RpcError;
@@ -12,7 +12,7 @@ import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
 
 /** Storage, proofs and the program's description, at any block whose state is kept (R1). */
-record StateMethods(ChainView view, Importer importer, int answerBytes) {
+record StateMethods(ChainView view, BlockImporter importer, int answerBytes) {
   static final int MAX_KEYS = 1_000;
 
   void addTo(Methods methods) {
@@ -22,19 +22,20 @@ record StateMethods(ChainView view, Importer importer, int answerBytes) {
     methods.add("state_getReadProof", this::readProof);
     methods.add(
         "state_getMetadata",
-        arguments -> view.at(arguments.optionalHash(0), at -> Forms.hex(importer.metadata(at))));
+        arguments ->
+            view.at(arguments.optionalHash(0), at -> JsonShapes.hex(importer.metadata(at))));
     methods.add(
         "state_getRuntimeVersion", arguments -> view.at(arguments.optionalHash(0), this::version));
   }
 
   @Nullable Object version(Header at) {
     RuntimeVersion version = importer.version(at);
-    return version == null ? null : Forms.version(version);
+    return version == null ? null : JsonShapes.version(version);
   }
 
   private @Nullable String storage(Arguments arguments) {
     byte[] key = arguments.bytes(0);
-    return view.at(arguments.optionalHash(1), at -> Forms.hex(view.state(at).get(key)));
+    return view.at(arguments.optionalHash(1), at -> JsonShapes.hex(view.state(at).get(key)));
   }
 
   private List<String> keysPaged(Arguments arguments) {
@@ -42,18 +43,18 @@ record StateMethods(ChainView view, Importer importer, int answerBytes) {
     int count = (int) arguments.number(1, MAX_KEYS);
     byte[] after = arguments.has(2) ? arguments.bytes(2) : null;
     return view.at(
-        arguments.optionalHash(3), at -> Forms.hex(view.state(at).keys(prefix, after, count)));
+        arguments.optionalHash(3), at -> JsonShapes.hex(view.state(at).keys(prefix, after, count)));
   }
 
-  private List<Forms.Changes> storageOfKeys(Arguments arguments) {
+  private List<JsonShapes.Changes> storageOfKeys(Arguments arguments) {
     List<byte[]> keys = arguments.listOfBytes(0, MAX_KEYS);
     return view.at(arguments.optionalHash(1), at -> List.of(values(at, keys)));
   }
 
   /** Refuses values that would be too large together as hex, before more are read. */
-  Forms.Changes values(Header at, List<byte[]> keys) {
+  JsonShapes.Changes values(Header at, List<byte[]> keys) {
     State state = view.state(at);
-    Forms.Changes values = new Forms.Changes(at);
+    JsonShapes.Changes values = new JsonShapes.Changes(at);
     long bytes = 0;
     for (byte[] key : keys) {
       byte[] value = state.get(key);
@@ -73,7 +74,8 @@ record StateMethods(ChainView view, Importer importer, int answerBytes) {
         at -> {
           // A proof holds the values, and so must meet their limit.
           values(at, keys);
-          return Map.of("at", at.hash().toString(), "proof", Forms.hex(view.state(at).prove(keys)));
+          return Map.of(
+              "at", at.hash().toString(), "proof", JsonShapes.hex(view.state(at).prove(keys)));
         });
   }
 }

@@ -17,7 +17,7 @@ final class WatchedValues {
 
   private final List<byte[]> keys;
   private final Semaphore budget;
-  private Forms.@Nullable Changes told;
+  private JsonShapes.@Nullable Changes told;
   private int paidBytes;
   private boolean isReleased;
 
@@ -32,7 +32,7 @@ final class WatchedValues {
   }
 
   /** R2: all the values at first, and then those that differ, if any do. */
-  synchronized Optional<Forms.Changes> changesIn(Forms.Changes values) {
+  synchronized Optional<JsonShapes.Changes> changesIn(JsonShapes.Changes values) {
     if (isReleased) {
       return Optional.empty();
     }
@@ -45,7 +45,7 @@ final class WatchedValues {
     }
     boolean isNews = told == null || !changed.isEmpty();
     told = values;
-    return isNews ? Optional.of(new Forms.Changes(values.block(), changed)) : Optional.empty();
+    return isNews ? Optional.of(new JsonShapes.Changes(values.block(), changed)) : Optional.empty();
   }
 
   synchronized void release() {

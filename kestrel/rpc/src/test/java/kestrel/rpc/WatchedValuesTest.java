@@ -35,8 +35,8 @@ class WatchedValuesTest {
     assertThat(budget.availablePermits()).isEqualTo(10_000);
   }
 
-  private static Forms.Changes values(int firstBytes, int secondBytes) {
-    Forms.Changes values = new Forms.Changes("0x", new ArrayList<>());
+  private static JsonShapes.Changes values(int firstBytes, int secondBytes) {
+    JsonShapes.Changes values = new JsonShapes.Changes("0x", new ArrayList<>());
     values.add(KEYS.getFirst(), new byte[firstBytes]);
     values.add(KEYS.getLast(), new byte[secondBytes]);
     return values;

@@ -14,10 +14,10 @@ import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.PBEKeySpec;
 import javax.crypto.spec.PBEParameterSpec;
-import kestrel.codec.DecodeException;
-import kestrel.codec.Reader;
-import kestrel.codec.Writer;
 import kestrel.crypto.SigningKey;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
 
 /**
  * A seed under a password, as an encrypted PKCS #8 key in PEM (RFCs 5958, 8018 and 8410). That is
@@ -53,7 +53,7 @@ public final class KeyFile {
           new PBEParameterSpec(random(16), ITERATIONS, new IvParameterSpec(random(16))));
       AlgorithmParameters parameters = AlgorithmParameters.getInstance("PBES2");
       parameters.init(cipher.getParameters().getEncoded());
-      byte[] sealed = cipher.doFinal(new Writer().raw(ED25519).raw(seed).toBytes());
+      byte[] sealed = cipher.doFinal(new ScaleWriter().raw(ED25519).raw(seed).toBytes());
       byte[] der = new EncryptedPrivateKeyInfo(parameters, sealed).getEncoded();
       String lines = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
       return String.join("\n", BEGIN, lines, END, "");
@@ -70,7 +70,7 @@ public final class KeyFile {
     try {
       String lines = text.substring(text.indexOf(BEGIN) + BEGIN.length(), text.indexOf(END));
       var sealed = new EncryptedPrivateKeyInfo(Base64.getMimeDecoder().decode(lines));
-      Reader plain = new Reader(sealed.getKeySpec(keyFrom(password)).getEncoded());
+      ScaleReader plain = new ScaleReader(sealed.getKeySpec(keyFrom(password)).getEncoded());
       plain.expect(ED25519, "an Ed25519 key");
       return Optional.of(plain.raw(SigningKey.SEED_BYTES));
     } catch (GeneralSecurityException

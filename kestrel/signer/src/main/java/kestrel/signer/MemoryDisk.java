@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import kestrel.codec.Writer;
+import kestrel.protocol.scale.ScaleWriter;
 import org.jspecify.annotations.Nullable;
 
 /** A folder in memory that knows what has been synced, so that its power can be cut. */
@@ -83,7 +83,8 @@ public final class MemoryDisk implements Disk {
   @Override
   public void append(String name, byte[] bytes) throws IOException {
     File file = operateOn(name);
-    file.bytes = new Writer(file.bytes.length + bytes.length).raw(file.bytes).raw(bytes).toBytes();
+    file.bytes =
+        new ScaleWriter(file.bytes.length + bytes.length).raw(file.bytes).raw(bytes).toBytes();
   }
 
   @Override

@@ -5,13 +5,13 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import kestrel.codec.DecodeException;
-import kestrel.codec.Position;
-import kestrel.codec.Reader;
-import kestrel.codec.Writer;
-import kestrel.consensus.KeyLog;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.vote.Position;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class Mirror {
   private static final String SUFFIX = ".mirror";
 
-  private record Mark(Reach vote, long sealedSlot) {
-    static Mark of(KeyLog log) {
-      return new Mark(Reach.recordedIn(log), log.slots().isEmpty() ? 0 : log.slots().getLast());
+  private record Mark(Watermark vote, long sealedSlot) {
+    static Mark of(SigningLog log) {
+      return new Mark(Watermark.recordedIn(log), log.slots().isEmpty() ? 0 : log.slots().getLast());
     }
 
     Mark max(Mark other) {
@@ -39,7 +39,8 @@ final class Mirror {
 
   Mirror(Disk disk, Hash genesisHash, Collection<Key> keys) throws IOException {
     String chain = shortName(genesisHash) + "-";
-    Hash keysHash = Hash.of(new Writer().list(new TreeSet<>(keys), Writer::key).toBytes());
+    Hash keysHash =
+        Hash.of(new ScaleWriter().list(new TreeSet<>(keys), ScaleWriter::key).toBytes());
     String name = chain + shortName(keysHash) + SUFFIX;
     file = new RecordFile(disk, name);
     for (String other : disk.names()) {
@@ -55,7 +56,7 @@ final class Mirror {
   }
 
   /** Null if the key's mirror is missing or unreadable. */
-  @Nullable Reach find(Key key) {
+  @Nullable Watermark find(Key key) {
     Mark mark = reached.get(key);
     return mark == null ? null : mark.vote();
   }
@@ -72,21 +73,21 @@ final class Mirror {
   }
 
   /** Makes sure that each log has a mirror, and that none is behind. */
-  void rewrite(Collection<KeyLog> logs) throws IOException {
+  void rewrite(Collection<SigningLog> logs) throws IOException {
     raiseInMemory(logs);
     file.rewrite(encode(reached));
   }
 
-  void raise(Collection<KeyLog> logs) throws IOException {
+  void raise(Collection<SigningLog> logs) throws IOException {
     Map<Key, Mark> raised = raiseInMemory(logs);
     if (!raised.isEmpty()) {
       file.append(encode(raised), () -> encode(reached));
     }
   }
 
-  private Map<Key, Mark> raiseInMemory(Collection<KeyLog> logs) {
+  private Map<Key, Mark> raiseInMemory(Collection<SigningLog> logs) {
     Map<Key, Mark> raised = new TreeMap<>();
-    for (KeyLog log : logs) {
+    for (SigningLog log : logs) {
       Mark before = reached.get(log.key());
       Mark now = before == null ? Mark.of(log) : before.max(Mark.of(log));
       if (!now.equals(before)) {
@@ -104,7 +105,7 @@ final class Mirror {
         return false;
       }
       for (byte[] record : contents.records()) {
-        for (Map.Entry<Key, Mark> entry : Reader.decode(record, in -> in.list(Mirror::read))) {
+        for (Map.Entry<Key, Mark> entry : ScaleReader.decode(record, in -> in.list(Mirror::read))) {
           if (keys.contains(entry.getKey())) {
             reached.merge(entry.getKey(), entry.getValue(), Mark::max);
           }
@@ -117,13 +118,13 @@ final class Mirror {
     }
   }
 
-  private static Map.Entry<Key, Mark> read(Reader in) {
+  private static Map.Entry<Key, Mark> read(ScaleReader in) {
     return Map.entry(
-        in.key(), new Mark(new Reach(new Position(in.u64(), in.u64()), in.u8()), in.u64()));
+        in.key(), new Mark(new Watermark(new Position(in.u64(), in.u64()), in.u8()), in.u64()));
   }
 
   private static byte[] encode(Map<Key, Mark> entries) {
-    return new Writer()
+    return new ScaleWriter()
         .list(
             entries.entrySet(),
             (out, e) ->

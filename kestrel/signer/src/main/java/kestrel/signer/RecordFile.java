@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
-import kestrel.codec.Writer;
+import kestrel.protocol.scale.ScaleWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,7 +110,7 @@ final class RecordFile {
   }
 
   private static byte[] frame(byte[] record) {
-    return new Writer().u32(record.length).u32(checksum(record)).raw(record).toBytes();
+    return new ScaleWriter().u32(record.length).u32(checksum(record)).raw(record).toBytes();
   }
 
   private static long checksum(byte[] record) {

@@ -7,29 +7,29 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import kestrel.codec.Ballot;
-import kestrel.codec.Beat;
-import kestrel.codec.Header;
-import kestrel.codec.Heartbeat;
-import kestrel.codec.UnsealedHeader;
-import kestrel.codec.Vote;
-import kestrel.codec.wire.Hello;
-import kestrel.consensus.KeyLog;
-import kestrel.consensus.Order;
-import kestrel.consensus.Signatures;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.signing.SigningResult;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Beat;
+import kestrel.protocol.vote.Heartbeat;
+import kestrel.protocol.vote.Vote;
+import kestrel.protocol.wire.Hello;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the secret keys, and signs only what their logs allow. One thread uses it at a time. */
 public final class Signer implements AutoCloseable {
   private final Map<Key, SigningKey> secrets;
-  private final SigningLogs logs;
+  private final SlashingProtection logs;
   private @Nullable SignerException failure;
 
-  private Signer(Map<Key, SigningKey> secrets, SigningLogs logs) {
+  private Signer(Map<Key, SigningKey> secrets, SlashingProtection logs) {
     this.secrets = secrets;
     this.logs = logs;
   }
@@ -41,7 +41,8 @@ public final class Signer implements AutoCloseable {
     Map<Key, SigningKey> secrets = new TreeMap<>();
     seeds.stream().map(SigningKey::fromSeed).forEach(secret -> secrets.put(secret.key(), secret));
     return new Signer(
-        secrets, SigningLogs.open(genesisHash, secrets.keySet(), logDisk, mirrorDisk, autoResume));
+        secrets,
+        SlashingProtection.open(genesisHash, secrets.keySet(), logDisk, mirrorDisk, autoResume));
   }
 
   /** The public key of a seed. */
@@ -50,12 +51,12 @@ public final class Signer implements AutoCloseable {
   }
 
   /** The logs of the keys that may sign, for consensus to start from. */
-  public List<KeyLog> logs() {
+  public List<SigningLog> logs() {
     return logs.active();
   }
 
   /** Every key's log in S11's form, without retiring any. */
-  public History history() {
+  public SigningHistory history() {
     return logs.history();
   }
 
@@ -70,16 +71,16 @@ public final class Signer implements AutoCloseable {
    * @throws SignerException if any order is refused, which changes nothing; or if a write fails,
    *     after which every call throws
    */
-  public Signatures carryOut(List<Order> orders) throws SignerException {
+  public SigningResult carryOut(List<SigningRequest> orders) throws SignerException {
     requireWorking();
-    Map<Key, KeyLog> changed = new TreeMap<>();
-    for (Order order : orders) {
-      KeyLog before = changed.getOrDefault(order.key(), activeLog(order.key()));
+    Map<Key, SigningLog> changed = new TreeMap<>();
+    for (SigningRequest order : orders) {
+      SigningLog before = changed.getOrDefault(order.key(), activeLog(order.key()));
       String objection = objectionTo(order, before);
       if (objection != null) {
         throw new SignerException("refused " + order + ": " + objection);
       }
-      KeyLog after = before.after(order);
+      SigningLog after = before.after(order);
       if (!after.equals(before)) {
         changed.put(order.key(), after);
       }
@@ -112,26 +113,27 @@ public final class Signer implements AutoCloseable {
     }
   }
 
-  private KeyLog activeLog(Key key) throws SignerException {
+  private SigningLog activeLog(Key key) throws SignerException {
     if (!secrets.containsKey(key) || logs.entry(key).retired()) {
       throw new SignerException("refused to sign with " + key + ", which is unknown or retired");
     }
     return logs.entry(key).log();
   }
 
-  private @Nullable String objectionTo(Order order, KeyLog log) {
+  private @Nullable String objectionTo(SigningRequest order, SigningLog log) {
     return switch (order) {
-      case Order.Cast _, Order.Seal _ when !log.trusted() -> "the log is untrusted";
-      case Order.Cast(_, Ballot vote) when !isNew(vote, log) ->
+      case SigningRequest.Cast _, SigningRequest.Seal _ when !log.trusted() ->
+          "the log is untrusted";
+      case SigningRequest.Cast(_, Ballot vote) when !isNew(vote, log) ->
           "the log has such a vote, or a later one (S3)";
-      case Order.Cast(_, Ballot vote) when logs.mayHaveForgotten(log, vote) ->
+      case SigningRequest.Cast(_, Ballot vote) when logs.mayHaveForgotten(log, vote) ->
           "the mirror has such a vote, or a later one (S10)";
-      case Order.Repeat(_, Ballot vote) when !log.votes().contains(vote) ->
+      case SigningRequest.Repeat(_, Ballot vote) when !log.votes().contains(vote) ->
           "the log has no such vote";
-      case Order.Seal(_, UnsealedHeader header, _)
+      case SigningRequest.Seal(_, UnsealedHeader header, _)
           when header.slot() <= log.slotFloor() || log.slots().contains(header.slot()) ->
           "the key may have sealed that slot already (S4)";
-      case Order.SignBeat(_, Beat beat)
+      case SigningRequest.SignBeat(_, Beat beat)
           when !log.trusted() && beat.standing() != Beat.Standing.UNTRUSTED ->
           "the log is untrusted";
       default -> null;
@@ -139,10 +141,10 @@ public final class Signer implements AutoCloseable {
   }
 
   /**
-   * S3, on purpose not by {@link KeyLog#maySign}: consensus chooses its votes by that, and a guard
-   * that shared a mistake with it would stop nothing.
+   * S3, on purpose not by {@link SigningLog#maySign}: consensus chooses its votes by that, and a
+   * guard that shared a mistake with it would stop nothing.
    */
-  private static boolean isNew(Ballot vote, KeyLog log) {
+  private static boolean isNew(Ballot vote, SigningLog log) {
     for (Ballot earlier : log.votes()) {
       int order = vote.position().compareTo(earlier.position());
       if (order < 0 || (order == 0 && vote.kind() == earlier.kind())) {
@@ -153,7 +155,7 @@ public final class Signer implements AutoCloseable {
   }
 
   /** After a failed sync nobody knows what the disk holds, so there is no second try. */
-  private void record(Collection<KeyLog> changed) throws SignerException {
+  private void record(Collection<SigningLog> changed) throws SignerException {
     failure = new SignerException("a write was interrupted");
     try {
       logs.record(changed);
@@ -164,23 +166,23 @@ public final class Signer implements AutoCloseable {
     failure = null;
   }
 
-  private Signatures sign(List<Order> orders) {
+  private SigningResult sign(List<SigningRequest> orders) {
     List<Vote> cast = new ArrayList<>();
     List<Vote> repeated = new ArrayList<>();
     List<Header> sealed = new ArrayList<>();
     List<Heartbeat> heartbeats = new ArrayList<>();
-    for (Order order : orders) {
+    for (SigningRequest order : orders) {
       switch (order) {
-        case Order.Cast(Key key, Ballot ballot) -> cast.add(vote(key, ballot));
-        case Order.Repeat(Key key, Ballot ballot) -> repeated.add(vote(key, ballot));
-        case Order.Seal(Key key, UnsealedHeader header, _) ->
+        case SigningRequest.Cast(Key key, Ballot ballot) -> cast.add(vote(key, ballot));
+        case SigningRequest.Repeat(Key key, Ballot ballot) -> repeated.add(vote(key, ballot));
+        case SigningRequest.Seal(Key key, UnsealedHeader header, _) ->
             sealed.add(header.seal(sign(key, header.sealMessage())));
-        case Order.SignBeat(Key key, Beat beat) ->
+        case SigningRequest.SignBeat(Key key, Beat beat) ->
             heartbeats.add(new Heartbeat(beat, key, sign(key, beat.message(logs.genesisHash()))));
-        case Order.Trust _, Order.Distrust _ -> {}
+        case SigningRequest.Trust _, SigningRequest.Distrust _ -> {}
       }
     }
-    return new Signatures(cast, repeated, sealed, heartbeats);
+    return new SigningResult(cast, repeated, sealed, heartbeats);
   }
 
   private Vote vote(Key key, Ballot ballot) {

@@ -7,6 +7,7 @@
  *
  * <p>A log restored from a backup looks just like a current one. The {@code Mirror}, a second note
  * of the latest vote kept in another place, shows the difference (S10). {@link
- * kestrel.signer.SigningLogs} holds both, and is also what an operator's commands act on (S11).
+ * kestrel.signer.SlashingProtection} holds both, and is also what an operator's commands act on
+ * (S11).
  */
 package kestrel.signer;

@@ -1,14 +1,14 @@
 package kestrel.signer;
 
 import java.util.List;
-import kestrel.codec.Ballot;
-import kestrel.codec.BlockId;
-import kestrel.codec.Position;
-import kestrel.codec.VoteKind;
-import kestrel.consensus.KeyLog;
-import kestrel.consensus.Order;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.VoteKind;
 
 /** One machine's two disks, and a validator's key. */
 final class Machine {
@@ -22,7 +22,7 @@ final class Machine {
   /** A machine on which the key has just been generated. */
   static Machine trusted() throws SignerException {
     Machine machine = new Machine();
-    try (SigningLogs logs = machine.openLogs()) {
+    try (SlashingProtection logs = machine.openLogs()) {
       logs.trust(List.of(KEY));
     }
     return machine;
@@ -32,8 +32,8 @@ final class Machine {
     return new Ballot(new Position(7, round), kind, new BlockId(new Hash(0, 0, 0, target), target));
   }
 
-  static List<Order> prevote(long round, int target) {
-    return List.of(new Order.Cast(KEY, ballot(round, VoteKind.PREVOTE, target)));
+  static List<SigningRequest> prevote(long round, int target) {
+    return List.of(new SigningRequest.Cast(KEY, ballot(round, VoteKind.PREVOTE, target)));
   }
 
   /** Starts a process, after a power cut. */
@@ -42,12 +42,12 @@ final class Machine {
     return Signer.open(GENESIS, List.of(SEED), logDisk, mirrorDisk, true);
   }
 
-  SigningLogs openLogs() throws SignerException {
+  SlashingProtection openLogs() throws SignerException {
     cutPower(0);
-    return SigningLogs.open(GENESIS, List.of(KEY), logDisk, mirrorDisk, true);
+    return SlashingProtection.open(GENESIS, List.of(KEY), logDisk, mirrorDisk, true);
   }
 
-  KeyLog logAtStart() throws SignerException {
+  SigningLog logAtStart() throws SignerException {
     return start().logs().getFirst();
   }
 

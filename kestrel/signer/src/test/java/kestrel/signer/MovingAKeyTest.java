@@ -6,14 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
-import kestrel.consensus.Order;
 import kestrel.crypto.Hash;
+import kestrel.protocol.signing.SigningRequest;
 import org.junit.jupiter.api.Test;
 
 class MovingAKeyTest {
-  private static History exportAfter(Machine machine, List<Order> orders) throws SignerException {
+  private static SigningHistory exportAfter(Machine machine, List<SigningRequest> orders)
+      throws SignerException {
     machine.start().carryOut(orders);
-    return History.fromJson(machine.openLogs().export().toJson());
+    return SigningHistory.fromJson(machine.openLogs().export().toJson());
   }
 
   @Test
@@ -30,7 +31,7 @@ class MovingAKeyTest {
 
   @Test
   void importingTheSameFileAfterSigningMoreTakesTrustAway() throws Exception {
-    History history = exportAfter(Machine.trusted(), prevote(4, 1));
+    SigningHistory history = exportAfter(Machine.trusted(), prevote(4, 1));
     Machine to = new Machine();
     to.openLogs().importHistory(history);
     to.start().carryOut(prevote(5, 1));
@@ -45,23 +46,24 @@ class MovingAKeyTest {
     String json = exportAfter(Machine.trusted(), prevote(4, 1)).toJson();
     Machine to = Machine.trusted();
     to.openLogs()
-        .importHistory(History.fromJson(json.replace("\"retired\" : true", "\"retired\" : false")));
+        .importHistory(
+            SigningHistory.fromJson(json.replace("\"retired\" : true", "\"retired\" : false")));
 
     assertThat(to.logAtStart().trusted()).isFalse();
   }
 
   @Test
   void aConflictingVoteAnotherChainAndNonsenseAreRefused() throws Exception {
-    History history = exportAfter(Machine.trusted(), prevote(4, 1));
+    SigningHistory history = exportAfter(Machine.trusted(), prevote(4, 1));
     Machine to = Machine.trusted();
     to.start().carryOut(prevote(4, 2));
-    History foreign = new History(Hash.ZERO, history.logs());
+    SigningHistory foreign = new SigningHistory(Hash.ZERO, history.logs());
 
     assertThatThrownBy(() -> to.openLogs().importHistory(history))
         .hasMessageContaining("conflicts");
     assertThatThrownBy(() -> to.openLogs().importHistory(foreign))
         .hasMessageContaining("another chain");
-    assertThatThrownBy(() -> History.fromJson("{}")).isInstanceOf(SignerException.class);
+    assertThatThrownBy(() -> SigningHistory.fromJson("{}")).isInstanceOf(SignerException.class);
   }
 
   @Test

@@ -13,24 +13,24 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import kestrel.codec.Ballot;
-import kestrel.codec.Beat;
-import kestrel.codec.Challenge;
-import kestrel.codec.Position;
-import kestrel.codec.UnsealedHeader;
-import kestrel.codec.Vote;
-import kestrel.codec.VoteKind;
-import kestrel.consensus.KeyLog;
-import kestrel.consensus.Order;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Beat;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.VoteKind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SignerTest {
-  private static List<Order> seal(long slot, int rank) {
+  private static List<SigningRequest> seal(long slot, int rank) {
     return List.of(
-        new Order.Seal(
+        new SigningRequest.Seal(
             KEY, new UnsealedHeader(GENESIS, 1, Hash.ZERO, Hash.ZERO, slot, rank, null), 0));
   }
 
@@ -42,8 +42,10 @@ class SignerTest {
     assertThat(before.carryOut(seal(9, 0)).sealed().getFirst().isSealedBy(KEY)).isTrue();
 
     Signer signer = machine.start();
-    List<Order> neverSigned = List.of(new Order.Repeat(KEY, ballot(5, VoteKind.PREVOTE, 2)));
-    for (List<Order> orders : List.of(prevote(5, 2), prevote(4, 1), seal(9, 1), neverSigned)) {
+    List<SigningRequest> neverSigned =
+        List.of(new SigningRequest.Repeat(KEY, ballot(5, VoteKind.PREVOTE, 2)));
+    for (List<SigningRequest> orders :
+        List.of(prevote(5, 2), prevote(4, 1), seal(9, 1), neverSigned)) {
       assertThatThrownBy(() -> signer.carryOut(orders)).hasMessageContaining("refused");
     }
     assertThat(signer.carryOut(prevote(6, 2)).cast()).hasSize(1);
@@ -62,7 +64,7 @@ class SignerTest {
     MemoryDisk old = machine.logDisk.copy();
     machine.start().carryOut(seal(9, 0));
 
-    KeyLog log =
+    SigningLog log =
         Signer.open(GENESIS, List.of(SEED), old, machine.mirrorDisk, true).logs().getFirst();
     assertThat(log.trusted()).isFalse();
     assertThat(log.maySeal(9)).isFalse();
@@ -72,10 +74,10 @@ class SignerTest {
   void itRefusesAVoteAtTheFloorOrOfAnEarlierRoundButNotAnotherKindInTheSameRound()
       throws Exception {
     Signer signer = Machine.trusted().start();
-    signer.carryOut(List.of(new Order.Trust(KEY, new Position(7, 3), 0)));
+    signer.carryOut(List.of(new SigningRequest.Trust(KEY, new Position(7, 3), 0)));
     assertThatThrownBy(() -> signer.carryOut(prevote(3, 1))).hasMessageContaining("(S3)");
 
-    signer.carryOut(List.of(new Order.Cast(KEY, ballot(5, VoteKind.PRECOMMIT, 1))));
+    signer.carryOut(List.of(new SigningRequest.Cast(KEY, ballot(5, VoteKind.PRECOMMIT, 1))));
     assertThatThrownBy(() -> signer.carryOut(prevote(4, 1))).hasMessageContaining("(S3)");
     assertThat(signer.carryOut(prevote(5, 1)).cast()).hasSize(1);
     assertThatThrownBy(() -> signer.carryOut(prevote(5, 2))).hasMessageContaining("(S3)");
@@ -84,7 +86,7 @@ class SignerTest {
   @Test
   void aBatchThatConflictsWithItselfChangesNothing() throws Exception {
     Signer signer = Machine.trusted().start();
-    List<Order> both = List.of(prevote(1, 1).getFirst(), prevote(1, 2).getFirst());
+    List<SigningRequest> both = List.of(prevote(1, 1).getFirst(), prevote(1, 2).getFirst());
 
     assertThatThrownBy(() -> signer.carryOut(both)).hasMessageContaining("refused");
     assertThat(signer.logs().getFirst().votes()).isEmpty();
@@ -96,9 +98,9 @@ class SignerTest {
     Signer signer = machine.start();
     assertThatThrownBy(() -> signer.carryOut(prevote(9, 1))).hasMessageContaining("untrusted");
 
-    signer.carryOut(List.of(new Order.Trust(KEY, new Position(7, 8), 0)));
+    signer.carryOut(List.of(new SigningRequest.Trust(KEY, new Position(7, 8), 0)));
     assertThat(machine.logAtStart())
-        .isEqualTo(new KeyLog(KEY, true, 0, List.of(), new Position(7, 8), List.of()));
+        .isEqualTo(new SigningLog(KEY, true, 0, List.of(), new Position(7, 8), List.of()));
   }
 
   @Test
@@ -126,7 +128,7 @@ class SignerTest {
         .isInstanceOf(SignerException.class);
     machine.cutPower(torn);
 
-    KeyLog log = machine.logAtStart();
+    SigningLog log = machine.logAtStart();
     assertThat(log.trusted()).isTrue();
     assertThat(letOut).noneMatch(vote -> log.maySign(vote.ballot().position(), VoteKind.PREVOTE));
   }
@@ -139,9 +141,9 @@ class SignerTest {
     assertThatThrownBy(() -> signer.carryOut(prevote(1, 1))).hasMessageContaining("cannot write");
 
     machine.logDisk.failAfter(100);
-    List<Order> beat =
+    List<SigningRequest> beat =
         List.of(
-            new Order.SignBeat(
+            new SigningRequest.SignBeat(
                 KEY,
                 new Beat(new Position(7, 1), 3, GENESIS, Challenge.NONE, Beat.Standing.SILENT)));
     assertThatThrownBy(() -> signer.carryOut(beat)).hasMessageContaining("the disk has failed");
@@ -156,14 +158,19 @@ class SignerTest {
     Signer signer = Signer.open(GENESIS, seeds, machine.logDisk, machine.mirrorDisk, true);
     List<Key> keys = seeds.stream().map(Signer::keyOf).toList();
     signer.carryOut(
-        keys.stream().<Order>map(key -> new Order.Trust(key, Position.ZERO, 0)).toList());
+        keys.stream()
+            .<SigningRequest>map(key -> new SigningRequest.Trust(key, Position.ZERO, 0))
+            .toList());
     machine.logDisk.failAfter(2);
     machine.mirrorDisk.failAfter(2);
 
     Ballot ballot = ballot(1, VoteKind.PREVOTE, 1);
     assertThat(
             signer
-                .carryOut(keys.stream().<Order>map(key -> new Order.Cast(key, ballot)).toList())
+                .carryOut(
+                    keys.stream()
+                        .<SigningRequest>map(key -> new SigningRequest.Cast(key, ballot))
+                        .toList())
                 .cast())
         .hasSize(20);
   }
@@ -178,7 +185,7 @@ class SignerTest {
 
     Signer signer = machine.start();
     assertThat(signer.logs().getFirst().trusted()).isFalse();
-    signer.carryOut(List.of(new Order.Trust(KEY, Position.ZERO, 0)));
+    signer.carryOut(List.of(new SigningRequest.Trust(KEY, Position.ZERO, 0)));
     assertThatThrownBy(() -> signer.carryOut(prevote(3, 2))).hasMessageContaining("mirror");
   }
 
@@ -201,8 +208,8 @@ class SignerTest {
     Signer signer = Signer.open(GENESIS, seeds, machine.logDisk, machine.mirrorDisk, true);
 
     assertThat(signer.logs())
-        .filteredOn(KeyLog::trusted)
-        .extracting(KeyLog::key)
+        .filteredOn(SigningLog::trusted)
+        .extracting(SigningLog::key)
         .containsExactly(KEY);
   }
 
@@ -212,13 +219,13 @@ class SignerTest {
     Signer signer = original.start();
     signer.carryOut(prevote(1, 1));
     signer.carryOut(prevote(2, 1));
-    byte[] file = requireNonNull(original.logDisk.read(SigningLogs.FILE));
+    byte[] file = requireNonNull(original.logDisk.read(SlashingProtection.FILE));
     for (int i = 0; i < file.length; i++) {
       Machine machine = new Machine();
       machine.mirrorDisk = original.mirrorDisk.copy();
       byte[] damaged = file.clone();
       damaged[i] ^= 4;
-      machine.logDisk.write(SigningLogs.FILE, damaged);
+      machine.logDisk.write(SlashingProtection.FILE, damaged);
       machine.logDisk = machine.logDisk.copy();
       try {
         assertThat(machine.logAtStart().trusted()).isFalse();
@@ -256,7 +263,7 @@ class SignerTest {
       signer.carryOut(prevote(round, 1));
     }
 
-    assertThat(machine.logDisk.read(SigningLogs.FILE))
+    assertThat(machine.logDisk.read(SlashingProtection.FILE))
         .hasSizeLessThan(RecordFile.MAX_CHANGE_BYTES * 9 / 8);
     assertThat(machine.logAtStart().floor()).isEqualTo(new Position(7, 2998));
   }
@@ -264,7 +271,7 @@ class SignerTest {
   @Test
   void realFilesAreLockedKeptAndTiedToTheirChain(@TempDir Path folder) throws Exception {
     try (Signer first = open(folder, GENESIS)) {
-      first.carryOut(List.of(new Order.Trust(KEY, Position.ZERO, 0)));
+      first.carryOut(List.of(new SigningRequest.Trust(KEY, Position.ZERO, 0)));
       first.carryOut(prevote(1, 1));
       assertThat(first.peerProofs(KEY).getFirst().isValidlySigned(GENESIS, KEY)).isTrue();
       assertThatThrownBy(() -> open(folder, GENESIS)).hasMessageContaining("another process");

@@ -13,14 +13,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
-import kestrel.codec.DecodeException;
-import kestrel.codec.Header;
-import kestrel.codec.Params;
-import kestrel.codec.Reader;
-import kestrel.codec.ValidatorSet;
-import kestrel.codec.Writer;
 import kestrel.crypto.Hash;
-import kestrel.trie.Pair;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
+import kestrel.store.api.StoreRefused;
+import kestrel.trie.KeyValue;
 import kestrel.trie.RootBuilder;
 import kestrel.trie.State;
 
@@ -36,14 +37,14 @@ public final class GenesisFile {
 
   /** Writes pairs that are in ascending key order, passing over them once. */
   public static Header write(
-      Path file, Params params, ValidatorSet validators, Iterable<Pair> pairs) {
+      Path file, ChainParams params, ValidatorSet validators, Iterable<KeyValue> pairs) {
     RootBuilder root = new RootBuilder();
     try {
       try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file), BUFFER_BYTES)) {
         out.write(opening(Header.genesis(params, validators, Hash.ZERO)));
-        for (Pair pair : pairs) {
+        for (KeyValue pair : pairs) {
           root.add(pair.key(), pair.value());
-          out.write(new Writer().bytes(pair.key()).bytes(pair.value()).toBytes());
+          out.write(new ScaleWriter().bytes(pair.key()).bytes(pair.value()).toBytes());
         }
       }
       // The root is known only now, and the header's length does not depend on it.
@@ -57,7 +58,7 @@ public final class GenesisFile {
 
   /** All of a file that comes before its pairs. */
   public static byte[] opening(Header genesis) {
-    return new Writer().raw(MAGIC).bytes(genesis.encode()).toBytes();
+    return new ScaleWriter().raw(MAGIC).bytes(genesis.encode()).toBytes();
   }
 
   /**
@@ -118,7 +119,7 @@ public final class GenesisFile {
     byte[] prefix = new byte[mode == 3 ? 5 : 1 << mode];
     prefix[0] = (byte) first;
     fill(in, prefix, 1);
-    long length = Reader.decode(prefix, Reader::compact);
+    long length = ScaleReader.decode(prefix, ScaleReader::compact);
     if (length > maxLength) {
       throw new DecodeException(what + " is over " + maxLength + " bytes");
     }

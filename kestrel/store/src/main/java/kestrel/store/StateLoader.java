@@ -9,6 +9,12 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import kestrel.crypto.Hash;
+import kestrel.store.disk.RocksDatabase;
+import kestrel.store.disk.WriteBehind;
+import kestrel.store.rows.NewRows;
+import kestrel.store.rows.RowState;
+import kestrel.store.rows.RowStore;
+import kestrel.store.state.LoadRecord;
 import kestrel.trie.Changes;
 import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +32,9 @@ public final class StateLoader implements AutoCloseable {
 
   private static final int PAIR_OVERHEAD_BYTES = 64;
 
-  private final Database database;
-  private final Rows rows;
-  private final Background writers;
+  private final RocksDatabase database;
+  private final RowStore rows;
+  private final WriteBehind writers;
   private final long firstSerial;
   private final List<long[]> replaced = new ArrayList<>();
 
@@ -42,11 +48,11 @@ public final class StateLoader implements AutoCloseable {
   private long bufferedBytes;
 
   /** Carries on from the last checkpoint, if there is one. */
-  StateLoader(Database database, Rows rows, boolean resume) {
+  StateLoader(RocksDatabase database, RowStore rows, boolean resume) {
     this.database = database;
     this.rows = rows;
-    Load saved = Load.read(database);
-    Load load = saved != null && resume ? saved : begin(saved);
+    LoadRecord saved = LoadRecord.read(database);
+    LoadRecord load = saved != null && resume ? saved : begin(saved);
     firstSerial = load.firstSerial();
     // Rows past the checkpoint are deleted, but their ids may be cached, so none is used again.
     nextSerial = Math.max(load.nextSerial(), rows.highestStagedSerial() + 1);
@@ -58,15 +64,15 @@ public final class StateLoader implements AutoCloseable {
       rows.deleteSerials(from, firstSerial + SERIAL_GAP, load::write);
     }
     int threads = Math.min(rows.options().threads(), 6);
-    writers = new Background("state-loader", threads, threads);
+    writers = new WriteBehind("state-loader", threads, threads);
     checkpoint(progress);
   }
 
   /** A dropped load's deleted rows may still be noted as dead, so their ids are passed over. */
-  private Load begin(@Nullable Load dropped) {
+  private LoadRecord begin(@Nullable LoadRecord dropped) {
     long first = dropped != null ? dropped.firstSerial() : rows.nextSerial() + SERIAL_GAP;
     long next = dropped != null ? dropped.nextSerial() : first;
-    return new Load(
+    return new LoadRecord(
         first, next, NewRows.NO_ROW, State.EMPTY_ROOT, new long[0], new byte[0], Hash.ZERO);
   }
 
@@ -127,7 +133,7 @@ public final class StateLoader implements AutoCloseable {
   /** Makes what has been added durable, with the caller's own note of how far it has come. */
   public void checkpoint(byte[] note) {
     progress = note;
-    Load load = finish();
+    LoadRecord load = finish();
     // Readers of earlier states finish first. Later ones cannot reach a replaced row.
     reading.writeLock().lock();
     try {
@@ -147,11 +153,11 @@ public final class StateLoader implements AutoCloseable {
     return progress;
   }
 
-  Load finish() {
+  LoadRecord finish() {
     flush();
     writers.awaitAll();
     long[] ids = replaced.stream().flatMapToLong(Arrays::stream).toArray();
-    return new Load(
+    return new LoadRecord(
         firstSerial, nextSerial, state.topRow(), state.root(), ids, progress, Hash.ZERO);
   }
 

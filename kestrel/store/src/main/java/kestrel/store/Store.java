@@ -1,7 +1,7 @@
 package kestrel.store;
 
 import static java.util.Objects.requireNonNull;
-import static kestrel.store.Database.Table.RECORDS;
+import static kestrel.store.disk.RocksDatabase.Table.RECORDS;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,29 +12,42 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import kestrel.codec.Header;
-import kestrel.codec.Justification;
-import kestrel.codec.Position;
-import kestrel.codec.ValidatorSet;
 import kestrel.crypto.Hash;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Justification;
+import kestrel.protocol.vote.Position;
+import kestrel.store.api.FinalHeader;
+import kestrel.store.api.StoreOptions;
+import kestrel.store.api.StoreRefused;
+import kestrel.store.api.StoreStats;
+import kestrel.store.api.StoredBlock;
+import kestrel.store.api.UnknownState;
+import kestrel.store.blocks.BlockStore;
+import kestrel.store.disk.DatabaseKeys;
+import kestrel.store.disk.RocksDatabase;
+import kestrel.store.disk.StoreFolder;
+import kestrel.store.rows.RowStore;
+import kestrel.store.state.LoadRecord;
+import kestrel.store.state.StateStore;
 import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One chain's blocks and states, in a folder of their own. Any thread may call any method. Opening
  * throws {@link StoreRefused} for a folder or file that will not do; a failing or corrupt disk is a
- * {@link kestrel.trie.LocalFault} anywhere.
+ * {@link kestrel.protocol.LocalFault} anywhere.
  */
 public final class Store implements AutoCloseable {
   private static final char CONSENSUS = 'C';
   private static final char DIVERGENCE = 'D';
   private static final int REMEMBERED_AUTHOR_SETS = 4096;
 
-  private final Database chain;
-  private final Database stateDatabase;
-  private final Blocks blocks;
-  private final Rows rows;
-  private final States states;
+  private final RocksDatabase chain;
+  private final RocksDatabase stateDatabase;
+  private final BlockStore blocks;
+  private final RowStore rows;
+  private final StateStore states;
   private final Header genesis;
 
   /** Held while F moves. Imports and reads do not wait for it. */
@@ -52,20 +65,20 @@ public final class Store implements AutoCloseable {
   /** What has been opened, so that a failure half way closes it again. */
   private final List<Runnable> closers = new ArrayList<>();
 
-  private Store(Folder folder, StoreOptions options, Consumer<Store> ifStateless) {
+  private Store(StoreFolder folder, StoreOptions options, Consumer<Store> ifStateless) {
     folder.claim();
     try {
-      chain = new Database(folder.chain(), options.withDirectReads(false));
+      chain = new RocksDatabase(folder.chain(), options.withDirectReads(false));
       closers.add(chain::close);
-      blocks = new Blocks(chain, options.historyBlocks());
+      blocks = new BlockStore(chain, options.historyBlocks());
       if (!blocks.isCreated()) {
-        Folder.deleteTree(folder.state());
+        StoreFolder.deleteTree(folder.state());
       }
-      stateDatabase = new Database(folder.state(), options);
+      stateDatabase = new RocksDatabase(folder.state(), options);
       closers.add(stateDatabase::close);
-      rows = new Rows(stateDatabase, folder.rows(), options);
+      rows = new RowStore(stateDatabase, folder.rows(), options);
       closers.add(rows::close);
-      states = new States(stateDatabase, rows, blocks);
+      states = new StateStore(stateDatabase, rows, blocks);
       closers.add(states::close);
       if (isStateless()) {
         folder.claim();
@@ -97,7 +110,8 @@ public final class Store implements AutoCloseable {
    */
   public static Store openToJoin(Path folder, Path genesisFile, StoreOptions options) {
     Header expected = GenesisFile.header(genesisFile);
-    Store store = new Store(new Folder(folder), options, opened -> opened.beginChain(expected));
+    Store store =
+        new Store(new StoreFolder(folder), options, opened -> opened.beginChain(expected));
     return ifOf(expected, store, folder, genesisFile);
   }
 
@@ -116,12 +130,13 @@ public final class Store implements AutoCloseable {
    */
   public static Store open(
       Path folder, StoreOptions options, Function<StateLoader, Header> firstState) {
-    return new Store(new Folder(folder), options, store -> store.loadGenesis(folder, firstState));
+    return new Store(
+        new StoreFolder(folder), options, store -> store.loadGenesis(folder, firstState));
   }
 
   /** Deletes a closed store's files, and nothing else in the folder. */
   public static void delete(Path folder) {
-    new Folder(folder).delete();
+    new StoreFolder(folder).delete();
   }
 
   private boolean isStateless() {
@@ -129,7 +144,7 @@ public final class Store implements AutoCloseable {
   }
 
   private void loadGenesis(Path folder, Function<StateLoader, Header> firstState) {
-    Load unfinished = Load.read(stateDatabase);
+    LoadRecord unfinished = LoadRecord.read(stateDatabase);
     if (unfinished != null && unfinished.progress().length > 0) {
       throw new StoreRefused(
           "%s holds part of a join. Run kestrel join again, or delete it to sync from genesis."
@@ -169,7 +184,7 @@ public final class Store implements AutoCloseable {
     return blocks.finalized();
   }
 
-  public Blocks blocks() {
+  public BlockStore blocks() {
     return blocks;
   }
 
@@ -196,7 +211,7 @@ public final class Store implements AutoCloseable {
 
   /**
    * The state after a block. It needs no closing. If it is pruned while held, each read either
-   * still gives the right answer or throws {@link PrunedState}.
+   * still gives the right answer or throws {@link kestrel.store.api.PrunedState}.
    *
    * @throws PrunedState if the block is finalized, but older than the history kept
    * @throws UnknownState for any other block that has none
@@ -255,7 +270,7 @@ public final class Store implements AutoCloseable {
   public void join(StateLoader loader, List<FinalHeader> proven) {
     synchronized (finalizing) {
       Header target = proven.getLast().header();
-      Load load = loader.finish();
+      LoadRecord load = loader.finish();
       if (target.number() <= finalized().number() || !load.root().equals(target.stateRoot())) {
         throw new IllegalArgumentException(target + " is not above F with the loaded state's root");
       }
@@ -290,24 +305,24 @@ public final class Store implements AutoCloseable {
 
   /** S3, step 1: durably replaces the snapshot, along with every block that was put before. */
   public void saveConsensus(byte[] snapshot) {
-    chain.writeDurably(batch -> batch.put(RECORDS, Keys.of(CONSENSUS), snapshot));
+    chain.writeDurably(batch -> batch.put(RECORDS, DatabaseKeys.of(CONSENSUS), snapshot));
   }
 
   public byte @Nullable [] consensus() {
-    return chain.get(RECORDS, Keys.of(CONSENSUS));
+    return chain.get(RECORDS, DatabaseKeys.of(CONSENSUS));
   }
 
   /** D3: durably saves the evidence of a divergence. */
   public void saveDivergence(byte[] evidence) {
-    chain.writeDurably(batch -> batch.put(RECORDS, Keys.of(DIVERGENCE), evidence));
+    chain.writeDurably(batch -> batch.put(RECORDS, DatabaseKeys.of(DIVERGENCE), evidence));
   }
 
   public byte @Nullable [] divergence() {
-    return chain.get(RECORDS, Keys.of(DIVERGENCE));
+    return chain.get(RECORDS, DatabaseKeys.of(DIVERGENCE));
   }
 
   public void clearDivergence() {
-    chain.writeDurably(batch -> batch.delete(RECORDS, Keys.of(DIVERGENCE)));
+    chain.writeDurably(batch -> batch.delete(RECORDS, DatabaseKeys.of(DIVERGENCE)));
   }
 
   public StoreStats stats() {

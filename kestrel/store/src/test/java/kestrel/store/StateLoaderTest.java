@@ -10,11 +10,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import kestrel.codec.Header;
 import kestrel.crypto.Hash;
+import kestrel.protocol.block.Header;
+import kestrel.store.api.FinalHeader;
+import kestrel.store.api.PrunedState;
+import kestrel.store.api.StoreOptions;
 import kestrel.trie.Changes;
+import kestrel.trie.KeyValue;
 import kestrel.trie.Model;
-import kestrel.trie.Pair;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,11 +26,11 @@ class StateLoaderTest {
 
   private static Model large() {
     Random random = new Random(1);
-    List<Pair> pairs = new ArrayList<>();
+    List<KeyValue> pairs = new ArrayList<>();
     for (int i = 0; i < 40_000; i++) {
       byte[] value = new byte[200];
       random.nextBytes(value);
-      pairs.add(new Pair(Hash.of(value).toBytes(), value));
+      pairs.add(new KeyValue(Hash.of(value).toBytes(), value));
     }
     return Model.empty().apply(Changes.setting(pairs));
   }
@@ -35,7 +38,7 @@ class StateLoaderTest {
   @Test
   void aNodeJoinsFromPartsInAnyOrderAcrossARestart() throws Exception {
     Model model = large();
-    List<Pair> pairs = model.pairs();
+    List<KeyValue> pairs = model.pairs();
     try (TestChain chain = new TestChain(temp, 1, TestChain.SMALL)) {
       try (StateLoader loader = chain.store.loader(false)) {
         loader.add(Changes.setting(pairs.subList(25_000, 40_000)));

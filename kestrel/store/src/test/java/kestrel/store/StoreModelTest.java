@@ -12,14 +12,21 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import kestrel.codec.Header;
 import kestrel.crypto.Hash;
-import kestrel.store.RowReader.Linked;
-import kestrel.store.RowReader.LinkedValue;
+import kestrel.protocol.block.Header;
+import kestrel.store.api.PrunedState;
+import kestrel.store.api.StoreOptions;
+import kestrel.store.api.StoredBlock;
+import kestrel.store.api.UnknownState;
+import kestrel.store.disk.DatabaseKeys;
+import kestrel.store.disk.RocksDatabase;
+import kestrel.store.rows.DiskRows;
+import kestrel.store.rows.RowReader.Linked;
+import kestrel.store.rows.RowReader.LinkedValue;
 import kestrel.trie.Model;
-import kestrel.trie.Node;
 import kestrel.trie.State;
 import kestrel.trie.Subtree;
+import kestrel.trie.TrieNode;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -163,11 +170,11 @@ class StoreModelTest {
     if (subtree == null || (subtree instanceof Linked linked && !ids.add(linked.id))) {
       return;
     }
-    Node node = subtree.open();
+    TrieNode node = subtree.open();
     if (node.value() instanceof LinkedValue value) {
       ids.add(value.id);
     }
-    for (int nibble = 0; nibble < Node.WIDTH; nibble++) {
+    for (int nibble = 0; nibble < TrieNode.WIDTH; nibble++) {
       collectRows(node.child(nibble), ids);
     }
   }
@@ -182,10 +189,10 @@ class StoreModelTest {
     try (RocksDB rocks = RocksDB.openReadOnly(folder.resolve("state").toString(), names, tables);
         RocksIterator rows = rocks.newIterator(tables.getLast())) {
       for (rows.seekToFirst(); rows.isValid(); rows.next()) {
-        ids.add(Keys.numberOf(rows.key()));
+        ids.add(DatabaseKeys.numberOf(rows.key()));
       }
     }
-    try (Database database = new Database(folder.resolve("state"), TestChain.SMALL);
+    try (RocksDatabase database = new RocksDatabase(folder.resolve("state"), TestChain.SMALL);
         DiskRows disk = new DiskRows(database, folder.resolve("rows"), TestChain.SMALL)) {
       ids.addAll(disk.liveInFiles());
     }

@@ -12,13 +12,21 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
-import kestrel.codec.Block;
-import kestrel.codec.Header;
-import kestrel.codec.Position;
 import kestrel.crypto.Hash;
-import kestrel.store.Database.Table;
+import kestrel.protocol.LocalFault;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.vote.Position;
+import kestrel.store.api.StoreRefused;
+import kestrel.store.api.StoredBlock;
+import kestrel.store.api.UnknownState;
+import kestrel.store.blocks.BlockStore;
+import kestrel.store.disk.DatabaseKeys;
+import kestrel.store.disk.RocksDatabase;
+import kestrel.store.disk.RocksDatabase.Table;
+import kestrel.store.disk.StoreFolder;
+import kestrel.store.rows.RowState;
 import kestrel.trie.Changes;
-import kestrel.trie.LocalFault;
 import kestrel.trie.State;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,7 +52,7 @@ class StoreTest {
     Header valid = chain.grow(chain.genesis);
     Block rejected = chain.child(valid, Hash.ZERO, null);
     Header bare = chain.child(rejected.header(), Hash.ZERO, null).header();
-    Blocks blocks = chain.store.blocks();
+    BlockStore blocks = chain.store.blocks();
     blocks.put(rejected);
     blocks.put(rejected.header());
     blocks.put(bare);
@@ -89,7 +97,7 @@ class StoreTest {
 
     chain.store.saveConsensus(new byte[] {8});
     try (DirectoryStream<Path> logs =
-        Files.newDirectoryStream(new Folder(chain.folder).chain(), "*.log")) {
+        Files.newDirectoryStream(new StoreFolder(chain.folder).chain(), "*.log")) {
       for (Path log : logs) {
         byte[] bytes = Files.readAllBytes(log);
         bytes[bytes.length - 1] ^= 1;
@@ -147,7 +155,7 @@ class StoreTest {
     Header unfinalized = chain.grow(tip);
     chain.reopen();
 
-    Blocks blocks = chain.store.blocks();
+    BlockStore blocks = chain.store.blocks();
     assertThat(blocks.setId()).isEqualTo(firstSet + 1);
     assertThat(blocks.endOfSet(firstSet)).isEqualTo(change);
     assertThat(blocks.endOfSet(firstSet + 1)).isNull();
@@ -189,7 +197,7 @@ class StoreTest {
     chain.reopen();
     Header block = chain.grow(parent);
     chain.close();
-    Folder.deleteTree(live);
+    StoreFolder.deleteTree(live);
     Files.move(saved, live);
     chain.reopen();
     return block;
@@ -197,9 +205,11 @@ class StoreTest {
 
   @Test
   void aCheckedStateNoticesAnAlteredRow() {
-    byte[] topRow = Keys.number(((RowState) chain.store.state(chain.genesis.hash())).topRow());
+    byte[] topRow =
+        DatabaseKeys.number(((RowState) chain.store.state(chain.genesis.hash())).topRow());
     chain.close();
-    try (Database database = new Database(chain.folder.resolve("state"), TestChain.SMALL)) {
+    try (RocksDatabase database =
+        new RocksDatabase(chain.folder.resolve("state"), TestChain.SMALL)) {
       byte[] row = requireNonNull(database.get(Table.BULK, topRow));
       int firstChildReference = 7;
       row[firstChildReference] ^= 1;

@@ -8,26 +8,29 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import kestrel.codec.Block;
-import kestrel.codec.Body;
-import kestrel.codec.Header;
-import kestrel.codec.Justification;
-import kestrel.codec.Params;
-import kestrel.codec.Transaction;
-import kestrel.codec.UnsealedHeader;
-import kestrel.codec.ValidatorSet;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Justification;
+import kestrel.store.api.StoreOptions;
+import kestrel.store.disk.DatabaseKeys;
 import kestrel.trie.Changes;
 import kestrel.trie.Model;
 import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
 
 /** A store that grows blocks of random changes, with a model of each block's state. */
-final class TestChain implements AutoCloseable {
-  static final Params PARAMS = Params.preset(0, 6000);
-  static final StoreOptions SMALL = StoreOptions.defaults().withCacheBytes(64 << 10).withThreads(3);
+public final class TestChain implements AutoCloseable {
+  static final ChainParams PARAMS = ChainParams.preset(0, 6000);
+  public static final StoreOptions SMALL =
+      StoreOptions.defaults().withCacheBytes(64 << 10).withThreads(3);
 
   final Random random;
   final Path folder;
@@ -63,7 +66,7 @@ final class TestChain implements AutoCloseable {
 
   /** A child that the store has not been told of. */
   Block child(Header parent, Hash root, @Nullable ValidatorSet announcement) {
-    Body body = new Body(List.of(Transaction.ofContent(Keys.number(nextSlot))));
+    Body body = new Body(List.of(Transaction.ofContent(DatabaseKeys.number(nextSlot))));
     UnsealedHeader header =
         new UnsealedHeader(
             parent.hash(), parent.number() + 1, root, body.root(), nextSlot++, 0, announcement);

@@ -28,7 +28,7 @@ public final class Changes {
     return new Builder();
   }
 
-  public static Changes setting(Collection<Pair> pairs) {
+  public static Changes setting(Collection<KeyValue> pairs) {
     Builder builder = builder();
     pairs.forEach(pair -> builder.put(pair.key(), pair.value()));
     return builder.build();

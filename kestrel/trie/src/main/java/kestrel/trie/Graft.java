@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path the nibbles up to the end of the top node's partial key
  */
-public record Graft(Node top, Nibbles path) {
+public record Graft(TrieNode top, Nibbles path) {
   /** Sets these pairs, which are all that a proven state has in a range, in few changes. */
-  static List<Change> setting(List<Pair> pairs, State proven, Gap range) {
+  public static List<Change> setting(List<KeyValue> pairs, State proven, Gap range) {
     List<Change> changes = new ArrayList<>();
     for (int next = 0; next < pairs.size(); ) {
-      Pair first = pairs.get(next++);
+      KeyValue first = pairs.get(next++);
       Graft graft = largestWith(first.key(), proven, range);
       changes.add(new Change(first.key(), first.value(), graft));
       while (graft != null && next < pairs.size() && graft.holds(pairs.get(next).key())) {
@@ -30,7 +30,7 @@ public record Graft(Node top, Nibbles path) {
   private static @Nullable Graft largestWith(byte[] key, State proven, Gap range) {
     int depth = 0;
     for (Subtree subtree = proven.top(); subtree != null; ) {
-      Node node = subtree.open();
+      TrieNode node = subtree.open();
       depth += node.partial().length();
       Nibbles path = Nibbles.of(key).first(depth);
       if (range.covers(path)) {
@@ -46,21 +46,21 @@ public record Graft(Node top, Nibbles path) {
   }
 
   /** The top node as it is below so many nibbles, with all that is under it kept in the layout. */
-  Node plant(int depth, Layout layout) {
+  TrieNode plant(int depth, NodeSink layout) {
     return copy(top, path.from(depth), layout);
   }
 
-  private static Node copy(Node node, Nibbles partial, Layout layout) {
+  private static TrieNode copy(TrieNode node, Nibbles partial, NodeSink layout) {
     Value value = node.value();
     Value kept = value == null ? null : layout.keep(value.bytes());
     if (kept != null && node.children() == 0) {
       return PlainNode.leaf(partial, kept);
     }
-    @Nullable Subtree[] children = new Subtree[Node.WIDTH];
-    for (int nibble = 0; nibble < Node.WIDTH; nibble++) {
+    @Nullable Subtree[] children = new Subtree[TrieNode.WIDTH];
+    for (int nibble = 0; nibble < TrieNode.WIDTH; nibble++) {
       Subtree child = node.child(nibble);
       if (child != null) {
-        Node opened = child.open();
+        TrieNode opened = child.open();
         children[nibble] = layout.keep(copy(opened, opened.partial(), layout), child.reference());
       }
     }

@@ -6,6 +6,6 @@ import org.jspecify.annotations.Nullable;
 record HeapState(@Nullable Subtree top) implements State {
   @Override
   public State apply(Changes changes) {
-    return new HeapState(Update.apply(top, changes, Layout.HEAP));
+    return new HeapState(TrieUpdate.apply(top, changes, NodeSink.HEAP));
   }
 }

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Lookup {
   /** Is told of each node on the path, and of how many of the key's nibbles lead to it. */
-  interface Watcher {
-    void visit(Subtree subtree, Node node, int depth);
+  public interface Watcher {
+    void visit(Subtree subtree, TrieNode node, int depth);
   }
 
   static final Watcher UNWATCHED = (_, _, _) -> {};
@@ -28,10 +28,10 @@ public final class Lookup {
     this.next = top;
   }
 
-  static @Nullable Value find(@Nullable Subtree top, byte[] key, Watcher watcher) {
+  public static @Nullable Value find(@Nullable Subtree top, byte[] key, Watcher watcher) {
     Lookup lookup = new Lookup(top, key);
     for (Subtree subtree; (subtree = lookup.next) != null; ) {
-      Node node = subtree.open();
+      TrieNode node = subtree.open();
       watcher.visit(subtree, node, lookup.depth);
       lookup.pass(node);
     }
@@ -69,12 +69,12 @@ public final class Lookup {
   }
 
   private void passWhatIsAtHand() {
-    for (Node node; next != null && (node = next.openIfAtHand()) != null; ) {
+    for (TrieNode node; next != null && (node = next.openIfAtHand()) != null; ) {
       pass(node);
     }
   }
 
-  private void pass(Node node) {
+  private void pass(TrieNode node) {
     Nibbles partial = node.partial();
     if (partial.match(key, depth) < partial.length()) {
       next = null;

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A run of half-bytes inside an array, which is shared and never written. */
 public final class Nibbles {
-  static final Nibbles EMPTY = of(new byte[0]);
+  public static final Nibbles EMPTY = of(new byte[0]);
 
   private final byte[] bytes;
   private final int start;
@@ -39,7 +39,7 @@ public final class Nibbles {
     return (length + 1) / 2;
   }
 
-  int at(int index) {
+  public int at(int index) {
     return at(bytes, start + index);
   }
 
@@ -52,7 +52,7 @@ public final class Nibbles {
   }
 
   /** How many of these nibbles, from the first, the key has from its nibble {@code depth} on. */
-  int match(byte[] key, int depth) {
+  public int match(byte[] key, int depth) {
     int limit = Math.min(length, 2 * key.length - depth);
     int matched = 0;
     if (limit > 8 && ((start ^ depth) & 1) == 0 && at(0) == at(key, depth)) {
@@ -70,19 +70,19 @@ public final class Nibbles {
   }
 
   /** The least key that starts with these nibbles. */
-  byte[] firstKey() {
+  public byte[] firstKey() {
     byte[] key = new byte[packedLength()];
     copyTo(key, 0);
     return key;
   }
 
   /** The least key above all that start with them, if there is one. */
-  byte @Nullable [] endKey() {
-    return Cursor.endOfPrefix((length % 2 == 0 ? this : join(0xf, EMPTY)).firstKey());
+  public byte @Nullable [] endKey() {
+    return TrieCursor.endOfPrefix((length % 2 == 0 ? this : join(0xf, EMPTY)).firstKey());
   }
 
   /** These nibbles, then one, then the rest. */
-  Nibbles join(int nibble, Nibbles rest) {
+  public Nibbles join(int nibble, Nibbles rest) {
     int total = length + 1 + rest.length;
     int padding = total & 1;
     byte[] joined = new byte[(total + 1) / 2];

@@ -1,9 +1,9 @@
 package kestrel.trie;
 
 import java.util.function.Function;
-import kestrel.codec.DecodeException;
-import kestrel.codec.Reader;
 import kestrel.crypto.Hash;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleReader;
 import org.jspecify.annotations.Nullable;
 
 /** T2: a node's bytes. */
@@ -53,12 +53,12 @@ public final class NodeCodec {
   private NodeCodec() {}
 
   /** T3. */
-  static byte[] reference(Node node) {
+  static byte[] reference(TrieNode node) {
     byte[] encoding = encode(node);
     return encoding.length < Hash.BYTES ? encoding : Hash.of(encoding).toBytes();
   }
 
-  static byte[] encode(Node node) {
+  public static byte[] encode(TrieNode node) {
     Nibbles partial = node.partial();
     Value value = node.value();
     int children = node.children();
@@ -83,12 +83,12 @@ public final class NodeCodec {
   }
 
   /** The length of the encoding, without hashing a value to make it. */
-  public static int length(Node node) {
+  public static int length(TrieNode node) {
     Value value = node.value();
     return length(node, Kind.of(node.children() != 0, value), value);
   }
 
-  private static int length(Node node, Kind kind, @Nullable Value value) {
+  private static int length(TrieNode node, Kind kind, @Nullable Value value) {
     Nibbles partial = node.partial();
     int beyondFirstByte = partial.length() - kind.mask;
     int length = (beyondFirstByte < 0 ? 1 : 2 + beyondFirstByte / 255) + partial.packedLength();
@@ -132,9 +132,9 @@ public final class NodeCodec {
    *
    * @throws DecodeException unless the node is in canonical form (T5)
    */
-  static Node decode(
+  static TrieNode decode(
       byte[] encoding, Function<byte[], Subtree> subtreeOf, Function<Hash, Value> valueOf) {
-    Reader in = new Reader(encoding);
+    ScaleReader in = new ScaleReader(encoding);
     int first = in.u8();
     Kind kind = Kind.of(first);
     Nibbles partial = readPartial(in, encoding, kind, first);
@@ -148,7 +148,7 @@ public final class NodeCodec {
           case LEAF, BRANCH_VALUE -> Value.of(in.bytes(Value.HASHED_FROM_BYTES - 1));
           case LEAF_HASHED, BRANCH_HASHED -> valueOf.apply(in.hash());
         };
-    @Nullable Subtree[] subtrees = new Subtree[Node.WIDTH];
+    @Nullable Subtree[] subtrees = new Subtree[TrieNode.WIDTH];
     for (int rest = children; rest != 0; rest &= rest - 1) {
       subtrees[Integer.numberOfTrailingZeros(rest)] = subtreeOf.apply(in.bytes(Hash.BYTES));
     }
@@ -156,7 +156,7 @@ public final class NodeCodec {
     return PlainNode.of(partial, value, subtrees);
   }
 
-  private static Nibbles readPartial(Reader in, byte[] encoding, Kind kind, int first) {
+  private static Nibbles readPartial(ScaleReader in, byte[] encoding, Kind kind, int first) {
     long nibbles = first & kind.mask;
     for (boolean more = nibbles == kind.mask; more; ) {
       int next = in.u8();

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A node whose parts are objects on the heap. */
 record PlainNode(Nibbles partial, @Nullable Value value, int children, @Nullable Subtree[] subtrees)
-    implements Node {
+    implements TrieNode {
   private static final @Nullable Subtree[] NONE = new Subtree[WIDTH];
 
   static PlainNode leaf(Nibbles partial, Value value) {
@@ -20,11 +20,11 @@ record PlainNode(Nibbles partial, @Nullable Value value, int children, @Nullable
   }
 
   /** The same value and children under another partial key. */
-  static PlainNode moved(Node node, Nibbles partial) {
+  static PlainNode moved(TrieNode node, Nibbles partial) {
     return of(partial, node.value(), subtreesOf(node));
   }
 
-  static @Nullable Subtree[] subtreesOf(Node node) {
+  static @Nullable Subtree[] subtreesOf(TrieNode node) {
     @Nullable Subtree[] subtrees = new Subtree[WIDTH];
     for (int rest = node.children(); rest != 0; rest &= rest - 1) {
       int nibble = Integer.numberOfTrailingZeros(rest);

@@ -41,7 +41,7 @@ public final class ProofBuilder {
     return List.copyOf(entries.values());
   }
 
-  private void addNode(Subtree subtree, Node node, int unusedDepth) {
+  private void addNode(Subtree subtree, TrieNode node, int unusedDepth) {
     if (subtree.isHashed() && !entries.containsKey(subtree.hash())) {
       entries.put(subtree.hash(), NodeCodec.encode(node));
     }
@@ -61,7 +61,7 @@ public final class ProofBuilder {
     if (subtree == null || keys.isEmpty()) {
       return;
     }
-    Node node = subtree.open();
+    TrieNode node = subtree.open();
     addNode(subtree, node, depth);
     Nibbles partial = node.partial();
     int end = depth + partial.length();

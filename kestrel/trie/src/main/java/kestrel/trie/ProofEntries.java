@@ -3,8 +3,9 @@ package kestrel.trie;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
-import kestrel.codec.DecodeException;
 import kestrel.crypto.Hash;
+import kestrel.protocol.LocalFault;
+import kestrel.protocol.scale.DecodeException;
 import org.jspecify.annotations.Nullable;
 
 /** T5: a proof's entries, found by their hashes and decoded only when they are visited. */
@@ -35,7 +36,7 @@ final class ProofEntries {
 
   private final class ProvenSubtree extends Subtree {
     private final int shortestBytes;
-    private volatile @Nullable Node decoded;
+    private volatile @Nullable TrieNode decoded;
 
     ProvenSubtree(byte[] reference) {
       this(reference, Hash.BYTES);
@@ -48,8 +49,8 @@ final class ProofEntries {
     }
 
     @Override
-    public Node open() {
-      Node node = decoded;
+    public TrieNode open() {
+      TrieNode node = decoded;
       if (node == null) {
         node = decode(isHashed() ? entry(hash(), shortestBytes) : reference());
         decoded = node;
@@ -57,7 +58,7 @@ final class ProofEntries {
       return node;
     }
 
-    private Node decode(byte[] encoding) {
+    private TrieNode decode(byte[] encoding) {
       try {
         return NodeCodec.decode(encoding, ProvenSubtree::new, ProvenValue::new);
       } catch (DecodeException e) {

@@ -10,17 +10,17 @@ public final class RootBuilder {
   /** A node on the path to the last key, whose partial key ends at {@code depth}. */
   private record Open(int depth, @Nullable Value value, @Nullable Subtree[] children) {
     Open(int depth, @Nullable Value value) {
-      this(depth, value, new Subtree[Node.WIDTH]);
+      this(depth, value, new Subtree[TrieNode.WIDTH]);
     }
   }
 
   private static final class Forgotten extends Subtree {
-    Forgotten(Node node) {
+    Forgotten(TrieNode node) {
       super(NodeCodec.reference(node));
     }
 
     @Override
-    public Node open() {
+    public TrieNode open() {
       throw new IllegalStateException("only the reference was kept");
     }
   }
@@ -63,7 +63,7 @@ public final class RootBuilder {
     }
   }
 
-  private Node close(Open open, int start) {
+  private TrieNode close(Open open, int start) {
     return PlainNode.of(
         Nibbles.of(lastKey).first(open.depth).from(start), open.value, open.children);
   }

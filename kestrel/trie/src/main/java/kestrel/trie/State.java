@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A state: keys, their values and a root. It never changes, and any thread may read it.
  *
  * <p>Arrays that go in or come out are shared, and nobody may write to them. Any method may throw
- * {@link LocalFault}; none ever gives another state's answer.
+ * {@link kestrel.protocol.LocalFault}; none ever gives another state's answer.
  */
 public interface State {
   /** Unsigned bytes, a prefix first (H3). */
@@ -30,7 +30,7 @@ public interface State {
    *
    * @throws IllegalArgumentException if a key is given twice
    */
-  static State of(Collection<Pair> pairs) {
+  static State of(Collection<KeyValue> pairs) {
     Changes changes = Changes.setting(pairs);
     if (changes.size() != pairs.size()) {
       throw new IllegalArgumentException("a key is given twice");
@@ -85,15 +85,17 @@ public interface State {
 
   /** The least key above this one. It needs only the paths to the two. */
   default byte @Nullable [] nextKey(byte[] key) {
-    Cursor cursor = new Cursor(this, key, false, null, Lookup.UNWATCHED);
+    TrieCursor cursor = new TrieCursor(this, key, false, null, Lookup.UNWATCHED);
     return cursor.advance() ? cursor.key() : null;
   }
 
   /** Up to {@code count} keys with the prefix, above {@code after} if given, ascending. */
   default List<byte[]> keys(byte[] prefix, byte @Nullable [] after, int count) {
     byte[] from =
-        after == null || KEY_ORDER.compare(after, prefix) < 0 ? prefix : Cursor.successor(after);
-    Cursor cursor = new Cursor(this, from, Cursor.endOfPrefix(prefix));
+        after == null || KEY_ORDER.compare(after, prefix) < 0
+            ? prefix
+            : TrieCursor.successor(after);
+    TrieCursor cursor = new TrieCursor(this, from, TrieCursor.endOfPrefix(prefix));
     List<byte[]> keys = new ArrayList<>();
     while (keys.size() < count && cursor.advance()) {
       keys.add(cursor.key());

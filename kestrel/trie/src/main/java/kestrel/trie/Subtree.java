@@ -24,10 +24,10 @@ public abstract class Subtree {
   /**
    * @throws LocalFault if the node cannot be had
    */
-  public abstract Node open();
+  public abstract TrieNode open();
 
   /** Null if opening it would wait for the disk. */
-  public @Nullable Node openIfAtHand() {
+  public @Nullable TrieNode openIfAtHand() {
     return open();
   }
 
@@ -51,12 +51,12 @@ public abstract class Subtree {
     return at + length;
   }
 
-  final byte[] reference() {
+  public final byte[] reference() {
     return Arrays.copyOfRange(source, offset, offset + length);
   }
 
   /** Whether the node is truly the one that this reference names. */
-  public final boolean names(Node node) {
+  public final boolean names(TrieNode node) {
     byte[] encoding = NodeCodec.encode(node);
     return isHashed() ? hash().equals(Hash.of(encoding)) : Arrays.equals(reference(), encoding);
   }

@@ -9,8 +9,8 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import kestrel.codec.Writer;
 import kestrel.crypto.Hash;
+import kestrel.protocol.scale.ScaleWriter;
 
 /** A state as a sorted map, with its root worked out word for word from T1 to T4. */
 public record Model(NavigableMap<byte[], byte[]> map) {
@@ -60,17 +60,17 @@ public record Model(NavigableMap<byte[], byte[]> map) {
     return new Model(next);
   }
 
-  public List<Pair> pairs() {
-    return map.entrySet().stream().map(e -> new Pair(e.getKey(), e.getValue())).toList();
+  public List<KeyValue> pairs() {
+    return map.entrySet().stream().map(e -> new KeyValue(e.getKey(), e.getValue())).toList();
   }
 
   /** Checks the root and every pair, and some lookups and proofs of keys that may be absent. */
   public void assertMatches(State state, Random random) {
     assertThat(state.root()).isEqualTo(root());
     assertLookupsFinishTogether(state, random);
-    List<Pair> found = new ArrayList<>();
-    for (Cursor cursor = new Cursor(state, new byte[0], null); cursor.advance(); ) {
-      found.add(new Pair(cursor.key(), cursor.value()));
+    List<KeyValue> found = new ArrayList<>();
+    for (TrieCursor cursor = new TrieCursor(state, new byte[0], null); cursor.advance(); ) {
+      found.add(new KeyValue(cursor.key(), cursor.value()));
     }
     assertThat(found).isEqualTo(pairs());
     for (int i = 0; i < 5; i++) {
@@ -95,7 +95,7 @@ public record Model(NavigableMap<byte[], byte[]> map) {
     return Hash.of(map.isEmpty() ? new byte[1] : node(pairs(), 0));
   }
 
-  private static byte[] node(List<Pair> group, int start) {
+  private static byte[] node(List<KeyValue> group, int start) {
     byte[] first = group.getFirst().key();
     byte[] last = group.getLast().key();
     int end = start;
@@ -104,19 +104,20 @@ public record Model(NavigableMap<byte[], byte[]> map) {
     }
     int at = end;
     byte[] value = at == 2 * first.length ? group.getFirst().value() : null;
-    List<Pair> below = group.subList(value == null ? 0 : 1, group.size());
+    List<KeyValue> below = group.subList(value == null ? 0 : 1, group.size());
     boolean hashed = value != null && value.length >= 33;
     String kind =
         below.isEmpty() ? (hashed ? "001" : "01") : value == null ? "10" : hashed ? "0001" : "11";
-    Writer out = header(kind, end - start);
+    ScaleWriter out = header(kind, end - start);
     for (int i = start - (end - start) % 2; i < end; i += 2) {
       out.u8((i < start ? 0 : nibble(first, i) << 4) | nibble(first, i + 1));
     }
-    Writer children = new Writer();
+    ScaleWriter children = new ScaleWriter();
     int bitmap = 0;
     for (int i = 0; i < 16; i++) {
       int wanted = i;
-      List<Pair> child = below.stream().filter(pair -> nibble(pair.key(), at) == wanted).toList();
+      List<KeyValue> child =
+          below.stream().filter(pair -> nibble(pair.key(), at) == wanted).toList();
       if (!child.isEmpty()) {
         bitmap |= 1 << i;
         byte[] encoding = node(child, end + 1);
@@ -127,15 +128,15 @@ public record Model(NavigableMap<byte[], byte[]> map) {
       out.u16(bitmap);
     }
     if (value != null) {
-      out.raw(hashed ? Hash.of(value).toBytes() : new Writer().bytes(value).toBytes());
+      out.raw(hashed ? Hash.of(value).toBytes() : new ScaleWriter().bytes(value).toBytes());
     }
     return out.raw(children.toBytes()).toBytes();
   }
 
-  private static Writer header(String kind, int n) {
+  private static ScaleWriter header(String kind, int n) {
     int b = 8 - kind.length();
     int m = (1 << b) - 1;
-    Writer out = new Writer().u8(Integer.parseInt(kind, 2) << b | Math.min(n, m));
+    ScaleWriter out = new ScaleWriter().u8(Integer.parseInt(kind, 2) << b | Math.min(n, m));
     if (n >= m) {
       for (int i = 0; i < (n - m) / 255; i++) {
         out.u8(255);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Random;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
+import kestrel.trie.range.StateRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,7 +98,7 @@ class ProofTest {
       State state = State.of(model.pairs());
       byte[] start = random.nextBoolean() ? new byte[0] : model.likelyPresentKey(random);
       byte[] until = random.nextBoolean() ? null : model.likelyPresentKey(random);
-      List<Pair> found = new ArrayList<>();
+      List<KeyValue> found = new ArrayList<>();
       for (byte[] from = start; from != null; ) {
         List<byte[]> proof = StateRange.prove(state, from, until, random.nextInt(1500));
         StateRange range = StateRange.read(state.root(), from, until, proof);

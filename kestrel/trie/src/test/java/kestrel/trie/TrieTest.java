@@ -95,7 +95,7 @@ class TrieTest {
 
   @Test
   void aRepeatedKeyIsRefused() {
-    Pair pair = new Pair(new byte[1], new byte[1]);
+    KeyValue pair = new KeyValue(new byte[1], new byte[1]);
     assertThatThrownBy(() -> streamedRoot(List.of(pair, pair)))
         .isInstanceOf(IllegalArgumentException.class);
     assertThatThrownBy(() -> State.of(List.of(pair, pair)))
@@ -106,7 +106,7 @@ class TrieTest {
     return key.length >= prefix.length && Arrays.equals(Arrays.copyOf(key, prefix.length), prefix);
   }
 
-  private static Hash streamedRoot(List<Pair> ascending) {
+  private static Hash streamedRoot(List<KeyValue> ascending) {
     RootBuilder builder = new RootBuilder();
     ascending.forEach(pair -> builder.add(pair.key(), pair.value()));
     return builder.finish();

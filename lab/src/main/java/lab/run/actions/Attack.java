@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.crypto.SigningKey;
-import kestrel.node.OperatorError;
+import kestrel.protocol.OperatorError;
 import lab.run.Action;
 import lab.run.hostile.Assault;
 import lab.run.hostile.Kind;

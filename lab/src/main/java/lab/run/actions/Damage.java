@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.regex.Pattern;
-import kestrel.node.OperatorError;
+import kestrel.protocol.OperatorError;
 import lab.Folders;
 import lab.run.Action;
 import lab.run.LiveNode;

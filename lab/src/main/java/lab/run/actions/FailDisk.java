@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
-import kestrel.node.OperatorError;
+import kestrel.protocol.OperatorError;
 import lab.run.Action;
 import lab.run.Home;
 import lab.run.LiveNode;

@@ -1,7 +1,7 @@
 package lab.run.actions;
 
 import java.io.IOException;
-import kestrel.node.OperatorError;
+import kestrel.protocol.OperatorError;
 import lab.run.Action;
 import lab.run.LiveNode;
 import lab.scenario.Step;

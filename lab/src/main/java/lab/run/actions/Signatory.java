@@ -2,10 +2,10 @@ package lab.run.actions;
 
 import java.util.List;
 import java.util.concurrent.CompletionException;
-import kestrel.codec.Transaction;
 import kestrel.crypto.Hex;
 import kestrel.crypto.SigningKey;
-import kestrel.node.OperatorError;
+import kestrel.protocol.OperatorError;
+import kestrel.protocol.block.Transaction;
 import lab.ledger.Call;
 import lab.ledger.Draft;
 import lab.run.Action;

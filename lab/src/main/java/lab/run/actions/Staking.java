@@ -1,8 +1,8 @@
 package lab.run.actions;
 
 import java.math.BigInteger;
+import kestrel.conformance.Json;
 import kestrel.crypto.SigningKey;
-import kestrel.node.compare.Json;
 import lab.ledger.AccountState;
 import lab.ledger.Call;
 import lab.ledger.Genesis;

@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import kestrel.node.OperatorError;
+import kestrel.protocol.OperatorError;
 import lab.Folders;
 import lab.run.Action;
 import lab.run.Home;

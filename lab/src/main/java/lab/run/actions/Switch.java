@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import kestrel.crypto.Hex;
-import kestrel.node.OperatorError;
+import kestrel.protocol.OperatorError;
 import lab.Folders;
 import lab.network.Client;
 import lab.run.Action;

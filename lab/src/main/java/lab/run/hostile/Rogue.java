@@ -8,16 +8,16 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import kestrel.codec.Header;
-import kestrel.codec.Position;
-import kestrel.codec.wire.Address;
-import kestrel.codec.wire.Hello;
-import kestrel.codec.wire.Message;
-import kestrel.codec.wire.Status;
-import kestrel.consensus.Event;
-import kestrel.consensus.PeerId;
-import kestrel.network.Identity;
-import kestrel.network.Transport;
+import kestrel.engine.api.Event;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.Hello;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Status;
+import kestrel.transport.Identity;
+import kestrel.transport.Transport;
 import org.jspecify.annotations.Nullable;
 
 /** A peer of one node that answers no request, and strikes at every tick while it is connected. */

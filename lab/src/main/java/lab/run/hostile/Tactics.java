@@ -7,32 +7,32 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import kestrel.codec.Ballot;
-import kestrel.codec.BlockId;
-import kestrel.codec.Body;
-import kestrel.codec.Header;
-import kestrel.codec.Position;
-import kestrel.codec.Schedule;
-import kestrel.codec.Transaction;
-import kestrel.codec.UnsealedHeader;
-import kestrel.codec.ValidatorSet;
-import kestrel.codec.VoteKind;
-import kestrel.codec.Writer;
-import kestrel.codec.wire.Announce;
-import kestrel.codec.wire.GetBlocks;
-import kestrel.codec.wire.GetState;
-import kestrel.codec.wire.GetWitness;
-import kestrel.codec.wire.HaveTransactions;
-import kestrel.codec.wire.Lane;
-import kestrel.codec.wire.Message;
-import kestrel.codec.wire.Status;
-import kestrel.codec.wire.Tag;
-import kestrel.codec.wire.Transactions;
-import kestrel.codec.wire.Votes;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
+import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.Announce;
+import kestrel.protocol.wire.GetBlocks;
+import kestrel.protocol.wire.GetState;
+import kestrel.protocol.wire.GetWitness;
+import kestrel.protocol.wire.HaveTransactions;
+import kestrel.protocol.wire.Lane;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.Status;
+import kestrel.protocol.wire.Tag;
+import kestrel.protocol.wire.Transactions;
+import kestrel.protocol.wire.Votes;
 import lab.ledger.Accounts;
 import lab.ledger.Call;
 import lab.ledger.Draft;
@@ -124,7 +124,7 @@ final class Tactics {
     for (int i = 0; i < BLOCKS_PER_TICK; i++) {
       BlockId parent = isBlatant ? new BlockId(hash(), victim.head().number()) : victim.head();
       UnsealedHeader header = unsealed(parent);
-      Key author = Schedule.authors(genesis, set, header.slot()).get(header.rank());
+      Key author = AuthorSchedule.authors(genesis, set, header.slot()).get(header.rank());
       Signature seal =
           traitors.stream()
               .filter(traitor -> traitor.key().equals(author))
@@ -217,7 +217,7 @@ final class Tactics {
   }
 
   private static byte[] frame(int flags, byte[] bytes) {
-    return new Writer().u8(flags).u16(bytes.length).raw(bytes).toBytes();
+    return new ScaleWriter().u8(flags).u16(bytes.length).raw(bytes).toBytes();
   }
 
   private static <T> List<T> many(int count, Supplier<T> one) {

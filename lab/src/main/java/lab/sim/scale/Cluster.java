@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import kestrel.codec.Header;
-import kestrel.codec.Params;
-import kestrel.codec.Transaction;
-import kestrel.codec.ValidatorSet;
-import kestrel.codec.wire.Address;
-import kestrel.consensus.Event;
 import kestrel.crypto.Hash;
+import kestrel.engine.api.Event;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.wire.Address;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import lab.Dice;
@@ -26,7 +26,7 @@ public final class Cluster implements Supplier<Map<String, Object>> {
   private static final int START_MICROS = 10_000_000;
   private static final int FIRST_MEASURED_SLOT = 2;
 
-  final Params params = Params.preset(GENESIS_MILLIS, 6000);
+  final ChainParams params = ChainParams.preset(GENESIS_MILLIS, 6000);
   final Header genesis;
   final long megabits;
   final int slowness;

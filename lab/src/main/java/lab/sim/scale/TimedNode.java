@@ -12,29 +12,29 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SplittableRandom;
-import kestrel.codec.Block;
-import kestrel.codec.Body;
-import kestrel.codec.Challenge;
-import kestrel.codec.Header;
-import kestrel.codec.Transaction;
-import kestrel.codec.UnsealedHeader;
-import kestrel.codec.wire.Address;
-import kestrel.codec.wire.Announce;
-import kestrel.codec.wire.Blocks;
-import kestrel.codec.wire.Message;
-import kestrel.codec.wire.Missing;
-import kestrel.codec.wire.Votes;
-import kestrel.consensus.Checkpoint;
-import kestrel.consensus.Effect;
-import kestrel.consensus.Engine;
-import kestrel.consensus.Event;
-import kestrel.consensus.Order;
-import kestrel.consensus.PeerId;
-import kestrel.consensus.Start;
-import kestrel.consensus.net.Check;
-import kestrel.consensus.net.NetworkSettings;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.engine.Engine;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
+import kestrel.engine.api.NetworkSettings;
+import kestrel.engine.api.SignatureCheck;
+import kestrel.engine.api.StartState;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.Announce;
+import kestrel.protocol.wire.Blocks;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.Missing;
+import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Votes;
 import kestrel.signer.MemoryDisk;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
@@ -85,7 +85,7 @@ final class TimedNode {
             false);
     this.engine =
         new Engine(
-            new Start(
+            new StartState(
                 cluster.genesis,
                 Checkpoint.genesis(cluster.genesis),
                 null,
@@ -172,21 +172,21 @@ final class TimedNode {
         meter.count(misbehaved ? "punished: " + reason : "disconnected", 1);
         uplink.close(peer);
       }
-      case Effect.Verify(Check check) -> verify(check);
+      case Effect.Verify(SignatureCheck check) -> verify(check);
       case Effect.Serve serve -> work(Costs.MESSAGE, () -> serve(serve));
       case Effect.Admit(List<Transaction> transactions) -> admit(transactions, false);
       case Effect.Store(Block block) -> store(block);
       case Effect.Execute(Header header) -> execute(header);
       case Effect.Build build -> build(build);
       case Effect.Persist _ -> after(Costs.SYNC, () -> handle(new Event.Persisted()));
-      case Effect.Sign(List<Order> orders) -> after(2 * Costs.SYNC, () -> sign(orders));
+      case Effect.Sign(List<SigningRequest> orders) -> after(2 * Costs.SYNC, () -> sign(orders));
       case Effect.Finalize finalize -> after(Costs.FINALIZE, () -> finalizeBy(finalize));
       case Effect.Diverged _, Effect.Alarm _, Effect.Equivocated _ ->
           throw new IllegalStateException("among honest nodes: " + effect);
     }
   }
 
-  private void verify(Check check) {
+  private void verify(SignatureCheck check) {
     Event.Checked result = check.run();
     meter.count("signature checks", result.good());
     work(result.good() * Costs.SIGNATURE, () -> handle(result));
@@ -247,7 +247,7 @@ final class TimedNode {
         });
   }
 
-  private void sign(List<Order> orders) {
+  private void sign(List<SigningRequest> orders) {
     try {
       handle(new Event.Signed(signer.carryOut(orders)));
     } catch (SignerException e) {

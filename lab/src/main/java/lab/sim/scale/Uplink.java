@@ -2,13 +2,13 @@ package lab.sim.scale;
 
 import java.util.HashMap;
 import java.util.Map;
-import kestrel.codec.wire.Address;
-import kestrel.codec.wire.Announce;
-import kestrel.codec.wire.Lane;
-import kestrel.codec.wire.Message;
-import kestrel.consensus.Event;
-import kestrel.consensus.Origin;
-import kestrel.consensus.PeerId;
+import kestrel.engine.api.Event;
+import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.Announce;
+import kestrel.protocol.wire.Lane;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.Origin;
+import kestrel.protocol.wire.PeerId;
 import org.jspecify.annotations.Nullable;
 
 /** One node's connections, and the one wire that all that it sends must share. */

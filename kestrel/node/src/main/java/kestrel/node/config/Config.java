@@ -5,13 +5,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import kestrel.codec.wire.Address;
+import kestrel.chain.Blockchain;
 import kestrel.crypto.Key;
-import kestrel.execution.pool.Limits;
-import kestrel.node.OperatorError;
-import kestrel.rpc.json.Access;
+import kestrel.protocol.OperatorError;
+import kestrel.protocol.wire.Address;
+import kestrel.rpc.json.RpcAccess;
 import kestrel.rpc.json.RpcLimits;
-import kestrel.store.StoreOptions;
+import kestrel.store.Store;
+import kestrel.store.api.StoreOptions;
+import kestrel.txpool.PoolLimits;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -29,7 +31,7 @@ public record Config(
     Validator validator,
     List<Key> shadowed,
     Storage storage,
-    Limits pool,
+    PoolLimits pool,
     int threads,
     Test test) {
 
@@ -44,7 +46,7 @@ public record Config(
       boolean discovery,
       boolean followVotes) {
 
-    static Network from(Table table) {
+    static Network from(TomlTable table) {
       return new Network(
           table.address("listen", "0.0.0.0:30333"),
           table.optionalAddress("advertise"),
@@ -56,12 +58,12 @@ public record Config(
     }
   }
 
-  public record Rpc(Address listen, Access access, RpcLimits limits) {
-    static Rpc from(Table table) {
+  public record Rpc(Address listen, RpcAccess access, RpcLimits limits) {
+    static Rpc from(TomlTable table) {
       RpcLimits fallback = RpcLimits.DEFAULT;
       return new Rpc(
           table.address("listen", "127.0.0.1:9944"),
-          new Access(table.texts("origins"), table.texts("hosts")),
+          new RpcAccess(table.texts("origins"), table.texts("hosts")),
           new RpcLimits(
               table.number("connections", fallback.connections(), 1, 1 << 16),
               table.number("connections_per_address", fallback.connectionsPerAddress(), 1, 1 << 16),
@@ -84,7 +86,7 @@ public record Config(
       @Nullable Path seedFile,
       Path mirror,
       boolean autoResume) {
-    static Validator from(Table table, Path data) {
+    static Validator from(TomlTable table, Path data) {
       Path chosen = table.optionalPath("mirror");
       Path mirror = chosen != null ? chosen : defaultMirror();
       if (mirror.startsWith(data)) {
@@ -108,7 +110,7 @@ public record Config(
   }
 
   public record Storage(long cacheBytes, int keptBlocks, boolean archive, boolean directReads) {
-    static Storage from(Table table) {
+    static Storage from(TomlTable table) {
       return new Storage(
           (long)
                   table.number(
@@ -127,7 +129,7 @@ public record Config(
       long challenge,
       boolean clockSkips,
       int rowBytes) {
-    static Test from(Table table, Address rpc) {
+    static Test from(TomlTable table, Address rpc) {
       if (!table.text("plant", "").isEmpty()) {
         throw table.wrong("plant", "is for Ordo only: Kestrel ships with no planted bugs");
       }
@@ -156,7 +158,7 @@ public record Config(
   public static Config read(Path file, Map<String, String> overrides) {
     ObjectNode tree = parse(file);
     overrides.forEach((name, value) -> override(tree, name, value));
-    Table root = new Table(file, "", tree);
+    TomlTable root = new TomlTable(file, "", tree);
     Config config = from(root);
     root.refuseUnknown();
     return config;
@@ -171,11 +173,25 @@ public record Config(
     return data.resolve("chain");
   }
 
+  /** Loads the genesis state if the folder is new. */
+  public Blockchain openChain() {
+    return Blockchain.of(Store.open(chainFolder(), genesis, storeOptions()), data, threads);
+  }
+
+  public StoreOptions storeOptions() {
+    return StoreOptions.defaults()
+        .withCacheBytes(storage.cacheBytes())
+        .withDirectReads(storage.directReads())
+        .withRowBytes(test().rowBytes())
+        .withThreads(threads())
+        .withHistoryBlocks(storage.archive() ? StoreOptions.ARCHIVE : storage.keptBlocks());
+  }
+
   public Path signingFolder() {
     return data.resolve("signing");
   }
 
-  private static Config from(Table root) {
+  private static Config from(TomlTable root) {
     Path data = root.path("data");
     Rpc rpc = Rpc.from(root.table("rpc"));
     return new Config(
@@ -193,9 +209,9 @@ public record Config(
         Test.from(root.table("test"), rpc.listen()));
   }
 
-  private static Limits poolLimits(Table table) {
-    Limits fallback = Limits.DEFAULT;
-    return new Limits(
+  private static PoolLimits poolLimits(TomlTable table) {
+    PoolLimits fallback = PoolLimits.DEFAULT;
+    return new PoolLimits(
         table.number("transactions", fallback.transactions(), 1, 1 << 24),
         (long) table.number("mib", (int) (fallback.bytes() >> 20), 1, 1 << 16) << 20,
         table.number("per_sender", fallback.perSender(), 1, 1 << 24));

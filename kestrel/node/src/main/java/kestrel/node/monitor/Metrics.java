@@ -20,8 +20,9 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import kestrel.codec.wire.Tag;
-import kestrel.network.Traffic;
+import kestrel.node.service.Activity;
+import kestrel.protocol.wire.Tag;
+import kestrel.transport.Traffic;
 
 /** Writes Prometheus' text format: the counts of {@link Activity}, and gauges from an overview. */
 final class Metrics {
@@ -49,7 +50,7 @@ final class Metrics {
   }
 
   private static List<MetricSnapshot> gauges(Overview now) {
-    Finality finality = now.finality();
+    FinalityReport finality = now.finality();
     return List.of(
         gauge("head_number", "The best valid block.", finality.head().number()),
         gauge("finalized_number", "The last finalized block.", finality.finalized().number()),
@@ -90,11 +91,12 @@ final class Metrics {
             conditions(now)));
   }
 
-  private static Map<String, Long> voters(Finality finality) {
+  private static Map<String, Long> voters(FinalityReport finality) {
     return finality.tallies().stream()
         .collect(
             Collectors.toMap(
-                Finality.Tally::kind, tally -> (long) finality.members() - tally.missing().size()));
+                FinalityReport.Tally::kind,
+                tally -> (long) finality.members() - tally.missing().size()));
   }
 
   private static Map<String, Long> keys(Overview now) {

@@ -12,10 +12,11 @@ import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
-import kestrel.codec.wire.Address;
-import kestrel.network.Traffic;
-import kestrel.rpc.json.Access;
+import kestrel.node.service.Activity;
+import kestrel.protocol.wire.Address;
 import kestrel.rpc.json.Refusal;
+import kestrel.rpc.json.RpcAccess;
+import kestrel.transport.Traffic;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -37,12 +38,12 @@ public final class MonitorServer implements AutoCloseable {
   private final HttpServer server;
   private final Supplier<Overview> overview;
   private final Metrics metrics;
-  private final Access access;
+  private final RpcAccess access;
   private final Activity activity;
 
   public MonitorServer(
       Address address,
-      Access access,
+      RpcAccess access,
       Supplier<Overview> overview,
       Activity activity,
       Traffic traffic)

@@ -2,7 +2,8 @@ package kestrel.node.monitor;
 
 import java.util.List;
 import java.util.Map;
-import kestrel.store.StoreStats;
+import kestrel.node.service.Activity;
+import kestrel.store.api.StoreStats;
 import org.jspecify.annotations.Nullable;
 
 /** A node at one moment, in the form that the status page reads. */
@@ -13,7 +14,7 @@ public record Overview(
     long slot,
     long slotMillis,
     ClockReport clock,
-    Finality finality,
+    FinalityReport finality,
     List<Duty> duties,
     Map<String, Long> peersByClient,
     long memberPeers,

@@ -3,9 +3,9 @@ package kestrel.rpc.json;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import kestrel.codec.DecodeException;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
+import kestrel.protocol.scale.DecodeException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 

@@ -26,7 +26,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import kestrel.codec.wire.Address;
+import kestrel.protocol.wire.Address;
 
 /** Listens on one port for both WebSocket and HTTP clients. */
 public final class RpcServer implements AutoCloseable {

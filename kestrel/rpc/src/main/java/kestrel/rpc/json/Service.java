@@ -9,7 +9,7 @@ import java.util.function.Consumer;
  */
 public record Service(
     Methods methods,
-    Access access,
+    RpcAccess access,
     RpcLimits limits,
     Consumer<Refusal> refusals,
     Consumer<RuntimeException> failures) {

@@ -12,7 +12,11 @@ class PlacesTest {
   private final Places places =
       new Places(
           new Service(
-              new Methods(), Access.DEFAULT, new RpcLimits(4, 3, 1, 1, 1, 1, 1), _ -> {}, _ -> {}));
+              new Methods(),
+              RpcAccess.DEFAULT,
+              new RpcLimits(4, 3, 1, 1, 1, 1, 1),
+              _ -> {},
+              _ -> {}));
   private final List<Integer> closed = new ArrayList<>();
   private int arrivals;
 

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import kestrel.codec.wire.Address;
+import kestrel.protocol.wire.Address;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -30,7 +30,7 @@ class RefusalsTest {
           throw new IllegalStateException("a bad row");
         });
     methods.addForOperator("private", _ -> "served");
-    Access access = new Access(List.of("https://wallet.example"), List.of("node.example"));
+    RpcAccess access = new RpcAccess(List.of("https://wallet.example"), List.of("node.example"));
     RpcLimits limits = new RpcLimits(8, 8, 1, 1, 500, 1_000, 2);
     Service service = new Service(methods, access, limits, refusals::add, failures::add);
     server = new RpcServer(new Address("127.0.0.1", 0), service, Thread::startVirtualThread);
@@ -77,7 +77,7 @@ class RefusalsTest {
 
   @Test
   void aStarAllowsAll() {
-    Access open = new Access(List.of("*"), List.of("*"));
+    RpcAccess open = new RpcAccess(List.of("*"), List.of("*"));
     assertThat(open.allowsOrigin("null") && open.allowsHost("any.example")).isTrue();
   }
 

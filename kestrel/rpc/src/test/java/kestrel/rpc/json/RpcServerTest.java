@@ -26,8 +26,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import kestrel.codec.Writer;
-import kestrel.codec.wire.Address;
+import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.wire.Address;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -68,7 +68,7 @@ class RpcServerTest {
   }
 
   static Service serviceOf(Methods methods) {
-    return new Service(methods, Access.DEFAULT, RpcLimits.DEFAULT, _ -> {}, _ -> {});
+    return new Service(methods, RpcAccess.DEFAULT, RpcLimits.DEFAULT, _ -> {}, _ -> {});
   }
 
   @AfterEach
@@ -204,7 +204,7 @@ class RpcServerTest {
 
   /** Short text, under a mask of zeros. */
   private static byte[] frame(String text) {
-    return new Writer().u8(0x81).u8(0x80 | text.length()).u32(0).ascii(text).toBytes();
+    return new ScaleWriter().u8(0x81).u8(0x80 | text.length()).u32(0).ascii(text).toBytes();
   }
 
   private static String call(String method, String params) {

@@ -1,0 +1,170 @@
+package kestrel.chain;
+
+import static kestrel.execution.BlockExecutor.guarded;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.execution.BlockExecutor;
+import kestrel.execution.BuildResult;
+import kestrel.execution.ExecutionOptions;
+import kestrel.execution.ExecutionTrace;
+import kestrel.execution.RuntimeVersion;
+import kestrel.execution.Validity;
+import kestrel.execution.Verdict;
+import kestrel.execution.host.BlockContext;
+import kestrel.execution.host.CallTrace.Detail;
+import kestrel.execution.host.ProgramCache;
+import kestrel.execution.speculation.Candidates;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.Witness;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.sandbox.Entry;
+import kestrel.sandbox.Program;
+import kestrel.store.Store;
+import kestrel.store.api.UnknownState;
+import kestrel.trie.ProofBuilder;
+import kestrel.trie.State;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Imports, builds and queries blocks on a store.
+ *
+ * <p>Every method blocks, and any thread may call it; a {@link kestrel.sandbox.SandboxThread} saves
+ * a change of thread. A parent whose state the store lacks gets the store's exception, and a
+ * failure of this node a {@link kestrel.protocol.LocalFault}. Headers are the caller's to check
+ * (B3, E6).
+ */
+public final class BlockImporter {
+
+  private final Store store;
+  private final BlockExecutor executor;
+
+  public BlockImporter(Store store, ExecutionOptions options) {
+    this(store, new BlockExecutor(options));
+  }
+
+  /**
+   * @throws LocalFault if the finalized state has no valid program, as after a bad genesis (X10)
+   */
+  public BlockImporter(Store store, BlockExecutor executor) {
+    this.store = store;
+    this.executor = executor;
+    program(store.finalized());
+  }
+
+  /** Executes a block (X3). If it is valid, the store has it and its state on return. */
+  public Verdict importBlock(Block block, Key author) {
+    BlockExecutor.Executed executed = executor.execute(contextOf(block), block, author);
+    if (executed.state() != null) {
+      keep(block, executed.state());
+    }
+    return executed.verdict();
+  }
+
+  /** Executes a block only to warm the JIT and the caches, and keeps nothing. */
+  public void rehearse(Block block, Key author) {
+    executor.executeQuickly(contextOf(block), block, author);
+  }
+
+  /** Builds on a parent (X5), and stores nothing. It asks {@code stop} before each candidate. */
+  public BuildResult build(
+      Header parent, long slot, int rank, Key author, Candidates candidates, BooleanSupplier stop) {
+    return executor.build(contextAfter(parent), slot, rank, author, candidates, stop);
+  }
+
+  public BuildResult build(
+      Header parent, long slot, int rank, Key author, List<Transaction> candidates) {
+    return build(parent, slot, rank, author, Candidates.of(candidates), () -> false);
+  }
+
+  /** Stores a draft under its seal, without executing it again. */
+  public Block adopt(BuildResult.Draft draft, Header sealed) {
+    if (!sealed.unsealed().equals(draft.header().echoing(sealed.echo()))) {
+      throw new IllegalArgumentException(sealed + " is not the header of this draft");
+    }
+    Block block = new Block(sealed, draft.body());
+    keep(block, draft.state());
+    return block;
+  }
+
+  /** Executes a block for each call's fuel and writes, and stores nothing. */
+  public ExecutionTrace trace(Block block, Key author) {
+    return trace(block, author, Detail.CALLS);
+  }
+
+  public ExecutionTrace trace(Block block, Key author, Detail detail) {
+    return executor.trace(contextOf(block), block, author, detail, null);
+  }
+
+  /** X8. The block may be one that is rejected. */
+  public Witness witness(Block block, Key author) {
+    BlockContext context = contextOf(block);
+    ProofBuilder proof = new ProofBuilder(context.state());
+    proof.addValue(ProgramCache.CODE);
+    executor.trace(context, block, author, Detail.NOTHING, proof);
+    return new Witness(context.genesis(), context.parent(), block, author, proof.build());
+  }
+
+  /** X7. A transaction that passes is also tried, for the block to come. */
+  public Validity validate(Header at, Transaction transaction) {
+    return executor.validate(contextAfter(at), transaction);
+  }
+
+  /** X7. Empty if the program gives no {@code u64}. */
+  public OptionalLong nonce(Header at, Key account) {
+    BlockContext context = contextAfter(at);
+    long fuel = context.params().admitFuel();
+    byte[] output =
+        guarded(() -> executor.session(context).call(Entry.NONCE, account.toBytes(), fuel))
+            .output();
+    return output.length == Long.BYTES
+        ? OptionalLong.of(new ScaleReader(output).u64())
+        : OptionalLong.empty();
+  }
+
+  /** P12. Null if the program has none that decodes. */
+  public @Nullable RuntimeVersion version(Header at) {
+    byte[] section = program(at).customSection("runtime_version");
+    try {
+      return section == null ? null : RuntimeVersion.read(new ScaleReader(section));
+    } catch (DecodeException _) {
+      return null;
+    }
+  }
+
+  /** P12. Null if the program has none. */
+  public byte @Nullable [] metadata(Header at) {
+    return program(at).customSection("tessera_metadata");
+  }
+
+  private Program program(Header at) {
+    return guarded(() -> executor.program(contextAfter(at).state()));
+  }
+
+  private void keep(Block block, State state) {
+    executor.compileAhead(state);
+    store.blocks().put(block);
+    store.putState(block.header(), state);
+  }
+
+  private BlockContext contextOf(Block block) {
+    Hash parentHash = block.header().parentHash();
+    State state = executor.view(store.state(parentHash));
+    Header parent = store.blocks().header(parentHash);
+    if (parent == null) {
+      // Finality deletes a losing fork's headers a moment before its states.
+      throw new UnknownState(parentHash);
+    }
+    return new BlockContext(store.genesis(), parent, state);
+  }
+
+  private BlockContext contextAfter(Header parent) {
+    return new BlockContext(store.genesis(), parent, executor.view(store.state(parent.hash())));
+  }
+}

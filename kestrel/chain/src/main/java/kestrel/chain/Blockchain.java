@@ -1,0 +1,47 @@
+package kestrel.chain;
+
+import java.nio.file.Path;
+import kestrel.engine.consensus.ConsensusStatus;
+import kestrel.execution.ExecutionOptions;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.vote.Checkpoint;
+import kestrel.store.Store;
+
+/** The database and what executes blocks on it. */
+public record Blockchain(
+    Store store,
+    BlockImporter importer,
+    RecentBlockCache shelf,
+    BlockTimes times,
+    HighestFinalized highest)
+    implements AutoCloseable {
+
+  /** Takes over the store. {@code data} is the folder above it. */
+  public static Blockchain of(Store store, Path data, int threads) {
+    BlockImporter importer = new BlockImporter(store, new ExecutionOptions(threads, true));
+    HighestFinalized highest = new HighestFinalized(data, store);
+    return new Blockchain(
+        store, importer, new RecentBlockCache(store, importer), new BlockTimes(), highest);
+  }
+
+  /** F, with the set that is current there. */
+  public Checkpoint checkpoint() {
+    return checkpointOf(store);
+  }
+
+  public static Checkpoint checkpointOf(Store store) {
+    Header finalized = store.finalized();
+    return new Checkpoint(finalized, store.blocks().setId(), store.authorsAfter(finalized.hash()));
+  }
+
+  /** S9, and never with less than this node has answered before, whatever its disk has lost. */
+  public boolean isCaughtUp(ConsensusStatus status) {
+    return status.caughtUp() && highest.isReachedBy(status.finalized().header());
+  }
+
+  @Override
+  public void close() {
+    highest.update();
+    store.close();
+  }
+}

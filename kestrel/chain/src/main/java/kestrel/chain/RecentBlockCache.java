@@ -1,0 +1,117 @@
+package kestrel.chain;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.engine.api.StoredChain;
+import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Witness;
+import kestrel.protocol.vote.Justification;
+import kestrel.store.Store;
+import kestrel.trie.State;
+import kestrel.trie.range.StateRange;
+import org.jspecify.annotations.Nullable;
+
+/** The blocks that the node holds: those in the store, and those still on their way to it. */
+public final class RecentBlockCache implements StoredChain {
+  private static final long RECENT_BYTES = 2 << 20;
+
+  /** A shorter answer is mostly the upper branches, which are in the cache. */
+  private static final int MIN_SCAN_BYTES = 256 << 10;
+
+  private final Store store;
+  private final BlockImporter importer;
+  private final Map<Hash, Block> unwritten = new ConcurrentHashMap<>();
+
+  /** A new block is executed, served and shown to the pool, and need not be decoded for each. */
+  private final Cache<Hash, Block> recent =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(RECENT_BYTES)
+          .weigher((Hash _, Block block) -> 1024 + (int) block.body().encodedLength())
+          .build();
+
+  RecentBlockCache(Store store, BlockImporter importer) {
+    this.store = store;
+    this.importer = importer;
+  }
+
+  /** Makes the block findable at once, and returns the write that is still to be done. */
+  public Runnable put(Block block) {
+    unwritten.put(block.hash(), block);
+    recent.put(block.hash(), block);
+
+    return () -> {
+      store.blocks().put(block);
+      unwritten.remove(block.hash());
+    };
+  }
+
+  public @Nullable Block block(Hash hash) {
+    Block block = inMemory(hash);
+    return block != null ? block : store.blocks().block(hash);
+  }
+
+  /** The author of a block that passed B3, and whose parent is known. */
+  public Key authorOf(Header header) {
+    return AuthorSchedule.authors(
+            store.genesis(), store.authorsAfter(header.parentHash()), header.slot())
+        .get(header.rank());
+  }
+
+  @Override
+  public @Nullable Header header(Hash hash) {
+    Block block = inMemory(hash);
+    return block != null ? block.header() : store.blocks().header(hash);
+  }
+
+  @Override
+  public @Nullable Header finalizedAt(long number) {
+    Hash hash = store.blocks().finalizedHash(number);
+    return hash == null ? null : header(hash);
+  }
+
+  @Override
+  public @Nullable Body body(Hash hash) {
+    Block block = block(hash);
+    return block == null ? null : block.body();
+  }
+
+  @Override
+  public @Nullable Justification justification(Hash hash) {
+    return store.blocks().justification(hash);
+  }
+
+  @Override
+  public @Nullable Header endOfSet(long setId) {
+    return store.blocks().endOfSet(setId);
+  }
+
+  @Override
+  public List<byte[]> proveRange(Hash hash, byte[] from, byte @Nullable [] until, int maxBytes) {
+    State state = store.state(hash);
+    return StateRange.prove(
+        maxBytes < MIN_SCAN_BYTES ? state : state.scanned(), from, until, maxBytes);
+  }
+
+  @Override
+  public @Nullable Witness witness(Hash hash) {
+    Block block = block(hash);
+    if (block == null || !store.hasState(block.header().parentHash())) {
+      return null;
+    }
+    return importer.witness(block, authorOf(block.header()));
+  }
+
+  private @Nullable Block inMemory(Hash hash) {
+    Block block = unwritten.get(hash);
+    return block != null ? block : recent.getIfPresent(hash);
+  }
+}

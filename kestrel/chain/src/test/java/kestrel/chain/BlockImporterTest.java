@@ -1,0 +1,252 @@
+package kestrel.chain;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
+import kestrel.execution.BlockExecutor;
+import kestrel.execution.BuildResult;
+import kestrel.execution.BuildResult.LeftOut;
+import kestrel.execution.ExecutionOptions;
+import kestrel.execution.Rule;
+import kestrel.execution.RuntimeVersion;
+import kestrel.execution.Scribe;
+import kestrel.execution.Validity;
+import kestrel.execution.Verdict;
+import kestrel.execution.host.BlockContext;
+import kestrel.execution.host.CallTrace;
+import kestrel.execution.host.CallTrace.Detail;
+import kestrel.execution.host.ProgramCache;
+import kestrel.execution.speculation.Candidates;
+import kestrel.protocol.LocalFault;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.block.Witness;
+import kestrel.store.GenesisFile;
+import kestrel.store.Store;
+import kestrel.store.api.StoreOptions;
+import kestrel.trie.Changes;
+import kestrel.trie.KeyValue;
+import kestrel.trie.State;
+import kestrel.trie.Subtree;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BlockImporterTest {
+  private static final Key AUTHOR = Key.fromBytes(new byte[32]);
+  private static final Signature SEAL = Signature.fromBytes(new byte[64]);
+
+  private final BlockExecutor executor = new BlockExecutor(new ExecutionOptions(4, true));
+  private Store store;
+  private BlockImporter importer;
+  private Header genesis;
+
+  @BeforeEach
+  void open(@TempDir Path folder) {
+    List<KeyValue> pairs =
+        List.of(
+            new KeyValue(ProgramCache.CODE, Scribe.program()),
+            new KeyValue(Scribe.SOURCE, new byte[40]));
+    Path file = folder.resolve("genesis");
+    genesis =
+        GenesisFile.write(
+            file, ChainParams.preset(0, 6000), new ValidatorSet(List.of(AUTHOR)), pairs);
+    store = Store.open(folder.resolve("db"), file, StoreOptions.defaults().unsynced());
+    importer = new BlockImporter(store, executor);
+  }
+
+  @AfterEach
+  void close() {
+    store.close();
+  }
+
+  @Test
+  void aBuiltBlockImportsToTheSameRootWithAnyThreadsAndWithNoCaches() {
+    BuildResult.Draft draft = draft(transactions(8));
+    for (ExecutionOptions options :
+        List.of(
+            new ExecutionOptions(1, false),
+            new ExecutionOptions(1, true),
+            new ExecutionOptions(8, true))) {
+      assertThat(new BlockImporter(store, options).importBlock(sealed(draft), AUTHOR))
+          .usingRecursiveComparison()
+          .isEqualTo(draft.verdict());
+    }
+  }
+
+  @Test
+  void trialsLeaveNothingInTheBlock() {
+    BuildResult.Draft draft = draft(transactions(8));
+    importer.validate(genesis, Scribe.transaction(9));
+    importer.rehearse(sealed(draft), AUTHOR);
+    assertThat(store.hasState(sealed(draft).hash())).isFalse();
+    assertThat(importer.importBlock(sealed(draft), AUTHOR))
+        .usingRecursiveComparison()
+        .isEqualTo(draft.verdict());
+  }
+
+  @Test
+  void aDraftIsStoredOnlyOnceItIsAdopted() {
+    BuildResult.Draft draft = draft(transactions(2));
+    Header header = sealed(draft).header();
+    assertThat(store.hasState(header.hash())).isFalse();
+    importer.adopt(draft, header);
+    assertThat(store.state(header.hash()).get(Scribe.COPY)).hasSize(42);
+    assertThatThrownBy(() -> importer.adopt(draft(transactions(1)), header))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void aRefusedCandidateIsLeftOutWithItsReasonAndLeavesNoWrite() {
+    BuildResult.Draft draft = draft(List.of(Scribe.REFUSED, Scribe.transaction(0)));
+    assertThat(draft.leftOut()).containsExactly(new LeftOut(Scribe.REFUSED, Rule.ADMIT, "long"));
+    assertThat(draft.header()).isEqualTo(draft(transactions(1)).header());
+  }
+
+  @Test
+  void theBuilderDoesNotTryWhatIsPassedOverAfterARefusal() {
+    Transaction barred = Scribe.transaction(0);
+    var batches =
+        List.of(List.of(Scribe.REFUSED, barred), List.of(Scribe.transaction(1))).iterator();
+    AtomicBoolean refused = new AtomicBoolean();
+    Candidates candidates =
+        new Candidates() {
+          @Override
+          public List<Transaction> nextBatch() {
+            return batches.hasNext() ? batches.next() : List.of();
+          }
+
+          @Override
+          public void leftOut(Transaction transaction) {
+            refused.set(true);
+          }
+
+          @Override
+          public boolean isPassedOver(Transaction transaction) {
+            return refused.get() && transaction.equals(barred);
+          }
+        };
+    BuildResult build = importer.build(genesis, 1, 0, AUTHOR, candidates, () -> false);
+    assertThat(((BuildResult.Draft) build).body().transactions())
+        .containsExactly(Scribe.transaction(1));
+  }
+
+  @Test
+  void whileEndFailsTheBuilderKeepsTheFirstHalf() {
+    BuildResult.Draft draft = draft(transactions(19));
+    assertThat(draft.body().transactions()).isEqualTo(transactions(4));
+    assertThat(draft.leftOut()).hasSize(15).allMatch(left -> left.rule() == Rule.END);
+  }
+
+  @Test
+  void theBuilderTakesNoCandidateOnceToldToStop() {
+    List<Transaction> pool = transactions(8);
+    AtomicInteger polls = new AtomicInteger();
+    BuildResult build =
+        importer.build(
+            genesis, 1, 0, AUTHOR, Candidates.of(pool), () -> polls.incrementAndGet() > 2);
+    assertThat(((BuildResult.Draft) build).body().transactions()).isEqualTo(transactions(2));
+    assertThat(((BuildResult.Draft) build).leftOut()).isEmpty();
+  }
+
+  @Test
+  void aWrongRootIsRejectedWithTheRightOneAndNotStored() {
+    BuildResult.Draft draft = draft(transactions(2));
+    UnsealedHeader wrong =
+        new UnsealedHeader(genesis.hash(), 1, Hash.ZERO, draft.body().root(), 1, 0, null);
+    Block block = new Block(wrong.seal(SEAL), draft.body());
+    assertThat((Verdict.Rejected) importer.importBlock(block, AUTHOR))
+        .returns(Rule.STATE_ROOT, Verdict.Rejected::rule)
+        .returns(draft.verdict().root(), Verdict.Rejected::root);
+    assertThat(store.hasState(block.hash())).isFalse();
+  }
+
+  @Test
+  void aCorruptCacheIsALocalFaultAndNotARejection() {
+    BlockContext context =
+        new BlockContext(genesis, genesis, new Corrupt(store.state(genesis.hash())));
+    Block block = sealed(draft(transactions(6)));
+    assertThatThrownBy(() -> executor.execute(context, block, AUTHOR))
+        .isInstanceOf(LocalFault.class)
+        .hasMessageContaining("state_root");
+  }
+
+  @Test
+  void aWitnessExecutesWithNoDatabaseAndAMissingNodeIsALocalFault() {
+    BuildResult.Draft draft = draft(transactions(3));
+    Witness witness = importer.witness(sealed(draft), AUTHOR);
+    assertThat(executor.execute(witness, Detail.NOTHING).verdict())
+        .usingRecursiveComparison()
+        .isEqualTo(draft.verdict());
+    for (byte[] lost : witness.nodes()) {
+      List<byte[]> rest =
+          witness.nodes().stream().filter(node -> !Arrays.equals(node, lost)).toList();
+      Witness partial = new Witness(genesis, genesis, witness.block(), AUTHOR, rest);
+      assertThatThrownBy(() -> executor.execute(partial, Detail.NOTHING))
+          .isInstanceOf(LocalFault.class);
+    }
+  }
+
+  @Test
+  void aTraceHasEachCallsFuelAndWrites() {
+    BuildResult.Draft draft = draft(transactions(1));
+    List<CallTrace> calls = importer.trace(sealed(draft), AUTHOR).calls();
+    assertThat(calls).extracting(CallTrace::transaction).containsExactly(null, 0, 0, null);
+    CallTrace dispatch = calls.get(2);
+    assertThat(dispatch.writes().list()).map(Changes.Change::key).containsExactly(Scribe.COPY);
+    assertThat(dispatch.result().fuelUsed())
+        .isEqualTo(draft.verdict().receipts().getFirst().dispatchFuel());
+  }
+
+  @Test
+  void thePoolAndClientsGetTheProgramsAnswers() {
+    assertThat(importer.validate(genesis, Scribe.transaction(0))).isEqualTo(Scribe.VALIDITY);
+    assertThat(importer.validate(genesis, Scribe.REFUSED)).isEqualTo(new Validity.Refused("long"));
+    assertThat(importer.nonce(genesis, AUTHOR)).hasValue(5);
+    assertThat(importer.version(genesis))
+        .isEqualTo(new RuntimeVersion("scribe", "", 1, 2, 3, List.of(), 4, 1));
+    assertThat(requireNonNull(importer.metadata(genesis))).asString(US_ASCII).isEqualTo("meta1");
+  }
+
+  private BuildResult.Draft draft(List<Transaction> candidates) {
+    return (BuildResult.Draft) importer.build(genesis, 1, 0, AUTHOR, candidates);
+  }
+
+  private static Block sealed(BuildResult.Draft draft) {
+    return new Block(draft.header().seal(SEAL), draft.body());
+  }
+
+  private static List<Transaction> transactions(int count) {
+    return IntStream.range(0, count).mapToObj(Scribe::transaction).toList();
+  }
+
+  /** A state whose cache has lost a value that its trie still holds. */
+  private record Corrupt(State checked) implements State {
+    @Override
+    public @Nullable Subtree top() {
+      return checked.apply(Changes.builder().clear(Scribe.SOURCE).build()).top();
+    }
+
+    @Override
+    public State apply(Changes changes) {
+      return checked.apply(changes);
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package kestrel.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import kestrel.chain.Blockchain;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.execution.Verdict;
+import kestrel.protocol.OperatorError;
+import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Justification;
+import kestrel.protocol.vote.ValidJustification;
+import kestrel.store.Store;
+
+/** Takes a file's blocks in order, by the rules for a peer's. It stops at the first that fails. */
+record BlockFileImport(Blockchain chain) {
+  void take(BlockFile.Item item) {
+    Store store = chain.store();
+    Header header = item.block().header();
+    if (header.number() <= store.finalized().number()) {
+      Hash ours = store.blocks().finalizedHash(header.number());
+      require(
+          ours == null || ours.equals(header.hash()), header, "conflicts with a finalized block");
+      return;
+    }
+    execute(item.block());
+    Justification justification = item.justification();
+    if (justification == null) {
+      // F3: otherwise a later justification could carry finality past it, signed by the old set.
+      require(header.announcement() == null, header, "changes the set, but has no justification");
+      return;
+    }
+    ValidatorSet set = store.authorsAfter(store.finalized().hash());
+    boolean justified =
+        justification.target().equals(header.id())
+            && !passesAChange(header)
+            && ValidJustification.check(justification, store.blocks().setId(), set).isPresent();
+    require(justified, header, "has an invalid justification (F7)");
+    store.finalize(header.hash(), justification);
+  }
+
+  private void execute(Block block) {
+    Store store = chain.store();
+    Header header = block.header();
+    Header parent = store.blocks().header(header.parentHash());
+    if (parent == null || !store.hasState(parent.hash())) {
+      throw failure(header, "does not follow on from this node's chain");
+    }
+    ValidatorSet authors = store.authorsAfter(parent.hash());
+    require(
+        AuthorSchedule.passes(store.genesis(), authors, parent, header),
+        header,
+        "does not pass (B3)");
+    require(block.bodyMatches(), header, "has another block's body (E6)");
+    Key author = AuthorSchedule.authors(store.genesis(), authors, header.slot()).get(header.rank());
+    if (!store.hasState(header.hash())
+        && chain.importer().importBlock(block, author) instanceof Verdict.Rejected rejected) {
+      throw failure(header, "is rejected by rule " + rejected.rule() + ": " + rejected.detail());
+    }
+  }
+
+  /** F8: whether a change block lies strictly between F and this one. */
+  private boolean passesAChange(Header header) {
+    Store store = chain.store();
+    for (Header at = header; at.number() > store.finalized().number() + 1; ) {
+      at = requireNonNull(store.blocks().header(at.parentHash()));
+      if (at.announcement() != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void require(boolean holds, Header header, String problem) {
+    if (!holds) {
+      throw failure(header, problem);
+    }
+  }
+
+  private OperatorError failure(Header header, String problem) {
+    return new OperatorError(
+        "block %s %s. The import stopped with %s finalized."
+            .formatted(header, problem, chain.store().finalized()));
+  }
+}

@@ -1,0 +1,195 @@
+package kestrel.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import kestrel.chain.Blockchain;
+import kestrel.chain.HighestFinalized;
+import kestrel.crypto.Hash;
+import kestrel.engine.api.SavedRounds;
+import kestrel.node.config.Config;
+import kestrel.protocol.OperatorError;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.store.Store;
+import kestrel.store.api.StoreOptions;
+import kestrel.trie.RootBuilder;
+import kestrel.trie.TrieCursor;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code kestrel db}. */
+@Command(
+    name = "db",
+    description = "Inspects, verifies, exports and imports a stopped node's chain.")
+public final class DbCommand {
+  @Command(name = "inspect", description = "Says what the database holds.")
+  void inspect(@Mixin ConfigOptions options) throws IOException {
+    Config config = options.read();
+    try (Store store = openExisting(config)) {
+      Header finalized = store.finalized();
+      byte[] saved = store.consensus();
+      row("Genesis", store.genesis().hash());
+      row("Finalized", "#" + finalized.number() + " " + finalized.hash());
+      row("State root", finalized.stateRoot());
+      row("Set", store.blocks().setId() + ", of " + store.authorsAfter(finalized.hash()).size());
+      row("Blocks from", "#" + oldestBlockNumber(store));
+      store.blocks().unexecuted().ifPresent(blocks -> row("Not executed", blocks));
+      row("States from", "#" + store.oldestStateNumber());
+      row("Unfinalized", store.unfinalized().size() + " blocks");
+      row("Votes saved at", saved == null ? "none" : SavedRounds.decode(saved).position());
+      row("Diverged", store.divergence() == null ? "no" : "YES");
+      new HighestFinalized(config.data(), store).loss().ifPresent(loss -> row("DATA LOST", loss));
+    }
+    try (Stream<Path> files = Files.walk(config.chainFolder())) {
+      long bytes = files.filter(Files::isRegularFile).mapToLong(f -> f.toFile().length()).sum();
+      row("On disk", "%,d MiB".formatted(bytes >> 20));
+    }
+  }
+
+  @Command(
+      name = "verify",
+      description = "Checks the finalized state and blocks against their hashes.")
+  void verify(@Mixin ConfigOptions options) {
+    Config config = options.read();
+    try (Store store = openExisting(config)) {
+      Optional<String> loss = new HighestFinalized(config.data(), store).loss();
+      if (loss.isPresent()) {
+        throw new OperatorError(
+            loss.get() + ". Check the disk. See \"Restoring\" in docs/operating.md.");
+      }
+      Header finalized = store.finalized();
+      System.out.printf("%,d keys give the root of %s.%n", verifyState(store), finalized);
+      System.out.printf("%,d blocks lead to it, each with its own body.%n", verifyBlocks(store));
+      store
+          .blocks()
+          .unexecuted()
+          .ifPresent(blocks -> System.out.println("Not executed: " + blocks));
+    }
+  }
+
+  @Command(name = "export", description = "Writes finalized blocks, with their justifications.")
+  void export(
+      @Mixin ConfigOptions options,
+      @Option(names = "--file", required = true, paramLabel = "FILE") Path file,
+      @Option(names = "--from", paramLabel = "NUMBER", defaultValue = "1") long from,
+      @Option(names = "--to", paramLabel = "NUMBER", description = "By default the last finalized.")
+          @Nullable Long to)
+      throws IOException {
+    try (Store store = openExisting(options.read())) {
+      long first = Math.max(1, oldestBlockNumber(store));
+      long last = store.finalized().number();
+      long until = to == null ? last : to;
+      if (from < first || until > last || from > until) {
+        throw new OperatorError("this node can export only blocks " + first + " to " + last);
+      }
+      ProgressLine progress = new ProgressLine("blocks");
+      Stream<BlockFile.Item> items =
+          LongStream.rangeClosed(from, until).mapToObj(number -> item(store, number, progress));
+      BlockFile.write(file, store.genesis().hash(), items.iterator());
+      System.out.printf("Wrote blocks %d to %d to %s.%n", from, until, file);
+    }
+  }
+
+  @Command(
+      name = "import",
+      description = "Executes and finalizes exported blocks. It may be repeated.")
+  void importBlocks(
+      @Mixin ConfigOptions options,
+      @Option(names = "--file", required = true, paramLabel = "FILE") Path file)
+      throws IOException {
+    try (Blockchain chain = options.read().openChain()) {
+      if (chain.store().divergence() != null) {
+        throw new OperatorError("this node has diverged, and imports nothing (docs/operating.md)");
+      }
+      ProgressLine progress = new ProgressLine("blocks");
+      BlockFileImport blocks = new BlockFileImport(chain);
+      BlockFile.read(
+          file,
+          chain.store().genesis().hash(),
+          item -> {
+            blocks.take(item);
+            progress.step();
+          });
+      System.out.printf(
+          "Read %,d blocks. %s is finalized.%n", progress.count(), chain.store().finalized());
+    }
+  }
+
+  /** Checks each stored node against its parent's reference, and the root against the pairs. */
+  private static long verifyState(Store store) {
+    Header finalized = store.finalized();
+    ProgressLine progress = new ProgressLine("keys");
+    RootBuilder root = new RootBuilder();
+    TrieCursor cursor = new TrieCursor(store.state(finalized.hash()).checked(), new byte[0], null);
+    while (cursor.advance()) {
+      root.add(cursor.key(), cursor.value());
+      progress.step();
+    }
+    if (!root.finish().equals(finalized.stateRoot())) {
+      throw damaged("the state does not give the root of " + finalized);
+    }
+    return progress.count();
+  }
+
+  private static long verifyBlocks(Store store) {
+    ProgressLine progress = new ProgressLine("blocks");
+    Hash expected = store.finalized().hash();
+    long first = Math.max(1, oldestBlockNumber(store));
+    for (long number = store.finalized().number(); number >= first; number--) {
+      Block block = item(store, number, progress).block();
+      if (!block.hash().equals(expected) || !block.bodyMatches()) {
+        throw damaged("block " + number + " is not the one that was finalized");
+      }
+      expected = block.header().parentHash();
+    }
+    return progress.count();
+  }
+
+  private static BlockFile.Item item(Store store, long number, ProgressLine progress) {
+    Block block = finalizedBlock(store, number);
+    if (block == null) {
+      throw damaged("block " + number + " is missing");
+    }
+    progress.step();
+    return new BlockFile.Item(block, store.blocks().justification(block.hash()));
+  }
+
+  /** A node that joined without history (N11) has whole blocks only from there on. */
+  private static long oldestBlockNumber(Store store) {
+    long joinedAt = store.blocks().joinedAt();
+    return joinedAt == 0 ? 0 : joinedAt + 1;
+  }
+
+  private static @Nullable Block finalizedBlock(Store store, long number) {
+    Hash hash = store.blocks().finalizedHash(number);
+    return hash == null ? null : store.blocks().block(hash);
+  }
+
+  /** With no limit on history, so that looking at an archive can never prune it. */
+  private static Store openExisting(Config config) {
+    if (!Files.isDirectory(config.chainFolder())) {
+      throw new OperatorError("there is no database in " + config.chainFolder());
+    }
+    StoreOptions options = StoreOptions.defaults().withHistoryBlocks(StoreOptions.ARCHIVE);
+    Store store = Store.open(config.chainFolder(), config.genesis(), options);
+    store.warnings().forEach(System.err::println);
+    return store;
+  }
+
+  private static OperatorError damaged(String problem) {
+    return new OperatorError(
+        "the database is damaged: "
+            + problem
+            + ". Delete the chain folder, but not the signing folder, and sync again.");
+  }
+
+  private static void row(String name, Object value) {
+    System.out.printf("%-15s %s%n", name, value);
+  }
+}

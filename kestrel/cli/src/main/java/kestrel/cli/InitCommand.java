@@ -1,0 +1,37 @@
+package kestrel.cli;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import kestrel.chain.Blockchain;
+import kestrel.node.Launch;
+import kestrel.node.config.Config;
+import kestrel.protocol.OperatorError;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "init", description = "Loads the genesis state into the data folder, and exits.")
+final class InitCommand implements Callable<Integer> {
+  @Mixin private ConfigOptions config;
+
+  @Option(
+      names = "--launch",
+      description =
+          "Says that the network is new, and that no key has signed anything on it. Said of any other network, it can cause double signing.")
+  private boolean launch;
+
+  @Override
+  public Integer call() throws IOException {
+    Config settings = config.read();
+    try (Blockchain chain = settings.openChain()) {
+      if (launch) {
+        if (chain.store().finalized().number() > 0) {
+          throw new OperatorError("this network has finalized blocks, so it cannot be launched");
+        }
+        new Launch(settings.genesis()).declare();
+      }
+      System.out.println("Ready, with genesis " + chain.store().genesis().hash());
+    }
+    return 0;
+  }
+}

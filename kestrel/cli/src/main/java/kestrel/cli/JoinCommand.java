@@ -1,0 +1,101 @@
+package kestrel.cli;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import kestrel.chain.Blockchain;
+import kestrel.chain.HighestFinalized;
+import kestrel.crypto.Hash;
+import kestrel.node.config.Config;
+import kestrel.protocol.OperatorError;
+import kestrel.protocol.block.Header;
+import kestrel.statesync.NetworkSyncPeers;
+import kestrel.statesync.Pacing;
+import kestrel.statesync.StateSync;
+import kestrel.statesync.ValidatorSetProof;
+import kestrel.store.Store;
+import kestrel.store.api.StoreOptions;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "join",
+    description = {
+      "Fetches a recent finalized state from peers, instead of executing every block, and exits.",
+      "If it is interrupted, run it again and it carries on."
+    })
+public final class JoinCommand implements Callable<Integer> {
+  /** A join reads little twice, and a small cache makes the store's buffers small too. */
+  private static final long CACHE_BYTES = 128 << 20;
+
+  @Mixin private ConfigOptions options;
+
+  @Option(
+      names = "--checkpoint",
+      paramLabel = "SET:HASH",
+      description = "Trust this, as kestrel checkpoint prints it on a node that you trust.")
+  private @Nullable String checkpoint;
+
+  @Option(
+      names = "--from-genesis",
+      description = "Instead, trust every set since genesis, or since this node's finalized block.")
+  private boolean fromGenesis;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Config config = options.read();
+    if (config.network().bootNodes().isEmpty()) {
+      throw new OperatorError("joining needs network.boot_nodes");
+    }
+    StoreOptions storage =
+        config.storeOptions().withCacheBytes(Math.min(config.storage().cacheBytes(), CACHE_BYTES));
+    try (Store store = Store.openToJoin(config.chainFolder(), config.genesis(), storage);
+        NetworkSyncPeers peers =
+            new NetworkSyncPeers(
+                store.genesis(),
+                config.network().listen(),
+                config.network().bootNodes(),
+                config.network().discovery())) {
+      if (store.divergence() != null) {
+        throw new OperatorError(
+            "this node has diverged, and joining would hide that. See docs/operating.md.");
+      }
+      if (fromGenesis == (checkpoint != null)) {
+        throw new OperatorError(
+            "say what to trust: either --checkpoint, with what kestrel checkpoint prints on a node"
+                + " that you trust, or --from-genesis, with which validators who have left could"
+                + " lead this node onto a forged chain.");
+      }
+      ValidatorSetProof trail = new ValidatorSetProof(peers, Blockchain.checkpointOf(store));
+      if (checkpoint != null) {
+        trust(store, trail, checkpoint);
+      }
+      new StateSync(store, peers, trail, Pacing.USUAL).run();
+      new HighestFinalized(config.data(), store).update();
+      store
+          .blocks()
+          .unexecuted()
+          .ifPresent(blocks -> System.out.println("Not executed: " + blocks));
+      System.out.println("Ready to run from " + store.finalized());
+    }
+    return 0;
+  }
+
+  private static void trust(Store store, ValidatorSetProof trail, String checkpoint)
+      throws InterruptedException {
+    if (!checkpoint.matches("\\d{1,15}:0x\\p{XDigit}{64}")) {
+      throw new OperatorError("--checkpoint must be a set id, a colon and a block's hash");
+    }
+    String[] parts = checkpoint.split(":");
+    long setId = Long.parseLong(parts[0]);
+    Hash hash = Hash.fromHex(parts[1]);
+    Header own = store.blocks().endOfSet(setId - 1);
+    if (setId <= trail.last().setId() && (own == null || !own.hash().equals(hash))) {
+      throw new OperatorError(
+          "the checkpoint is not on the chain that this node holds. Check the genesis file, or"
+              + " use a later checkpoint or an empty data folder.");
+    }
+    trail.trust(setId, hash);
+  }
+}

@@ -1,0 +1,60 @@
+package kestrel.cli;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+import kestrel.protocol.Version;
+import picocli.AutoComplete.GenerateCompletion;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.ScopeType;
+
+/** The command line of the node. */
+@Command(
+    name = "kestrel",
+    description = "A validator node for the Tessera network.",
+    versionProvider = Main.VersionLine.class,
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      ConformCommand.class,
+      RunCommand.class,
+      InitCommand.class,
+      JoinCommand.class,
+      CheckpointCommand.class,
+      StatusCommand.class,
+      KeysCommand.class,
+      SwitchCommand.class,
+      HistoryCommand.class,
+      ExplainCommand.class,
+      GenerateCompletion.class,
+      DbCommand.class,
+      HelpCommand.class,
+    })
+public final class Main {
+  static final class VersionLine implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"kestrel " + Version.NUMBER};
+    }
+  }
+
+  private Main() {}
+
+  public static void main(String[] args) {
+    if (hasCompactObjectHeaders()) {
+      System.err.println(
+          "kestrel: with compact object headers the JVM can corrupt bytes as it copies them"
+              + " (JDK-8380060). Run it with -XX:-UseCompactObjectHeaders; see KESTREL_OPTS.");
+      System.exit(1);
+    }
+    System.exit(
+        new CommandLine(new Main()).setExecutionExceptionHandler(new PlainErrors()).execute(args));
+  }
+
+  /** One wrong byte is a fork, and an operator or a later JDK may turn the flag on. */
+  private static boolean hasCompactObjectHeaders() {
+    HotSpotDiagnosticMXBean vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    return vm != null && vm.getVMOption("UseCompactObjectHeaders").getValue().equals("true");
+  }
+}

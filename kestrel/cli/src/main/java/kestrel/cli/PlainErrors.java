@@ -1,0 +1,49 @@
+package kestrel.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.FileSystemException;
+import java.util.concurrent.CompletionException;
+import kestrel.node.NodeFailure;
+import kestrel.protocol.LocalFault;
+import kestrel.protocol.OperatorError;
+import kestrel.signer.SignerException;
+import kestrel.store.api.StoreRefused;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+
+/** Tells an operator what went wrong in one line. Only a bug gets a stack trace. */
+public final class PlainErrors implements CommandLine.IExecutionExceptionHandler {
+  @Override
+  public int handleExecutionException(
+      Exception thrown, CommandLine command, CommandLine.ParseResult parsed) throws Exception {
+    String advice = adviceFor(thrown);
+    if (advice == null) {
+      throw thrown;
+    }
+    command.getErr().println(command.getCommandSpec().root().name() + ": " + advice);
+    return 1;
+  }
+
+  private static @Nullable String adviceFor(Throwable failure) {
+    return switch (failure) {
+      case OperatorError _, StoreRefused _, SignerException _ -> failure.getMessage();
+      case LocalFault _ ->
+          "stopped by a fault of this machine, which is no verdict on any block: "
+              + failure.getMessage()
+              + ". Check the disk and start again. If that fails too, delete the chain folder, but"
+              + " not the signing folder, and the node will fetch the chain anew.";
+      case NodeFailure _, UncheckedIOException _, CompletionException _ ->
+          adviceFor(requireNonNull(failure.getCause()));
+      case FileSystemException _ ->
+          failure.getMessage() + " (" + failure.getClass().getSimpleName() + ")";
+      case CharacterCodingException _ ->
+          "a file that should be text is not. Check the paths given.";
+      case IOException _ -> failure.getMessage();
+      default -> null;
+    };
+  }
+}

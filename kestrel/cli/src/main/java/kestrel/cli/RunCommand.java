@@ -1,0 +1,44 @@
+package kestrel.cli;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.Semaphore;
+import kestrel.node.KestrelNode;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "run", description = "Runs the node until Ctrl-C or SIGTERM.")
+final class RunCommand implements Callable<Integer> {
+  @Mixin private ConfigOptions config;
+
+  @Option(names = "--json-logs", description = "Logs one JSON object a line.")
+  private boolean jsonLogs;
+
+  @Override
+  public Integer call() throws Exception {
+    if (jsonLogs) {
+      // Logback reads this once, when the first logger is made.
+      System.setProperty("logback.configurationFile", "logback-json.xml");
+    }
+    KestrelNode node = new KestrelNode(config.read());
+    Semaphore closed = new Semaphore(0);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopOnSignal(node, closed)));
+    try {
+      node.run();
+      LoggerFactory.getLogger(RunCommand.class).info("Stopped");
+      return 0;
+    } finally {
+      closed.release();
+    }
+  }
+
+  /** Being asked to stop is a success, but the JVM's own exit code for a signal says otherwise. */
+  private static void stopOnSignal(KestrelNode node, Semaphore closed) {
+    if (!closed.tryAcquire()) {
+      node.stop();
+      closed.acquireUninterruptibly();
+      Runtime.getRuntime().halt(0);
+    }
+  }
+}

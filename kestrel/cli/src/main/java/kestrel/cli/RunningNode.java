@@ -1,0 +1,55 @@
+package kestrel.cli;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import kestrel.node.config.Config;
+import kestrel.protocol.OperatorError;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The options that name a running node, and the way to ask it over RPC. */
+final class RunningNode {
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  @Option(names = "--config", paramLabel = "FILE", description = "Ask the node of this TOML file.")
+  private @Nullable Path config;
+
+  @Option(
+      names = "--rpc",
+      paramLabel = "HOST:PORT",
+      description = "Or this one (${DEFAULT-VALUE}).")
+  private String rpc = "127.0.0.1:9944";
+
+  JsonNode ask(String method) throws InterruptedException {
+    String address = config == null ? rpc : Config.read(config, Map.of()).rpc().listen().toString();
+    String body =
+        "{\"jsonrpc\": \"2.0\", \"id\": 1, \"method\": \"" + method + "\", \"params\": []}";
+    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create("http://" + address.replaceFirst("^\\w+://", "")))
+              .header("Content-Type", "application/json")
+              .timeout(PATIENCE)
+              .POST(HttpRequest.BodyPublishers.ofString(body))
+              .build();
+      JsonNode answer =
+          JsonMapper.shared()
+              .readTree(client.send(request, HttpResponse.BodyHandlers.ofString()).body());
+      if (!answer.has("result")) {
+        throw new OperatorError(
+            address + " did not answer " + method + ": " + answer.path("error"));
+      }
+      return answer.get("result");
+    } catch (IOException | JacksonException | IllegalArgumentException e) {
+      throw new OperatorError("no node answers RPC at " + address + ". Is it running?", e);
+    }
+  }
+}

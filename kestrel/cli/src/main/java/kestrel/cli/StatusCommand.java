@@ -1,0 +1,30 @@
+package kestrel.cli;
+
+import java.util.concurrent.Callable;
+import kestrel.node.monitor.FinalityReport;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** {@code kestrel status}: asks a running node over RPC, and explains its answers. */
+@Command(
+    name = "status",
+    description = "Says where a running node stands, and why finality is stuck if it is.")
+public final class StatusCommand implements Callable<Integer> {
+  @Mixin private RunningNode node;
+
+  @Option(names = "--all", description = "List every validator, in full.")
+  private boolean all;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    JsonNode status = node.ask("tessera_status");
+    FinalityReport finality =
+        JsonMapper.shared().treeToValue(node.ask("tessera_finality"), FinalityReport.class);
+    JsonNode shadow = node.ask("tessera_shadow");
+    new StatusText(status, finality, shadow, all).lines().forEach(System.out::println);
+    return 0;
+  }
+}

@@ -1,0 +1,118 @@
+package kestrel.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import kestrel.crypto.Key;
+import kestrel.node.config.Config;
+import kestrel.node.keys.Keystore;
+import kestrel.protocol.OperatorError;
+import kestrel.signer.SignerException;
+import kestrel.signer.SigningHistory;
+import kestrel.store.GenesisFile;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * Moves keys and their history between the clients (S11).
+ *
+ * <p>The order is what makes it safe to interrupt. The old logs are retired before a secret is
+ * copied, so two nodes can never both sign. The old secrets go last, once the new node has all it
+ * needs, so a key is never lost, and the command can be run again from the top until then.
+ */
+@Command(
+    name = "switch",
+    description = "Moves all of a stopped node's keys, with their history, to the other client.")
+public final class SwitchCommand {
+  /** The flags that find the other node. */
+  static final class OrdoOptions {
+    @Option(
+        names = "--ordo-config",
+        required = true,
+        paramLabel = "FILE",
+        description = "Ordo's TOML file.")
+    private Path file;
+
+    @Option(
+        names = "--ordo",
+        paramLabel = "PROGRAM",
+        description = "Runs Ordo. By default the one beside Kestrel, or else on the PATH.")
+    private String program = System.getProperty("ordo.program", "ordo");
+
+    SwitchEndpoint side() {
+      return new SwitchEndpoint.Ordo(Config.read(file, Map.of("test.plant", "''")), file, program);
+    }
+  }
+
+  @Command(name = "from-ordo", description = "From Ordo to Kestrel.")
+  void fromOrdo(@Mixin ConfigOptions kestrel, @Mixin OrdoOptions ordo)
+      throws IOException, SignerException {
+    move(ordo.side(), new SwitchEndpoint.Kestrel(kestrel.read()));
+  }
+
+  @Command(
+      name = "to-ordo",
+      description = "From Kestrel to Ordo, whose seed file is not encrypted.")
+  void toOrdo(@Mixin ConfigOptions kestrel, @Mixin OrdoOptions ordo)
+      throws IOException, SignerException {
+    move(new SwitchEndpoint.Kestrel(kestrel.read()), ordo.side());
+  }
+
+  private static void move(SwitchEndpoint from, SwitchEndpoint to)
+      throws IOException, SignerException {
+    requireTwoNodesOfOneChain(from.config(), to.config());
+    Keystore source = new Keystore(from.config());
+    Keystore destination = new Keystore(to.config());
+    List<Key> keys = source.keys();
+    if (keys.isEmpty()) {
+      System.out.println(from + " has no keys, so there is nothing to move.");
+      return;
+    }
+    List<byte[]> seeds = source.seeds();
+    destination.prepareToAdd();
+    to.requireStopped();
+
+    SigningHistory history = retiredLogsOf(keys, from.export());
+    System.out.println(from + " has retired its keys.");
+    destination.add(seeds);
+    to.takeOver(history);
+    System.out.println(to + " has the keys and their history.");
+    source.remove(keys);
+    System.out.println(from + " no longer holds them. Start " + to + ".");
+    for (SigningHistory.Entry entry : history.logs()) {
+      System.out.println(
+          entry.log().key() + (entry.log().trusted() ? "" : "  (its log was untrusted)"));
+    }
+  }
+
+  private static void requireTwoNodesOfOneChain(Config one, Config other) throws IOException {
+    if (!GenesisFile.header(one.genesis()).equals(GenesisFile.header(other.genesis()))) {
+      throw new OperatorError("the two configurations are for different chains");
+    }
+    if (isSame(one.data(), other.data())
+        || isSame(one.validator().seedFile(), other.validator().seedFile())
+        || isSame(one.validator().keys(), other.validator().keys())) {
+      throw new OperatorError("each node needs its own data folder, and its own place for keys");
+    }
+  }
+
+  private static boolean isSame(@Nullable Path one, @Nullable Path other) throws IOException {
+    return one != null
+        && other != null
+        && (one.equals(other)
+            || (Files.exists(one) && Files.exists(other) && Files.isSameFile(one, other)));
+  }
+
+  private static SigningHistory retiredLogsOf(List<Key> keys, SigningHistory exported) {
+    List<SigningHistory.Entry> logs =
+        exported.logs().stream().filter(e -> e.retired() && keys.contains(e.log().key())).toList();
+    if (logs.size() != keys.size()) {
+      throw new OperatorError("the exported history does not retire every key, so none was copied");
+    }
+    return new SigningHistory(exported.genesisHash(), logs);
+  }
+}

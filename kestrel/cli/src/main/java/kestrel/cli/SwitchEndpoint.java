@@ -1,0 +1,105 @@
+package kestrel.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.node.config.Config;
+import kestrel.node.keys.ValidatorKeys;
+import kestrel.protocol.OperatorError;
+import kestrel.signer.SignerException;
+import kestrel.signer.SigningHistory;
+import kestrel.signer.SlashingProtection;
+import kestrel.store.disk.DurableFiles;
+
+/** One of the two stopped nodes in a switch, and its client's way to do S11. */
+sealed interface SwitchEndpoint {
+  Config config();
+
+  /** Retires the keys, and gives their history. */
+  SigningHistory export() throws IOException, SignerException;
+
+  void takeOver(SigningHistory history) throws IOException, SignerException;
+
+  /** Fails if this node is plainly unable to take keys over, before any is retired. */
+  void requireStopped() throws IOException, SignerException;
+
+  record Kestrel(Config config) implements SwitchEndpoint {
+    @Override
+    public SigningHistory export() throws SignerException {
+      try (SlashingProtection logs = ValidatorKeys.openLogs(config)) {
+        return logs.export();
+      }
+    }
+
+    @Override
+    public void takeOver(SigningHistory history) throws SignerException {
+      try (SlashingProtection logs = ValidatorKeys.openLogs(config)) {
+        logs.importHistory(history);
+      }
+    }
+
+    @Override
+    public void requireStopped() throws SignerException {
+      ValidatorKeys.openLogs(config).close();
+    }
+
+    @Override
+    public String toString() {
+      return "Kestrel";
+    }
+  }
+
+  /** Ordo's files are its own business, so its own commands do the work. */
+  record Ordo(Config config, Path configFile, String program) implements SwitchEndpoint {
+    @Override
+    public SigningHistory export() throws IOException, SignerException {
+      Files.deleteIfExists(historyFile());
+      run("history", "export", "--file", historyFile().toString());
+      return SigningHistory.fromJson(Files.readString(historyFile()));
+    }
+
+    @Override
+    public void takeOver(SigningHistory history) throws IOException {
+      DurableFiles.writePrivate(historyFile(), history.toJson());
+      run("history", "import", "--file", historyFile().toString());
+    }
+
+    /** It cannot open its database while it runs. */
+    @Override
+    public void requireStopped() {
+      run("init");
+    }
+
+    @Override
+    public String toString() {
+      return "Ordo";
+    }
+
+    private Path historyFile() {
+      return config.data().resolve("switch-history.json");
+    }
+
+    private void run(String... arguments) {
+      List<String> line = new ArrayList<>(List.of(program));
+      line.addAll(List.of(arguments));
+      line.addAll(List.of("--config", configFile.toString()));
+      if (start(line).onExit().join().exitValue() != 0) {
+        throw new OperatorError(
+            String.join(" ", line) + " failed. Is Ordo stopped? Then run the switch again.");
+      }
+    }
+
+    private Process start(List<String> line) {
+      try {
+        return new ProcessBuilder(line)
+            .inheritIO()
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start();
+      } catch (IOException e) {
+        throw new OperatorError("cannot run " + program + ". Say where Ordo is with --ordo.", e);
+      }
+    }
+  }
+}

@@ -1,8 +1,0 @@
-package kestrel.codec;
-
-/** The bytes are not the canonical encoding of what was expected (E2). */
-public final class DecodeException extends RuntimeException {
-  public DecodeException(String reason) {
-    super(reason);
-  }
-}

@@ -1,0 +1,210 @@
+package kestrel.conformance.ops;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.engine.api.BlockStatus;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.EngineLimits;
+import kestrel.engine.api.SavedRounds;
+import kestrel.engine.api.StartState;
+import kestrel.engine.consensus.Consensus;
+import kestrel.engine.consensus.ConsensusStatus;
+import kestrel.engine.forkchoice.SlotClock;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.scale.Encodable;
+import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.signing.SigningResult;
+import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.Heartbeat;
+import kestrel.protocol.vote.Justification;
+import kestrel.protocol.vote.ValidJustification;
+import kestrel.protocol.vote.Vote;
+import kestrel.signer.MemoryDisk;
+import kestrel.signer.Signer;
+import kestrel.signer.SignerException;
+import kestrel.signer.SlashingProtection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The real consensus and the real signer, in a world where every effect is done at once (C5). The
+ * signer writes to memory, and the script gives the verdicts.
+ */
+final class ScriptedNode {
+  /** How a process begins. */
+  record Birth(long wallMillis, Challenge challenge, boolean launch) {}
+
+  private final Header genesis;
+  private final List<byte[]> seeds;
+  private final boolean autoResume;
+  private final Map<Hash, Boolean> verdicts = new HashMap<>();
+  private MemoryDisk logDisk = new MemoryDisk();
+  private MemoryDisk mirrorDisk = new MemoryDisk();
+  private Signer signer;
+  private Consensus consensus;
+
+  ScriptedNode(
+      Header genesis, List<byte[]> seeds, boolean autoResume, List<SigningLog> logs, Birth birth)
+      throws SignerException {
+    this.genesis = genesis;
+    this.seeds = seeds;
+    this.autoResume = autoResume;
+    install(logs);
+    signer = Signer.open(genesis.hash(), seeds, logDisk, mirrorDisk, autoResume);
+    consensus = start(Checkpoint.genesis(genesis), null, birth);
+  }
+
+  ConsensusStatus status() {
+    return consensus.status();
+  }
+
+  SlotClock clock() {
+    return consensus.clock();
+  }
+
+  void pass(long millis) {
+    consensus.tick(consensus.clock().timerMillis() + millis);
+  }
+
+  void jump(long wallMillis) {
+    consensus.wallClockMoved(wallMillis - consensus.clock().timerMillis());
+  }
+
+  void block(Header header, BlockStatus status) {
+    Hash hash = header.hash();
+    consensus.header(header);
+    if (status != BlockStatus.HEADER) {
+      consensus.body(hash);
+    }
+    if (status == BlockStatus.VALID || status == BlockStatus.REJECTED) {
+      verdicts.putIfAbsent(hash, status == BlockStatus.VALID);
+      giveVerdict(hash);
+    }
+  }
+
+  void votes(List<Vote> votes) {
+    consensus.votes(
+        votes.stream().filter(v -> consensus.wouldHold(v) && v.isValidlySigned()).toList());
+  }
+
+  void heartbeats(List<Heartbeat> beats) {
+    consensus.heartbeats(beats.stream().filter(b -> b.isValidlySigned(genesis.hash())).toList());
+  }
+
+  void justification(Justification justification) {
+    Checkpoint finalized = consensus.checkpoint();
+    ValidJustification.check(justification, finalized.setId(), finalized.set())
+        .ifPresent(consensus::justification);
+  }
+
+  void restart(Birth birth, boolean keepsChain, @Nullable List<SigningLog> logs)
+      throws SignerException {
+    Consensus before = consensus;
+    if (before.isDiverged()) {
+      return;
+    }
+    signer.close();
+    if (logs != null) {
+      install(logs);
+    }
+    signer = Signer.open(genesis.hash(), seeds, logDisk, mirrorDisk, autoResume);
+    consensus =
+        keepsChain
+            ? start(before.checkpoint(), before.allHeldRounds(), birth)
+            : start(Checkpoint.genesis(genesis), null, birth);
+    verdicts.clear();
+    for (Header header : keepsChain ? before.liveAndDeadHeaders() : List.<Header>of()) {
+      consensus.reload(header);
+      block(
+          header,
+          switch (before.statusOf(header.hash())) {
+            case VALID -> BlockStatus.VALID;
+            case WHOLE, REJECTED -> BlockStatus.WHOLE;
+            default -> BlockStatus.HEADER;
+          });
+    }
+  }
+
+  /** F9 to the letter: each rule's effects are answered before the next fires. */
+  List<Encodable> settle() throws SignerException {
+    List<Encodable> signed = new ArrayList<>();
+    boolean goesOn;
+    do {
+      boolean fired = consensus.fireRule();
+      List<Effect> effects = consensus.takeEffects();
+      for (Effect effect : effects) {
+        carryOut(effect, signed);
+      }
+      goesOn = fired || !effects.isEmpty();
+    } while (goesOn);
+    consensus.takeNews();
+    return signed;
+  }
+
+  private void carryOut(Effect effect, List<Encodable> signed) throws SignerException {
+    switch (effect) {
+      case Effect.Execute(Header header) -> giveVerdict(header.hash());
+      case Effect.Build build -> consensus.built(emptyBlock(build));
+      case Effect.Persist _ -> consensus.persisted();
+      case Effect.Finalize _ -> consensus.finalized();
+      case Effect.Sign(List<SigningRequest> orders) -> {
+        SigningResult signatures = signer.carryOut(orders);
+        signed.addAll(signatures.cast());
+        signed.addAll(signatures.sealed());
+        signed.addAll(signatures.heartbeats());
+        signatures.sealed().forEach(header -> verdicts.putIfAbsent(header.hash(), true));
+        consensus.signed(signatures);
+      }
+      default -> {}
+    }
+  }
+
+  private Consensus start(Checkpoint finalized, @Nullable SavedRounds rounds, Birth birth) {
+    return new Consensus(
+        new StartState(
+            genesis,
+            finalized,
+            rounds,
+            signer.logs(),
+            birth.wallMillis,
+            birth.challenge,
+            birth.launch),
+        EngineLimits.NONE);
+  }
+
+  private void giveVerdict(Hash hash) {
+    Boolean valid = verdicts.get(hash);
+    if (valid != null) {
+      consensus.executed(hash, valid);
+    }
+  }
+
+  private void install(List<SigningLog> logs) throws SignerException {
+    logDisk = new MemoryDisk();
+    mirrorDisk = new MemoryDisk();
+    List<Key> keys = logs.stream().map(SigningLog::key).toList();
+    try (SlashingProtection stored =
+        SlashingProtection.open(genesis.hash(), keys, logDisk, mirrorDisk, true)) {
+      stored.install(logs);
+    }
+  }
+
+  private static UnsealedHeader emptyBlock(Effect.Build build) {
+    Header parent = build.parent();
+    return new UnsealedHeader(
+        parent.hash(),
+        parent.number() + 1,
+        parent.stateRoot(),
+        Body.EMPTY.root(),
+        build.slot(),
+        build.rank(),
+        null);
+  }
+}

@@ -1,0 +1,133 @@
+package kestrel.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import kestrel.crypto.Hash;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.EngineLimits;
+import kestrel.engine.api.Event;
+import kestrel.engine.api.NetworkSettings;
+import kestrel.engine.api.PeerSummary;
+import kestrel.engine.api.StartState;
+import kestrel.engine.consensus.Consensus;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.signing.SigningResult;
+import kestrel.protocol.wire.BoundedMap;
+import kestrel.protocol.wire.Peers;
+
+/**
+ * A whole node, less its sockets, disks, threads and clock: events go in, and effects come out.
+ *
+ * <p>The node's loop and the simulator drive this same class. One thread must own it. A driver
+ * carries out the effects in their order, may answer them in any order and after any delay, and
+ * sends a {@link Event.Tick} when the timer reaches {@link #wakeMillis}.
+ */
+public final class Engine {
+  private final Consensus consensus;
+  private final MessageRouter protocol;
+
+  /** The bodies that this node has built, by root, until their headers are sealed. */
+  private final Map<Hash, Body> built = new BoundedMap<>(2);
+
+  private boolean hasStarted;
+
+  public Engine(StartState start, NetworkSettings settings, RandomGenerator random) {
+    this.consensus = new Consensus(start, EngineLimits.NODE);
+    this.protocol = new MessageRouter(consensus, settings, random);
+  }
+
+  /** Before the first event: a stored block above F, and whether its body is stored too. */
+  public void restore(Header header, boolean whole) {
+    consensus.reload(header);
+    if (whole) {
+      consensus.body(header.hash());
+    }
+  }
+
+  /** Before the first event: the {@link #addresses} of an earlier run. */
+  public void restore(Peers addresses) {
+    protocol.restore(addresses);
+  }
+
+  public List<Effect> handle(Event event, long timerMillis) {
+    boolean isDue = !hasStarted || timerMillis >= consensus.wakeMillis();
+    consensus.tick(timerMillis);
+    protocol.begin(timerMillis);
+    if (isDue) {
+      hasStarted = true;
+      protocol.settle();
+    }
+
+    switch (event) {
+      case Event.Tick _ -> {}
+      case Event.WallClockMoved moved ->
+          complete(() -> consensus.wallClockMoved(moved.offsetMillis()));
+      case Event.Connected connection -> protocol.connected(connection);
+      case Event.DialFailed failure -> protocol.dialFailed(failure.address());
+      case Event.Disconnected end -> protocol.disconnected(end);
+      case Event.Received received -> protocol.received(received);
+      case Event.Checked result -> protocol.checked(result);
+      case Event.Doubted doubt -> protocol.doubted(doubt);
+      case Event.Served served -> protocol.served(served);
+      case Event.Pooled pooled -> protocol.pooled(pooled.transactions(), pooled.local());
+      case Event.Unpooled unpooled -> protocol.unpooled(unpooled.transactions());
+      case Event.Executed verdict -> complete(() -> executed(verdict));
+      case Event.Built block -> complete(() -> built(block));
+      case Event.BuildFailed _ -> complete(consensus::buildFailed);
+      case Event.Persisted _ -> complete(consensus::persisted);
+      case Event.Signed signed -> complete(() -> signed(signed.signatures()));
+      case Event.SigningFailed _ -> complete(consensus::signingFailed);
+      case Event.Finalized _ -> complete(consensus::finalized);
+    }
+    return protocol.finish();
+  }
+
+  /** When a tick is next due, which may be in the past. Every event can change it. */
+  public long wakeMillis() {
+    return protocol.wakeMillis();
+  }
+
+  /** For asking only: whoever gives it an input bypasses the protocol. */
+  public Consensus consensus() {
+    return consensus;
+  }
+
+  public List<PeerSummary> peers() {
+    return protocol.peers();
+  }
+
+  /** The addresses that are most worth keeping for the next run (N5). */
+  public Peers addresses() {
+    return protocol.addresses();
+  }
+
+  private void complete(Runnable answer) {
+    answer.run();
+    protocol.settle();
+  }
+
+  private void executed(Event.Executed verdict) {
+    Header header = consensus.findHeader(verdict.block());
+    if (header != null && !verdict.valid()) {
+      protocol.rejected(header);
+    }
+    consensus.executed(verdict.block(), verdict.valid());
+  }
+
+  private void built(Event.Built block) {
+    built.put(block.header().bodyRoot(), block.body());
+    consensus.built(block.header());
+  }
+
+  private void signed(SigningResult signatures) {
+    for (Header header : signatures.sealed()) {
+      protocol.authored(new Block(header, requireNonNull(built.get(header.bodyRoot()))));
+    }
+    consensus.signed(signatures);
+  }
+}

@@ -1,0 +1,325 @@
+package kestrel.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import kestrel.engine.api.BlockStatus;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
+import kestrel.engine.api.NetworkSettings;
+import kestrel.engine.api.News;
+import kestrel.engine.api.PeerSummary;
+import kestrel.engine.api.SignatureCheck;
+import kestrel.engine.consensus.Consensus;
+import kestrel.engine.gossip.ChallengeFolding;
+import kestrel.engine.gossip.HeartbeatGossip;
+import kestrel.engine.gossip.RecentTransactions;
+import kestrel.engine.gossip.TransactionFetch;
+import kestrel.engine.gossip.TransactionGossip;
+import kestrel.engine.gossip.VoteGossip;
+import kestrel.engine.peers.Misbehaviour;
+import kestrel.engine.peers.Peer;
+import kestrel.engine.peers.PeerConnections;
+import kestrel.engine.peers.PeerContext;
+import kestrel.engine.peers.Prices;
+import kestrel.engine.peers.StatusBeacon;
+import kestrel.engine.sync.RequestServer;
+import kestrel.engine.sync.Sync;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.Vote;
+import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.Announce;
+import kestrel.protocol.wire.Answer;
+import kestrel.protocol.wire.AskEcho;
+import kestrel.protocol.wire.Folded;
+import kestrel.protocol.wire.GetJustifications;
+import kestrel.protocol.wire.GetPeers;
+import kestrel.protocol.wire.HaveTransactions;
+import kestrel.protocol.wire.Heartbeats;
+import kestrel.protocol.wire.Hello;
+import kestrel.protocol.wire.Justifications;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Peers;
+import kestrel.protocol.wire.Request;
+import kestrel.protocol.wire.Status;
+import kestrel.protocol.wire.Transactions;
+import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.WantTransactions;
+
+/** The wire protocol as one state machine: it hands each event to the part that it concerns. */
+public final class MessageRouter {
+  private final PeerContext context;
+  private final Consensus consensus;
+  private final RecentTransactions recent = new RecentTransactions();
+  private final PeerConnections roster;
+  private final StatusBeacon beacon;
+  private final VoteGossip votes;
+  private final HeartbeatGossip heartbeats;
+  private final ChallengeFolding folding;
+  private final TransactionGossip transactionGossip;
+  private final TransactionFetch transactionFetch;
+  private final Sync sync;
+  private final RequestServer server;
+
+  public MessageRouter(Consensus consensus, NetworkSettings settings, RandomGenerator random) {
+    this.context = new PeerContext(consensus, settings, random);
+    this.consensus = consensus;
+    this.beacon = new StatusBeacon(context);
+    this.votes = new VoteGossip(context);
+    this.heartbeats = new HeartbeatGossip(context);
+    this.folding = new ChallengeFolding(context);
+    this.transactionGossip = new TransactionGossip(context, recent);
+    this.transactionFetch = new TransactionFetch(context, recent);
+    this.sync = new Sync(context, recent);
+    this.server = new RequestServer(context);
+    this.roster = new PeerConnections(context, this::welcome, this::forget);
+  }
+
+  /** Opens the handling of an event. */
+  public void begin(long nowMillis) {
+    context.setTime(nowMillis);
+  }
+
+  /** Lets consensus act on what it has been given, and looks at what it then lacks. */
+  public void settle() {
+    context.settle();
+    sync.lookAgain();
+  }
+
+  /** Does all that is due, in the order that peers must hear it, and returns the effects. */
+  public List<Effect> finish() {
+    roster.advance();
+    sync.advance();
+    folding.advance();
+    consensus.takeNews().forEach(this::spread);
+    beacon.advance();
+    votes.advance();
+    heartbeats.advance();
+    transactionFetch.advance();
+    transactionGossip.advance();
+    server.advance();
+    context.pauseDebtors();
+    return context.takeEffects();
+  }
+
+  public long wakeMillis() {
+    return context.wakeMillis();
+  }
+
+  public List<PeerSummary> peers() {
+    return context.peers().stream().map(peer -> peer.summary(context.currentSet())).toList();
+  }
+
+  public Peers addresses() {
+    return roster.book.best();
+  }
+
+  public void restore(Peers addresses) {
+    if (context.settings.discovery()) {
+      roster.book.restore(addresses);
+    }
+  }
+
+  public void connected(Event.Connected connection) {
+    roster.connected(connection, beacon.current());
+  }
+
+  public void dialFailed(Address address) {
+    roster.dialFailed(address);
+  }
+
+  public void disconnected(Event.Disconnected end) {
+    withPeer(end.peer(), end.garbled() ? roster::removeOffender : roster::remove);
+  }
+
+  public void received(Event.Received received) {
+    withPeer(
+        received.peer(),
+        peer -> {
+          try {
+            receive(peer, received.message(), received.bytes());
+          } catch (Misbehaviour misbehaviour) {
+            roster.punish(peer, requireNonNull(misbehaviour.getMessage()));
+          }
+        });
+  }
+
+  public void served(Event.Served served) {
+    server.served(served.peer(), served.bytes());
+  }
+
+  public void checked(Event.Checked result) {
+    boolean allGood =
+        switch (result.check()) {
+          case SignatureCheck.OfProofs check -> checkedProofs(check, result.good());
+          case SignatureCheck.OfVotes check -> {
+            consensus.votes(votes.checked(check, result.good()));
+            yield result.good() == check.votes().size();
+          }
+          case SignatureCheck.OfHeartbeats check -> {
+            consensus.heartbeats(heartbeats.checked(check, result.good()));
+            yield result.good() == check.heartbeats().size();
+          }
+          case SignatureCheck.OfJustification _ -> {
+            sync.justifications.checked(result.justification());
+            sync.lookAgain();
+            yield result.justification() != null;
+          }
+        };
+    if (!allGood) {
+      withPeer(result.check().peer(), peer -> roster.punish(peer, "it sent a forgery"));
+    }
+    context.settle();
+  }
+
+  /** Only the driver, which has the chain below F, can judge the answer. */
+  public void doubted(Event.Doubted doubt) {
+    withPeer(
+        doubt.peer(),
+        peer -> {
+          if (peer.isActive() && sync.requests.canAsk(peer)) {
+            sync.requests.ask(
+                peer,
+                id -> new GetJustifications(id, doubt.setId()),
+                Justifications.class,
+                _ -> {});
+          }
+        });
+  }
+
+  /** This node has sealed the block, which consensus is about to hear. */
+  public void authored(Block block) {
+    sync.intake.store(block);
+  }
+
+  public void rejected(Header header) {
+    sync.intake.rejected(header);
+  }
+
+  public void pooled(List<Transaction> transactions, boolean local) {
+    for (Transaction transaction : transactions) {
+      RecentTransactions.Entry entry = recent.pool(transaction, context.now());
+      transactionFetch.pooled(entry);
+      transactionGossip.pooled(entry, local);
+    }
+  }
+
+  public void unpooled(List<Transaction> transactions) {
+    transactions.forEach(transaction -> recent.unpool(transaction, context.now()));
+  }
+
+  private void receive(Peer peer, Message message, int bytes) {
+    peer.heardMillis = Math.max(peer.heardMillis, context.now());
+    context.charge(peer, Prices.ofReading(message, bytes));
+    if ((peer.hello == null) != (message instanceof Hello)
+        || (peer.hello != null && !peer.hasStatus() && !(message instanceof Status))) {
+      throw new Misbehaviour("it did not begin with one Hello and then Status");
+    }
+    if (message instanceof Answer answer && sync.requests.receive(peer, answer)) {
+      settle();
+      return;
+    }
+
+    switch (message) {
+      case Hello hello -> roster.receive(peer, hello);
+      case Status status -> receive(peer, status);
+      case Announce announce -> {
+        sync.relay.receive(peer, announce);
+        sync.lookAgain();
+      }
+      case Votes batch -> votes.receive(peer, batch);
+      case Heartbeats batch -> heartbeats.receive(peer, batch);
+      case AskEcho ask -> folding.receive(peer, ask);
+      case Folded folded -> folding.receive(peer, folded);
+      case HaveTransactions offer -> transactionFetch.receive(peer, offer);
+      case WantTransactions want -> transactionGossip.receive(peer, want);
+      case Transactions batch -> transactionFetch.receive(peer, batch);
+      case GetPeers _ -> roster.sendAddresses(peer);
+      case Peers addresses -> roster.receive(peer, addresses);
+      case Request request -> server.receive(peer, request);
+      case Answer _ -> {}
+    }
+  }
+
+  private void receive(Peer peer, Status status) {
+    boolean isFirst = !peer.hasStatus();
+    Position before = peer.status().position();
+    peer.setStatus(status);
+    peer.wallOffsetMillis = status.wallMillis() > 0 ? status.wallMillis() - context.now() : null;
+    if (before.isAfter(status.position())) {
+      context.charge(peer, Prices.GOING_BACK);
+    }
+    if (isFirst) {
+      roster.heardFirstStatus(peer);
+    } else if (status.followsVotes()
+        && (before.setId() != status.position().setId() || before.round() == 0)) {
+      votes.forget(peer);
+      heartbeats.forget(peer);
+      heartbeats.sendSoon();
+    }
+    if (!before.equals(status.position())) {
+      votes.peerMoved();
+    }
+    sync.lookAgain();
+  }
+
+  private boolean checkedProofs(SignatureCheck.OfProofs check, int good) {
+    if (good == check.proofs().size()) {
+      withPeer(check.peer(), peer -> roster.greeted(peer, check.proofs()));
+    }
+    return good == check.proofs().size();
+  }
+
+  private void spread(News news) {
+    switch (news) {
+      case News.VoteHeld(Vote vote, boolean own) -> {
+        votes.held(own);
+        if (consensus.statusOf(vote.ballot().target().hash()).compareTo(BlockStatus.WHOLE) < 0) {
+          sync.lookAgain();
+        }
+      }
+      case News.HeartbeatHeld _ -> heartbeats.sendSoon();
+      case News.BlockWhole(Header header) -> sync.relay.announce(header);
+      case News.Finalized(Checkpoint checkpoint, _) -> {
+        if (checkpoint.header().announcement() != null) {
+          heartbeats.setChanged();
+          roster.setChanged();
+        }
+      }
+    }
+  }
+
+  private void welcome(Peer peer) {
+    votes.peerMoved();
+    heartbeats.sendSoon();
+    folding.welcome(peer);
+    transactionGossip.offerPool(peer);
+    sync.lookAgain();
+  }
+
+  private void forget(Peer peer) {
+    votes.forget(peer);
+    heartbeats.forget(peer);
+    folding.forget(peer);
+    transactionFetch.forget(peer);
+    sync.forget(peer);
+    server.forget(peer);
+    if (peer.hasStatus()) {
+      recent.vacate(peer.seat);
+    }
+  }
+
+  private void withPeer(PeerId id, Consumer<Peer> action) {
+    Peer peer = context.connections.get(id);
+    if (peer != null) {
+      action.accept(peer);
+    }
+  }
+}

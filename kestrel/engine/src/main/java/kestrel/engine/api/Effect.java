@@ -1,0 +1,95 @@
+package kestrel.engine.api;
+
+import java.util.List;
+import kestrel.crypto.Key;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.Equivocation;
+import kestrel.protocol.vote.Justification;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.PeerId;
+
+/**
+ * What the state machines ask of the world. Each says which input answers it.
+ *
+ * <p>{@link Persist}, {@link Sign} and {@link Finalize} are the writes. At most one is outstanding,
+ * and until it is answered no rule but Place fires, so a driver cannot get S3's order wrong.
+ */
+public sealed interface Effect {
+  /**
+   * Execute this block, whose body is held and whose parent is valid; answer with a verdict. A
+   * block that this node has just sealed comes here too, and its build's result may be the answer.
+   */
+  record Execute(Header header) implements Effect {}
+
+  /** Build a block on a valid parent; answer that it was built, or not. One runs at a time. */
+  record Build(Header parent, long slot, int rank, Key author) implements Effect {}
+
+  /**
+   * S3, step 1. Make durable the rounds, replacing the last ones, and these headers, each with its
+   * body if that is held; answer that they are persisted. Headers that an earlier one listed are
+   * left out, and must be kept until F's number reaches theirs.
+   */
+  record Persist(SavedRounds rounds, List<Header> headers) implements Effect {}
+
+  /** S3, steps 2 and 3. Hand the orders to the signer as one batch; answer with its signatures. */
+  record Sign(List<SigningRequest> orders) implements Effect {}
+
+  /**
+   * F11. Make durable the new F, its state and its justification; answer that it is finalized. F
+   * moves only then.
+   *
+   * @param chain the newly final blocks, from the old F's child up to the new F
+   * @param signedBySetId the set whose justification this is
+   */
+  record Finalize(
+      Checkpoint checkpoint, List<Header> chain, Justification justification, long signedBySetId)
+      implements Effect {}
+
+  /** D3. The justification's target is the rejected block or descends from it. Needs no answer. */
+  record Diverged(Header rejected, Justification justification, long signedBySetId)
+      implements Effect {}
+
+  /** D2, once for each rejected block: more than f members vote for it. Needs no answer. */
+  record Alarm(Header rejected, Position position, VoteKind kind, int members) implements Effect {}
+
+  /** Keep this proof that a validator signed twice. Needs no answer. */
+  record Equivocated(Equivocation evidence) implements Effect {}
+
+  /**
+   * Keep this block, whose header is live and whose body matches. It need not be durable, but every
+   * later effect must find it. Needs no answer.
+   */
+  record Store(Block block) implements Effect {}
+
+  /**
+   * Connect to this address; answer that it is connected, or that the dial failed.
+   *
+   * @param mayBePrivate if false, the dial fails should the host be a private or loopback one (N5)
+   */
+  record Dial(Address address, boolean mayBePrivate) implements Effect {}
+
+  /** Hand over no message from this peer for so long, whatever was said before. Needs no answer. */
+  record Pause(PeerId peer, long millis) implements Effect {}
+
+  /** Queue this message, behind earlier ones of its lane. Needs no answer. */
+  record Send(PeerId peer, Message message) implements Effect {}
+
+  /** Close the connection. {@code misbehaved} if the peer broke a rule of N4. Needs no answer. */
+  record Disconnect(PeerId peer, String reason, boolean misbehaved) implements Effect {}
+
+  /** Run the check on another thread; answer with the event that it returns. */
+  record Verify(SignatureCheck check) implements Effect {}
+
+  /** On another thread, send the peer the query's answer; then answer that it is served. */
+  record Serve(PeerId peer, PeerQuery query) implements Effect {}
+
+  /** Offer a peer's transactions to the pool, or drop them if it is too busy. Needs no answer. */
+  record Admit(List<Transaction> transactions) implements Effect {}
+}

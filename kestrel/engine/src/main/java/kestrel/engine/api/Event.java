@@ -1,0 +1,88 @@
+package kestrel.engine.api;
+
+import java.util.List;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.signing.SigningResult;
+import kestrel.protocol.vote.ValidJustification;
+import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.Origin;
+import kestrel.protocol.wire.PeerId;
+import org.jspecify.annotations.Nullable;
+
+/** All that can happen to an {@link kestrel.engine.Engine}. */
+public sealed interface Event {
+  /**
+   * Nothing but time: due at {@link kestrel.engine.Engine#wakeMillis}, and harmless at any other
+   * moment.
+   */
+  record Tick() implements Event {}
+
+  /**
+   * The wall clock has been set, and is now this far ahead of the timer. At the start that is 0.
+   */
+  record WallClockMoved(long offsetMillis) implements Event {}
+
+  /**
+   * A handshake has finished (N1).
+   *
+   * @param dialled the address of the {@link Effect.Dial} that this answers, if this node dialled
+   * @param local this end's IP, with the port that the node listens on
+   */
+  record Connected(
+      PeerId peer, Key identity, Origin origin, @Nullable Address dialled, Address local)
+      implements Event {}
+
+  /** Answers {@link Effect.Dial}. */
+  record DialFailed(Address address, String reason) implements Event {}
+
+  /**
+   * A connection has ended, whichever side ended it. {@code garbled} if for bytes that did not
+   * decode.
+   */
+  record Disconnected(PeerId peer, String reason, boolean garbled) implements Event {}
+
+  /** A message has arrived, and was this long. */
+  record Received(PeerId peer, Message message, int bytes) implements Event {}
+
+  /** Answers {@link Effect.Verify}: this many signatures were good, before the first bad one. */
+  record Checked(SignatureCheck check, int good, @Nullable ValidJustification justification)
+      implements Event {}
+
+  /** Answers {@link Effect.Serve}, once the answer has left the peer's queue or been dropped. */
+  record Served(PeerId peer, int bytes) implements Event {}
+
+  /** The peer claims another finalized chain: ask for its justifications from this set on (D4). */
+  record Doubted(PeerId peer, long setId) implements Event {}
+
+  /** Answers {@link Effect.Execute}. A local fault is no verdict, and has no event. */
+  record Executed(Hash block, boolean valid) implements Event {}
+
+  /** Answers {@link Effect.Build}. */
+  record Built(UnsealedHeader header, Body body) implements Event {}
+
+  /** Answers {@link Effect.Build}. */
+  record BuildFailed() implements Event {}
+
+  /** Answers {@link Effect.Persist}. */
+  record Persisted() implements Event {}
+
+  /** Answers {@link Effect.Sign}. */
+  record Signed(SigningResult signatures) implements Event {}
+
+  /** Answers {@link Effect.Sign} or {@link Effect.Persist}: nothing more is signed (S3). */
+  record SigningFailed() implements Event {}
+
+  /** Answers {@link Effect.Finalize}. */
+  record Finalized() implements Event {}
+
+  /** These have entered the pool, or come back to it. {@code local} if from this node's clients. */
+  record Pooled(List<Transaction> transactions, boolean local) implements Event {}
+
+  /** These have left the pool, for whatever reason. */
+  record Unpooled(List<Transaction> transactions) implements Event {}
+}

@@ -1,0 +1,21 @@
+package kestrel.engine.api;
+
+import kestrel.crypto.Key;
+import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Status;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connected peer as an operator sees it. {@code member} if it proved a key of the current set.
+ *
+ * @param wallOffsetMillis how far its wall clock is ahead of this node's timer, if it has said
+ */
+public record PeerSummary(
+    PeerId id,
+    Key identity,
+    String client,
+    String address,
+    boolean dialled,
+    boolean member,
+    Status status,
+    @Nullable Long wallOffsetMillis) {}

@@ -1,0 +1,62 @@
+package kestrel.engine.api;
+
+import java.util.List;
+import java.util.function.Predicate;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Heartbeat;
+import kestrel.protocol.vote.Justification;
+import kestrel.protocol.vote.ValidJustification;
+import kestrel.protocol.vote.Vote;
+import kestrel.protocol.wire.Hello;
+import kestrel.protocol.wire.PeerId;
+
+/** Signatures that a peer sent, to be checked away from the thread that owns consensus. */
+public sealed interface SignatureCheck {
+  PeerId peer();
+
+  /** Does the work, on any thread. It stops at a bad signature, so garbage costs little. */
+  Event.Checked run();
+
+  record OfProofs(PeerId peer, List<Hello.Proof> proofs, Hash genesisHash, Key identity)
+      implements SignatureCheck {
+    @Override
+    public Event.Checked run() {
+      return untilBad(this, proofs, proof -> proof.isValidlySigned(genesisHash, identity));
+    }
+  }
+
+  record OfVotes(PeerId peer, List<Vote> votes) implements SignatureCheck {
+    @Override
+    public Event.Checked run() {
+      return untilBad(this, votes, Vote::isValidlySigned);
+    }
+  }
+
+  record OfHeartbeats(PeerId peer, List<Heartbeat> heartbeats, Hash genesisHash)
+      implements SignatureCheck {
+    @Override
+    public Event.Checked run() {
+      return untilBad(this, heartbeats, heartbeat -> heartbeat.isValidlySigned(genesisHash));
+    }
+  }
+
+  record OfJustification(PeerId peer, Justification justification, long setId, ValidatorSet set)
+      implements SignatureCheck {
+    @Override
+    public Event.Checked run() {
+      ValidJustification valid = ValidJustification.check(justification, setId, set).orElse(null);
+      return new Event.Checked(this, valid == null ? 0 : justification.precommits().size(), valid);
+    }
+  }
+
+  private static <T> Event.Checked untilBad(
+      SignatureCheck check, List<T> signed, Predicate<T> isGood) {
+    int good = 0;
+    while (good < signed.size() && isGood.test(signed.get(good))) {
+      good++;
+    }
+    return new Event.Checked(check, good, null);
+  }
+}

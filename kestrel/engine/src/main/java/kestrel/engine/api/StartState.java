@@ -1,0 +1,33 @@
+package kestrel.engine.api;
+
+import java.util.List;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.vote.Checkpoint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a process starts from. Headers that were saved are given afterwards, as if they had arrived.
+ *
+ * @param rounds the last that were persisted; ignored if they belong to an earlier set
+ * @param logs those of the keys that may sign, after the signer has applied S10
+ * @param startedMillis the wall clock as the process starts, which is also where its timer starts
+ * @param challenge random, and drawn after the logs were locked (S2)
+ * @param launch whether the operator has said that this start launches a new network (S2)
+ */
+public record StartState(
+    Header genesis,
+    Checkpoint finalized,
+    @Nullable SavedRounds rounds,
+    List<SigningLog> logs,
+    long startedMillis,
+    Challenge challenge,
+    boolean launch) {
+
+  /** A launch, for simulations and tests: its challenge is no secret. */
+  public static StartState atGenesis(Header genesis, List<SigningLog> logs, long startedMillis) {
+    return new StartState(
+        genesis, Checkpoint.genesis(genesis), null, logs, startedMillis, new Challenge(1, 1), true);
+  }
+}

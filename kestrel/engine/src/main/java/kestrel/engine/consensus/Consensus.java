@@ -1,0 +1,489 @@
+package kestrel.engine.consensus;
+
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.engine.api.BlockStatus;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.EngineLimits;
+import kestrel.engine.api.News;
+import kestrel.engine.api.Outbox;
+import kestrel.engine.api.SavedRounds;
+import kestrel.engine.api.ShadowVote;
+import kestrel.engine.api.StartState;
+import kestrel.engine.forkchoice.BlockTree;
+import kestrel.engine.forkchoice.Freshness;
+import kestrel.engine.forkchoice.HeaderAdmission;
+import kestrel.engine.forkchoice.LiveBlock;
+import kestrel.engine.forkchoice.SlotClock;
+import kestrel.engine.grandpa.Finalizer;
+import kestrel.engine.grandpa.TargetVotes;
+import kestrel.engine.grandpa.VotePool;
+import kestrel.engine.validator.BlockAuthor;
+import kestrel.engine.validator.ChainProgress;
+import kestrel.engine.validator.HeartbeatPool;
+import kestrel.engine.validator.HeartbeatSender;
+import kestrel.engine.validator.LocalValidators;
+import kestrel.engine.validator.SavedHeaders;
+import kestrel.engine.validator.ShadowVoter;
+import kestrel.engine.validator.Voter;
+import kestrel.engine.validator.WriteSequencer;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.signing.SigningResult;
+import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.Heartbeat;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.ValidJustification;
+import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.VoteKind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's consensus. A driver gives it inputs, which are only taken in; calls {@link #settle},
+ * which fires F9's rules; carries out the effects; and gives their answers as further inputs.
+ *
+ * <p>Signatures on votes and heartbeats must have been checked. Bodies stay with the driver. One
+ * thread owns all of it.
+ */
+public final class Consensus {
+  private final Header genesis;
+  private final SlotClock clock;
+  private final Freshness freshness;
+  private final ChainProgress progress;
+  private final HeartbeatSender beating;
+  private final Outbox outbox = new Outbox();
+  private final BlockTree tree;
+  private final HeaderAdmission placement;
+  private final VotePool votes;
+  private final HeartbeatPool heartbeats;
+  private final SavedHeaders savedHeaders;
+  private final WriteSequencer writes;
+  private final LocalValidators keys;
+  private final ShadowVoter shadow;
+  private final BlockAuthor authoring;
+  private final Finalizer finalizing;
+  private Voter voting;
+
+  public Consensus(StartState start, EngineLimits limits) {
+    Checkpoint checkpoint = start.finalized();
+    SavedRounds saved = start.rounds();
+    if (saved == null || saved.position().setId() != checkpoint.setId()) {
+      saved = new SavedRounds(new Position(checkpoint.setId(), 1), List.of());
+    }
+    genesis = start.genesis();
+    clock = new SlotClock(genesis.params(), start.startedMillis());
+    clock.follow(checkpoint.header());
+    freshness = new Freshness(start.challenge());
+    tree = new BlockTree(checkpoint, clock, freshness);
+    progress = new ChainProgress(tree, clock, start.launch() && clock.slot() < 0);
+    placement = new HeaderAdmission(genesis, limits, tree, outbox);
+    votes = new VotePool(checkpoint.set(), saved.position(), limits, tree, placement, outbox);
+    heartbeats = new HeartbeatPool(genesis.params(), clock, votes, outbox);
+    savedHeaders = new SavedHeaders(limits, tree, placement);
+    writes = new WriteSequencer(votes, savedHeaders, outbox);
+    keys = new LocalValidators(start, clock, tree, progress, votes, heartbeats, writes);
+    beating = new HeartbeatSender(start, clock, tree, progress, votes, heartbeats, keys);
+    shadow = new ShadowVoter(votes);
+    authoring = new BlockAuthor(genesis, tree, keys, heartbeats, outbox);
+    finalizing = new Finalizer(checkpoint, tree, votes, outbox);
+    voting = new Voter(genesis.params(), tree, votes, keys, shadow);
+    votes(saved.votes());
+    keys.repeatLoggedVotes();
+  }
+
+  // Inputs.
+
+  /** Give the timer before other inputs. It never goes back. */
+  public void tick(long timerMillis) {
+    clock.tick(timerMillis);
+  }
+
+  /** The wall clock has been set, and is now this far ahead of the timer. */
+  public void wallClockMoved(long offsetMillis) {
+    clock.setWallOffset(offsetMillis);
+  }
+
+  /** N12: has a member key beat with this fold. Says whether there is such a key. */
+  public boolean carry(Challenge fold) {
+    boolean hasMember = !keys.members().isEmpty();
+    if (hasMember) {
+      beating.carry(fold);
+    }
+    return hasMember;
+  }
+
+  public void header(Header header) {
+    if (!isDiverged()) {
+      placement.receive(header);
+    }
+  }
+
+  /** A header that an earlier run saved. */
+  public void reload(Header header) {
+    freshness.noteReloaded(header);
+    header(header);
+  }
+
+  /** The driver holds the body of a header that it has given. */
+  public void body(Hash hash) {
+    BlockStatus status = placement.statusOf(hash);
+    if (status == BlockStatus.WAITING || status == BlockStatus.HEADER) {
+      placement.receiveBody(hash);
+      savedHeaders.bodyArrived(hash);
+    }
+  }
+
+  public void votes(List<Vote> batch) {
+    hold(batch, false);
+  }
+
+  public void heartbeats(List<Heartbeat> batch) {
+    batch.forEach(heartbeats::hold);
+  }
+
+  /** F8: it is ignored unless its target is live, so give it again once that is so. */
+  public void justification(ValidJustification justification) {
+    finalizing.receive(justification);
+  }
+
+  /**
+   * Exempts a justification's target and its ancestors from the {@link EngineLimits}, for this
+   * round.
+   */
+  public void want(BlockId target) {
+    placement.need(target.hash());
+  }
+
+  /** F10: drops the votes of those rounds above r+1 that are not wanted (N7). */
+  public void dropRoundsUnless(LongPredicate wanted) {
+    votes.dropFutureRoundsUnless(wanted);
+  }
+
+  /** Works out how another node's key should vote. It changes nothing that this node does. */
+  public void shadow(Key key) {
+    shadow.follow(key);
+  }
+
+  // Answers to effects.
+
+  /** A local fault is no verdict, and is not reported here. */
+  public void executed(Hash hash, boolean valid) {
+    if (!isDiverged()) {
+      tree.giveVerdict(hash, valid);
+    }
+  }
+
+  public void built(UnsealedHeader header) {
+    authoring.built(header);
+  }
+
+  public void buildFailed() {
+    authoring.buildFailed();
+  }
+
+  public void persisted() {
+    writes.persisted();
+  }
+
+  public void signed(SigningResult signatures) {
+    writes.signed();
+    hold(signatures.repeated(), true);
+    hold(signatures.cast(), true);
+    heartbeats(signatures.heartbeats());
+    for (Header header : signatures.sealed()) {
+      placement.need(header.hash());
+      header(header);
+      body(header.hash());
+    }
+  }
+
+  /** S3: answers a Persist or a Sign that failed. The node goes on as one without keys. */
+  public void signingFailed() {
+    keys.fail();
+    writes.signingFailed();
+  }
+
+  /** The second half of F9's Finalize. */
+  public void finalized() {
+    Position mark = finalizing.finish(placement);
+    writes.finalized(tree.finalized().number());
+    Header block = checkpoint().header();
+    clock.follow(block);
+    progress.noteFinalized();
+    keys.noteMark(mark);
+    if (block.announcement() != null) {
+      votes.enterSet(checkpoint());
+      heartbeats.clear();
+      voting = new Voter(genesis.params(), tree, votes, keys, shadow);
+      keys.repeatLoggedVotes();
+    }
+  }
+
+  // The rules.
+
+  /** Fires rules until none applies or a write must be waited for. */
+  public List<Effect> settle(long timerMillis) {
+    tick(timerMillis);
+    boolean fired;
+    do {
+      fired = fireRule();
+    } while (fired);
+    finalizing.raiseAlarms();
+    return takeEffects();
+  }
+
+  /**
+   * F9: fires the first rule that applies, and says whether one did. A driver that answers every
+   * effect before the next call gets exactly the spec's order; {@link #settle} is as late as F10
+   * allows.
+   */
+  public boolean fireRule() {
+    if (isDiverged()) {
+      return false;
+    }
+    if (place()) {
+      return true;
+    }
+    progress.noteHead();
+    heartbeats.dropStale();
+    if (heartbeats.leadClock()) {
+      return true;
+    }
+    keys.contest(placement.takeFreshSeals());
+    return writes.isIdle() && (writes.flush() || fireLaterRule());
+  }
+
+  private boolean fireLaterRule() {
+    return finalizing.mark()
+        || finalizing.diverge()
+        || beginFinalizing()
+        || voting.jump()
+        || keys.rejoin()
+        || beating.beat()
+        || keys.resume()
+        || authoring.author(clock.nowMillis())
+        || voting.wake(clock.timerMillis())
+        || voting.propose()
+        || voting.prevote(clock.timerMillis())
+        || voting.precommit(clock.timerMillis())
+        || voting.leave();
+  }
+
+  /** Rule 1, which never waits for the disk. Says whether it has asked for a verdict. */
+  private boolean place() {
+    placement.place(clock.nowMillis());
+    LiveBlock block = tree.takeExecutable();
+    if (block != null && finalizing.willStayLive(block)) {
+      outbox.ask(new Effect.Execute(block.header));
+    }
+    return block != null;
+  }
+
+  private void hold(List<Vote> batch, boolean own) {
+    for (Vote vote : batch) {
+      if (!isDiverged() && votes.hold(vote, own)) {
+        keys.noteHeld(vote);
+        shadow.noteHeld(vote);
+      }
+    }
+  }
+
+  // Outputs.
+
+  public List<Effect> takeEffects() {
+    return outbox.takeEffects();
+  }
+
+  public List<News> takeNews() {
+    return outbox.takeNews();
+  }
+
+  /** Must be taken now and then, once any key is shadowed. */
+  public List<ShadowVote> takeShadowVotes() {
+    return shadow.takeClosed();
+  }
+
+  /** When, on the timer, time alone may next make a rule apply; {@code Long.MAX_VALUE} if never. */
+  public long wakeMillis() {
+    if (isDiverged()) {
+      return Long.MAX_VALUE;
+    }
+    long blocksMillis = Math.min(tree.nextOpeningMillis(), upcoming(placement.nextWindowMillis()));
+    if (keys.isEmpty() && shadow.isEmpty()) {
+      return blocksMillis;
+    }
+    long dutiesMillis =
+        Math.min(
+            upcoming(authoring.nextWindowMillis(clock.nowMillis())),
+            Math.min(upcoming(keys.resumeMillis()), upcoming(beating.patienceMillis())));
+    return Math.min(
+        Math.min(blocksMillis, dutiesMillis), voting.nextTimerMillis(clock.timerMillis()));
+  }
+
+  private long upcoming(long millis) {
+    return millis > clock.nowMillis() && millis != Long.MAX_VALUE
+        ? clock.timerAt(millis)
+        : Long.MAX_VALUE;
+  }
+
+  // Queries.
+
+  public SlotClock clock() {
+    return clock;
+  }
+
+  public Freshness freshness() {
+    return freshness;
+  }
+
+  /** N12: whether the node still waits for a block to echo its challenge. */
+  public boolean needsEcho() {
+    return progress.needsEcho();
+  }
+
+  public Header genesis() {
+    return genesis;
+  }
+
+  /** F and the current set. It is always durable. */
+  public Checkpoint checkpoint() {
+    return finalizing.checkpoint();
+  }
+
+  /** Once the node has diverged, no clock moves it (D3). */
+  public Header head() {
+    return (isDiverged() ? progress.notedHead() : tree.head()).header;
+  }
+
+  public Position position() {
+    return votes.position();
+  }
+
+  /** S9. */
+  public boolean isCaughtUp() {
+    return progress.isCaughtUp();
+  }
+
+  public boolean isDiverged() {
+    return finalizing.hasDiverged();
+  }
+
+  /** F's header, or a live, dead or waiting one. */
+  public @Nullable Header findHeader(Hash hash) {
+    return placement.findHeader(hash);
+  }
+
+  public BlockStatus statusOf(Hash hash) {
+    return placement.statusOf(hash);
+  }
+
+  /** The block of this number from F to the head. */
+  public @Nullable Header headChainAt(long number) {
+    LiveBlock block = tree.head().ancestorAt(number);
+    return block.number() == number ? block.header : null;
+  }
+
+  /** B2: the set that authors the children of F or of a live block. */
+  public @Nullable ValidatorSet authorsAfter(Hash hash) {
+    LiveBlock block = tree.find(hash);
+    return block == null ? null : block.nextAuthors;
+  }
+
+  /** The sets that valid blocks above F announce (N5). */
+  public List<ValidatorSet> announcedSets() {
+    return tree.changeBlocks().stream()
+        .filter(LiveBlock::isValid)
+        .map(block -> block.nextAuthors)
+        .toList();
+  }
+
+  /** Whether the vote is worth checking. */
+  public boolean wouldHold(Vote vote) {
+    return !isDiverged() && votes.wouldHold(vote);
+  }
+
+  public boolean wouldHold(Heartbeat heartbeat) {
+    return heartbeats.wouldHold(heartbeat);
+  }
+
+  /** One round of the current set, by kind and target. */
+  public List<TargetVotes> heldVotes(long round) {
+    return votes.targets(round);
+  }
+
+  public List<Heartbeat> heldHeartbeats() {
+    return heartbeats.all();
+  }
+
+  /** N6: the targets of held votes, and the parents of waiting headers, that are not held. */
+  public List<BlockId> missingHeaders() {
+    return Stream.concat(votes.named().stream(), placement.missingParents().stream())
+        .filter(id -> id.number() > tree.finalized().number() && findHeader(id.hash()) == null)
+        .distinct()
+        .toList();
+  }
+
+  /** N6: live blocks whose bodies are wanted, parents first. */
+  public List<Header> missingBodies(int max) {
+    return tree.bodiless().stream()
+        .filter(this::isWorthExecuting)
+        .limit(max)
+        .map(block -> block.header)
+        .toList();
+  }
+
+  public boolean wantsBody(Hash hash) {
+    LiveBlock block = tree.find(hash);
+    return block != null && block.status == BlockStatus.HEADER && isWorthExecuting(block);
+  }
+
+  /** A member can seal any number of blocks for future slots, so those wait for a vote (F10). */
+  private boolean isWorthExecuting(LiveBlock block) {
+    return block.header.slot() <= clock.slot() + 1
+        || placement.isNamedFromAbove(block)
+        || finalizing.isMarkedFromAbove(block);
+  }
+
+  /** The position with the votes of every held round, which is what C5's restart keeps. */
+  public SavedRounds allHeldRounds() {
+    return votes.save(Long.MAX_VALUE);
+  }
+
+  public List<Header> liveAndDeadHeaders() {
+    Stream<Header> live = tree.blocks().stream().skip(1).map(block -> block.header);
+    return Stream.concat(live, placement.deadHeaders().stream()).toList();
+  }
+
+  /** Takes time in proportion to the tree and the set, so it is not for every input. */
+  public ConsensusStatus status() {
+    return new ConsensusStatus(
+        head(),
+        checkpoint(),
+        position(),
+        isCaughtUp(),
+        isDiverged(),
+        !keys.hasFailed() && !isDiverged(),
+        keys.states(),
+        List.of(
+            ConsensusStatus.RoundTally.of(votes, VoteKind.PREVOTE),
+            ConsensusStatus.RoundTally.of(votes, VoteKind.PRECOMMIT)),
+        ConsensusStatus.Tip.allOf(tree),
+        heartbeats.beating(),
+        clock.slot(),
+        clock.nowMillis() - clock.wallMillis());
+  }
+
+  private boolean beginFinalizing() {
+    Effect.Finalize write = finalizing.begin();
+    if (write != null) {
+      writes.beginFinalizing(write);
+    }
+    return write != null;
+  }
+}

@@ -1,0 +1,243 @@
+package kestrel.engine.forkchoice;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import kestrel.crypto.Hash;
+import kestrel.engine.api.BlockStatus;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.vote.Checkpoint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * F and the live blocks, with their verdicts (B5) and the head (B6). Only moving F and giving a
+ * rejection cost time in proportion to the tree.
+ */
+public final class BlockTree {
+  /** Parents come before their children, and F is first. */
+  private final Map<Hash, LiveBlock> blocks = new LinkedHashMap<>();
+
+  private final Map<Long, List<LiveBlock>> bySlot = new HashMap<>();
+  private final NavigableSet<LiveBlock> validTips = new TreeSet<>(LiveBlock.BEST_FIRST);
+  private final Set<LiveBlock> bodiless = new LinkedHashSet<>();
+  private final List<LiveBlock> changeBlocks = new ArrayList<>();
+  private final Deque<LiveBlock> executable = new ArrayDeque<>();
+  private final SlotClock clock;
+  private final Freshness freshness;
+  private LiveBlock finalized;
+  private LiveBlock bestVotable;
+  private boolean hasRejected;
+  private long version;
+
+  public BlockTree(Checkpoint checkpoint, SlotClock clock, Freshness freshness) {
+    this.clock = clock;
+    this.freshness = freshness;
+    finalized = new LiveBlock(checkpoint.header(), checkpoint.set());
+    finalized.status = BlockStatus.VALID;
+    bestVotable = finalized;
+    index(finalized);
+  }
+
+  public LiveBlock finalized() {
+    return finalized;
+  }
+
+  /** B6. */
+  public LiveBlock head() {
+    return bestValidAbove(finalized);
+  }
+
+  public LiveBlock bestVotable() {
+    return bestVotable;
+  }
+
+  /** The best among a valid block and its valid descendants that are not early (B6, F5). */
+  public LiveBlock bestValidAbove(LiveBlock base) {
+    LiveBlock best = base;
+    for (LiveBlock tip : validTips) {
+      if (!tip.isBetterThan(best)) {
+        break;
+      }
+      if (tip.isAtOrAbove(base)) {
+        LiveBlock block = tip;
+        while (block != base && isEarly(block)) {
+          block = block.parent();
+        }
+        best = block.isBetterThan(best) ? block : best;
+      }
+    }
+    return best;
+  }
+
+  public boolean isEarly(LiveBlock block) {
+    return !block.isFinalized() && clock.isEarly(block.header);
+  }
+
+  /** When, on the timer, a valid block next stops being early. */
+  public long nextOpeningMillis() {
+    long earliest = Long.MAX_VALUE;
+    for (LiveBlock tip : validTips) {
+      for (LiveBlock block = tip; isEarly(block); block = block.parent()) {
+        earliest = Math.min(earliest, clock.timerAt(clock.opensMillis(block.header)));
+      }
+    }
+    return earliest;
+  }
+
+  /** Whether this is F or a live block, and fresh. */
+  public boolean isFresh(Hash hash) {
+    LiveBlock block = blocks.get(hash);
+    return block != null && block.isFresh;
+  }
+
+  /** F, or a live block. */
+  public @Nullable LiveBlock find(Hash hash) {
+    return blocks.get(hash);
+  }
+
+  /** The live block with this hash and number. */
+  public @Nullable LiveBlock live(BlockId id) {
+    LiveBlock block = blocks.get(id.hash());
+    return block != null && block != finalized && block.number() == id.number() ? block : null;
+  }
+
+  public Collection<LiveBlock> blocks() {
+    return blocks.values();
+  }
+
+  public List<LiveBlock> inSlot(long slot) {
+    return bySlot.getOrDefault(slot, List.of());
+  }
+
+  public Collection<LiveBlock> bodiless() {
+    return bodiless;
+  }
+
+  /** The live ones. */
+  public List<LiveBlock> changeBlocks() {
+    return changeBlocks;
+  }
+
+  public boolean hasRejected() {
+    return hasRejected;
+  }
+
+  /** Rises whenever a block becomes live or F moves. */
+  long version() {
+    return version;
+  }
+
+  LiveBlock add(Header header, LiveBlock parent) {
+    LiveBlock block = new LiveBlock(header, parent.nextAuthors);
+    block.linkTo(parent);
+    block.rejected = parent.rejected;
+    block.isFresh = parent.isFresh || freshness.isEchoedBy(header);
+    parent.children.add(block);
+    index(block);
+    return block;
+  }
+
+  void makeWhole(LiveBlock block) {
+    block.status = BlockStatus.WHOLE;
+    bodiless.remove(block);
+    if (block.parent().isValid()) {
+      executable.add(block);
+    }
+  }
+
+  /** B5: a whole block whose parent is valid. Each is given once. */
+  public @Nullable LiveBlock takeExecutable() {
+    return executable.poll();
+  }
+
+  /** B5. A verdict on a block that is no longer live, or was not to be executed, is ignored. */
+  public void giveVerdict(Hash hash, boolean valid) {
+    LiveBlock block = blocks.get(hash);
+    if (block == null || block.status != BlockStatus.WHOLE || !block.parent().isValid()) {
+      return;
+    }
+    executable.remove(block);
+    if (valid) {
+      accept(block);
+    } else {
+      reject(block);
+    }
+  }
+
+  /** Moves F, and returns the headers that are no longer live. */
+  public List<Header> finalizeAt(LiveBlock target) {
+    List<LiveBlock> before = List.copyOf(blocks.values());
+    blocks.clear();
+    bySlot.clear();
+    validTips.clear();
+    bodiless.clear();
+    changeBlocks.clear();
+    hasRejected = false;
+    finalized = target;
+    bestVotable = target;
+    target.becomeFinalized();
+    index(target);
+    List<Header> left = new ArrayList<>();
+    for (LiveBlock block : before) {
+      if (block.number() > target.number() && blocks.containsKey(block.header.parentHash())) {
+        block.linkTo(block.parent());
+        index(block);
+      } else if (block != target) {
+        left.add(block.header);
+      }
+    }
+    executable.removeIf(block -> block == target || !blocks.containsKey(block.header.hash()));
+    return left;
+  }
+
+  private void accept(LiveBlock block) {
+    block.status = BlockStatus.VALID;
+    validTips.remove(block.parent());
+    validTips.add(block);
+    for (LiveBlock child : block.children) {
+      if (child.status == BlockStatus.WHOLE) {
+        executable.add(child);
+      }
+    }
+  }
+
+  private void reject(LiveBlock block) {
+    block.status = BlockStatus.REJECTED;
+    hasRejected = true;
+    Deque<LiveBlock> descendants = new ArrayDeque<>(List.of(block));
+    while (!descendants.isEmpty()) {
+      LiveBlock next = descendants.pop();
+      next.rejected = block;
+      descendants.addAll(next.children);
+    }
+  }
+
+  private void index(LiveBlock block) {
+    version++;
+    blocks.put(block.header.hash(), block);
+    bySlot.computeIfAbsent(block.header.slot(), _ -> new ArrayList<>(1)).add(block);
+    if (block.isVotable() && block.isBetterThan(bestVotable)) {
+      bestVotable = block;
+    }
+    if (block != finalized && block.header.announcement() != null) {
+      changeBlocks.add(block);
+    }
+    hasRejected |= block.rejected != null;
+    if (block.status == BlockStatus.HEADER) {
+      bodiless.add(block);
+    } else if (block.isValid()) {
+      validTips.remove(block.parent());
+      validTips.add(block);
+    }
+  }
+}

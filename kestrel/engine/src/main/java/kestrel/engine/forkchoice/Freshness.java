@@ -1,0 +1,75 @@
+package kestrel.engine.forkchoice;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import kestrel.crypto.Hash;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.wire.BoundedMap;
+import kestrel.protocol.wire.Folded;
+import kestrel.protocol.wire.PeerId;
+
+/** S2 and N12: the values that no block made before this process started can echo. */
+public final class Freshness {
+  /** Enough for two slots of folds, at every hop. */
+  private static final int FOLDS_PER_PEER = 64;
+
+  private final Challenge challenge;
+
+  /** By the peer that told of them, so that none can push out another's. */
+  private final Map<PeerId, Set<Challenge>> told = new HashMap<>();
+
+  private final Set<Challenge> made = BoundedMap.newSet(FOLDS_PER_PEER);
+
+  private final Set<Hash> reloaded = new HashSet<>();
+
+  public Freshness(Challenge challenge) {
+    this.challenge = challenge;
+  }
+
+  public Challenge challenge() {
+    return challenge;
+  }
+
+  /** Lists the process's challenge with these, and remembers the fold. */
+  public Folded foldWith(Collection<Challenge> others) {
+    Folded folded = new Folded(Stream.concat(Stream.of(challenge), others.stream()).toList());
+    made.add(folded.fold());
+    return folded;
+  }
+
+  /** Nobody can find a fold without knowing what it folds, so the peer need not be trusted. */
+  public void learn(PeerId peer, Folded folded) {
+    if (isAmong(folded.challenges())) {
+      told.computeIfAbsent(peer, _ -> BoundedMap.newSet(FOLDS_PER_PEER)).add(folded.fold());
+    }
+  }
+
+  public void forget(PeerId peer) {
+    told.remove(peer);
+  }
+
+  /** A block from the disk is older than this process, even if its challenge was not random. */
+  public void noteReloaded(Header header) {
+    if (isAmong(header.echo())) {
+      reloaded.add(header.hash());
+    }
+  }
+
+  boolean isEchoedBy(Header header) {
+    return isAmong(header.echo()) && !reloaded.contains(header.hash());
+  }
+
+  private boolean isAmong(List<Challenge> values) {
+    return values.stream()
+        .anyMatch(value ->
+            value.equals(challenge)
+                || made.contains(value)
+                || told.values().stream().anyMatch(folds -> folds.contains(value)));
+  }
+}

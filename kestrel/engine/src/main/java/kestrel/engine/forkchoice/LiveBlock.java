@@ -1,0 +1,130 @@
+package kestrel.engine.forkchoice;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import kestrel.engine.api.BlockStatus;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
+import org.jspecify.annotations.Nullable;
+
+/** F, or a live block (B4). There is one object for each, so they compare by identity. */
+public final class LiveBlock {
+  /** B6. */
+  public static final Comparator<LiveBlock> BEST_FIRST =
+      Comparator.<LiveBlock>comparingLong(block -> -block.number())
+          .thenComparingLong(block -> block.header.slot())
+          .thenComparingInt(block -> block.header.rank())
+          .thenComparing(block -> block.header.hash());
+
+  public final Header header;
+
+  /** B2: the set that the authors of its children come from. */
+  public final ValidatorSet nextAuthors;
+
+  public final List<LiveBlock> children = new ArrayList<>(1);
+  public BlockStatus status = BlockStatus.HEADER;
+
+  /** S2: it, or an ancestor, echoes this process's challenge. */
+  public boolean isFresh;
+
+  /** The rejected block on its chain, which may be itself. */
+  public @Nullable LiveBlock rejected;
+
+  /** F is its own parent. */
+  private LiveBlock parent = this;
+
+  /** An ancestor at a skew-binary distance, by which any other is O(log n) steps away. */
+  private LiveBlock skip = this;
+
+  private LiveBlock highestVotable = this;
+
+  LiveBlock(Header header, ValidatorSet authors) {
+    ValidatorSet announced = header.announcement();
+    this.header = header;
+    this.nextAuthors = announced == null ? authors : announced;
+  }
+
+  /** Sets all that depends on where F is. The parent must have been linked first. */
+  void linkTo(LiveBlock newParent) {
+    LiveBlock far = newParent.skip;
+    parent = newParent;
+    skip = parent.number() - far.number() == far.number() - far.skip.number() ? far.skip : parent;
+    highestVotable = parent.hasVotableChildren() ? this : parent.highestVotable;
+  }
+
+  void becomeFinalized() {
+    parent = this;
+    skip = this;
+    highestVotable = this;
+  }
+
+  public long number() {
+    return header.number();
+  }
+
+  public LiveBlock parent() {
+    return parent;
+  }
+
+  public boolean isFinalized() {
+    return parent == this;
+  }
+
+  public boolean isValid() {
+    return status == BlockStatus.VALID;
+  }
+
+  /** B5. */
+  public boolean isReady() {
+    LiveBlock block = this;
+    while (block.status == BlockStatus.WHOLE) {
+      block = block.parent;
+    }
+    return block.isValid();
+  }
+
+  /** F3: votes stop at the first change block above F. */
+  public LiveBlock highestVotable() {
+    return highestVotable;
+  }
+
+  public boolean isVotable() {
+    return highestVotable == this;
+  }
+
+  public List<LiveBlock> votableChildren() {
+    return hasVotableChildren() ? children : List.of();
+  }
+
+  /** The highest block on its chain whose number is at most this, or F if there is none. */
+  public LiveBlock ancestorAt(long number) {
+    LiveBlock block = this;
+    while (block.number() > number && !block.isFinalized()) {
+      block = block.skip.number() >= number ? block.skip : block.parent;
+    }
+    return block;
+  }
+
+  /** The spec's "this ≥ other". */
+  public boolean isAtOrAbove(LiveBlock other) {
+    return ancestorAt(other.number()) == other;
+  }
+
+  public boolean isBetterThan(LiveBlock other) {
+    return BEST_FIRST.compare(this, other) < 0;
+  }
+
+  /** The headers from F's child up to this block. */
+  public List<Header> chain() {
+    List<Header> chain = new ArrayList<>();
+    for (LiveBlock block = this; !block.isFinalized(); block = block.parent) {
+      chain.add(block.header);
+    }
+    return List.copyOf(chain.reversed());
+  }
+
+  private boolean hasVotableChildren() {
+    return isFinalized() || (isVotable() && header.announcement() == null);
+  }
+}

@@ -1,0 +1,126 @@
+package kestrel.engine.gossip;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import kestrel.engine.forkchoice.Freshness;
+import kestrel.engine.peers.Peer;
+import kestrel.engine.peers.PeerContext;
+import kestrel.engine.peers.Timer;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.wire.AskEcho;
+import kestrel.protocol.wire.Folded;
+import kestrel.protocol.wire.PeerId;
+
+/**
+ * N12: gets the challenges of nodes without a member key into a block. However many ask, a node
+ * passes on one value a slot, and tells those who asked what it stands for.
+ */
+public final class ChallengeFolding {
+  private static final int PEERS_ASKED = 3;
+  private static final int PASSING_ON_SLOTS = 2;
+
+  /** The most lists that honest peers can return for one fold, with room to spare. */
+  private static final int MAX_PASSED_ON = 128;
+
+  /** A fold that was sent on, who waits to hear of it, and the values known to stand for it. */
+  private record Errand(long untilMillis, List<PeerId> askers, Set<Challenge> folds) {}
+
+  private final PeerContext context;
+  private final Freshness freshness;
+  private final Timer askTimer;
+  private final Timer foldTimer;
+  private final SequencedMap<PeerId, AskEcho> asks = new LinkedHashMap<>();
+  private final List<Errand> errands = new ArrayList<>();
+
+  public ChallengeFolding(PeerContext context) {
+    this.context = context;
+    this.freshness = context.consensus.freshness();
+    this.askTimer = context.newTimer();
+    this.foldTimer = context.newTimer();
+  }
+
+  public void welcome(Peer peer) {
+    if (context.consensus.needsEcho() && context.peers().size() <= PEERS_ASKED) {
+      context.send(peer, ownAsk());
+    }
+  }
+
+  public void receive(Peer peer, AskEcho ask) {
+    asks.put(peer.id, ask);
+    foldTimer.paced(context.slots(1));
+  }
+
+  public void receive(Peer peer, Folded folded) {
+    freshness.learn(peer.id, folded);
+    for (Errand errand : errands) {
+      if (context.now() <= errand.untilMillis
+          && errand.folds.size() < MAX_PASSED_ON
+          && folded.challenges().stream().anyMatch(errand.folds::contains)
+          && errand.folds.add(folded.fold())) {
+        tell(errand.askers, folded);
+      }
+    }
+  }
+
+  public void forget(Peer peer) {
+    asks.remove(peer.id);
+    freshness.forget(peer.id);
+  }
+
+  public void advance() {
+    if (askTimer.fires() && !context.consensus.isCaughtUp()) {
+      askTimer.after(context.slots(1));
+      if (context.consensus.needsEcho()) {
+        ask(ownAsk());
+      }
+    }
+    if (foldTimer.fires() && !asks.isEmpty()) {
+      fold();
+    }
+  }
+
+  private void fold() {
+    List<PeerId> askers = asks.keySet().stream().limit(Folded.MAX_CHALLENGES - 1).toList();
+    List<AskEcho> taken = askers.stream().map(asks::remove).toList();
+    Folded folded = freshness.foldWith(taken.stream().map(AskEcho::challenge).toList());
+    int hops = taken.stream().mapToInt(AskEcho::hops).max().orElseThrow();
+    tell(askers, folded);
+    errands.removeIf(errand -> context.now() > errand.untilMillis);
+    if (context.consensus.carry(folded.fold())) {
+      context.settle();
+    } else if (hops > 0) {
+      errands.add(
+          new Errand(
+              context.now() + context.slots(PASSING_ON_SLOTS),
+              askers,
+              new HashSet<>(Set.of(folded.fold()))));
+      ask(new AskEcho(folded.fold(), hops - 1));
+    }
+  }
+
+  private AskEcho ownAsk() {
+    return new AskEcho(freshness.challenge(), AskEcho.MAX_HOPS);
+  }
+
+  /** Asks random peers, members first. */
+  private void ask(AskEcho ask) {
+    List<Peer> peers = new ArrayList<>(context.peers());
+    Collections.shuffle(peers, context.random);
+    peers.sort(Comparator.comparing(peer -> !peer.isMemberOf(context.currentSet())));
+    peers.stream().limit(PEERS_ASKED).forEach(peer -> context.send(peer, ask));
+  }
+
+  private void tell(List<PeerId> askers, Folded folded) {
+    askers.stream()
+        .map(context.connections::get)
+        .filter(Objects::nonNull)
+        .forEach(peer -> context.send(peer, folded));
+  }
+}

@@ -1,0 +1,110 @@
+package kestrel.engine.gossip;
+
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.PeerId;
+import org.jspecify.annotations.Nullable;
+
+/** The transactions that are pooled or have lately been seen, by short id, and who has each. */
+public final class RecentTransactions {
+  public static final class Entry {
+    public final Transaction transaction;
+
+    /** By {@link kestrel.engine.peers.Peer#seat}. */
+    public final BitSet holders = new BitSet();
+
+    public long sinceMillis;
+    @Nullable PeerId source;
+
+    Entry(Transaction transaction) {
+      this.transaction = transaction;
+    }
+  }
+
+  /** Entries in order of age, the oldest dropped when there are too many bytes. */
+  private static final class ByAge {
+    private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+    final SequencedMap<Long, Entry> entries = new LinkedHashMap<>();
+    private final long maxBytes;
+    private long bytes;
+
+    ByAge(long maxBytes) {
+      this.maxBytes = maxBytes;
+    }
+
+    void add(Entry entry, long nowMillis) {
+      entry.sinceMillis = nowMillis;
+      entries.put(entry.transaction.shortId(), entry);
+      bytes += entry.transaction.encodedLength() + ENTRY_OVERHEAD_BYTES;
+      while (bytes > maxBytes) {
+        remove(entries.firstEntry().getKey());
+      }
+    }
+
+    @Nullable Entry remove(long shortId) {
+      Entry entry = entries.remove(shortId);
+      if (entry != null) {
+        bytes -= entry.transaction.encodedLength() + ENTRY_OVERHEAD_BYTES;
+      }
+      return entry;
+    }
+  }
+
+  /** The pool holds the same objects, so these cost little of their own. */
+  private final ByAge pooled = new ByAge(128 << 20);
+
+  /** On the way to the pool, refused by it or gone from it: kept so as not to be fetched again. */
+  private final ByAge others = new ByAge(8 << 20);
+
+  Collection<Entry> allPooled() {
+    return pooled.entries.values();
+  }
+
+  public @Nullable Entry find(long shortId) {
+    Entry entry = pooled.entries.get(shortId);
+    return entry == null ? others.entries.get(shortId) : entry;
+  }
+
+  /** Notes a transaction whose short id is not yet known. */
+  Entry arrive(Transaction transaction, long nowMillis) {
+    Entry entry = new Entry(transaction);
+    others.add(entry, nowMillis);
+    return entry;
+  }
+
+  public Entry pool(Transaction transaction, long nowMillis) {
+    Entry entry = pooled.remove(transaction.shortId());
+    if (entry == null) {
+      entry = others.remove(transaction.shortId());
+    }
+    if (entry == null || !entry.transaction.equals(transaction)) {
+      entry = new Entry(transaction);
+    }
+    pooled.add(entry, nowMillis);
+    return entry;
+  }
+
+  public void unpool(Transaction transaction, long nowMillis) {
+    Entry entry = pooled.remove(transaction.shortId());
+    if (entry != null) {
+      others.add(entry, nowMillis);
+    }
+  }
+
+  /** What the pool refused may pass later, so it must be forgotten before it is offered again. */
+  void forgetUnpooledBefore(long millis) {
+    while (!others.entries.isEmpty()
+        && others.entries.firstEntry().getValue().sinceMillis < millis) {
+      others.remove(others.entries.firstEntry().getKey());
+    }
+  }
+
+  public void vacate(int seat) {
+    pooled.entries.values().forEach(entry -> entry.holders.clear(seat));
+    others.entries.values().forEach(entry -> entry.holders.clear(seat));
+  }
+}

@@ -1,0 +1,181 @@
+package kestrel.engine.grandpa;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.News;
+import kestrel.engine.api.Outbox;
+import kestrel.engine.forkchoice.BlockTree;
+import kestrel.engine.forkchoice.HeaderAdmission;
+import kestrel.engine.forkchoice.LiveBlock;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.Justification;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.ValidJustification;
+import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.VoteKind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Marks (F8), and what follows from them: the rules Mark, Diverge and Finalize. A mark separates
+ * what the set has decided from what this node has executed, since either may come first.
+ */
+public final class Finalizer {
+  private final BlockTree tree;
+  private final VotePool votes;
+  private final Outbox outbox;
+  private final NavigableMap<LiveBlock, Justification> marks = new TreeMap<>(LiveBlock.BEST_FIRST);
+  private final Set<Hash> alarmed = new HashSet<>();
+  private Checkpoint checkpoint;
+  private @Nullable LiveBlock pending;
+  private boolean diverged;
+
+  public Finalizer(Checkpoint checkpoint, BlockTree tree, VotePool votes, Outbox outbox) {
+    this.checkpoint = checkpoint;
+    this.tree = tree;
+    this.votes = votes;
+    this.outbox = outbox;
+  }
+
+  public Checkpoint checkpoint() {
+    return checkpoint;
+  }
+
+  public boolean hasDiverged() {
+    return diverged;
+  }
+
+  /** Whether the block will still be live once the F that is being written has moved. */
+  public boolean willStayLive(LiveBlock block) {
+    return pending == null || block.isAtOrAbove(pending);
+  }
+
+  public boolean isMarkedFromAbove(LiveBlock block) {
+    return marks.keySet().stream().anyMatch(marked -> marked.isAtOrAbove(block));
+  }
+
+  /** F8. */
+  public void receive(ValidJustification valid) {
+    LiveBlock target = tree.live(valid.justification().target());
+    if (valid.setId() == checkpoint.setId() && target != null && target.isVotable()) {
+      marks.putIfAbsent(target, valid.justification());
+    }
+  }
+
+  /** Rule 2. The justification is made now, because its votes may be dropped before it is used. */
+  public boolean mark() {
+    for (long round : votes.rounds()) {
+      LiveBlock block = votes.view(round).justified();
+      if (block != null && !block.isFinalized() && !marks.containsKey(block)) {
+        marks.put(block, justify(block, round));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Rule 3. */
+  public boolean diverge() {
+    if (!tree.hasRejected()) {
+      return false;
+    }
+    for (Map.Entry<LiveBlock, Justification> mark : marks.descendingMap().entrySet()) {
+      LiveBlock rejected = mark.getKey().rejected;
+      if (rejected != null) {
+        diverged = true;
+        outbox.ask(new Effect.Diverged(rejected.header, mark.getValue(), checkpoint.setId()));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The first half of rule 4. F moves in {@link #finish}, once the disk has it (F11). */
+  public Effect.@Nullable Finalize begin() {
+    for (Map.Entry<LiveBlock, Justification> mark : marks.entrySet()) {
+      LiveBlock block = mark.getKey();
+      if (block.isValid()) {
+        pending = block;
+        return new Effect.Finalize(
+            checkpoint.movedTo(block.header), block.chain(), mark.getValue(), checkpoint.setId());
+      }
+    }
+    return null;
+  }
+
+  /** Moves F, and returns the position of its mark. */
+  public Position finish(HeaderAdmission placement) {
+    LiveBlock block = requireNonNull(pending, "nothing is being finalized");
+    Justification justification = requireNonNull(marks.get(block));
+    Position mark = new Position(checkpoint.setId(), justification.round());
+    pending = null;
+    checkpoint = checkpoint.movedTo(block.header);
+    placement.afterFinalizing(tree.finalizeAt(block));
+    marks.keySet().removeIf(marked -> tree.live(marked.header.id()) == null);
+    alarmed.removeIf(hash -> tree.find(hash) == null);
+    outbox.tell(new News.Finalized(checkpoint, justification));
+    return mark;
+  }
+
+  /** D2. */
+  public void raiseAlarms() {
+    if (tree.hasRejected()) {
+      for (long round : votes.rounds()) {
+        raiseAlarms(round, VoteKind.PREVOTE);
+        raiseAlarms(round, VoteKind.PRECOMMIT);
+      }
+    }
+  }
+
+  private void raiseAlarms(long round, VoteKind kind) {
+    Map<LiveBlock, BitSet> backers = new LinkedHashMap<>();
+    for (TargetVotes target : votes.tally(round, kind).targets()) {
+      LiveBlock block = tree.live(target.ballot().target());
+      if (block != null && block.rejected != null) {
+        backers.computeIfAbsent(block.rejected, _ -> new BitSet()).or(target.members());
+      }
+    }
+    backers.forEach((rejected, members) -> {
+      int count = members.cardinality();
+      if (count > votes.set().tolerated() && alarmed.add(rejected.header.hash())) {
+        Position position = new Position(checkpoint.setId(), round);
+        outbox.ask(new Effect.Alarm(rejected.header, position, kind, count));
+      }
+    });
+  }
+
+  /** F7, with exactly t precommits: the lowest, which need the least ancestry. */
+  private Justification justify(LiveBlock block, long round) {
+    List<Vote> lowestFirst = new ArrayList<>(votes.tally(round, VoteKind.PRECOMMIT).votes());
+    lowestFirst.sort(Comparator.comparingLong(vote -> vote.ballot().target().number()));
+    Map<Key, Justification.Precommit> precommits = new LinkedHashMap<>();
+    Set<Header> ancestry = new LinkedHashSet<>();
+    for (Vote vote : lowestFirst) {
+      LiveBlock named = tree.live(vote.ballot().target());
+      if (precommits.size() < votes.set().threshold()
+          && named != null
+          && named.isAtOrAbove(block)
+          && precommits.putIfAbsent(vote.voter(), Justification.Precommit.of(vote)) == null) {
+        while (named != block && ancestry.add(named.header)) {
+          named = named.parent();
+        }
+      }
+    }
+    return new Justification(
+        round, block.header.id(), List.copyOf(precommits.values()), List.copyOf(ancestry));
+  }
+}

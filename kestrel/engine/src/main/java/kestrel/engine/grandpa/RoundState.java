@@ -1,0 +1,44 @@
+package kestrel.engine.grandpa;
+
+import kestrel.engine.forkchoice.LiveBlock;
+import kestrel.protocol.block.ValidatorSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * F4: what one round's held votes say, given the tree.
+ *
+ * @param justified the best votable block that t members back with precommits
+ * @param splitIsEvident whether more than f members' prevotes oppose each votable child of the
+ *     ghost
+ */
+public record RoundState(
+    @Nullable LiveBlock ghost,
+    LiveBlock estimate,
+    @Nullable LiveBlock justified,
+    boolean prevotesSettled,
+    boolean splitIsEvident,
+    boolean completable) {
+
+  static RoundState withoutGhost(LiveBlock finalized, @Nullable LiveBlock justified) {
+    return new RoundState(null, finalized, justified, false, false, false);
+  }
+
+  static RoundState of(
+      VoteGraph prevotes, VoteGraph precommits, LiveBlock finalized, ValidatorSet set) {
+    LiveBlock ghost = prevotes.bestSupported();
+    if (ghost == null) {
+      return withoutGhost(finalized, precommits.bestBacked());
+    }
+    return new RoundState(
+        ghost,
+        precommits.highestPossibleBelow(ghost),
+        precommits.bestBacked(),
+        areSettled(prevotes, ghost),
+        ghost.votableChildren().stream().allMatch(c -> prevotes.opposing(c) > set.tolerated()),
+        areSettled(precommits, ghost));
+  }
+
+  private static boolean areSettled(VoteGraph votes, LiveBlock ghost) {
+    return votes.hasSeenQuorum() && ghost.votableChildren().stream().noneMatch(votes::isPossible);
+  }
+}

@@ -1,0 +1,113 @@
+package kestrel.engine.grandpa;
+
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import kestrel.engine.forkchoice.BlockTree;
+import kestrel.engine.forkchoice.HeaderAdmission;
+import kestrel.engine.forkchoice.LiveBlock;
+import kestrel.protocol.block.ValidatorSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * F3: one tally read against the tree. Members are bits, and the work grows with the number of
+ * different targets, which is nearly always one or two, not with the number of votes.
+ */
+final class VoteGraph {
+  private final BlockTree tree;
+  private final ValidatorSet set;
+  private final Map<LiveBlock, BitSet> standing = new LinkedHashMap<>();
+  private final BitSet equivocators;
+  private final BitSet seen;
+
+  VoteGraph(Tally tally, HeaderAdmission placement, BlockTree tree, ValidatorSet set) {
+    this.tree = tree;
+    this.set = set;
+    this.equivocators = tally.equivocators();
+    this.seen = tally.equivocators();
+    for (TargetVotes votes : tally.targets()) {
+      LiveBlock block = placement.standIn(votes.ballot().target());
+      if (block != null) {
+        BitSet members = votes.members();
+        seen.or(members);
+        standing.computeIfAbsent(block, _ -> new BitSet()).or(members);
+      }
+    }
+  }
+
+  boolean hasSeenQuorum() {
+    return seen.cardinality() >= set.threshold();
+  }
+
+  int opposing(LiveBlock block) {
+    BitSet opposers = (BitSet) seen.clone();
+    standing.forEach((other, members) -> {
+      if (other.isAtOrAbove(block)) {
+        opposers.andNot(members);
+      }
+    });
+    opposers.or(equivocators);
+    return opposers.cardinality();
+  }
+
+  boolean isPossible(LiveBlock block) {
+    return opposing(block) < set.threshold();
+  }
+
+  /** F4's ghost: the best votable block that t members support. */
+  @Nullable LiveBlock bestSupported() {
+    return equivocators.cardinality() >= set.threshold()
+        ? tree.bestVotable()
+        : bestWithQuorum(equivocators);
+  }
+
+  /** For Mark: the best votable block that t members each back with a held vote. */
+  @Nullable LiveBlock bestBacked() {
+    return bestWithQuorum(new BitSet());
+  }
+
+  /** F4's estimate: the highest block from F to the ghost that is possible, or F. */
+  LiveBlock highestPossibleBelow(LiveBlock ghost) {
+    return ghost.ancestorAt(highest(ghost.number(), at -> isPossible(ghost.ancestorAt(at))));
+  }
+
+  private @Nullable LiveBlock bestWithQuorum(BitSet countedForAll) {
+    if (!hasSeenQuorum()) {
+      return null;
+    }
+    long top = standing.keySet().stream().mapToLong(LiveBlock::number).max().orElse(0);
+    return bestAt(highest(top, at -> bestAt(at, countedForAll) != null), countedForAll);
+  }
+
+  private @Nullable LiveBlock bestAt(long number, BitSet countedForAll) {
+    Map<LiveBlock, BitSet> backers = new LinkedHashMap<>();
+    standing.forEach((block, members) -> {
+      if (block.number() >= number) {
+        backers
+            .computeIfAbsent(block.ancestorAt(number), _ -> (BitSet) countedForAll.clone())
+            .or(members);
+      }
+    });
+    return backers.entrySet().stream()
+        .filter(entry -> entry.getValue().cardinality() >= set.threshold())
+        .map(Map.Entry::getKey)
+        .min(LiveBlock.BEST_FIRST)
+        .orElse(null);
+  }
+
+  /** Bisects: what backs a block backs its parent, so a quorum that fails fails higher up too. */
+  private long highest(long top, LongPredicate holds) {
+    long low = tree.finalized().number();
+    long high = top;
+    while (low < high) {
+      long middle = (low + high + 1) / 2;
+      if (holds.test(middle)) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+}

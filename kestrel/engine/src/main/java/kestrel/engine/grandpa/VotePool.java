@@ -1,0 +1,216 @@
+package kestrel.engine.grandpa;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import kestrel.crypto.Key;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.EngineLimits;
+import kestrel.engine.api.News;
+import kestrel.engine.api.Outbox;
+import kestrel.engine.api.SavedRounds;
+import kestrel.engine.forkchoice.BlockTree;
+import kestrel.engine.forkchoice.HeaderAdmission;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.Equivocation;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.VoteKind;
+import org.jspecify.annotations.Nullable;
+
+/** F1 and F2: the current set, this node's position in it, and the votes that it holds. */
+public final class VotePool {
+  private static final class Round {
+    final Map<VoteKind, Tally> tallies = new EnumMap<>(VoteKind.class);
+    @Nullable RoundState view;
+    long viewedAtVersion;
+
+    /** No peer may have that vote, and its key may not cast another, so the round must be kept. */
+    boolean hasOwnVote;
+
+    Tally tally(VoteKind kind) {
+      return tallies.computeIfAbsent(kind, _ -> new Tally());
+    }
+
+    int size() {
+      return tallies.values().stream().mapToInt(tally -> tally.votes().size()).sum();
+    }
+  }
+
+  private final EngineLimits limits;
+  private final BlockTree tree;
+  private final HeaderAdmission placement;
+  private final Outbox outbox;
+  private final NavigableMap<Long, Round> rounds = new TreeMap<>();
+  private ValidatorSet set;
+  private Position position;
+
+  public VotePool(
+      ValidatorSet set,
+      Position position,
+      EngineLimits limits,
+      BlockTree tree,
+      HeaderAdmission placement,
+      Outbox outbox) {
+    this.set = set;
+    this.position = position;
+    this.limits = limits;
+    this.tree = tree;
+    this.placement = placement;
+    this.outbox = outbox;
+  }
+
+  public ValidatorSet set() {
+    return set;
+  }
+
+  public Position position() {
+    return position;
+  }
+
+  public Key primary(long round) {
+    return set.member((int) (round % set.size()));
+  }
+
+  /** F2, but for the signature. */
+  public boolean wouldHold(Vote vote) {
+    Ballot ballot = vote.ballot();
+    long number = ballot.position().round();
+    int member = set.indexOf(vote.voter());
+    if (member < 0
+        || ballot.position().setId() != position.setId()
+        || number < position.round() - 1) {
+      return false;
+    }
+    Tally tally = tally(number, ballot.kind());
+    return ballot.kind() == VoteKind.PROPOSAL
+        ? vote.voter().equals(primary(number)) && !tally.hasVoted(member)
+        : tally.hasRoomFor(member, ballot.target());
+  }
+
+  /** Says whether the vote is newly held. */
+  public boolean hold(Vote vote, boolean own) {
+    if (!wouldHold(vote)) {
+      return false;
+    }
+    Ballot ballot = vote.ballot();
+    if (!rounds.containsKey(ballot.position().round())) {
+      makeRoomForRound();
+    }
+    Round round = rounds.computeIfAbsent(ballot.position().round(), _ -> new Round());
+    Vote earlier = round.tally(ballot.kind()).add(set.indexOf(vote.voter()), vote);
+    round.view = null;
+    round.hasOwnVote |= own;
+    placement.need(ballot.target().hash());
+    outbox.tell(new News.VoteHeld(vote, own));
+    if (earlier != null) {
+      outbox.ask(new Effect.Equivocated(new Equivocation.DoubleVote(earlier, vote)));
+    }
+    return true;
+  }
+
+  public boolean holdsRoundOf(Ballot vote) {
+    return vote.position().setId() == position.setId()
+        && rounds.containsKey(vote.position().round());
+  }
+
+  /** The rounds that hold any vote, lowest first. */
+  public NavigableSet<Long> rounds() {
+    return rounds.navigableKeySet();
+  }
+
+  public Tally tally(long round, VoteKind kind) {
+    Round held = rounds.get(round);
+    return held == null ? new Tally() : held.tally(kind);
+  }
+
+  public List<TargetVotes> targets(long round) {
+    List<TargetVotes> targets = new ArrayList<>();
+    for (VoteKind kind : VoteKind.values()) {
+      targets.addAll(tally(round, kind).targets());
+    }
+    return targets;
+  }
+
+  /** Every block that a held vote names. */
+  public List<BlockId> named() {
+    return rounds().stream()
+        .flatMap(round -> targets(round).stream())
+        .map(target -> target.ballot().target())
+        .distinct()
+        .toList();
+  }
+
+  public SavedRounds save(long lastRound) {
+    List<Vote> votes = new ArrayList<>();
+    for (Round round : rounds.headMap(lastRound, true).values()) {
+      round.tallies.values().forEach(tally -> votes.addAll(tally.votes()));
+    }
+    return new SavedRounds(position, List.copyOf(votes));
+  }
+
+  /** F4, worked out again only if the round or the tree has changed. */
+  public RoundState view(long number) {
+    Round round = rounds.get(number);
+    if (round == null) {
+      return RoundState.withoutGhost(tree.finalized(), null);
+    }
+    if (round.view == null || round.viewedAtVersion != placement.version()) {
+      VoteGraph prevotes = new VoteGraph(round.tally(VoteKind.PREVOTE), placement, tree, set);
+      VoteGraph precommits = new VoteGraph(round.tally(VoteKind.PRECOMMIT), placement, tree, set);
+      round.view = RoundState.of(prevotes, precommits, tree.finalized(), set);
+      round.viewedAtVersion = placement.version();
+    }
+    return round.view;
+  }
+
+  public void enterRound(long round) {
+    position = new Position(position.setId(), round);
+    rounds.headMap(round - 1).clear();
+    needOnlyWhatIsNamed();
+  }
+
+  public void enterSet(Checkpoint checkpoint) {
+    set = checkpoint.set();
+    position = new Position(checkpoint.setId(), 1);
+    rounds.clear();
+    needOnlyWhatIsNamed();
+  }
+
+  /** F10. */
+  public void dropFutureRoundsUnless(LongPredicate wanted) {
+    if (futureRounds()
+        .entrySet()
+        .removeIf(round -> !round.getValue().hasOwnVote && !wanted.test(round.getKey()))) {
+      needOnlyWhatIsNamed();
+    }
+  }
+
+  private void makeRoomForRound() {
+    Map<Long, Round> future = futureRounds();
+    if (rounds.size() >= limits.futureRounds() && future.size() >= limits.futureRounds()) {
+      future.values().stream()
+          .filter(round -> !round.hasOwnVote)
+          .min(Comparator.comparingInt(Round::size))
+          .ifPresent(future.values()::remove);
+      needOnlyWhatIsNamed();
+    }
+  }
+
+  private Map<Long, Round> futureRounds() {
+    return rounds.tailMap(position.round() + 1, false);
+  }
+
+  private void needOnlyWhatIsNamed() {
+    placement.needOnly(named().stream().map(BlockId::hash).toList());
+  }
+}

@@ -1,0 +1,175 @@
+package kestrel.engine.peers;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import kestrel.crypto.Key;
+import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.Origin;
+import kestrel.protocol.wire.Peers;
+import org.jspecify.annotations.Nullable;
+
+/** The addresses that the node has heard of, those that failed included (N5). */
+public final class AddressBook {
+  private static final int CAPACITY = 4096;
+  private static final long FIRST_BACK_OFF_MILLIS = 100;
+  private static final long MAX_BACK_OFF_MILLIS = 5000;
+
+  static final class Entry {
+    final Address address;
+    boolean isBoot;
+
+    /** Whether a dial has got through, so that what follows is proved and not hearsay. */
+    boolean isProved;
+
+    /** Whether a peer at a private address, or an earlier run, has named it (N5). */
+    boolean mayBePrivate;
+
+    @Nullable Key identity;
+    @Nullable Key validator;
+
+    /** A boot node that was a peer, and has not been reached since. */
+    boolean isMissed;
+
+    int failures;
+    long nextDialMillis = Long.MIN_VALUE;
+
+    Entry(Address address) {
+      this.address = address;
+    }
+
+    /** Whether it may be named to those who would dial it even if it were private (N5). */
+    boolean isVouchedFor() {
+      return isBoot || isProved || mayBePrivate;
+    }
+
+    Peers.Entry listed() {
+      return new Peers.Entry(address.toString(), validator);
+    }
+  }
+
+  private final PeerContext context;
+  private final List<Entry> entries = new ArrayList<>();
+  private final Map<Address, Entry> byAddress = new HashMap<>();
+
+  AddressBook(PeerContext context) {
+    this.context = context;
+    for (Address address : context.settings.bootNodes()) {
+      entryOf(address).isBoot = true;
+    }
+  }
+
+  List<Entry> entries() {
+    return entries;
+  }
+
+  /** Notes what a Hello or a Peers says of an address. */
+  void hear(String text, @Nullable Key identity, @Nullable Key validator, boolean mayBePrivate) {
+    Address address = Address.parse(text);
+    if (address == null || !address.isDiallable()) {
+      return;
+    }
+    Entry entry = entryOf(address);
+    entry.mayBePrivate |= mayBePrivate;
+    if (!entry.isProved) {
+      entry.identity = identity == null ? entry.identity : identity;
+      entry.validator = validator == null ? entry.validator : validator;
+    }
+  }
+
+  Entry reached(Address address, Key identity) {
+    Entry entry = entryOf(address);
+    entry.isProved = true;
+    entry.isMissed = false;
+    entry.identity = identity;
+    return entry;
+  }
+
+  /** A boot node that restarts may know nobody, so those who knew it must come and find it. */
+  void miss(Key identity) {
+    for (Address address : context.settings.bootNodes()) {
+      Entry entry = entryOf(address);
+      entry.isMissed |= Objects.equals(identity, entry.identity);
+    }
+  }
+
+  /** A dial has failed, or its connection has ended. */
+  void backOff(Address address, boolean hadLasted) {
+    Entry entry = entryOf(address);
+    entry.failures = hadLasted ? 0 : Math.min(entry.failures + 1, 16);
+    long most = Math.min(MAX_BACK_OFF_MILLIS, FIRST_BACK_OFF_MILLIS << entry.failures);
+    entry.nextDialMillis = context.now() + context.random.nextLong(most / 2, most);
+  }
+
+  /** What an earlier run knew. Boot nodes still come first, however many of these are dead. */
+  public void restore(Peers saved) {
+    saved.entries().forEach(entry -> hear(entry.address(), null, entry.validator(), true));
+    entries.forEach(entry -> entry.isMissed |= entry.isBoot && !saved.entries().isEmpty());
+  }
+
+  /** What the next run should know: peers first, then what has worked, and last what has failed. */
+  public Peers best() {
+    Set<Key> connected = new HashSet<>();
+    context.peers().forEach(peer -> connected.add(peer.identity));
+    return new Peers(
+        entries.stream()
+            .filter(entry ->
+                !entry.isBoot && !Objects.equals(entry.identity, context.settings.identity()))
+            // The next run dials whatever it finds saved, private or not.
+            .filter(Entry::isVouchedFor)
+            .sorted(
+                Comparator.<Entry, Boolean>comparing(entry -> !connected.contains(entry.identity))
+                    .thenComparing(entry -> !entry.isProved)
+                    .thenComparingInt(entry -> entry.failures)
+                    .thenComparing(entry -> entry.address))
+            .limit(Peers.MAX_COUNT)
+            .map(Entry::listed)
+            .toList());
+  }
+
+  /**
+   * A peer at a private address believes private addresses, so it is told no outsider's hearsay.
+   */
+  Peers sample(Origin asker) {
+    List<Peers.Entry> sample = new ArrayList<>();
+    for (int i = 0; i < entries.size() && sample.size() < Peers.MAX_COUNT; i++) {
+      Collections.swap(entries, i, context.random.nextInt(i, entries.size()));
+      if (!asker.isPrivate() || entries.get(i).isVouchedFor()) {
+        sample.add(entries.get(i).listed());
+      }
+    }
+    return new Peers(sample);
+  }
+
+  private Entry entryOf(Address address) {
+    Entry entry = byAddress.get(address);
+    if (entry == null) {
+      if (entries.size() >= CAPACITY + context.settings.bootNodes().size()) {
+        forgetOne();
+      }
+      entry = new Entry(address);
+      entries.add(entry);
+      byAddress.put(address, entry);
+    }
+    return entry;
+  }
+
+  /** Hearsay goes first, so that a flood of it does not push out addresses that have worked. */
+  private void forgetOne() {
+    for (int tries = 0; ; tries++) {
+      int index = context.random.nextInt(entries.size());
+      Entry entry = entries.get(index);
+      if (!entry.isBoot && (!entry.isProved || tries >= 16)) {
+        Collections.swap(entries, index, entries.size() - 1);
+        byAddress.remove(entries.removeLast().address);
+        return;
+      }
+    }
+  }
+}

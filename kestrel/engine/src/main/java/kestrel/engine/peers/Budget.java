@@ -1,0 +1,37 @@
+package kestrel.engine.peers;
+
+/**
+ * What a peer can use up. They are kept apart so that a peer whose transactions are refused, or who
+ * is downloading the state, still has its votes read at once.
+ */
+public enum Budget {
+  /** Nanoseconds of decoding, searching and checking. A peer in debt is not read. */
+  WORK(100_000_000, 2_000_000_000, 200, 400),
+
+  /** Bytes of answers, with the work of making them. A peer in debt waits for its next answer. */
+  ANSWERS(100 << 20, 256 << 20, 120, 160),
+
+  /** Transactions, and their KiB, that did not enter the pool. Those beyond it are dropped. */
+  REFUSALS(500, 16_384, 400, 1600),
+
+  /** KiB of transactions and offers sent to the peer. What is beyond it is not sent. */
+  GOSSIP(2000, 8000, 800, 3200);
+
+  /** For one connection. */
+  final long perSecond;
+
+  final long burst;
+
+  /** What all connections of one address, or of one member, have together, against one's. */
+  final int payerPercent;
+
+  /** The same for all the connections that have proved no member's key. */
+  final int strangersPercent;
+
+  Budget(long perSecond, long burst, int payerPercent, int strangersPercent) {
+    this.perSecond = perSecond;
+    this.burst = burst;
+    this.payerPercent = payerPercent;
+    this.strangersPercent = strangersPercent;
+  }
+}

@@ -1,0 +1,198 @@
+package kestrel.engine.peers;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Predicate;
+import kestrel.crypto.Key;
+import kestrel.engine.api.Effect;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.GetPeers;
+
+/** Decides whom to dial, and when to ask for more addresses (N5). */
+final class Dialler {
+  private static final long FIRST_ASK_MILLIS = 250;
+  private static final long MAX_ASK_MILLIS = 5000;
+
+  /** Longer than a node with no room keeps a connection open. */
+  private static final long LASTING_MILLIS = 4000;
+
+  private static final long PACE_MILLIS = 20;
+
+  /** A book full of dead addresses would otherwise be gone through, and dialled, without end. */
+  private static final int ADDRESSES_PER_MILLI = 16;
+
+  private final PeerContext context;
+  private final AddressBook book;
+  private final PeerSlots room;
+  private final Timer timer;
+
+  /** Dials that have not yet ended in a failure, or in a greeted peer. */
+  private final SequencedMap<Address, AddressBook.Entry> dialling = new LinkedHashMap<>();
+
+  private long healedInSlot = -1;
+  private long spreadInSlot = -1;
+  private long nextAskMillis = Long.MIN_VALUE;
+  private long askIntervalMillis = FIRST_ASK_MILLIS;
+
+  Dialler(PeerContext context, AddressBook book, PeerSlots room) {
+    this.context = context;
+    this.book = book;
+    this.room = room;
+    this.timer = context.newTimer();
+  }
+
+  void reconsider() {
+    timer.paced(PACE_MILLIS);
+  }
+
+  void failed(Address address) {
+    dialling.remove(address);
+    book.backOff(address, false);
+    reconsider();
+  }
+
+  void admitted(Peer peer) {
+    if (peer.dialled != null) {
+      dialling.remove(peer.dialled);
+      if (context.settings.discovery()) {
+        context.send(peer, new GetPeers());
+      }
+    }
+    reconsider();
+  }
+
+  void left(Peer peer) {
+    boolean hadLasted = context.now() - peer.connectedMillis >= LASTING_MILLIS;
+    if (peer.dialled != null) {
+      dialling.remove(peer.dialled);
+      book.backOff(peer.dialled, hadLasted);
+    }
+    if (hadLasted && peer.isAdmitted()) {
+      book.miss(peer.identity);
+    }
+    reconsider();
+  }
+
+  void advance() {
+    if (!timer.firesAfterResting(book.entries().size() / ADDRESSES_PER_MILLI)) {
+      return;
+    }
+    long slot = context.slot();
+    long nextSlotMillis =
+        context.consensus.clock().timerAt(context.params.slotStartMillis(slot + 1));
+    timer.at(Math.min(nextSlotMillis, context.now() + MAX_ASK_MILLIS));
+    boolean isShort = dialUpTo(outboundShortfall(), _ -> true);
+    dialUpTo(context.settings.bootNodes().size(), entry -> entry.isMissed);
+    for (ValidatorSet set : room.ownSets()) {
+      isShort |= dialMembersOf(set);
+    }
+    if (isShort && context.settings.discovery()) {
+      askForAddresses();
+    }
+    if (slot != spreadInSlot && room.isDiallingCrowded()) {
+      spreadInSlot = slot;
+      dialAnotherHost();
+    }
+    if (room.isStalled() && slot != healedInSlot) {
+      healedInSlot = slot;
+      List<AddressBook.Entry> choices = unconnected(entry -> entry.isProved);
+      if (!choices.isEmpty()) {
+        dial(context.pick(choices));
+      }
+    }
+  }
+
+  /** If it answers, it takes a place from the crowd. */
+  private void dialAnotherHost() {
+    Set<String> hosts = new HashSet<>();
+    for (Peer peer : context.connections.values()) {
+      if (peer.dialled != null) {
+        hosts.add(peer.dialled.host());
+      }
+    }
+    dialUpTo(1, entry -> !hosts.contains(entry.address.host()));
+  }
+
+  private long outboundShortfall() {
+    if (!context.settings.discovery()) {
+      return context.settings.bootNodes().size();
+    }
+    return room.diallingTarget() - count(peer -> peer.dialled != null) - dialling.size();
+  }
+
+  private boolean dialMembersOf(ValidatorSet set) {
+    Predicate<AddressBook.Entry> isHinted =
+        entry -> entry.validator != null && set.contains(entry.validator);
+    long shortfall =
+        Math.min(context.settings.validatorPeers(), set.size() - 1)
+            - count(peer -> peer.isMemberOf(set))
+            - dialling.values().stream().filter(isHinted).count();
+    // Hints can be missing or wrong, so failing those, it looks behind one untried address.
+    return dialUpTo(shortfall, isHinted)
+        && dialUpTo(dialling.isEmpty() ? 1 : 0, entry -> !entry.isProved);
+  }
+
+  /** Returns whether there were too few addresses to dial. */
+  private boolean dialUpTo(long wanted, Predicate<AddressBook.Entry> suits) {
+    if (wanted <= 0) {
+      return false;
+    }
+    List<AddressBook.Entry> choices = new ArrayList<>();
+    for (AddressBook.Entry entry : unconnected(_ -> true)) {
+      if (suits.test(entry) && entry.nextDialMillis <= context.now()) {
+        choices.add(entry);
+      } else if (suits.test(entry)) {
+        timer.at(entry.nextDialMillis);
+      }
+    }
+    for (int i = 0; i < wanted; i++) {
+      if (choices.isEmpty()) {
+        return true;
+      }
+      dial(choices.remove(context.random.nextInt(choices.size())));
+    }
+    return false;
+  }
+
+  /** A peer may claim another's address, so the caller says which identities to believe. */
+  private List<AddressBook.Entry> unconnected(Predicate<AddressBook.Entry> believes) {
+    Set<Key> connected = new HashSet<>();
+    connected.add(context.settings.identity());
+    context.connections.values().forEach(peer -> connected.add(peer.identity));
+    List<AddressBook.Entry> entries = new ArrayList<>();
+    for (AddressBook.Entry entry : book.entries()) {
+      if ((entry.isBoot || context.settings.discovery())
+          && !(connected.contains(entry.identity) && believes.test(entry))
+          && !dialling.containsKey(entry.address)) {
+        entries.add(entry);
+      }
+    }
+    return entries;
+  }
+
+  private void dial(AddressBook.Entry entry) {
+    dialling.put(entry.address, entry);
+    context.emit(new Effect.Dial(entry.address, entry.isBoot || entry.mayBePrivate));
+  }
+
+  private void askForAddresses() {
+    if (context.peers().isEmpty()) {
+      return;
+    }
+    if (context.now() >= nextAskMillis) {
+      context.send(context.pick(context.peers()), new GetPeers());
+      nextAskMillis = context.now() + askIntervalMillis;
+      askIntervalMillis = Math.min(MAX_ASK_MILLIS, 2 * askIntervalMillis);
+    }
+    timer.at(nextAskMillis);
+  }
+
+  private long count(Predicate<Peer> suits) {
+    return context.connections.values().stream().filter(Peer::isAdmitted).filter(suits).count();
+  }
+}

@@ -1,0 +1,125 @@
+package kestrel.engine.peers;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Set;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.engine.api.Event;
+import kestrel.engine.api.PeerSummary;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.BoundedMap;
+import kestrel.protocol.wire.Hello;
+import kestrel.protocol.wire.Origin;
+import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Status;
+import org.jspecify.annotations.Nullable;
+
+/** One connection, and what is known of the node at its other end. */
+public final class Peer {
+  /** Whether the node has room for the peer (N5). */
+  enum Standing {
+    GREETING,
+    ORDINARY,
+    /** In one of the places kept for validators. */
+    RESERVED,
+    /** About to be closed. */
+    LEAVING
+  }
+
+  private static final BlockId NOWHERE = new BlockId(Hash.ZERO, 0);
+  private static final Status NO_STATUS = new Status(NOWHERE, NOWHERE, Position.ZERO);
+
+  public final PeerId id;
+  final Key identity;
+  final Origin origin;
+  final @Nullable Address dialled;
+  final long connectedMillis;
+
+  /** A small number that no other open connection has, to stand for this one in bitmaps. */
+  public final int seat;
+
+  public final Set<Hash> knownBlocks = BoundedMap.newSet(64);
+
+  Standing standing = Standing.GREETING;
+  public @Nullable Hello hello;
+  List<Key> provedKeys = List.of();
+  public WorkLedger.Account account;
+
+  /** The member that pays for it, if its address does not. */
+  @Nullable Key payingMember;
+
+  /** When it was last heard, or when its pause ends: it cannot be called silent while not read. */
+  public long heardMillis;
+
+  /** How far its wall clock was ahead of this node's timer, by its last Status that said. */
+  public @Nullable Long wallOffsetMillis;
+
+  long closeMillis = Long.MAX_VALUE;
+  String closeReason = "";
+  private @Nullable Status status;
+
+  Peer(Event.Connected connection, int seat, WorkLedger.Account account, long nowMillis) {
+    this.id = connection.peer();
+    this.identity = connection.identity();
+    this.origin = connection.origin();
+    this.dialled = connection.dialled();
+    this.seat = seat;
+    this.connectedMillis = nowMillis;
+    this.heardMillis = nowMillis;
+    this.account = account;
+  }
+
+  public boolean hasStatus() {
+    return status != null;
+  }
+
+  public Status status() {
+    return status == null ? NO_STATUS : status;
+  }
+
+  public void setStatus(Status latest) {
+    status = latest;
+    knownBlocks.add(latest.head().hash());
+  }
+
+  boolean isAdmitted() {
+    return standing == Standing.ORDINARY || standing == Standing.RESERVED;
+  }
+
+  public boolean isActive() {
+    return isAdmitted() && hasStatus();
+  }
+
+  public boolean isMemberOf(ValidatorSet set) {
+    return keyIn(set) != null;
+  }
+
+  /** The first key that it has proved of this set. */
+  @Nullable Key keyIn(ValidatorSet set) {
+    for (Key key : provedKeys) {
+      if (set.contains(key)) {
+        return key;
+      }
+    }
+    return null;
+  }
+
+  public PeerSummary summary(ValidatorSet set) {
+    Hello greeting = requireNonNull(hello);
+    String address = dialled == null ? greeting.address() : dialled.toString();
+    return new PeerSummary(
+        id,
+        identity,
+        greeting.client(),
+        address,
+        dialled != null,
+        isMemberOf(set),
+        status(),
+        wallOffsetMillis);
+  }
+}

@@ -1,0 +1,287 @@
+package kestrel.engine.peers;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
+import kestrel.engine.api.NetworkSettings;
+import kestrel.engine.api.SignatureCheck;
+import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.BoundedMap;
+import kestrel.protocol.wire.Hello;
+import kestrel.protocol.wire.Peers;
+import kestrel.protocol.wire.Status;
+
+/** Opens, greets and closes connections (N1, N3, N5). */
+public final class PeerConnections {
+  private static final long GREETING_MILLIS = 10_000;
+  private static final int SILENT_SLOTS = 5;
+  private static final long SILENT_EXTRA_MILLIS = 10_000;
+  private static final long FAREWELL_MILLIS = 1000;
+  private static final long OLDER_CONNECTION_MILLIS = 5000;
+  private static final long BAN_MILLIS = 60_000;
+  private static final int MAX_PROOFS_OF_NON_MEMBERS = 32;
+
+  /** Connections without a place: those that are still greeting, or are about to be closed. */
+  private static final int MAX_VISITORS = 256;
+
+  public final AddressBook book;
+
+  private final PeerContext context;
+
+  private final PeerSlots room;
+  private final Dialler dialler;
+  private final Timer timer;
+  private final Consumer<Peer> whenActive;
+  private final Consumer<Peer> whenGone;
+  private final BitSet seats = new BitSet();
+  private final Map<Key, Long> bannedUntilMillis = new BoundedMap<>(1024);
+
+  public PeerConnections(PeerContext context, Consumer<Peer> whenActive, Consumer<Peer> whenGone) {
+    this.context = context;
+    this.book = new AddressBook(context);
+    this.room = new PeerSlots(context);
+    this.dialler = new Dialler(context, book, room);
+    this.timer = context.newTimer();
+    this.whenActive = whenActive;
+    this.whenGone = whenGone;
+  }
+
+  public void connected(Event.Connected connection, Status status) {
+    closeOneVisitorIfTooMany();
+    WorkLedger.Account account = context.ledger.open(connection.origin(), null);
+    Peer peer = new Peer(connection, seats.nextClearBit(0), account, context.now());
+    context.charge(peer, Prices.CONNECTION);
+    seats.set(peer.seat);
+    context.connections.put(peer.id, peer);
+    if (peer.dialled != null) {
+      book.reached(peer.dialled, peer.identity);
+    }
+    if (peer.identity.equals(context.settings.identity())) {
+      close(peer, "it is this node");
+    } else if (bannedUntilMillis.getOrDefault(peer.identity, Long.MIN_VALUE) > context.now()) {
+      close(peer, "it misbehaved a moment ago");
+    } else if (outlivesDuplicates(peer)) {
+      context.send(peer, hello(connection.local()));
+      context.send(peer, status);
+      timer.after(GREETING_MILLIS);
+    }
+  }
+
+  public void dialFailed(Address address) {
+    dialler.failed(address);
+  }
+
+  public void receive(Peer peer, Hello hello) {
+    Hash genesisHash = context.consensus.genesis().hash();
+
+    if (!hello.genesisHash().equals(genesisHash)) {
+      throw new Misbehaviour("its genesis is " + hello.genesisHash());
+    }
+    peer.hello = hello;
+    List<Hello.Proof> proofs = worthChecking(peer, hello.proofs());
+    context.charge(peer, proofs.size() * Prices.SIGNATURE);
+    if (proofs.isEmpty()) {
+      greeted(peer, List.of());
+    } else {
+      context.emit(
+          new Effect.Verify(
+              new SignatureCheck.OfProofs(peer.id, proofs, genesisHash, peer.identity)));
+    }
+  }
+
+  /** The peer's Hello has been read, and these proofs in it are good. */
+  public void greeted(Peer peer, List<Hello.Proof> proofs) {
+    peer.provedKeys = proofs.stream().map(Hello.Proof::key).toList();
+    choosePayer(peer);
+    Key hint =
+        peer.provedKeys.stream()
+            .min(Comparator.comparing(key -> !context.currentSet().contains(key)))
+            .orElse(null);
+    book.hear(requireNonNull(peer.hello).address(), peer.identity, hint, peer.origin.isPrivate());
+    if (peer.dialled != null) {
+      book.reached(peer.dialled, peer.identity).validator = hint;
+    }
+    if (peer.standing == Peer.Standing.GREETING) {
+      admit(peer);
+    }
+  }
+
+  public void heardFirstStatus(Peer peer) {
+    activateIfReady(peer);
+  }
+
+  public void receive(Peer peer, Peers peers) {
+    if (context.settings.discovery()) {
+      for (Peers.Entry entry : peers.entries()) {
+        book.hear(entry.address(), null, entry.validator(), peer.origin.isPrivate());
+      }
+      dialler.reconsider();
+    }
+  }
+
+  public void sendAddresses(Peer peer) {
+    context.send(peer, book.sample(peer.origin));
+  }
+
+  public void setChanged() {
+    context.connections.values().forEach(this::choosePayer);
+    for (Peer peer : room.formerFellows()) {
+      peer.standing = room.placeFor(peer);
+      if (peer.standing == Peer.Standing.LEAVING) {
+        closeAfter(peer, FAREWELL_MILLIS, "its place was for a validator");
+      }
+    }
+    dialler.reconsider();
+  }
+
+  public void punish(Peer peer, String reason) {
+    context.emit(new Effect.Disconnect(peer.id, reason, true));
+    removeOffender(peer);
+  }
+
+  /** Honest nodes may share its address, so that is fined, and only the identity is shut out. */
+  public void removeOffender(Peer peer) {
+    bannedUntilMillis.put(peer.identity, context.now() + BAN_MILLIS);
+    peer.account.fine();
+    remove(peer);
+  }
+
+  public void remove(Peer peer) {
+    peer.account.close();
+    context.connections.remove(peer.id);
+    context.peersChanged();
+    seats.clear(peer.seat);
+    dialler.left(peer);
+    whenGone.accept(peer);
+  }
+
+  public void advance() {
+    if (timer.fires()) {
+      List.copyOf(context.connections.values()).forEach(this::closeIfDue);
+    }
+    dialler.advance();
+  }
+
+  /** A member pays for itself, so that no stranger at its address can run up its debts. */
+  private void choosePayer(Peer peer) {
+    Key member = peer.keyIn(context.currentSet());
+    if (!Objects.equals(member, peer.payingMember)) {
+      peer.payingMember = member;
+      peer.account.close();
+      peer.account = context.ledger.open(peer.origin, member);
+      context.charge(peer, Prices.CONNECTION);
+    }
+  }
+
+  private void closeOneVisitorIfTooMany() {
+    List<Peer> visitors =
+        context.connections.values().stream().filter(peer -> !peer.isAdmitted()).toList();
+    if (visitors.size() >= MAX_VISITORS) {
+      close(Crowds.largest(visitors).getFirst(), "too many wait for a place");
+    }
+  }
+
+  /** Anyone can make a thousand keys, and checking them would hold up the checking of votes. */
+  private List<Hello.Proof> worthChecking(Peer peer, List<Hello.Proof> proofs) {
+    return Stream.concat(
+            proofs.stream().filter(proof -> context.currentSet().contains(proof.key())).distinct(),
+            proofs.stream()
+                .filter(proof -> !context.currentSet().contains(proof.key()))
+                .limit(peer.account.isPayerOverdrawn() ? 0 : MAX_PROOFS_OF_NON_MEMBERS))
+        .toList();
+  }
+
+  private Hello hello(Address local) {
+    NetworkSettings settings = context.settings;
+    Address address = settings.advertise() == null ? local : settings.advertise();
+    Hash genesisHash = context.consensus.genesis().hash();
+    return new Hello(
+        Hello.VERSION, genesisHash, settings.client(), address.toString(), settings.proofs());
+  }
+
+  /** N1: both ends come to keep the same one of two connections, without a word about it. */
+  private boolean outlivesDuplicates(Peer newer) {
+    boolean dialled = newer.dialled != null;
+    boolean isLower = context.settings.identity().compareTo(newer.identity) < 0;
+    for (Peer older : List.copyOf(context.connections.values())) {
+      if (older.id.equals(newer.id) || !older.identity.equals(newer.identity)) {
+        continue;
+      }
+      boolean sameDialler = dialled == (older.dialled != null);
+      if (!sameDialler && dialled != isLower) {
+        close(newer, "there is another connection");
+        return false;
+      }
+      if (sameDialler && !dialled && older.standing != Peer.Standing.LEAVING) {
+        closeAfter(older, OLDER_CONNECTION_MILLIS, "there is a newer connection");
+      } else {
+        close(older, "there is another connection");
+      }
+    }
+    return true;
+  }
+
+  private void admit(Peer peer) {
+    Peer.Standing place = room.placeFor(peer);
+    if (place == Peer.Standing.LEAVING) {
+      Peer victim = room.victimFor(peer);
+      if (victim == null) {
+        sendAddresses(peer);
+        closeAfter(peer, FAREWELL_MILLIS, "there is no room");
+        return;
+      }
+      close(victim, "its place goes to a newcomer");
+      place = Peer.Standing.ORDINARY;
+    }
+    peer.standing = place;
+    dialler.admitted(peer);
+    activateIfReady(peer);
+  }
+
+  private void activateIfReady(Peer peer) {
+    if (peer.isActive()) {
+      context.peersChanged();
+      whenActive.accept(peer);
+    }
+  }
+
+  private void closeAfter(Peer peer, long millis, String reason) {
+    peer.standing = Peer.Standing.LEAVING;
+    peer.closeMillis = context.now() + millis;
+    peer.closeReason = reason;
+    context.peersChanged();
+    timer.at(peer.closeMillis);
+  }
+
+  private void closeIfDue(Peer peer) {
+    long dueMillis = peer.heardMillis + context.slots(SILENT_SLOTS) + SILENT_EXTRA_MILLIS;
+    String reason = "it is silent";
+    if (peer.standing == Peer.Standing.LEAVING) {
+      dueMillis = peer.closeMillis;
+      reason = peer.closeReason;
+    } else if (!peer.isActive()) {
+      dueMillis = peer.connectedMillis + GREETING_MILLIS;
+      reason = "it did not finish its greeting";
+    }
+    if (context.now() >= dueMillis) {
+      close(peer, reason);
+    } else {
+      timer.at(dueMillis);
+    }
+  }
+
+  private void close(Peer peer, String reason) {
+    context.emit(new Effect.Disconnect(peer.id, reason, false));
+    remove(peer);
+  }
+}

@@ -1,0 +1,159 @@
+package kestrel.engine.peers;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.random.RandomGenerator;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.NetworkSettings;
+import kestrel.engine.consensus.Consensus;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.PeerId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all the parts share: consensus, the peers, the time, and the effects of the current event.
+ */
+public final class PeerContext {
+  /** N5, N7 and N9 each try again after this many slots. */
+  public static final int RETRY_SLOTS = 5;
+
+  public final Consensus consensus;
+  public final NetworkSettings settings;
+  public final RandomGenerator random;
+  public final ChainParams params;
+
+  /** Every open connection, in the order made. */
+  public final SequencedMap<PeerId, Peer> connections = new LinkedHashMap<>();
+
+  final WorkLedger ledger = new WorkLedger(this::now);
+
+  /** The peers whose debts of work the current event has changed. */
+  private final SequencedSet<Peer> charged = new LinkedHashSet<>();
+
+  private final List<Timer> timers = new ArrayList<>();
+  private List<Effect> effects = new ArrayList<>();
+  private @Nullable List<Peer> peers;
+  private long nowMillis;
+
+  public PeerContext(Consensus consensus, NetworkSettings settings, RandomGenerator random) {
+    this.consensus = consensus;
+    this.settings = settings;
+    this.random = random;
+    this.params = consensus.genesis().params();
+  }
+
+  public void setTime(long millis) {
+    nowMillis = millis;
+  }
+
+  /** The timer, on which all waits are measured (B1). */
+  public long now() {
+    return nowMillis;
+  }
+
+  long slot() {
+    return consensus.clock().slot();
+  }
+
+  public long slots(int count) {
+    return count * params.slotMillis();
+  }
+
+  /** What happened to a transaction before this is old enough to be tried again (N9). */
+  public long staleMillis() {
+    return nowMillis - slots(2);
+  }
+
+  /** How long a small answer is waited for, before another peer is asked as well. */
+  public long patienceMillis() {
+    return Math.clamp(params.gossipMillis() / 2, 200, 1000);
+  }
+
+  public Timer newTimer() {
+    Timer timer = new Timer(this);
+    timers.add(timer);
+    return timer;
+  }
+
+  public long wakeMillis() {
+    long earliest = consensus.wakeMillis();
+    for (Timer timer : timers) {
+      earliest = Math.min(earliest, timer.dueMillis());
+    }
+    return earliest;
+  }
+
+  /** The connections that have greeted this node and been given room. */
+  public List<Peer> peers() {
+    if (peers == null) {
+      peers = connections.values().stream().filter(Peer::isActive).toList();
+    }
+    return peers;
+  }
+
+  void peersChanged() {
+    peers = null;
+  }
+
+  public long finalizedNumber() {
+    return consensus.checkpoint().header().number();
+  }
+
+  public ValidatorSet currentSet() {
+    return consensus.checkpoint().set();
+  }
+
+  /** Whether the block is so old that only a node that is catching up would be busy with it. */
+  public boolean isOld(Header header) {
+    return header.slot() < slot() - RETRY_SLOTS;
+  }
+
+  /** Lets consensus act on what it has been given. */
+  public void settle() {
+    effects.addAll(consensus.settle(nowMillis));
+  }
+
+  public void emit(Effect effect) {
+    effects.add(effect);
+  }
+
+  public void send(Peer peer, Message message) {
+    emit(new Effect.Send(peer.id, message));
+  }
+
+  /** Charges {@link Budget#WORK}. A negative price is a refund. */
+  public void charge(Peer peer, long price) {
+    peer.account.charge(Budget.WORK, price);
+    charged.add(peer);
+  }
+
+  /** N4: a peer in debt is not dropped, but is not read until it has paid. */
+  public void pauseDebtors() {
+    while (!charged.isEmpty()) {
+      Peer peer = charged.removeFirst();
+      long millis = peer.account.debtMillis(Budget.WORK);
+      // Its Hello is always read, since that may show that another pays for it.
+      if (peer.hello != null && (millis > 0 || peer.heardMillis > nowMillis)) {
+        emit(new Effect.Pause(peer.id, millis));
+        peer.heardMillis = nowMillis + millis;
+      }
+    }
+  }
+
+  public List<Effect> takeEffects() {
+    List<Effect> taken = effects;
+    effects = new ArrayList<>();
+    return taken;
+  }
+
+  public <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

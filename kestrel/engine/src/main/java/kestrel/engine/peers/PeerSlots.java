@@ -1,0 +1,143 @@
+package kestrel.engine.peers;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import kestrel.crypto.Key;
+import kestrel.engine.api.NetworkSettings;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Position;
+import org.jspecify.annotations.Nullable;
+
+/** Whom the node has places for (N5). */
+final class PeerSlots {
+  private final PeerContext context;
+  private final NetworkSettings settings;
+  private long madeRoomInSlot = -1;
+  private Position position = Position.ZERO;
+  private long movedMillis;
+
+  PeerSlots(PeerContext context) {
+    this.context = context;
+    this.settings = context.settings;
+  }
+
+  int diallingTarget() {
+    return Math.max(1, settings.maxPeers() / 2);
+  }
+
+  /** The current and announced sets in which this node has a key. */
+  List<ValidatorSet> ownSets() {
+    return Stream.concat(
+            Stream.of(context.currentSet()), context.consensus.announcedSets().stream())
+        .filter(set -> settings.proofs().stream().anyMatch(proof -> set.contains(proof.key())))
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Whether F is old (N5), or this member's round is. Peers that withhold votes and pass on
+   * justifications would otherwise keep it out of every round, with no sign of trouble.
+   */
+  boolean isStalled() {
+    long slot = context.slot();
+    if (!position.equals(context.consensus.position())) {
+      position = context.consensus.position();
+      movedMillis = context.now();
+    }
+    long finalizedSlot = context.consensus.checkpoint().header().slot();
+    boolean isMember = ownSets().contains(context.currentSet());
+    return slot - PeerContext.RETRY_SLOTS >= finalizedSlot
+        || (isMember
+            && slot >= PeerContext.RETRY_SLOTS
+            && context.now() - movedMillis >= context.slots(PeerContext.RETRY_SLOTS));
+  }
+
+  /** The place that there is for a newcomer, which is {@code LEAVING} if there is none. */
+  Peer.Standing placeFor(Peer newcomer) {
+    if (ownSets().stream().anyMatch(newcomer::isMemberOf) && hasReservedPlace(newcomer)) {
+      return Peer.Standing.RESERVED;
+    }
+    if (isUnwelcome(newcomer)) {
+      return Peer.Standing.LEAVING;
+    }
+    boolean dialled = newcomer.dialled != null;
+    int places = dialled ? diallingTarget() : settings.maxPeers() - diallingTarget();
+    boolean fits = ordinary(dialled).size() < places || (dialled && !settings.discovery());
+    return fits ? Peer.Standing.ORDINARY : Peer.Standing.LEAVING;
+  }
+
+  /**
+   * A peer whose place the newcomer can have: the newest of a subnet or address that has more than
+   * its share, or else, during a stall and at most once a slot, a random one.
+   */
+  @Nullable Peer victimFor(Peer newcomer) {
+
+    if (isUnwelcome(newcomer)) {
+      return null;
+    }
+    List<Peer> rivals = ordinary(newcomer.dialled != null);
+    List<Peer> crowd = Crowds.largerThan(newcomer.origin, rivals);
+    if (!crowd.isEmpty()) {
+      return crowd.getLast();
+    }
+    long slot = context.slot();
+    if (!isStalled() || slot == madeRoomInSlot || rivals.isEmpty()) {
+      return null;
+    }
+    madeRoomInSlot = slot;
+    return context.pick(rivals);
+  }
+
+  /** The peers in reserved places that no longer share a set with this node. */
+  List<Peer> formerFellows() {
+    List<ValidatorSet> sets = ownSets();
+    return reserved().stream().filter(peer -> sets.stream().noneMatch(peer::isMemberOf)).toList();
+  }
+
+  /** Whether one address holds most of the places that this node fills by dialling. */
+  boolean isDiallingCrowded() {
+    int most = Crowds.largest(ordinary(true)).size();
+    return most > 1 && 2 * most > diallingTarget();
+  }
+
+  private static boolean isUnwelcome(Peer newcomer) {
+    return newcomer.dialled == null && newcomer.account.isPayerOverdrawn();
+  }
+
+  /**
+   * One key has one place, under however many identities. Members of the current set cannot fill
+   * the places that an announced one still needs.
+   */
+  private boolean hasReservedPlace(Peer newcomer) {
+    List<Peer> reserved = reserved();
+    int wanted = settings.validatorPeers();
+    Set<Key> keys = new HashSet<>(newcomer.provedKeys);
+    if (reserved.size() >= 3 * wanted
+        || reserved.stream().anyMatch(peer -> !Collections.disjoint(keys, peer.provedKeys))) {
+      return false;
+    }
+    Predicate<ValidatorSet> isShort =
+        set -> reserved.stream().filter(peer -> peer.isMemberOf(set)).count() < wanted;
+    List<ValidatorSet> shortSets = ownSets().stream().filter(isShort).toList();
+    return reserved.size() < 2 * wanted
+        || shortSets.isEmpty()
+        || shortSets.stream().anyMatch(newcomer::isMemberOf);
+  }
+
+  private List<Peer> reserved() {
+    return context.connections.values().stream()
+        .filter(peer -> peer.standing == Peer.Standing.RESERVED)
+        .toList();
+  }
+
+  private List<Peer> ordinary(boolean dialled) {
+    return context.connections.values().stream()
+        .filter(peer -> peer.standing == Peer.Standing.ORDINARY)
+        .filter(peer -> (peer.dialled != null) == dialled)
+        .toList();
+  }
+}

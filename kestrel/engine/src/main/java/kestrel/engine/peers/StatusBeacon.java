@@ -1,0 +1,51 @@
+package kestrel.engine.peers;
+
+import kestrel.engine.consensus.Consensus;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.wire.Status;
+
+/** Tells peers where the node stands, when that changes and once a slot (N3). */
+public final class StatusBeacon {
+  /** A node that is catching up would otherwise send one for every block. */
+  private static final long CATCHING_UP_PACE_MILLIS = 100;
+
+  private final PeerContext context;
+  private final Timer timer;
+  private Status sent;
+
+  public StatusBeacon(PeerContext context) {
+    this.context = context;
+    this.timer = context.newTimer();
+    this.sent = standing();
+  }
+
+  public Status current() {
+    return standing().at(context.consensus.clock().wallMillis());
+  }
+
+  private Status standing() {
+    Consensus consensus = context.consensus;
+    Position position = consensus.position();
+    return new Status(
+        consensus.head().id(),
+        consensus.checkpoint().header().id(),
+        context.settings.followsVotes() ? position : new Position(position.setId(), 0));
+  }
+
+  public void advance() {
+    Status status = standing();
+    if (!status.equals(sent)) {
+      boolean mayWait =
+          status.position().equals(sent.position()) && context.isOld(context.consensus.head());
+      timer.paced(mayWait ? CATCHING_UP_PACE_MILLIS : 0);
+    }
+    if (timer.fires()) {
+      sent = status;
+      Status timed = current();
+      for (Peer peer : context.connections.values()) {
+        context.send(peer, timed);
+      }
+      timer.after(context.slots(1));
+    }
+  }
+}

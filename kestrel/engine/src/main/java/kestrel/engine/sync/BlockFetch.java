@@ -1,0 +1,181 @@
+package kestrel.engine.sync;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import kestrel.crypto.Hash;
+import kestrel.engine.consensus.Consensus;
+import kestrel.engine.peers.Peer;
+import kestrel.engine.peers.PeerContext;
+import kestrel.engine.peers.PendingRequests;
+import kestrel.engine.peers.Prices;
+import kestrel.engine.peers.Timer;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.wire.Blocks;
+import kestrel.protocol.wire.GetBlocks;
+
+/** N6: fetches by hash the headers and bodies that consensus says it lacks. */
+final class BlockFetch {
+  private static final int MAX_SEARCHES = 2048;
+  private static final int NEAR_HEADERS = 8;
+  private static final int BODIES_PER_REQUEST = 16;
+
+  /** How far bodies run ahead of execution, which bounds what waits to be stored. */
+  private static final int BODY_LOOKAHEAD = 5 * BODIES_PER_REQUEST;
+
+  /** One member's votes can name hundreds of made-up blocks, and the real ones must still come. */
+  private static final int REQUESTS_KEPT_FOR_BODIES = 4;
+
+  private static final Hash EMPTY_ROOT = Body.EMPTY.root();
+
+  private final PeerContext context;
+  private final Consensus consensus;
+  private final PendingRequests requests;
+  private final BlockIntake intake;
+  private final Timer timer;
+  private final Map<Hash, BlockLookup> headerSearches = new HashMap<>();
+  private final Map<Hash, BlockLookup> bodySearches = new HashMap<>();
+
+  BlockFetch(PeerContext context, PendingRequests requests, BlockIntake intake, Timer timer) {
+    this.context = context;
+    this.consensus = context.consensus;
+    this.requests = requests;
+    this.intake = intake;
+    this.timer = timer;
+  }
+
+  BlockLookup searchForBody(Hash block) {
+    return bodySearches.computeIfAbsent(block, _ -> new BlockLookup(context, requests, timer, 0));
+  }
+
+  int searches() {
+    return headerSearches.size() + bodySearches.size();
+  }
+
+  void advance() {
+    fetchHeaders();
+    fetchBodies();
+  }
+
+  private void fetchHeaders() {
+    Set<Hash> needed = new HashSet<>();
+    for (BlockId block : consensus.missingHeaders()) {
+      if (block.number() > intake.headerHorizon() || needed.size() == MAX_SEARCHES) {
+        continue;
+      }
+      needed.add(block.hash());
+      BlockLookup search =
+          headerSearches.computeIfAbsent(block.hash(), _ -> searchForHeader(block));
+      Peer peer = search.next(block);
+      if (peer != null) {
+        askForHeaders(peer, block, search);
+      }
+    }
+    headerSearches.keySet().retainAll(needed);
+  }
+
+  /** A vote for the next block often outruns its announcement, which is cheaper than asking. */
+  private BlockLookup searchForHeader(BlockId block) {
+    BlockLookup search = new BlockLookup(context, requests, timer, REQUESTS_KEPT_FOR_BODIES);
+    if (block.number() == consensus.head().number() + 1) {
+      search.waitFor(context.params.gossipMillis() / 10);
+    }
+    return search;
+  }
+
+  private void askForHeaders(Peer peer, BlockId block, BlockLookup search) {
+    boolean isNear = Math.abs(block.number() - intake.tipNumber()) < NEAR_HEADERS;
+    long aboveFinalized = block.number() - context.finalizedNumber();
+    int count = Math.clamp(aboveFinalized, 1, isNear ? 2 * NEAR_HEADERS : GetBlocks.MAX_COUNT);
+    search.asked(peer, context.patienceMillis());
+    requests.ask(
+        peer,
+        id -> new GetBlocks(id, new GetBlocks.DownFrom(block.hash()), count, false),
+        Blocks.class,
+        answer -> {
+          List<Header> chain = BlockIntake.chainDownFrom(block.hash(), answer);
+          if (chain.isEmpty()) {
+            search.failed(peer);
+          } else {
+            peer.knownBlocks.add(block.hash());
+            intake.take(peer, chain);
+          }
+        });
+  }
+
+  private void fetchBodies() {
+    long head = consensus.head().number();
+    long horizon = head - head % BODIES_PER_REQUEST + BODY_LOOKAHEAD;
+    List<Header> missing = new ArrayList<>();
+    Map<Hash, Header> children = new HashMap<>();
+    for (Header header : consensus.missingBodies(Integer.MAX_VALUE)) {
+      if (header.number() > horizon || missing.size() == MAX_SEARCHES) {
+        continue;
+      }
+      if (header.bodyRoot().equals(EMPTY_ROOT)) {
+        intake.body(new Block(header, Body.EMPTY));
+      } else {
+        missing.add(header);
+        children.putIfAbsent(header.parentHash(), header);
+      }
+    }
+    for (Header header : missing) {
+      Peer peer = searchForBody(header.hash()).next(header.id());
+      if (peer != null) {
+        askForBodies(peer, runFrom(header, children));
+      }
+    }
+    bodySearches.keySet().removeIf(block -> !intake.wantsBody(block));
+  }
+
+  /** A second try is for one block alone, or a child that nobody has would hide its parent. */
+  private List<Header> runFrom(Header first, Map<Hash, Header> children) {
+    List<Header> run = new ArrayList<>(List.of(first));
+    while (run.size() < BODIES_PER_REQUEST && searchForBody(first.hash()).isNew()) {
+      Header child = children.get(run.getLast().hash());
+      if (child == null || !searchForBody(child.hash()).isNew()) {
+        break;
+      }
+      run.add(child);
+    }
+    return run;
+  }
+
+  private void askForBodies(Peer peer, List<Header> run) {
+    long patienceMillis = context.patienceMillis() * (run.size() == 1 ? 1 : 4);
+    run.forEach(header -> searchForBody(header.hash()).asked(peer, patienceMillis));
+    requests.ask(
+        peer,
+        id -> new GetBlocks(id, new GetBlocks.DownFrom(run.getLast().hash()), run.size(), true),
+        Blocks.class,
+        answer -> takeBodies(peer, run, answer));
+  }
+
+  private void takeBodies(Peer peer, List<Header> run, Blocks answer) {
+    boolean helped = false;
+    for (Blocks.Item item :
+        answer.items().subList(0, Math.min(run.size(), answer.items().size()))) {
+      if (item.body() != null && intake.body(new Block(item.header(), item.body()))) {
+        helped = true;
+        // Or a node that is catching up would slow down the peers that help it most.
+        context.charge(peer, -Prices.ofReading(item.body()));
+      }
+    }
+    for (Header header : run) {
+      BlockLookup search = bodySearches.get(header.hash());
+      if (search != null) {
+        search.failed(peer);
+        // An answer that was cut short, or to a run with a bad top, says nothing of the rest.
+        if (helped) {
+          search.forgive(peer);
+        }
+      }
+    }
+  }
+}

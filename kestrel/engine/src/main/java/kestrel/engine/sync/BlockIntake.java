@@ -1,0 +1,157 @@
+package kestrel.engine.sync;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import kestrel.crypto.Hash;
+import kestrel.engine.api.BlockStatus;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.EngineLimits;
+import kestrel.engine.consensus.Consensus;
+import kestrel.engine.peers.Peer;
+import kestrel.engine.peers.PeerContext;
+import kestrel.engine.peers.Prices;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.wire.Blocks;
+import kestrel.protocol.wire.BoundedMap;
+import kestrel.protocol.wire.GetBlocks;
+import org.jspecify.annotations.Nullable;
+
+/** Gives consensus the headers and bodies that arrive, by whatever way. */
+public final class BlockIntake {
+
+  private final PeerContext context;
+  private final Consensus consensus;
+
+  /** Blocks whose headers wait (B4), as for a place in the tree. */
+  private final SequencedMap<Hash, Block> early = new BoundedMap<>(4);
+
+  /** For announcing, which follows at once. */
+  private final Map<Hash, Body> latestBodies = new BoundedMap<>(PeerContext.RETRY_SLOTS + 3);
+
+  private Header highest;
+  private long highestRejected;
+
+  BlockIntake(PeerContext context) {
+    this.context = context;
+    this.consensus = context.consensus;
+    this.highest = consensus.head();
+  }
+
+  /** The greatest number of a live block, as far as is known here. */
+  long tipNumber() {
+    boolean isLive = consensus.statusOf(highest.hash()).isPlaced();
+    return Math.max(consensus.head().number(), isLive ? highest.number() : 0);
+  }
+
+  /** A rejected chain never moves the head, yet must be followed to its justification (D3). */
+  long headerHorizon() {
+    boolean hasRejected = highestRejected > context.finalizedNumber();
+    return (hasRejected ? tipNumber() : consensus.head().number()) + EngineLimits.HEADER_LOOKAHEAD;
+  }
+
+  public void rejected(Header header) {
+    highestRejected = Math.max(highestRejected, header.number());
+  }
+
+  /** Whether consensus could decide about this header without fetching its parent first. */
+  boolean connects(Header header) {
+    if (header.number() <= context.finalizedNumber() + 1) {
+      return true;
+    }
+    Header parent = consensus.findHeader(header.parentHash());
+    return parent != null
+        && header.number() == parent.number() + 1
+        && (consensus.statusOf(parent.hash()) != BlockStatus.WAITING
+            || consensus.statusOf(parent.parentHash()).isPlaced());
+  }
+
+  /** Takes a chain, lowest first, up to the first bad header, so that junk never waits (B4). */
+  void headers(Peer sender, List<Header> chain) {
+    for (Header header : chain) {
+      if (!connects(header)) {
+        return;
+      }
+      take(sender, List.of(header));
+      if (header.number() > tipNumber() && consensus.statusOf(header.hash()).isPlaced()) {
+        highest = header;
+      }
+    }
+  }
+
+  /**
+   * Takes headers, connected or not. The sender pays for each new one that does not become live.
+   */
+  void take(Peer sender, List<Header> headers) {
+    List<Header> unknown =
+        headers.stream()
+            .filter(header -> header.number() > context.finalizedNumber())
+            .filter(header -> consensus.statusOf(header.hash()) == BlockStatus.UNKNOWN)
+            .toList();
+    unknown.forEach(consensus::header);
+    context.settle();
+    for (Header header : unknown) {
+      if (!consensus.statusOf(header.hash()).isPlaced()) {
+        context.charge(sender, Prices.IDLE_HEADER);
+      }
+    }
+  }
+
+  boolean wantsBody(Hash block) {
+    return consensus.wantsBody(block)
+        || (consensus.statusOf(block) == BlockStatus.WAITING && !early.containsKey(block));
+  }
+
+  /** Returns whether the body was the block's, within the chain's limits (N4), and wanted. */
+  boolean body(Block block) {
+    if (!wantsBody(block.hash())
+        || !block.body().isWithin(context.params)
+        || !block.bodyMatches()) {
+      return false;
+    }
+    if (consensus.statusOf(block.hash()) == BlockStatus.WAITING) {
+      early.put(block.hash(), block);
+    } else {
+      store(block);
+      consensus.body(block.hash());
+    }
+    return true;
+  }
+
+  public void store(Block block) {
+    if (!context.isOld(block.header())) {
+      latestBodies.put(block.hash(), block.body());
+    }
+    context.emit(new Effect.Store(block));
+  }
+
+  @Nullable Body takeLatestBody(Hash block) {
+    return latestBodies.remove(block);
+  }
+
+  void takeInEarlyBlocks() {
+    for (Block block : early.isEmpty() ? List.<Block>of() : List.copyOf(early.values())) {
+      if (consensus.statusOf(block.hash()) != BlockStatus.WAITING) {
+        early.remove(block.hash());
+        body(block);
+      }
+    }
+  }
+
+  /** The headers of an answer to {@code DownFrom}, as far as they are that chain, lowest first. */
+  static List<Header> chainDownFrom(Hash top, Blocks answer) {
+    List<Header> chain = new ArrayList<>();
+    Hash expected = top;
+    for (Blocks.Item item : answer.items()) {
+      if (!item.header().hash().equals(expected) || chain.size() == GetBlocks.MAX_COUNT) {
+        break;
+      }
+      chain.add(item.header());
+      expected = item.header().parentHash();
+    }
+    return chain.reversed();
+  }
+}

@@ -1,0 +1,60 @@
+package kestrel.engine.sync;
+
+import kestrel.engine.gossip.RecentTransactions;
+import kestrel.engine.peers.Peer;
+import kestrel.engine.peers.PeerContext;
+import kestrel.engine.peers.PendingRequests;
+import kestrel.engine.peers.Timer;
+
+/** All that concerns getting blocks and justifications, and the one timer that drives it. */
+public final class Sync {
+  /**
+   * Going through this many searches earns a millisecond's rest, however many peers call for more.
+   */
+  private static final int SEARCHES_PER_MILLI = 16;
+
+  private final PeerContext context;
+  private final Timer timer;
+  public final PendingRequests requests;
+  public final BlockIntake intake;
+  public final CompactBlockRelay relay;
+  public final JustificationSync justifications;
+  private final HeaderSync headers;
+  private final BlockFetch fetch;
+
+  public Sync(PeerContext context, RecentTransactions recent) {
+    this.context = context;
+    this.timer = context.newTimer();
+    this.requests = new PendingRequests(context);
+    this.intake = new BlockIntake(context);
+    this.justifications = new JustificationSync(context, requests, timer);
+    this.headers = new HeaderSync(context, requests, intake, justifications, timer);
+    this.fetch = new BlockFetch(context, requests, intake, timer);
+    this.relay = new CompactBlockRelay(context, requests, intake, fetch, headers, recent);
+  }
+
+  /** Something has changed in what the node lacks, or in who may have it. */
+  public void lookAgain() {
+    timer.now();
+  }
+
+  public void forget(Peer peer) {
+    requests.forget(peer);
+    headers.forget(peer);
+    justifications.forget(peer);
+    lookAgain();
+  }
+
+  public void advance() {
+    if (!timer.firesAfterResting(fetch.searches() / SEARCHES_PER_MILLI)
+        || context.consensus.isDiverged()) {
+      return;
+    }
+    timer.after(context.slots(1));
+    intake.takeInEarlyBlocks();
+    justifications.advance();
+    headers.advance();
+    fetch.advance();
+    context.settle();
+  }
+}

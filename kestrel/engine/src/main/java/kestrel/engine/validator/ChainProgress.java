@@ -1,0 +1,67 @@
+package kestrel.engine.validator;
+
+import kestrel.engine.forkchoice.BlockTree;
+import kestrel.engine.forkchoice.LiveBlock;
+import kestrel.engine.forkchoice.SlotClock;
+
+/** How long the head and F have stood still, on the timer, and whether F is fresh (S4, S7, S9). */
+public final class ChainProgress {
+  /** S7: after so many slots' time, standing still is a stall. */
+  private static final int STALL_SLOTS = 3;
+
+  private final BlockTree tree;
+  private final SlotClock clock;
+  private LiveBlock head;
+  private long headMillis;
+  private long finalizedMillis;
+  private boolean caughtUp;
+
+  public ChainProgress(BlockTree tree, SlotClock clock, boolean caughtUp) {
+    this.tree = tree;
+    this.clock = clock;
+    this.head = tree.head();
+    this.headMillis = clock.timerMillis();
+    this.finalizedMillis = clock.timerMillis();
+    this.caughtUp = caughtUp;
+  }
+
+  public void noteHead() {
+    LiveBlock latest = tree.head();
+    if (latest != head) {
+      head = latest;
+      clock.followHead(head.header);
+      headMillis = clock.timerMillis();
+    }
+  }
+
+  public void noteFinalized() {
+    finalizedMillis = clock.timerMillis();
+    caughtUp |= tree.finalized().isFresh;
+  }
+
+  public LiveBlock notedHead() {
+    return head;
+  }
+
+  public boolean isCaughtUp() {
+    return caughtUp;
+  }
+
+  /** Whether the node still waits for a block to echo its challenge. */
+  public boolean needsEcho() {
+    return !caughtUp && !tree.head().isFresh;
+  }
+
+  /** The current slot as far as the head and the timer can tell, whatever the wall clock reads. */
+  long slotByHead() {
+    return head.header.slot() + clock.slotsSince(headMillis);
+  }
+
+  boolean hasHeadStalled() {
+    return clock.slotsSince(headMillis) >= STALL_SLOTS;
+  }
+
+  boolean hasFinalityStalled() {
+    return clock.slotsSince(finalizedMillis) >= STALL_SLOTS;
+  }
+}

@@ -1,0 +1,152 @@
+package kestrel.engine.validator;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import kestrel.crypto.Key;
+import kestrel.engine.api.News;
+import kestrel.engine.api.Outbox;
+import kestrel.engine.forkchoice.SlotClock;
+import kestrel.engine.grandpa.VotePool;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.vote.Beat;
+import kestrel.protocol.vote.Heartbeat;
+
+/** S7: the latest heartbeats of each member of the current set. */
+public final class HeartbeatPool {
+  /** The most by which two right clocks differ. */
+  private static final long CLOCK_ERROR_MILLIS = 1000;
+
+  /** So that a key which is in two places shows in both. */
+  private static final int PER_MEMBER = 2;
+
+  /** Or one signed by a clock that was far ahead would hide its member's later ones. */
+  private static final int KEPT_SLOTS = 4;
+
+  private record Held(Heartbeat heartbeat, long sinceMillis) {
+    Beat beat() {
+      return heartbeat.beat();
+    }
+  }
+
+  private final long nearSlots;
+  private final SlotClock clock;
+  private final VotePool votes;
+  private final Outbox outbox;
+
+  /** Each list has one slot, and is never empty. */
+  private final Map<Key, List<Held>> byMember = new LinkedHashMap<>();
+
+  public HeartbeatPool(ChainParams params, SlotClock clock, VotePool votes, Outbox outbox) {
+    this.nearSlots = 2 + CLOCK_ERROR_MILLIS / params.slotMillis();
+    this.clock = clock;
+    this.votes = votes;
+    this.outbox = outbox;
+  }
+
+  public boolean wouldHold(Heartbeat heartbeat) {
+    Beat beat = heartbeat.beat();
+    List<Held> held = byMember.get(heartbeat.member());
+    return isNear(beat)
+        && votes.set().contains(heartbeat.member())
+        && (held == null
+            || beat.slot() > slotOf(held)
+            || (beat.slot() == slotOf(held)
+                && held.size() < PER_MEMBER
+                && !beat.equals(held.getFirst().beat())));
+  }
+
+  public void hold(Heartbeat heartbeat) {
+    if (wouldHold(heartbeat)) {
+      List<Held> held = byMember.computeIfAbsent(heartbeat.member(), _ -> new ArrayList<>());
+      held.removeIf(older -> older.beat().slot() < heartbeat.beat().slot());
+      held.add(new Held(heartbeat, clock.timerMillis()));
+      outbox.tell(new News.HeartbeatHeld(heartbeat));
+    }
+  }
+
+  public void dropStale() {
+    for (List<Held> held : byMember.values()) {
+      held.removeIf(
+          each -> !isNear(each.beat()) || clock.slotsSince(each.sinceMillis) >= KEPT_SLOTS);
+    }
+    byMember.values().removeIf(List::isEmpty);
+  }
+
+  /** Chain clocks start at different moments, so a led node joins those ahead. Says if it did. */
+  public boolean leadClock() {
+    int tolerated = votes.set().tolerated();
+    if (!clock.isLed() || byMember.size() <= tolerated) {
+      return false;
+    }
+    long[] slots = byMember.values().stream().mapToLong(HeartbeatPool::slotOf).sorted().toArray();
+    long reached = slots[slots.length - 1 - tolerated];
+    if (reached <= clock.slot()) {
+      return false;
+    }
+    clock.leadTo(reached);
+    return true;
+  }
+
+  boolean hasQuorum(Predicate<Beat> counts) {
+    int threshold = votes.set().threshold();
+    return byMember.size() >= threshold
+        && byMember.values().stream()
+                .filter(held -> held.stream().map(Held::beat).anyMatch(counts))
+                .count()
+            >= threshold;
+  }
+
+  boolean showsSilentMember() {
+    return beats().anyMatch(beat -> beat.standing() != Beat.Standing.VOTING);
+  }
+
+  /** B7: what a child of this block echoes. */
+  List<Challenge> challengesAfter(Header parent) {
+    return beats()
+        .filter(beat -> beat.slot() >= parent.slot())
+        .map(Beat::challenge)
+        .filter(challenge -> !challenge.equals(Challenge.NONE))
+        .toList();
+  }
+
+  List<Beat> of(Key member) {
+    return byMember.getOrDefault(member, List.of()).stream().map(Held::beat).toList();
+  }
+
+  /** The members that were heard in this slot or the last. */
+  public List<Key> beating() {
+    return byMember.entrySet().stream()
+        .filter(entry -> slotOf(entry.getValue()) >= clock.slot() - 1)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  public List<Heartbeat> all() {
+    return byMember.values().stream().flatMap(List::stream).map(Held::heartbeat).toList();
+  }
+
+  public void clear() {
+    byMember.clear();
+  }
+
+  private Stream<Beat> beats() {
+    return byMember.values().stream().flatMap(List::stream).map(Held::beat);
+  }
+
+  private boolean isNear(Beat beat) {
+    long slot = clock.slot();
+    return slot >= 0
+        && beat.slot() >= slot - nearSlots
+        && (beat.slot() <= slot + nearSlots || clock.isLed());
+  }
+
+  private static long slotOf(List<Held> held) {
+    return held.getFirst().beat().slot();
+  }
+}

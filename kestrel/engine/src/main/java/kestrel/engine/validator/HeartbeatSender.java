@@ -1,0 +1,91 @@
+package kestrel.engine.validator;
+
+import java.util.List;
+import kestrel.engine.api.StartState;
+import kestrel.engine.forkchoice.BlockTree;
+import kestrel.engine.forkchoice.SlotClock;
+import kestrel.engine.grandpa.VotePool;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Beat;
+import org.jspecify.annotations.Nullable;
+
+/** S7: when this node's keys sign heartbeats, and what those say. */
+public final class HeartbeatSender {
+  private final ChainParams params;
+  private final SlotClock clock;
+  private final BlockTree tree;
+  private final ChainProgress progress;
+  private final VotePool votes;
+  private final HeartbeatPool heartbeats;
+  private final LocalValidators keys;
+  private final Challenge challenge;
+
+  /** N12: what the next heartbeat of the lowest key carries for peers. */
+  private @Nullable Challenge fold;
+
+  public HeartbeatSender(
+      StartState start,
+      SlotClock clock,
+      BlockTree tree,
+      ChainProgress progress,
+      VotePool votes,
+      HeartbeatPool heartbeats,
+      LocalValidators keys) {
+    this.params = start.genesis().params();
+    this.challenge = start.challenge();
+    this.clock = clock;
+    this.tree = tree;
+    this.progress = progress;
+    this.votes = votes;
+    this.heartbeats = heartbeats;
+    this.keys = keys;
+  }
+
+  public void carry(Challenge newFold) {
+    fold = newFold;
+  }
+
+  /** F9's Beat. */
+  public boolean beat() {
+    long slot = clock.slot();
+    boolean any = false;
+    List<LocalValidator> members = slot < 0 ? List.of() : keys.members();
+    for (LocalValidator own : members) {
+      Challenge carried = own.lastBeatSlot == slot ? null : dueChallenge(own, members.getFirst());
+      if (carried != null) {
+        Beat beat =
+            new Beat(votes.position(), slot, tree.head().header.hash(), carried, own.standing());
+        keys.order(own, new SigningRequest.SignBeat(own.key, beat));
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  /** When a heartbeat stops waiting for the current slot's block, which it would like to name. */
+  public long patienceMillis() {
+    return params.slotStartMillis(clock.slot()) + params.slotMillis() / 2;
+  }
+
+  /** Null if the key is not to beat now. */
+  private @Nullable Challenge dueChallenge(LocalValidator own, LocalValidator lowest) {
+    if (own == lowest && fold instanceof Challenge carried) {
+      fold = null;
+      return carried;
+    }
+    if (own.lastBeatSlot >= 0
+        && tree.head().header.slot() != clock.slot()
+        && clock.nowMillis() < patienceMillis()) {
+      return null;
+    }
+    if (!own.voting || progress.needsEcho()) {
+      return challenge;
+    }
+    boolean isWanted =
+        progress.hasFinalityStalled()
+            && (progress.hasHeadStalled() || heartbeats.showsSilentMember());
+    return isWanted ? Challenge.NONE : null;
+  }
+}

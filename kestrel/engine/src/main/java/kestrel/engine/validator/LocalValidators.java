@@ -1,0 +1,240 @@
+package kestrel.engine.validator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import kestrel.crypto.Key;
+import kestrel.engine.api.StartState;
+import kestrel.engine.forkchoice.BlockTree;
+import kestrel.engine.forkchoice.HeaderAdmission;
+import kestrel.engine.forkchoice.LiveBlock;
+import kestrel.engine.forkchoice.SlotClock;
+import kestrel.engine.grandpa.VotePool;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Beat;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.VoteKind;
+
+/** This node's keys: whether each is silent or voting, and how it comes back (S2 to S8). */
+public final class LocalValidators {
+  /** S4 and S5: how far past the head a key seals on its own clock's word. */
+  private static final int SLOTS_AHEAD = 3;
+
+  private final ChainParams params;
+  private final SlotClock clock;
+  private final BlockTree tree;
+  private final ChainProgress progress;
+  private final VotePool votes;
+  private final HeartbeatPool heartbeats;
+  private final WriteSequencer writes;
+  private final Map<Key, LocalValidator> keys = new TreeMap<>();
+  private boolean failed;
+
+  public LocalValidators(
+      StartState start,
+      SlotClock clock,
+      BlockTree tree,
+      ChainProgress progress,
+      VotePool votes,
+      HeartbeatPool heartbeats,
+      WriteSequencer writes) {
+    this.params = start.genesis().params();
+    this.clock = clock;
+    this.tree = tree;
+    this.progress = progress;
+    this.votes = votes;
+    this.heartbeats = heartbeats;
+    this.writes = writes;
+    start.logs().forEach(log -> keys.put(log.key(), new LocalValidator(log)));
+    if (start.launch()) {
+      keys.values().forEach(this::launch);
+    }
+  }
+
+  public boolean isEmpty() {
+    return active().isEmpty();
+  }
+
+  public boolean hasFailed() {
+    return failed;
+  }
+
+  /** S3: after a failed write, no key signs again. */
+  public void fail() {
+    failed = true;
+    keys.values().forEach(own -> own.voting = false);
+  }
+
+  /** S3: on starting and on entering a set, the logs' votes for it are held. */
+  public void repeatLoggedVotes() {
+    for (LocalValidator own : active()) {
+      for (Ballot ballot : own.log.votes()) {
+        if (ballot.position().setId() == votes.position().setId()) {
+          order(own, new SigningRequest.Repeat(own.key, ballot));
+        }
+      }
+    }
+  }
+
+  /** Casts a vote with every key that may, and that the rule applies to. */
+  boolean cast(VoteKind kind, LiveBlock target, Predicate<SigningLog> applies) {
+    Position position = votes.position();
+    boolean any = false;
+    for (LocalValidator own : active()) {
+      if (own.voting
+          && clock.slot() >= 0
+          && own.log.maySign(position, kind)
+          && isMember(own)
+          && applies.test(own.log)) {
+        order(
+            own, new SigningRequest.Cast(own.key, new Ballot(position, kind, target.header.id())));
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  /** S4, for the current slot. */
+  boolean mayAuthor(Key key, long slot) {
+    LocalValidator own = keys.get(key);
+    if (own == null || failed || own.contested || !own.log.maySeal(slot)) {
+      return false;
+    }
+    return (own.voting && slot <= progress.slotByHead() + SLOTS_AHEAD)
+        || (own.log.trusted() && heartbeats.hasQuorum(_ -> true));
+  }
+
+  void seal(Key key, UnsealedHeader header) {
+    order(requireNonNull(keys.get(key)), new SigningRequest.Seal(key, header, finalizedSlot()));
+  }
+
+  /** S5: F has moved to a block that was marked at this position. */
+  public void noteMark(Position mark) {
+    for (LocalValidator own : active()) {
+      own.sealed.removeIf(header -> header.number() <= tree.finalized().number());
+      if (!own.voting && own.anchor == null && tree.finalized().isFresh) {
+        own.anchor = mark;
+      }
+    }
+  }
+
+  /** S5. */
+  public boolean rejoin() {
+    boolean any = false;
+    for (LocalValidator own : active()) {
+      if (own.anchor != null && votes.position().isAfter(own.anchor)) {
+        long slotFloor = own.log.trusted() ? 0 : finalizedSlot() + SLOTS_AHEAD;
+        order(own, new SigningRequest.Trust(own.key, own.anchor, slotFloor));
+        own.setVoting(true);
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  /** S6: a vote has come to be held, which may be one that this node does not remember signing. */
+  public void noteHeld(Vote vote) {
+    LocalValidator own = keys.get(vote.voter());
+    if (own != null && !failed && own.log.misses(vote.ballot())) {
+      order(own, new SigningRequest.Distrust(own.key, vote.ballot()));
+      own.setVoting(false);
+      own.foreignVotes.add(vote.ballot());
+    }
+  }
+
+  /** S6: whatever a key signed about a fresh block, no earlier run of this node can have signed. */
+  public void contest(List<HeaderAdmission.Seal> freshSeals) {
+    for (LocalValidator own : active()) {
+      own.foreignVotes.removeIf(vote -> !votes.holdsRoundOf(vote));
+      boolean voted =
+          own.foreignVotes.stream().anyMatch(vote -> tree.isFresh(vote.target().hash()));
+      boolean sealed =
+          freshSeals.stream()
+              .anyMatch(seal ->
+                  seal.author().equals(own.key) && !own.sealed.contains(seal.header().unsealed()));
+      // Of two processes with one key, the one that is already at work carries on.
+      boolean beat =
+          !own.hasActed
+              && heartbeats.of(own.key).stream()
+                  .anyMatch(held -> !own.beats.contains(held) && tree.isFresh(held.head()));
+      if (voted || sealed || beat) {
+        order(own, new SigningRequest.Distrust(own.key, null));
+        own.setVoting(false);
+        own.contested = true;
+      }
+    }
+  }
+
+  /** S8. */
+  public boolean resume() {
+    if (clock.slot() < 0 || clock.nowMillis() < resumeMillis()) {
+      return false;
+    }
+    boolean any = false;
+    for (LocalValidator own : active()) {
+      if (!own.voting && own.log.trusted() && heartbeats.hasQuorum(this::vouches)) {
+        own.setVoting(true);
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  /** When S8 may first apply in the current slot: its heartbeats have had 2T to arrive. */
+  public long resumeMillis() {
+    return params.slotStartMillis(clock.slot()) + 2 * params.gossipMillis();
+  }
+
+  /** The member keys that may sign, in ascending order. */
+  public List<LocalValidator> members() {
+    return active().stream().filter(this::isMember).toList();
+  }
+
+  public List<KeyState> states() {
+    return keys.values().stream()
+        .map(own ->
+            new KeyState(own.key, isMember(own), own.log.trusted(), own.voting, own.contested))
+        .toList();
+  }
+
+  /** S2. */
+  private void launch(LocalValidator own) {
+    if (!own.log.trusted()) {
+      order(own, new SigningRequest.Trust(own.key, Position.ZERO, 0));
+    }
+    own.setVoting(progress.isCaughtUp());
+  }
+
+  private boolean vouches(Beat beat) {
+    return beat.standing() != Beat.Standing.UNTRUSTED
+        && tree.isFresh(beat.head())
+        && !beat.position().isAfter(votes.position());
+  }
+
+  private long finalizedSlot() {
+    return tree.finalized().header.slot();
+  }
+
+  private boolean isMember(LocalValidator own) {
+    return votes.set().contains(own.key);
+  }
+
+  /** In ascending order, as F9 signs. */
+  private Collection<LocalValidator> active() {
+    return failed ? List.of() : keys.values().stream().filter(own -> !own.contested).toList();
+  }
+
+  void order(LocalValidator own, SigningRequest order) {
+    own.apply(order);
+    writes.queue(order);
+  }
+}

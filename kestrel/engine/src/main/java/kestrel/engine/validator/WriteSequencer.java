@@ -1,0 +1,124 @@
+package kestrel.engine.validator;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import kestrel.crypto.Key;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.Outbox;
+import kestrel.engine.grandpa.VotePool;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Ballot;
+
+/**
+ * Keeps the disk's work in the order of S3 and F11 by having one write outstanding. Orders queue
+ * meanwhile, and go to the signer as one batch, so twenty keys cost the syncs of one.
+ */
+public final class WriteSequencer {
+  private enum State {
+    IDLE,
+    PERSISTING,
+    SIGNING,
+    FINALIZING
+  }
+
+  private final VotePool votes;
+  private final SavedHeaders saved;
+  private final Outbox outbox;
+  private final List<SigningRequest> queued = new ArrayList<>();
+
+  private List<SigningRequest> batch = List.of();
+  private State state = State.IDLE;
+
+  public WriteSequencer(VotePool votes, SavedHeaders saved, Outbox outbox) {
+    this.votes = votes;
+    this.saved = saved;
+    this.outbox = outbox;
+  }
+
+  public boolean isIdle() {
+    return state == State.IDLE;
+  }
+
+  void queue(SigningRequest order) {
+    queued.add(order);
+  }
+
+  /** Starts on the queued orders, if there are any. */
+  public boolean flush() {
+    if (queued.isEmpty()) {
+      return false;
+    }
+    batch = List.copyOf(queued);
+    queued.clear();
+    if (batch.stream()
+        .anyMatch(o -> o instanceof SigningRequest.Cast || o instanceof SigningRequest.Trust)) {
+      move(State.IDLE, State.PERSISTING);
+      outbox.ask(new Effect.Persist(votes.save(votes.position().round()), unsavedHeaders()));
+    } else {
+      move(State.IDLE, State.SIGNING);
+      outbox.ask(new Effect.Sign(batch));
+    }
+    return true;
+  }
+
+  /** A key that fell silent (S6) while the disk was busy does not sign the vote it had chosen. */
+  public void persisted() {
+    Set<Key> silenced = new HashSet<>();
+    queued.stream()
+        .filter(SigningRequest.Distrust.class::isInstance)
+        .forEach(o -> silenced.add(o.key()));
+    move(State.PERSISTING, State.SIGNING);
+    outbox.ask(
+        new Effect.Sign(
+            batch.stream()
+                .filter(order ->
+                    !(order instanceof SigningRequest.Cast && silenced.contains(order.key())))
+                .toList()));
+  }
+
+  public void signed() {
+    move(State.SIGNING, State.IDLE);
+  }
+
+  public void signingFailed() {
+    queued.clear();
+    if (state != State.FINALIZING) {
+      state = State.IDLE;
+    }
+  }
+
+  public void beginFinalizing(Effect.Finalize effect) {
+    move(State.IDLE, State.FINALIZING);
+    outbox.ask(effect);
+  }
+
+  public void finalized(long number) {
+    move(State.FINALIZING, State.IDLE);
+    saved.finalized(number);
+  }
+
+  /** S3, step 1: the blocks that the two rounds and the new votes name, with their ancestors. */
+  private List<Header> unsavedHeaders() {
+    List<BlockId> named = new ArrayList<>();
+    for (long round : votes.rounds().headSet(votes.position().round(), true)) {
+      votes.targets(round).forEach(target -> named.add(target.ballot().target()));
+    }
+    for (SigningRequest order : batch) {
+      if (order instanceof SigningRequest.Cast(_, Ballot ballot)) {
+        named.add(ballot.target());
+      }
+    }
+    return saved.takeUnsaved(named);
+  }
+
+  private void move(State from, State to) {
+    if (state != from) {
+      throw new IllegalStateException("the writes should be " + from + ", but are " + state);
+    }
+    state = to;
+  }
+}

@@ -1,0 +1,191 @@
+package kestrel.engine;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
+import kestrel.crypto.SigningKey;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
+import kestrel.engine.api.NetworkSettings;
+import kestrel.engine.api.StartState;
+import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.Hello;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.Origin;
+import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Status;
+import kestrel.protocol.wire.Votes;
+
+/** One keyless engine that follows votes, whose peers are played by the test. */
+public final class PeerStory {
+  public static final long SLOT_MILLIS = 6000;
+
+  public final List<SigningKey> members =
+      IntStream.range(0, 4).mapToObj(i -> SigningKey.fromSeed(bytes(i))).toList();
+  final ValidatorSet set = new ValidatorSet(members.stream().map(SigningKey::key).toList());
+  public final Header genesis = Header.genesis(ChainParams.preset(0, SLOT_MILLIS), set, Hash.ZERO);
+  public final Position firstRound = Position.first(genesis.hash());
+  public final Status atGenesis = new Status(genesis.id(), genesis.id(), firstRound);
+  public final Engine engine;
+
+  private final List<Effect> effects = new ArrayList<>();
+  private long nowMillis = SLOT_MILLIS;
+  private long connections;
+
+  /** Its identity is {@code identity(100)}, and it has room for four peers that dial it. */
+  public PeerStory(Address... bootNodes) {
+    this(8, bootNodes);
+  }
+
+  PeerStory(int maxPeers, Address... bootNodes) {
+    StartState start = StartState.atGenesis(genesis, List.of(), 0);
+    engine = new Engine(start, settings(maxPeers, List.of(bootNodes)), new SplittableRandom(1));
+  }
+
+  public static NetworkSettings settings(int maxPeers, List<Address> bootNodes) {
+    return new NetworkSettings(
+        identity(100), "test", null, List.of(), bootNodes, maxPeers, 2, true, true);
+  }
+
+  public static Key identity(int number) {
+    return Key.fromBytes(bytes(number));
+  }
+
+  long now() {
+    return nowMillis;
+  }
+
+  public void handle(Event event) {
+    effects.addAll(engine.handle(event, nowMillis));
+  }
+
+  public void pass(long millis) {
+    long endMillis = nowMillis + millis;
+    while (engine.wakeMillis() <= endMillis) {
+      nowMillis = Math.max(nowMillis, engine.wakeMillis());
+      handle(new Event.Tick());
+    }
+    nowMillis = endMillis;
+  }
+
+  public PeerId connect(Key identity, boolean dialled) {
+    return connect(identity, Origin.named("host" + connections), dialled);
+  }
+
+  PeerId connect(Key identity, Origin origin, boolean dialled) {
+    PeerId peer = new PeerId(++connections);
+    Address address = new Address("peer", 1);
+    handle(
+        new Event.Connected(
+            peer, identity, origin, dialled ? address : null, new Address("self", 1)));
+    return peer;
+  }
+
+  public PeerId greetedPeer() {
+    return greetedPeer(Origin.named("host" + connections));
+  }
+
+  /** It has a new identity, and proves these keys. */
+  PeerId greetedPeer(Origin origin, SigningKey... keys) {
+    Key identity = identity(1000 + (int) connections);
+    byte[] proved = Hello.Proof.message(genesis.hash(), identity);
+    List<Hello.Proof> proofs =
+        Stream.of(keys).map(key -> new Hello.Proof(key.key(), key.sign(proved))).toList();
+    PeerId peer = connect(identity, origin, false);
+    hear(peer, new Hello(Hello.VERSION, genesis.hash(), "test", "", proofs));
+    verify();
+    hear(peer, atGenesis);
+    return peer;
+  }
+
+  public void hear(PeerId peer, Message message) {
+    byte[] bytes = message.encode();
+    handle(new Event.Received(peer, Message.decode(bytes), bytes.length));
+  }
+
+  /** Removes and returns the effects of this type. */
+  public <E extends Effect> List<E> take(Class<E> type) {
+    List<E> taken = effects.stream().filter(type::isInstance).map(type::cast).toList();
+    effects.removeIf(type::isInstance);
+    return taken;
+  }
+
+  public <M extends Message> List<M> sentTo(PeerId peer, Class<M> type) {
+    return effects.stream()
+        .flatMap(effect ->
+            effect instanceof Effect.Send(PeerId to, Message message)
+                    && to.equals(peer)
+                    && type.isInstance(message)
+                ? Stream.of(type.cast(message))
+                : Stream.empty())
+        .toList();
+  }
+
+  List<PeerId> punished() {
+    return take(Effect.Disconnect.class).stream()
+        .filter(Effect.Disconnect::misbehaved)
+        .map(Effect.Disconnect::peer)
+        .toList();
+  }
+
+  List<PeerId> dropped() {
+    return take(Effect.Disconnect.class).stream().map(Effect.Disconnect::peer).toList();
+  }
+
+  /** Runs all checks, and returns how many signatures were good. */
+  int verify() {
+    int good = 0;
+    for (List<Effect.Verify> due = take(Effect.Verify.class);
+        !due.isEmpty();
+        due = take(Effect.Verify.class)) {
+      for (Effect.Verify verify : due) {
+        Event.Checked result = verify.check().run();
+        good += result.good();
+        handle(result);
+      }
+    }
+    return good;
+  }
+
+  public Block blockOfSlotOne(Transaction... transactions) {
+    Body body = new Body(List.of(transactions));
+    UnsealedHeader fields =
+        new UnsealedHeader(genesis.hash(), 1, Hash.ZERO, body.root(), 1, 0, null);
+    SigningKey author =
+        members.get(set.indexOf(AuthorSchedule.authors(genesis, set, 1).getFirst()));
+    return new Block(fields.seal(author.sign(fields.sealMessage())), body);
+  }
+
+  /** Prevotes for genesis by these members. */
+  Votes prevotes(int... voters) {
+    Ballot ballot = new Ballot(firstRound, VoteKind.PREVOTE, genesis.id());
+    BitSet included = new BitSet();
+    Arrays.stream(voters).forEach(included::set);
+    List<Signature> signatures =
+        included.stream().mapToObj(i -> members.get(i).sign(ballot.encode())).toList();
+    return Votes.of(ballot, set.size(), included, included, signatures);
+  }
+
+  private static byte[] bytes(int first) {
+    return Arrays.copyOf(new ScaleWriter().u32(first).toBytes(), 32);
+  }
+}

@@ -1,0 +1,124 @@
+package kestrel.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Signature;
+import kestrel.crypto.SigningKey;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
+import kestrel.protocol.wire.Answer;
+import kestrel.protocol.wire.GetJustifications;
+import kestrel.protocol.wire.GetPeers;
+import kestrel.protocol.wire.Hello;
+import kestrel.protocol.wire.Justifications;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Tag;
+import org.junit.jupiter.api.Test;
+
+class PeersTest {
+  private final PeerStory bench = new PeerStory();
+
+  @Test
+  void aPeerOfAnotherChainOrWithoutAHelloIsDropped() {
+    PeerId stranger = bench.connect(PeerStory.identity(1), false);
+    PeerId rude = bench.connect(PeerStory.identity(2), false);
+    bench.hear(stranger, new Hello(Hello.VERSION, Hash.ZERO, "", "", List.of()));
+    bench.hear(rude, new GetPeers());
+
+    assertThat(bench.punished()).containsExactly(stranger, rude);
+  }
+
+  @Test
+  void aProofForAnotherIdentityIsAForgery() {
+    SigningKey member = bench.members.getFirst();
+    Signature proof = member.sign(Hello.Proof.message(bench.genesis.hash(), PeerStory.identity(1)));
+    Hello hello =
+        new Hello(
+            Hello.VERSION,
+            bench.genesis.hash(),
+            "",
+            "",
+            List.of(new Hello.Proof(member.key(), proof)));
+    PeerId owner = bench.connect(PeerStory.identity(1), false);
+    PeerId thief = bench.connect(PeerStory.identity(2), false);
+    bench.hear(owner, hello);
+    bench.hear(thief, hello);
+    bench.verify();
+
+    assertThat(bench.punished()).containsExactly(thief);
+  }
+
+  @Test
+  void ofTwoConnectionsTheOneDialledByTheLowerIdentityStays() {
+    PeerId toLower = bench.connect(PeerStory.identity(1), true);
+    bench.connect(PeerStory.identity(1), false);
+    bench.connect(PeerStory.identity(200), true);
+    PeerId fromHigher = bench.connect(PeerStory.identity(200), false);
+
+    assertThat(bench.dropped()).containsExactly(toLower, fromHigher);
+  }
+
+  @Test
+  void aListenerClosesTheOlderOfTwoOnlyAfterFiveSeconds() {
+    PeerId older = bench.connect(PeerStory.identity(1), false);
+    bench.connect(PeerStory.identity(1), false);
+
+    bench.pass(4999);
+    assertThat(bench.dropped()).isEmpty();
+    bench.pass(1);
+    assertThat(bench.dropped()).containsExactly(older);
+  }
+
+  @Test
+  void aFullNodeTellsANewcomerOfOthersAndThenCloses() {
+    for (int i = 0; i < 4; i++) {
+      bench.greetedPeer();
+    }
+    PeerId newcomer = bench.greetedPeer();
+
+    assertThat(bench.sentTo(newcomer, Message.class))
+        .extracting(Message::tag)
+        .startsWith(Tag.HELLO, Tag.STATUS)
+        .contains(Tag.PEERS);
+    bench.pass(2000);
+    assertThat(bench.dropped()).containsExactly(newcomer);
+  }
+
+  @Test
+  void aSilentPeerIsDroppedAfterFiveSlotsAndTenSeconds() {
+    PeerId peer = bench.greetedPeer();
+
+    bench.pass(5 * PeerStory.SLOT_MILLIS + 9999);
+    assertThat(bench.dropped()).isEmpty();
+    bench.pass(1);
+    assertThat(bench.dropped()).containsExactly(peer);
+  }
+
+  @Test
+  void anOffenderCannotComeStraightBack() {
+    PeerId peer = bench.connect(PeerStory.identity(1), false);
+    bench.hear(peer, new GetPeers());
+    assertThat(bench.punished()).containsExactly(peer);
+
+    PeerId again = bench.connect(PeerStory.identity(1), false);
+    assertThat(bench.dropped()).containsExactly(again);
+  }
+
+  @Test
+  void requestsAreWorkedOnTwoAtATimeAndTheSeventeenthGetsAnEmptyAnswer() {
+    PeerId peer = bench.greetedPeer();
+    for (int id = 1; id <= 17; id++) {
+      bench.hear(peer, new GetJustifications(id, 0));
+    }
+
+    assertThat(bench.sentTo(peer, Answer.class)).containsExactly(new Justifications(17, List.of()));
+    assertThat(bench.take(Effect.Serve.class)).hasSize(2);
+    bench.handle(new Event.Served(peer, 100));
+    assertThat(bench.take(Effect.Serve.class))
+        .extracting(serve -> serve.query().request().id())
+        .containsExactly(3L);
+  }
+}

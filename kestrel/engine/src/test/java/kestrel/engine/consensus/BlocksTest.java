@@ -1,0 +1,158 @@
+package kestrel.engine.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import kestrel.crypto.Key;
+import kestrel.engine.api.BlockStatus;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.EngineLimits;
+import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.vote.Equivocation;
+import org.junit.jupiter.api.Test;
+
+class BlocksTest {
+  @Test
+  void theHeadIsTheHighestBlockThenTheEarliestThenTheLowestRank() {
+    Story story = new Story(4);
+    story.atSlot(9);
+    story.valid(story.block(story.genesis, 3));
+    Header backup = story.valid(story.block(story.genesis, 2, 1, null));
+    assertThat(story.node.head()).isEqualTo(backup);
+
+    Header first = story.valid(story.block(story.genesis, 2));
+    assertThat(story.node.head()).isEqualTo(first);
+
+    Header higher = story.valid(story.block(backup, 8));
+    assertThat(story.node.head()).isEqualTo(higher);
+  }
+
+  @Test
+  void twinsAreToldApartByHashAndLeaveEvidence() {
+    Story story = new Story(4);
+    story.atSlot(1);
+    Header one = story.valid(story.block(story.genesis, 1));
+    Header two = story.valid(story.block(story.genesis, 1));
+
+    assertThat(story.node.head().hash())
+        .isEqualTo(Collections.min(List.of(one.hash(), two.hash())));
+    Key author = AuthorSchedule.authors(story.genesis, story.set, 1).getFirst();
+    assertThat(story.effects(Effect.Equivocated.class))
+        .containsExactly(new Effect.Equivocated(new Equivocation.DoubleBlock(author, one, two)));
+  }
+
+  @Test
+  void keysThatOnlyAnUnexecutedBlockAnnouncesLeaveNoEvidence() {
+    Story story = new Story(4);
+    story.atSlot(2);
+    Header change = story.headerOnly(story.block(story.genesis, 1, 0, story.strangers()));
+    story.headerOnly(story.block(change, 2));
+    story.headerOnly(story.block(change, 2));
+
+    assertThat(story.node.status().tips()).hasSize(2);
+    assertThat(story.effects(Effect.Equivocated.class)).isEmpty();
+  }
+
+  @Test
+  void anEarlyBlockIsValidButNotTheHeadUntilItsWindow() {
+    Story story = new Story(4);
+    story.atSlot(1);
+    Header early = story.valid(story.block(story.genesis, 1, 1, null));
+    assertThat(story.node.statusOf(early.hash())).isEqualTo(BlockStatus.VALID);
+    assertThat(story.node.head()).isEqualTo(story.genesis);
+    assertThat(story.node.wakeMillis()).isEqualTo(story.now + Story.SLOT / 3);
+
+    story.at(story.node.wakeMillis());
+    assertThat(story.node.head()).isEqualTo(early);
+  }
+
+  @Test
+  void anOrphanAsksForItsParentAndThenForTheBody() {
+    Story story = new Story(4);
+    story.atSlot(2);
+    Header parent = story.block(story.genesis, 1);
+    Header orphan = story.valid(story.block(parent, 2));
+    assertThat(story.node.missingHeaders()).containsExactly(parent.id());
+
+    story.headerOnly(parent);
+    assertThat(story.node.missingHeaders()).isEmpty();
+    assertThat(story.node.missingBodies(10)).containsExactly(parent);
+
+    story.valid(parent);
+    assertThat(story.node.head()).isEqualTo(orphan);
+  }
+
+  @Test
+  void aBackupIsSilencedByAWholeBlockButNotByABareHeader() {
+    for (boolean hasBody : List.of(true, false)) {
+      Story story = new Story(4, 0);
+      long slot = story.slotWhere(0, 1, 0);
+      story.atSlot(slot);
+      Header first = story.headerOnly(story.block(story.genesis, slot));
+      if (hasBody) {
+        story.whole(first);
+      }
+      story.at(story.now + Story.SLOT / 3);
+
+      assertThat(story.sealed).hasSize(hasBody ? 0 : 1);
+    }
+  }
+
+  @Test
+  void aBlockThatWasOvertakenWhileItWasBuiltIsNotSealed() {
+    Story story = new Story(4, 0);
+    story.slowDown(Effect.Build.class::isInstance);
+    long slot = story.slotWhere(0, 1, 0);
+    story.at(Story.PARAMS.windowMillis(slot, 1));
+    story.valid(story.block(story.genesis, slot));
+    story.finishOne();
+
+    assertThat(story.sealed).isEmpty();
+  }
+
+  @Test
+  void aBuildThatGaveNoBlockIsNotTriedAgain() {
+    Story story = new Story(4, 0);
+    story.slowDown(Effect.Build.class::isInstance);
+    story.atSlot(story.slotWhere(0, 0, 0));
+    story.node.buildFailed();
+    story.settle();
+
+    assertThat(story.effects(Effect.Build.class)).hasSize(1);
+  }
+
+  @Test
+  void anAuthorsFloodWaitsUntilAVoteOrAChildNeedsIt() {
+    Story story = new Story(4);
+    story.atSlot(2);
+    List<Header> flood =
+        Stream.generate(() -> story.valid(story.block(story.genesis, 1))).limit(9).toList();
+    assertThat(story.node.status().tips()).hasSize(EngineLimits.NODE.blocksPerAuthor());
+
+    story.prevote(flood.get(7), 1);
+    assertThat(story.node.statusOf(flood.get(7).hash())).isEqualTo(BlockStatus.VALID);
+
+    Header child = story.valid(story.block(flood.get(8), 2));
+    assertThat(story.node.head()).isEqualTo(child);
+    assertThat(story.node.statusOf(flood.get(6).hash())).isEqualTo(BlockStatus.WAITING);
+  }
+
+  @Test
+  void waitingHeadersStayWithinTheirBudgetAndThoseThatVotesNeedGoLast() {
+    Story story = new Story(new EngineLimits(4000, 4, 4), 4);
+    Header absent = story.block(story.genesis, 1);
+    Header needed = story.headerOnly(story.block(absent, 2));
+    story.prevote(needed, 1);
+    List<Header> flood =
+        Stream.generate(() -> story.headerOnly(story.block(absent, 3))).limit(200).toList();
+
+    assertThat(story.node.findHeader(needed.hash())).isNotNull();
+    assertThat(flood)
+        .filteredOn(h -> story.node.findHeader(h.hash()) != null)
+        .hasSizeBetween(1, 20);
+    assertThat(story.node.missingHeaders()).containsExactly(absent.id());
+  }
+}

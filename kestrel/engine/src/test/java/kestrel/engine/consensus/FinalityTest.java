@@ -1,0 +1,250 @@
+package kestrel.engine.consensus;
+
+import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
+import static kestrel.protocol.vote.VoteKind.PREVOTE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import kestrel.crypto.Key;
+import kestrel.engine.api.BlockStatus;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.EngineLimits;
+import kestrel.engine.api.ShadowVote;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.ValidJustification;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FinalityTest {
+  @Test
+  void aValidatorPrevotesOnImportAndPrecommitsOnAQuorum() {
+    Story story = new Story(4, 0);
+    Header block = story.nextBlock();
+    assertThat(story.own(PREVOTE)).containsExactly(block.id());
+
+    story.prevote(block, 1);
+    assertThat(story.own(PRECOMMIT)).isEmpty();
+    story.prevote(block, 2);
+    assertThat(story.own(PRECOMMIT)).containsExactly(block.id());
+
+    story.precommit(block, 1, 2);
+    assertThat(story.finalized()).isEqualTo(block);
+    assertThat(story.node.position().round()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "3, 3", "4, 3", "5, 4", "6, 5", "600, 401"})
+  void finalityTakesExactlyTheThreshold(int members, int threshold) {
+    Story story = new Story(members);
+    Header block = story.nextBlock();
+    story.precommit(block, IntStream.range(1, threshold).toArray());
+    assertThat(story.finalized()).isEqualTo(story.genesis);
+
+    story.precommit(block, 0);
+    assertThat(story.finalized()).isEqualTo(block);
+  }
+
+  @Test
+  void votesForDifferentForksFinalizeWhatTheyShareWithAValidJustification() {
+    Story story = new Story(4);
+    Header shared = story.nextBlock();
+    story.atSlot(4);
+    Header left = story.valid(story.block(shared, 2));
+    Header right = story.valid(story.block(story.valid(story.block(shared, 3)), 4));
+    story.precommit(left, 0, 1);
+    story.precommit(right, 2);
+
+    assertThat(story.finalized()).isEqualTo(shared);
+    Effect.Finalize done = story.effects(Effect.Finalize.class).getFirst();
+    assertThat(done.justification().ancestry()).hasSize(3);
+    assertThat(ValidJustification.check(done.justification(), done.signedBySetId(), story.set))
+        .isPresent();
+    assertThat(ValidJustification.check(done.justification(), done.signedBySetId() + 1, story.set))
+        .isEmpty();
+  }
+
+  @Test
+  void anEquivocatorSupportsEveryBlockButJustifiesOnlyThoseThatItNamed() {
+    Story story = new Story(4, 0);
+    Header block = story.nextBlock();
+    Header unknown = story.block(story.genesis, 50);
+    story.prevote(block, 1);
+    story.prevote(unknown, 2);
+    story.prevote(story.genesis, 2);
+    assertThat(story.own(PRECOMMIT)).containsExactly(block.id());
+    assertThat(story.effects(Effect.Equivocated.class)).hasSize(1);
+
+    story.precommit(block, 1);
+    story.precommit(unknown, 2);
+    story.precommit(story.genesis, 2);
+    assertThat(story.finalized()).isEqualTo(story.genesis);
+  }
+
+  @Test
+  void aVoteForADeadForkStandsForTheFinalizedBlock() {
+    Story story = new Story(4);
+    Header winner = story.nextBlock();
+    story.atSlot(3);
+    Header loser = story.valid(story.block(story.valid(story.block(story.genesis, 2)), 3));
+    story.finalizeBy(winner, 0, 1, 2);
+    assertThat(story.node.statusOf(loser.hash())).isEqualTo(BlockStatus.DEAD);
+
+    story.finalizeBy(loser, 0, 1, 2);
+    assertThat(story.node.position().round()).isEqualTo(3);
+    assertThat(story.finalized()).isEqualTo(winner);
+  }
+
+  @Test
+  void whenFinalityHasStoppedAPrevoteWaitsForItsTimer() {
+    Story story = new Story(4, 0);
+    for (int round = 1; round <= 2; round++) {
+      story.finalizeBy(story.genesis, 1, 2, 3);
+    }
+    story.cast.clear();
+    Header block = story.nextBlock();
+    story.at(story.now + 2 * Story.T - 1);
+    assertThat(story.own(PREVOTE)).isEmpty();
+
+    story.at(story.node.wakeMillis());
+    assertThat(story.own(PREVOTE)).containsExactly(block.id());
+  }
+
+  @Test
+  void votesStopAtAChangeBlockWhoseSetThenTakesOver() {
+    Story story = new Story(4);
+    story.atSlot(2);
+    ValidatorSet next = new ValidatorSet(story.set.members().subList(0, 1));
+    Header change = story.valid(story.block(story.genesis, 1, 0, next));
+    Header beyond = story.valid(story.block(change, 2));
+    long firstSet = story.node.position().setId();
+    assertThat(story.node.announcedSets()).containsExactly(next);
+
+    story.precommit(beyond, 0, 1, 2);
+    assertThat(story.node.checkpoint()).isEqualTo(new Checkpoint(change, firstSet + 1, next));
+    assertThat(Checkpoint.decode(story.node.checkpoint().encode()))
+        .isEqualTo(story.node.checkpoint());
+
+    story.precommit(beyond, 0);
+    assertThat(story.finalized()).isEqualTo(beyond);
+  }
+
+  @Test
+  void aLaggingNodeJumpsPastACompletableRound() {
+    Story story = new Story(4);
+    story.send(story.votes(PREVOTE, 9, story.genesis, 0, 1, 2));
+    story.send(story.votes(PRECOMMIT, 9, story.genesis, 0, 1, 2));
+
+    assertThat(story.node.position().round()).isEqualTo(10);
+  }
+
+  @Test
+  void futureRoundsAreBoundedAndTheBestAttendedStays() {
+    Story story = new Story(new EngineLimits(4000, 4, 4), 4);
+    story.send(story.votes(PREVOTE, 5, story.genesis, 0, 1));
+    LongStream.range(6, 100).forEach(q -> story.send(story.votes(PREVOTE, q, story.genesis, 3)));
+    assertThat(story.node.allHeldRounds().votes()).hasSize(2 + 3);
+
+    story.node.dropRoundsUnless(round -> round == 5);
+    assertThat(story.node.allHeldRounds().votes()).hasSize(2);
+  }
+
+  @Test
+  void aMarkedBlockWaitsForItsVerdict() {
+    Story story = new Story(4);
+    story.atSlot(1);
+    Header block = story.whole(story.block(story.genesis, 1));
+    story.finalizeBy(block, 0, 1, 2);
+    assertThat(story.finalized()).isEqualTo(story.genesis);
+
+    story.valid(block);
+    assertThat(story.finalized()).isEqualTo(block);
+  }
+
+  @Test
+  void votesForARejectedChainRaiseAnAlarmAndItsJustificationStopsTheNode() {
+    Story story = new Story(4);
+    story.atSlot(3);
+    Header bad = story.rejected(story.block(story.genesis, 1));
+    Header child = story.headerOnly(story.block(bad, 2));
+    story.prevote(child, 0);
+    assertThat(story.effects(Effect.Alarm.class)).isEmpty();
+
+    story.prevote(bad, 1, 2);
+    assertThat(story.effects(Effect.Alarm.class))
+        .extracting(Effect.Alarm::rejected)
+        .containsExactly(bad);
+    assertThat(story.node.isDiverged()).isFalse();
+
+    story.precommit(child, 0, 1, 2);
+    assertThat(story.effects(Effect.Diverged.class))
+        .extracting(Effect.Diverged::rejected)
+        .containsExactly(bad);
+    story.valid(story.block(story.genesis, 3));
+    assertThat(story.node.head()).isEqualTo(story.genesis);
+  }
+
+  @Test
+  void twoLongForksAreFinalizedUpToWhereTheyPart() {
+    Story story = new Story(4);
+    story.atSlot(5000);
+    List<Header> chain = new ArrayList<>(List.of(story.genesis));
+    while (chain.size() <= 2000) {
+      chain.add(story.valid(story.block(chain.getLast(), chain.size())));
+    }
+    Header fork = chain.get(1237);
+    while (fork.number() < 1900) {
+      fork = story.valid(story.block(fork, fork.slot() + 2));
+    }
+    story.precommit(chain.getLast(), 0, 1);
+    story.precommit(fork, 2);
+    assertThat(story.finalized()).isEqualTo(chain.get(1237));
+    assertThat(story.node.headChainAt(1500)).isEqualTo(chain.get(1500));
+
+    story.precommit(chain.get(1999), 3);
+    assertThat(story.finalized()).isEqualTo(chain.get(1999));
+    assertThat(story.node.liveAndDeadHeaders()).containsExactly(chain.getLast());
+  }
+
+  @Test
+  void aShadowNotesWhatAKeyWouldVoteBesideWhatItDidAndCountsForNothing() {
+    Story story = new Story(4);
+    Key key = story.set.member(0);
+    story.node.shadow(key);
+    Header block = story.nextBlock();
+    Position first = story.node.position();
+    story.prevote(block, 1, 2);
+    assertThat(story.node.status().tallies().getFirst().missing()).contains(key);
+
+    story.prevote(story.genesis, 0);
+    story.finalizeBy(block, 1, 2, 3);
+    assertThat(story.node.takeShadowVotes()).isEmpty();
+
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    assertThat(story.node.takeShadowVotes())
+        .containsExactly(
+            new ShadowVote(key, first, PREVOTE, block.id(), story.genesis.id()),
+            new ShadowVote(key, first, PRECOMMIT, block.id(), null));
+    assertThat(story.effects(Effect.Sign.class)).isEmpty();
+  }
+
+  @Test
+  void theStatusSaysWhoHasNotVoted() {
+    Story story = new Story(4);
+    Header block = story.nextBlock();
+    story.prevote(story.genesis, 3);
+    story.prevote(block, 0, 1);
+
+    ConsensusStatus.RoundTally prevotes = story.node.status().tallies().getFirst();
+    assertThat(prevotes.targets())
+        .extracting(ConsensusStatus.Backing::target)
+        .containsExactly(block.id(), story.genesis.id());
+    assertThat(prevotes.missing()).containsExactly(story.set.member(2));
+  }
+}

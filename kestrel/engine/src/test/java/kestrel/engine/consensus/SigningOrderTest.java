@@ -1,0 +1,150 @@
+package kestrel.engine.consensus;
+
+import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
+import static kestrel.protocol.vote.VoteKind.PREVOTE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Signature;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.EngineLimits;
+import kestrel.engine.api.News;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Vote;
+import org.junit.jupiter.api.Test;
+
+/** S3 and F11, with a disk that takes its time. */
+class SigningOrderTest {
+  private static boolean isWrite(Effect effect) {
+    return effect instanceof Effect.Persist
+        || effect instanceof Effect.Sign
+        || effect instanceof Effect.Finalize;
+  }
+
+  @Test
+  void aVoteIsPersistedThenSignedAndOnlyThenHeld() {
+    Story story = new Story(4, 0);
+    story.slowDown(SigningOrderTest::isWrite);
+    Header block = story.nextBlock();
+    assertThat(story.unanswered()).singleElement().isInstanceOf(Effect.Persist.class);
+    assertThat(story.effects(Effect.Persist.class).getFirst().headers()).containsExactly(block);
+
+    story.finishOne();
+    assertThat(story.unanswered()).singleElement().isInstanceOf(Effect.Sign.class);
+    assertThat(story.node.heldVotes(1)).isEmpty();
+
+    story.finishOne();
+    assertThat(story.node.takeNews()).contains(new News.VoteHeld(story.cast.getFirst(), true));
+  }
+
+  @Test
+  void blocksAreImportedWhileTheDiskIsBusy() {
+    Story story = new Story(4, 0);
+    story.slowDown(SigningOrderTest::isWrite);
+    story.nextBlock();
+    Header second = story.nextBlock();
+
+    assertThat(story.node.head()).isEqualTo(second);
+    assertThat(story.unanswered()).hasSize(1);
+  }
+
+  @Test
+  void nobodyHearsOfFinalityBeforeItIsDurable() {
+    Story story = new Story(4);
+    story.slowDown(SigningOrderTest::isWrite);
+    Header block = story.nextBlock();
+    story.finalizeBy(block, 0, 1, 2);
+    assertThat(story.node.status().finalized().header()).isEqualTo(story.genesis);
+    assertThat(story.node.takeNews()).noneMatch(News.Finalized.class::isInstance);
+
+    story.finishOne();
+    assertThat(story.finalized()).isEqualTo(block);
+  }
+
+  @Test
+  void twentyKeysShareOneBatchInAscendingOrder() {
+    Story story = new Story(40, IntStream.range(0, 20).toArray());
+    story.nextBlock();
+
+    assertThat(story.effects(Effect.Persist.class)).hasSize(1);
+    assertThat(story.cast.stream().map(Vote::voter).toList()).hasSize(20).isSorted();
+  }
+
+  @Test
+  void aPrecommitPersistsTheOthersVotesAndWhatCameLateOfTheirBlocks() {
+    Story story = new Story(7, 0);
+    Header parent = story.block(story.genesis, 70);
+    Header orphan = story.headerOnly(story.block(parent, 71));
+    story.prevote(orphan, 6);
+    Header block = story.nextBlock();
+    assertThat(story.effects(Effect.Persist.class).getLast().headers())
+        .containsExactly(block, orphan);
+
+    story.headerOnly(parent);
+    story.whole(orphan);
+    story.prevote(block, 1, 2, 3, 4);
+    Effect.Persist second = story.effects(Effect.Persist.class).getLast();
+    assertThat(story.own(PRECOMMIT)).hasSize(1);
+    assertThat(second.headers()).containsExactly(parent, orphan);
+    assertThat(second.rounds().votes()).hasSize(6);
+  }
+
+  @Test
+  void aFaultyMemberCannotFillTheDiskByVotingForMadeUpHeaders() {
+    Story story = new Story(new EngineLimits(4000, 4, 4), 7, 0);
+    for (int round = 1; round <= 100; round++) {
+      story.prevote(story.headerOnly(madeUp(1000 + round)), 6);
+      story.precommit(story.headerOnly(madeUp(1_000_000 + round)), 6);
+      story.finalizeBy(story.nextBlock(), 1, 2, 3, 4);
+    }
+
+    List<Header> saved =
+        story.effects(Effect.Persist.class).stream()
+            .flatMap(persist -> persist.headers().stream())
+            .toList();
+    assertThat(saved).contains(story.finalized());
+    assertThat(saved)
+        .filteredOn(header -> header.number() > 1000)
+        .hasSizeBetween(1, 4000 / madeUp(1000).encode().length);
+    assertThat(saved)
+        .as("headers that F would never pass")
+        .noneMatch(header -> header.number() > 1_000_000);
+  }
+
+  @Test
+  void aVoteIsWithdrawnIfATwinSignsWhileTheDiskIsBusy() {
+    Story story = new Story(4, 0);
+    story.slowDown(Effect.Persist.class::isInstance);
+    story.nextBlock();
+    story.prevote(story.genesis, 0);
+    story.finishOne();
+
+    assertThat(story.own(PREVOTE)).isEmpty();
+    assertThat(story.effects(Effect.Sign.class))
+        .flatMap(Effect.Sign::orders)
+        .hasExactlyElementsOfTypes(SigningRequest.Distrust.class, SigningRequest.SignBeat.class);
+  }
+
+  @Test
+  void afterAFailedWriteTheNodeSignsNothingButStillFinalizes() {
+    Story story = new Story(4, 0);
+    story.slowDown(Effect.Persist.class::isInstance);
+    Header block = story.nextBlock();
+    story.node.signingFailed();
+    story.finalizeBy(block, 1, 2, 3);
+    story.atSlot(story.slotWhere(0, 0, 20));
+
+    assertThat(story.finalized()).isEqualTo(block);
+    assertThat(story.effects(Effect.Sign.class)).isEmpty();
+    assertThat(story.node.status().signing()).isFalse();
+  }
+
+  private static Header madeUp(long number) {
+    return new UnsealedHeader(Hash.ZERO, number, Hash.ZERO, Hash.ZERO, number, 0, null)
+        .seal(Signature.fromBytes(new byte[Signature.BYTES]));
+  }
+}

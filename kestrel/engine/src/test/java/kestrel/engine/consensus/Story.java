@@ -1,0 +1,369 @@
+package kestrel.engine.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
+import kestrel.crypto.SigningKey;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.EngineLimits;
+import kestrel.engine.api.SavedRounds;
+import kestrel.engine.api.StartState;
+import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.signing.SigningResult;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Beat;
+import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.Heartbeat;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.VoteKind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node and the members around it, for tests that read in order. Members are numbered by their
+ * index. Effects are answered at once, unless the story has made the disk or the builder slow.
+ */
+final class Story {
+  static final long SLOT = 6000;
+  static final long T = SLOT / 6;
+  static final ChainParams PARAMS = ChainParams.preset(1_000_000, SLOT);
+
+  final Header genesis;
+  final ValidatorSet set;
+  final List<Effect> effects = new ArrayList<>();
+  final List<Vote> cast = new ArrayList<>();
+  final List<Header> sealed = new ArrayList<>();
+  final List<Heartbeat> beats = new ArrayList<>();
+  Consensus node;
+  long now = PARAMS.genesisMillis() - 3000;
+
+  private final Map<Key, SigningKey> secrets = new HashMap<>();
+  private final Map<Key, SigningLog> logs = new TreeMap<>();
+  private final Map<Hash, Boolean> verdicts = new HashMap<>();
+  private final Map<Hash, ValidatorSet> authorsAfter = new HashMap<>();
+  private final Deque<Effect> unanswered = new ArrayDeque<>();
+  private final EngineLimits limits;
+  private Predicate<Effect> slow = _ -> false;
+  private @Nullable SavedRounds saved;
+  private int blocksMade;
+  private Challenge challenge = Challenge.NONE;
+
+  /** A node that starts before genesis with these members' keys. */
+  Story(int members, int... own) {
+    this(EngineLimits.NODE, members, own);
+  }
+
+  Story(EngineLimits limits, int members, int... own) {
+    List<Key> keys = new ArrayList<>();
+    for (int i = 0; i < members; i++) {
+      SigningKey secret =
+          SigningKey.fromSeed(Hash.of(new ScaleWriter().u32(i).toBytes()).toBytes());
+      secrets.put(secret.key(), secret);
+      keys.add(secret.key());
+    }
+    this.limits = limits;
+    set = new ValidatorSet(keys);
+    genesis = Header.genesis(PARAMS, set, Hash.ZERO);
+    authorsAfter.put(genesis.hash(), set);
+    Arrays.stream(own)
+        .mapToObj(set::member)
+        .forEach(key -> logs.put(key, SigningLog.empty(key, true)));
+    node = new Consensus(StartState.atGenesis(genesis, List.copyOf(logs.values()), now), limits);
+    settle();
+  }
+
+  /** Keeps F, the logs and what was persisted. */
+  void restart() {
+    List<SigningLog> kept = List.copyOf(logs.values());
+    node =
+        new Consensus(
+            new StartState(genesis, node.checkpoint(), saved, kept, now, newChallenge(), false),
+            limits);
+    effects(Effect.Persist.class).forEach(persist -> persist.headers().forEach(this::give));
+    settle();
+  }
+
+  /** Keeps only the logs. */
+  void restartFromGenesis() {
+    node =
+        new Consensus(
+            new StartState(
+                genesis,
+                Checkpoint.genesis(genesis),
+                null,
+                List.copyOf(logs.values()),
+                now,
+                newChallenge(),
+                false),
+            limits);
+    settle();
+  }
+
+  /** Every block made from now on echoes it. */
+  private Challenge newChallenge() {
+    challenge = new Challenge(2, challenge.low() + 1);
+    return challenge;
+  }
+
+  void setWallClockAhead(long millis) {
+    node.wallClockMoved(millis);
+    settle();
+  }
+
+  void loseLogs() {
+    logs.replaceAll((key, _) -> SigningLog.empty(key, false));
+  }
+
+  void at(long millis) {
+    now = millis;
+    settle();
+  }
+
+  void atSlot(long slot) {
+    at(PARAMS.slotStartMillis(slot));
+  }
+
+  /** A set of one key that is no member's. */
+  ValidatorSet strangers() {
+    SigningKey secret = SigningKey.fromSeed(new byte[32]);
+    secrets.put(secret.key(), secret);
+    return new ValidatorSet(List.of(secret.key()));
+  }
+
+  /** The first slot after this one in which the member has this rank. */
+  long slotWhere(int member, int rank, long after) {
+    long slot = after + 1;
+    while (AuthorSchedule.authors(genesis, set, slot).indexOf(set.member(member)) != rank) {
+      slot++;
+    }
+    return slot;
+  }
+
+  Header block(Header parent, long slot, int rank, @Nullable ValidatorSet announcement) {
+    ValidatorSet authors = requireNonNull(authorsAfter.get(parent.hash()));
+    Hash root = new Hash(0, 0, 0, ++blocksMade);
+    UnsealedHeader fields =
+        new UnsealedHeader(
+            parent.hash(),
+            parent.number() + 1,
+            root,
+            root,
+            slot,
+            rank,
+            challenge.equals(Challenge.NONE) ? List.of() : List.of(challenge),
+            announcement);
+    Header header = seal(AuthorSchedule.authors(genesis, authors, slot).get(rank), fields);
+    authorsAfter.put(header.hash(), announcement == null ? authors : announcement);
+    return header;
+  }
+
+  Header block(Header parent, long slot) {
+    return block(parent, slot, 0, null);
+  }
+
+  /** In the next slot where the node's keys are not first, a valid block on the head arrives. */
+  Header nextBlock() {
+    long slot = Math.max(PARAMS.slotAt(now), node.head().slot()) + 1;
+    while (logs.containsKey(AuthorSchedule.authors(genesis, set, slot).getFirst())) {
+      slot++;
+    }
+    now = PARAMS.slotStartMillis(slot);
+    return valid(block(node.head(), slot));
+  }
+
+  Header valid(Header header) {
+    return judged(header, true);
+  }
+
+  Header rejected(Header header) {
+    return judged(header, false);
+  }
+
+  Header whole(Header header) {
+    give(header);
+    settle();
+    return header;
+  }
+
+  Header headerOnly(Header header) {
+    node.header(header);
+    settle();
+    return header;
+  }
+
+  void prevote(Header target, int... members) {
+    send(votes(VoteKind.PREVOTE, node.position().round(), target, members));
+  }
+
+  void precommit(Header target, int... members) {
+    send(votes(VoteKind.PRECOMMIT, node.position().round(), target, members));
+  }
+
+  void finalizeBy(Header target, int... members) {
+    prevote(target, members);
+    precommit(target, members);
+  }
+
+  List<Vote> votes(VoteKind kind, long round, Header target, int... members) {
+    Ballot ballot = new Ballot(new Position(node.position().setId(), round), kind, target.id());
+    return Arrays.stream(members).mapToObj(member -> vote(set.member(member), ballot)).toList();
+  }
+
+  void send(List<Vote> votes) {
+    node.votes(votes);
+    settle();
+  }
+
+  void beat(int... members) {
+    for (int member : members) {
+      Beat beat =
+          new Beat(
+              node.position(),
+              node.clock().slot(),
+              node.head().hash(),
+              Challenge.NONE,
+              Beat.Standing.VOTING);
+      node.heartbeats(List.of(heartbeat(set.member(member), beat)));
+    }
+    settle();
+  }
+
+  Header finalized() {
+    return node.checkpoint().header();
+  }
+
+  boolean isVoting() {
+    return node.status().keys().getFirst().voting();
+  }
+
+  /** The targets of the node's own votes of one kind. */
+  List<BlockId> own(VoteKind kind) {
+    return cast.stream()
+        .map(Vote::ballot)
+        .filter(b -> b.kind() == kind)
+        .map(Ballot::target)
+        .toList();
+  }
+
+  <E extends Effect> List<E> effects(Class<E> type) {
+    return effects.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  void slowDown(Predicate<Effect> which) {
+    slow = which;
+  }
+
+  List<Effect> unanswered() {
+    return List.copyOf(unanswered);
+  }
+
+  /** The oldest slow effect is done. */
+  void finishOne() {
+    answer(unanswered.remove());
+    settle();
+  }
+
+  void settle() {
+    for (List<Effect> asked = node.settle(now); !asked.isEmpty(); asked = node.settle(now)) {
+      effects.addAll(asked);
+      for (Effect effect : asked) {
+        if (slow.test(effect)) {
+          unanswered.add(effect);
+        } else {
+          answer(effect);
+        }
+      }
+    }
+  }
+
+  private Header judged(Header header, boolean valid) {
+    verdicts.put(header.hash(), valid);
+    node.executed(header.hash(), valid);
+    return whole(header);
+  }
+
+  private void give(Header header) {
+    node.header(header);
+    node.body(header.hash());
+  }
+
+  private void answer(Effect effect) {
+    switch (effect) {
+      case Effect.Execute(Header header) when verdicts.containsKey(header.hash()) ->
+          node.executed(header.hash(), requireNonNull(verdicts.get(header.hash())));
+      case Effect.Build(Header parent, long slot, int rank, _) ->
+          node.built(
+              new UnsealedHeader(
+                  parent.hash(), parent.number() + 1, Hash.ZERO, Hash.ZERO, slot, rank, null));
+      case Effect.Persist(SavedRounds rounds, _) -> {
+        saved = SavedRounds.decode(rounds.encode());
+        node.persisted();
+      }
+      case Effect.Sign(List<SigningRequest> orders) -> node.signed(sign(orders));
+      case Effect.Finalize _ -> node.finalized();
+      default -> {}
+    }
+  }
+
+  private SigningResult sign(List<SigningRequest> orders) {
+    SigningResult out =
+        new SigningResult(
+            new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    for (SigningRequest order : orders) {
+      logs.computeIfPresent(order.key(), (_, log) -> log.after(order));
+      switch (order) {
+        case SigningRequest.Cast(Key key, Ballot ballot) -> out.cast().add(vote(key, ballot));
+        case SigningRequest.Repeat(Key key, Ballot ballot) -> out.repeated().add(vote(key, ballot));
+        case SigningRequest.Seal(Key key, UnsealedHeader fields, _) ->
+            out.sealed().add(seal(key, fields));
+        case SigningRequest.SignBeat(Key key, Beat beat) ->
+            out.heartbeats().add(heartbeat(key, beat));
+        default -> {}
+      }
+    }
+    for (Header header : out.sealed()) {
+      verdicts.put(header.hash(), true);
+      authorsAfter.put(header.hash(), set);
+    }
+    cast.addAll(out.cast());
+    sealed.addAll(out.sealed());
+    beats.addAll(out.heartbeats());
+    return out;
+  }
+
+  private Vote vote(Key key, Ballot ballot) {
+    return new Vote(ballot, key, sign(key, ballot.encode()));
+  }
+
+  private Header seal(Key key, UnsealedHeader fields) {
+    return fields.seal(sign(key, fields.sealMessage()));
+  }
+
+  private Heartbeat heartbeat(Key key, Beat beat) {
+    return new Heartbeat(beat, key, sign(key, beat.message(genesis.hash())));
+  }
+
+  private Signature sign(Key key, byte[] message) {
+    return requireNonNull(secrets.get(key)).sign(message);
+  }
+}

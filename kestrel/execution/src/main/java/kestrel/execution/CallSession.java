@@ -1,0 +1,135 @@
+package kestrel.execution;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.execution.host.CallTrace;
+import kestrel.execution.host.CallTrace.Detail;
+import kestrel.execution.host.HostFunctions;
+import kestrel.execution.host.SignatureCache;
+import kestrel.execution.host.StorageOverlay;
+import kestrel.execution.speculation.CallRecording;
+import kestrel.execution.speculation.Speculator;
+import kestrel.sandbox.CallResult;
+import kestrel.sandbox.Entry;
+import kestrel.sandbox.Program;
+import kestrel.trie.Changes;
+import org.jspecify.annotations.Nullable;
+
+/** A series of calls to one program, each seeing the writes of those before. For one thread. */
+public final class CallSession {
+  /** X4: a longer output counts as an abort. */
+  private static final int MAX_DISPATCH_OUTPUT_BYTES = 4096;
+
+  /** A call that has begun, with the storage's mark from before it. */
+  private record Call(
+      String entry,
+      @Nullable Integer transaction,
+      byte[] input,
+      long fuel,
+      int mark,
+      HostFunctions host) {}
+
+  public final StorageOverlay storage;
+
+  private final Program program;
+  private final SignatureCache signatures;
+  private final Detail detail;
+  private final @Nullable Speculator scout;
+  private final List<CallTrace> calls = new ArrayList<>();
+
+  public CallSession(
+      Program program, SignatureCache signatures, StorageOverlay storage, Detail detail) {
+    this(program, signatures, storage, detail, null);
+  }
+
+  /** On a scout's state, and with its help. */
+  public CallSession(Speculator scout) {
+    this(
+        scout.program(),
+        scout.signatures(),
+        new StorageOverlay(scout.state()),
+        Detail.NOTHING,
+        scout);
+  }
+
+  private CallSession(
+      Program program,
+      SignatureCache signatures,
+      StorageOverlay storage,
+      Detail detail,
+      @Nullable Speculator scout) {
+    this.scout = scout;
+    this.program = program;
+    this.signatures = signatures;
+    this.storage = storage;
+    this.detail = detail;
+  }
+
+  List<CallTrace> calls() {
+    return calls;
+  }
+
+  public CallResult call(Entry entry, byte[] input, long fuel) {
+    return call(entry, null, input, fuel, null);
+  }
+
+  /** The program runs unless the recording replays. */
+  public CallResult call(
+      Entry entry,
+      @Nullable Integer transaction,
+      byte[] input,
+      long fuel,
+      @Nullable CallRecording recording) {
+    Call call = new Call(entry.exportName(), transaction, input, fuel, storage.mark(), host());
+    CallResult result = replay(recording, entry, input, fuel);
+    if (result == null) {
+      result = program.call(call.entry, input, fuel, call.host);
+    }
+    if (entry == Entry.DISPATCH && result.output().length > MAX_DISPATCH_OUTPUT_BYTES) {
+      result = CallResult.abortedAt(fuel);
+    }
+    return finish(call, result);
+  }
+
+  private @Nullable CallResult replay(
+      @Nullable CallRecording recording, Entry entry, byte[] input, long fuel) {
+    if (recording != null && recording.replay(program, entry, input, fuel, storage)) {
+      return recording.result();
+    }
+    CallRecording again =
+        entry == Entry.DISPATCH && scout != null ? scout.dispatchAgain(input, fuel, storage) : null;
+    return again != null && again.replay(program, entry, input, fuel, storage)
+        ? again.result()
+        : null;
+  }
+
+  /** C2: any entry, outside any block. */
+  CallResult call(String entry, byte[] input, long fuel) {
+    Call call = new Call(entry, null, input, fuel, storage.mark(), host());
+    return finish(call, program.call(entry, input, fuel, call.host));
+  }
+
+  private HostFunctions host() {
+    return new HostFunctions(storage, signatures, detail == Detail.HOST_CALLS);
+  }
+
+  /** P8. */
+  private CallResult finish(Call call, CallResult result) {
+    if (result.aborted()) {
+      storage.undoTo(call.mark);
+    }
+    if (detail != Detail.NOTHING) {
+      Changes writes = storage.changesSince(call.mark);
+      calls.add(
+          new CallTrace(
+              call.entry,
+              call.transaction,
+              call.input,
+              call.fuel,
+              result,
+              writes,
+              call.host.trace()));
+    }
+    return result;
+  }
+}

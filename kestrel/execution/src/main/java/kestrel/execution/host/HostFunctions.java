@@ -1,0 +1,140 @@
+package kestrel.execution.host;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import kestrel.crypto.Blake2b;
+import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
+import kestrel.execution.host.CallTrace.HostCall;
+import kestrel.protocol.scale.ScaleWriter;
+import kestrel.sandbox.Abort;
+import kestrel.sandbox.Host;
+import kestrel.sandbox.HostFunction;
+import kestrel.sandbox.Instance;
+import kestrel.sandbox.WasmModule;
+import org.jspecify.annotations.Nullable;
+
+/** H1 to H4, for one call. Each function checks, then charges, then acts, then allocates (H2). */
+public final class HostFunctions implements Host {
+  public static final int MAX_KEY_BYTES = 512;
+  public static final int MAX_VALUE_BYTES = 4 << 20;
+
+  private final Storage storage;
+  private final SignatureCache signatures;
+  private final @Nullable List<HostCall> trace;
+
+  public HostFunctions(Storage storage, SignatureCache signatures, boolean traced) {
+    this.storage = storage;
+    this.signatures = signatures;
+    this.trace = traced ? new ArrayList<>() : null;
+  }
+
+  public @Nullable List<HostCall> trace() {
+    return trace;
+  }
+
+  @Override
+  public int malloc(int size, Instance caller) {
+    caller.charge(50);
+    int address = caller.allocate(size);
+    completed(HostFunction.MALLOC, caller);
+    return address;
+  }
+
+  @Override
+  public int blake128(long data, Instance caller) {
+    return hash(HostFunction.BLAKE2_128, 16, data, caller);
+  }
+
+  @Override
+  public int blake256(long data, Instance caller) {
+    return hash(HostFunction.BLAKE2_256, 32, data, caller);
+  }
+
+  @Override
+  public int verify(int signatureAddress, long messageSpan, int keyAddress, Instance caller) {
+    byte[] signature = caller.read(Instance.span(signatureAddress, Signature.BYTES));
+    byte[] key = caller.read(Instance.span(keyAddress, Key.BYTES));
+    caller.charge(80_000 + 3L * caller.measure(messageSpan));
+    byte[] message = caller.read(messageSpan);
+    boolean valid = signatures.verify(key, message, signature);
+    completed(HostFunction.VERIFY, caller, signature, message, key);
+    return valid ? 1 : 0;
+  }
+
+  @Override
+  public long get(long keySpan, Instance caller) {
+    byte[] key = readKey(keySpan, caller);
+    caller.charge(25_000 + 10L * key.length);
+    byte[] value = storage.get(key);
+    caller.charge(value == null ? 0 : 10L * value.length);
+    long result = placeOption(value, caller);
+    found(value, HostFunction.GET, caller, key);
+    return result;
+  }
+
+  @Override
+  public void set(long keySpan, long valueSpan, Instance caller) {
+    byte[] key = readKey(keySpan, caller);
+    long valueBytes = caller.measure(valueSpan);
+    Abort.unless(valueBytes <= MAX_VALUE_BYTES);
+    boolean isCode =
+        Arrays.equals(key, ProgramCache.CODE) || Arrays.equals(key, ProgramCache.NEXT_CODE);
+    caller.charge(100_000 + 50 * (key.length + valueBytes) + (isCode ? 200 * valueBytes : 0));
+    byte[] value = caller.read(valueSpan);
+    // Written first, and undone by an abort, because X8 wants the key in the witness either way.
+    storage.set(key, value);
+    Abort.unless(!isCode || WasmModule.isValid(value));
+    completed(HostFunction.SET, caller, key, value);
+  }
+
+  @Override
+  public void clear(long keySpan, Instance caller) {
+    byte[] key = readKey(keySpan, caller);
+    caller.charge(100_000 + 50L * key.length);
+    storage.clear(key);
+    Abort.unless(!Arrays.equals(key, ProgramCache.CODE));
+    completed(HostFunction.CLEAR, caller, key);
+  }
+
+  @Override
+  public long nextKey(long keySpan, Instance caller) {
+    byte[] key = readKey(keySpan, caller);
+    caller.charge(50_000 + 10L * key.length);
+    byte[] next = storage.nextKey(key, () -> caller.charge(50_000));
+    long result = placeOption(next, caller);
+    found(next, HostFunction.NEXT_KEY, caller, key);
+    return result;
+  }
+
+  private int hash(HostFunction function, int digestBytes, long dataSpan, Instance caller) {
+    caller.charge(500 + 3L * caller.measure(dataSpan));
+    byte[] data = caller.read(dataSpan);
+    int address = caller.place(Blake2b.digest(digestBytes, data));
+    completed(function, caller, data);
+    return address;
+  }
+
+  private void completed(HostFunction function, Instance caller, byte[]... arguments) {
+    found(null, function, caller, arguments);
+  }
+
+  private void found(
+      byte @Nullable [] found, HostFunction function, Instance caller, byte[]... arguments) {
+    if (trace != null) {
+      trace.add(new HostCall(function, caller.fuelUsed(), List.of(arguments), found));
+    }
+  }
+
+  private static byte[] readKey(long span, Instance caller) {
+    Abort.unless(caller.measure(span) <= MAX_KEY_BYTES);
+    return caller.read(span);
+  }
+
+  private static long placeOption(byte @Nullable [] value, Instance caller) {
+    ScaleWriter out =
+        new ScaleWriter(value == null ? 1 : value.length + 5).option(value, ScaleWriter::bytes);
+    return Instance.span(caller.place(out.toBytes()), out.length());
+  }
+}

@@ -1,0 +1,91 @@
+package kestrel.execution.host;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import kestrel.crypto.Hash;
+import kestrel.protocol.LocalFault;
+import kestrel.sandbox.InvalidProgramException;
+import kestrel.sandbox.Program;
+import kestrel.trie.State;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compiled programs, by the hash of their code. There is no current program that an upgrade or a
+ * reorg could leave stale: each state is asked for its own (X2).
+ */
+public final class ProgramCache {
+  public static final byte[] CODE = ":code".getBytes(US_ASCII);
+  static final byte[] NEXT_CODE = ":code:next".getBytes(US_ASCII);
+  public static final ProgramCache UNCACHED = new ProgramCache(0);
+
+  private final int capacity;
+
+  /** By recent use, oldest first: a new program must never lose its place to a retired one. */
+  private final LinkedHashMap<Hash, Slot> slots = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** Lets threads that want the same program wait for one compilation, and nobody else. */
+  private static final class Slot {
+    private @Nullable Program program;
+
+    synchronized Program fill(Supplier<byte[]> code) {
+      if (program == null) {
+        program = Program.compile(code.get());
+      }
+      return program;
+    }
+  }
+
+  public ProgramCache(int capacity) {
+    this.capacity = capacity;
+  }
+
+  /**
+   * @throws InvalidProgramException unless the code is a valid program
+   */
+  public Program of(byte[] code) {
+    return slot(Hash.of(code)).fill(() -> code);
+  }
+
+  public Program of(State state) {
+    Hash hash = state.valueHash(CODE);
+    if (hash == null) {
+      throw new LocalFault("the state with root " + state.root() + " has no :code");
+    }
+    try {
+      return slot(hash).fill(() -> requireNonNull(state.get(CODE)));
+    } catch (InvalidProgramException e) {
+      throw new LocalFault("the state with root " + state.root() + " has invalid :code", e);
+    }
+  }
+
+  /** Starts on what this state's children, or an upgrade that it has scheduled, will run (H4). */
+  public void compileAhead(State state, Executor workers) {
+    for (byte[] key : List.of(CODE, NEXT_CODE)) {
+      Hash hash = state.valueHash(key);
+      if (hash != null && lacks(hash)) {
+        Slot slot = slot(hash);
+        byte[] code = requireNonNull(state.get(key));
+        // A failure is left for the block that needs the program, which tries again and reports it.
+        CompletableFuture.runAsync(() -> slot.fill(() -> code), workers);
+      }
+    }
+  }
+
+  private synchronized boolean lacks(Hash hash) {
+    return capacity > 0 && slots.get(hash) == null;
+  }
+
+  private synchronized Slot slot(Hash hash) {
+    Slot slot = slots.computeIfAbsent(hash, _ -> new Slot());
+    if (slots.size() > capacity) {
+      slots.pollFirstEntry();
+    }
+    return slot;
+  }
+}

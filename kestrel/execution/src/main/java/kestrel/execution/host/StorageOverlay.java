@@ -1,0 +1,172 @@
+package kestrel.execution.host;
+
+import static kestrel.trie.State.KEY_ORDER;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import kestrel.trie.Changes;
+import kestrel.trie.ProofBuilder;
+import kestrel.trie.State;
+import org.jspecify.annotations.Nullable;
+
+/** The parent's state under a block's writes so far (H2), with a journal for undoing them. */
+public final class StorageOverlay implements Storage {
+  /** What the block has done to one key. */
+  private static final class Cell {
+    final byte[] key;
+    boolean written;
+
+    /** Null if the key is cleared, or not written. */
+    byte @Nullable [] value;
+
+    Cell(byte[] key) {
+      this.key = key;
+    }
+  }
+
+  private record Undo(Cell cell, boolean written, byte @Nullable [] value) {}
+
+  private final State parent;
+  private final @Nullable ProofBuilder witness;
+
+  /** Every key that was read or written. Its order must reach no result. */
+  private final Map<StorageKey, Cell> cells = new HashMap<>();
+
+  /** The cells with a value. H3 does not charge for cleared ones, so they must not be scanned. */
+  private final NavigableMap<byte[], Cell> present = new TreeMap<>(KEY_ORDER);
+
+  private final List<Undo> journal = new ArrayList<>();
+
+  public StorageOverlay(State parent) {
+    this(parent, null);
+  }
+
+  /** The witness is given all that X8 lets another executor need. */
+  public StorageOverlay(State parent, @Nullable ProofBuilder witness) {
+    this.parent = parent;
+    this.witness = witness;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    if (witness != null) {
+      witness.addValue(key);
+    }
+    Cell cell = cell(key);
+    return cell.written ? cell.value : parent.get(key);
+  }
+
+  @Override
+  public void set(byte[] key, byte[] value) {
+    if (witness != null) {
+      witness.addPath(key);
+    }
+    write(cell(key), value);
+  }
+
+  @Override
+  public void clear(byte[] key) {
+    if (witness != null) {
+      witness.addCleared(key);
+    }
+    write(cell(key), null);
+  }
+
+  @Override
+  public byte @Nullable [] nextKey(byte[] key, Runnable onSkip) {
+    if (witness != null) {
+      witness.addPath(key);
+    }
+    byte[] written = present.higherKey(key);
+    byte[] inherited = parent.nextKey(key);
+    while (inherited != null && isBefore(inherited, written) && isCleared(inherited)) {
+      onSkip.run();
+      inherited = parent.nextKey(inherited);
+    }
+    if (witness != null) {
+      witnessFirstPresent(witness, inherited);
+    }
+    return inherited != null && isBefore(inherited, written) ? inherited : written;
+  }
+
+  @Override
+  public int mark() {
+    return journal.size();
+  }
+
+  @Override
+  public void undoTo(int mark) {
+    while (journal.size() > mark) {
+      Undo undo = journal.removeLast();
+      assign(undo.cell, undo.written, undo.value);
+    }
+  }
+
+  public Changes changesSince(int mark) {
+    Changes.Builder changes = Changes.builder();
+    for (Undo undo : journal.subList(mark, journal.size())) {
+      changes.put(undo.cell.key, undo.cell.value);
+    }
+    return changes.build();
+  }
+
+  /** The state that the writes lead to, with its root. */
+  public State commit() {
+    Changes.Builder changes = Changes.builder();
+    present.forEach((key, cell) -> changes.put(key, cell.value));
+    for (Cell cell : cells.values()) {
+      if (cell.written && cell.value == null) {
+        changes.clear(cell.key);
+      }
+    }
+    return parent.apply(changes.build());
+  }
+
+  public boolean isWritten(byte[] key) {
+    Cell cell = cells.get(new StorageKey(key));
+    return cell != null && cell.written;
+  }
+
+  private Cell cell(byte[] key) {
+    return cells.computeIfAbsent(new StorageKey(key), hashed -> new Cell(hashed.bytes()));
+  }
+
+  private boolean isCleared(byte[] key) {
+    Cell cell = cells.get(new StorageKey(key));
+    return cell != null && cell.written && cell.value == null;
+  }
+
+  private void write(Cell cell, byte @Nullable [] value) {
+    journal.add(new Undo(cell, cell.written, cell.value));
+    assign(cell, true, value);
+  }
+
+  private void assign(Cell cell, boolean written, byte @Nullable [] value) {
+    if (cell.value == null && value != null) {
+      present.put(cell.key, cell);
+    } else if (cell.value != null && value == null) {
+      present.remove(cell.key);
+    }
+    cell.written = written;
+    cell.value = value;
+  }
+
+  /** Cleared keys are in the witness already. */
+  private void witnessFirstPresent(ProofBuilder proof, byte @Nullable [] from) {
+    byte[] key = from;
+    while (key != null && isCleared(key)) {
+      key = parent.nextKey(key);
+    }
+    if (key != null) {
+      proof.addPath(key);
+    }
+  }
+
+  private static boolean isBefore(byte[] key, byte @Nullable [] bound) {
+    return bound == null || KEY_ORDER.compare(key, bound) < 0;
+  }
+}

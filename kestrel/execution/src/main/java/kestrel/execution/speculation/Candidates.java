@@ -1,0 +1,25 @@
+package kestrel.execution.speculation;
+
+import java.util.Iterator;
+import java.util.List;
+import kestrel.protocol.block.Transaction;
+
+/** What one block is built from (X5). */
+public interface Candidates {
+  /** The next to try, in order. Empty when there are no more. */
+  List<Transaction> nextBatch();
+
+  /** Hears that the builder tried one and left it out. */
+  default void leftOut(Transaction transaction) {}
+
+  /** Whether one is no longer worth trying, given those left out. Any thread may ask. */
+  default boolean isPassedOver(Transaction transaction) {
+    return false;
+  }
+
+  /** Candidates that are each tried, whatever became of the others. */
+  static Candidates of(List<Transaction> transactions) {
+    Iterator<List<Transaction>> once = List.of(transactions).iterator();
+    return () -> once.hasNext() ? once.next() : List.of();
+  }
+}

@@ -1,0 +1,85 @@
+package kestrel.execution.speculation;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import kestrel.execution.host.StorageKey;
+import kestrel.trie.Changes;
+import kestrel.trie.Lookup;
+import kestrel.trie.State;
+import kestrel.trie.Subtree;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One state, remembering what was read from it, so that the thread that executes a block need not
+ * walk the trie again behind those that ran ahead. It lasts for one block, and so cannot go stale.
+ */
+final class ReadCache implements State {
+  private static final int KEYS_PER_TRANSACTION = 3;
+  private static final int MAX_KEYS = 16_384;
+  private static final int MAX_VALUE_BYTES = 512;
+
+  private final State state;
+  private final Map<StorageKey, Optional<byte[]>> values;
+
+  ReadCache(State state, int transactions) {
+    this.state = state;
+    this.values = new ConcurrentHashMap<>(Math.min(KEYS_PER_TRANSACTION * transactions, MAX_KEYS));
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    StorageKey hashed = new StorageKey(key);
+    Optional<byte[]> known = values.get(hashed);
+    return known != null ? known.orElse(null) : remember(hashed, state.get(key));
+  }
+
+  /** If the key's path is not in memory, the answer is the guesser's, who gets its lookup. */
+  byte @Nullable [] getOrGuess(byte[] key, Function<Lookup, byte @Nullable []> guesser) {
+    StorageKey hashed = new StorageKey(key);
+    Optional<byte[]> known = values.get(hashed);
+    if (known != null) {
+      return known.orElse(null);
+    }
+    Lookup lookup = Lookup.start(state, key);
+    return lookup.isDone() ? remember(hashed, lookup.value()) : guesser.apply(lookup);
+  }
+
+  /** Brings a key's path into memory, or else hands over its lookup. It needs no value. */
+  void approach(byte[] key, Consumer<Lookup> unfinished) {
+    Lookup lookup = Lookup.start(state, key);
+    if (!lookup.isDone()) {
+      unfinished.accept(lookup);
+    }
+  }
+
+  private byte @Nullable [] remember(StorageKey key, byte @Nullable [] value) {
+    if ((value == null || value.length <= MAX_VALUE_BYTES) && values.size() < MAX_KEYS) {
+      values.put(key, Optional.ofNullable(value));
+    }
+    return value;
+  }
+
+  @Override
+  public @Nullable Subtree top() {
+    return state.top();
+  }
+
+  @Override
+  public void prefetch(List<Subtree> subtrees) {
+    state.prefetch(subtrees);
+  }
+
+  @Override
+  public State apply(Changes changes) {
+    return state.apply(changes);
+  }
+
+  @Override
+  public State checked() {
+    return state.checked();
+  }
+}

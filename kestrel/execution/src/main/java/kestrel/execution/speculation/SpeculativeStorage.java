@@ -1,0 +1,125 @@
+package kestrel.execution.speculation;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import kestrel.execution.host.Storage;
+import kestrel.execution.host.StorageOverlay;
+import kestrel.execution.speculation.CallRecording.Access;
+import kestrel.execution.speculation.CallRecording.Kind;
+import kestrel.sandbox.Abort;
+import kestrel.trie.Lookup;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Storage for one transaction's trial, which notes every access. It does not wait for a value that
+ * is on the disk, but guesses it, so that the call goes on to name its other keys, and leaves the
+ * lookup for its caller.
+ */
+final class SpeculativeStorage implements Storage {
+  /** They are searched one by one. A call that makes more is left to the real run. */
+  private static final int MAX_ACCESSES = 512;
+
+  private final ReadCache state;
+  private final @Nullable StorageOverlay soFar;
+  private final List<Lookup> unfinished;
+  private final List<Access> accesses = new ArrayList<>();
+  private int callStart;
+  private boolean guessed;
+
+  /**
+   * @param soFar the block's writes, for a trial on the block's own thread. They are only read.
+   */
+  SpeculativeStorage(ReadCache state, @Nullable StorageOverlay soFar, List<Lookup> unfinished) {
+    this.state = state;
+    this.soFar = soFar;
+    this.unfinished = unfinished;
+  }
+
+  /** Whether any of its answers was only a guess. */
+  boolean hasGuessed() {
+    return guessed;
+  }
+
+  List<Access> since(int mark) {
+    return List.copyOf(accesses.subList(mark, accesses.size()));
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    Access last = lastAccess(key);
+    return note(Kind.GET, key, last != null ? last.value() : before(key));
+  }
+
+  private byte @Nullable [] before(byte[] key) {
+    return soFar != null && soFar.isWritten(key)
+        ? soFar.get(key)
+        : state.getOrGuess(key, lookup -> guess(key, lookup));
+  }
+
+  /**
+   * Keys of one length tend to hold one kind of value, and a call goes further on one than none.
+   */
+  private byte @Nullable [] guess(byte[] key, Lookup lookup) {
+    unfinished.add(lookup);
+    guessed = true;
+    for (Access access : accesses) {
+      if (access.kind() == Kind.GET && access.key().length == key.length) {
+        return access.value();
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void set(byte[] key, byte[] value) {
+    write(key, value);
+  }
+
+  @Override
+  public void clear(byte[] key) {
+    write(key, null);
+  }
+
+  /** It overlooks all writes, which seldom lie just ahead of it. */
+  @Override
+  public byte @Nullable [] nextKey(byte[] key, Runnable onSkip) {
+    return note(Kind.NEXT_KEY, key, state.nextKey(key));
+  }
+
+  /** Each call, run or replayed, starts with this. */
+  @Override
+  public int mark() {
+    callStart = accesses.size();
+    return callStart;
+  }
+
+  @Override
+  public void undoTo(int mark) {
+    accesses.subList(mark, accesses.size()).clear();
+  }
+
+  private void write(byte[] key, byte @Nullable [] value) {
+    if (lastAccess(key) == null) {
+      // The new root will need this key's path.
+      state.approach(key, unfinished::add);
+    }
+    note(Kind.WRITE, key, value);
+  }
+
+  private byte @Nullable [] note(Kind kind, byte[] key, byte @Nullable [] value) {
+    Abort.unless(accesses.size() - callStart < MAX_ACCESSES);
+    accesses.add(new Access(kind, key, value));
+    return value;
+  }
+
+  private @Nullable Access lastAccess(byte[] key) {
+    for (int i = accesses.size() - 1; i >= 0; i--) {
+      Access access = accesses.get(i);
+      if (access.kind() != Kind.NEXT_KEY && Arrays.equals(access.key(), key)) {
+        return access;
+      }
+    }
+    return null;
+  }
+}

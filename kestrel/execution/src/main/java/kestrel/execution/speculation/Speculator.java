@@ -1,0 +1,119 @@
+package kestrel.execution.speculation;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import kestrel.execution.host.AdmitResult;
+import kestrel.execution.host.BlockContext;
+import kestrel.execution.host.HostFunctions;
+import kestrel.execution.host.SignatureCache;
+import kestrel.execution.host.StorageOverlay;
+import kestrel.protocol.block.Transaction;
+import kestrel.sandbox.CallResult;
+import kestrel.sandbox.Entry;
+import kestrel.sandbox.Program;
+import kestrel.trie.Lookup;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tries transactions early, each alone on one state. That leaves their signatures checked, their
+ * keys' paths in memory, and a {@link CallRecording} of each call. Any thread may use it.
+ *
+ * <p>It works in waves. Each transaction goes as far as it can on what is in memory, then the disk
+ * is asked for all that they lacked, and those that lacked anything go again.
+ *
+ * @param context of the block that is expected to hold them
+ * @param refusedFuel what a dispatch gets if admit gives it no limit
+ * @param admittedFuel the most that it gets otherwise
+ */
+public record Speculator(
+    BlockContext context,
+    ReadCache state,
+    Program program,
+    SignatureCache signatures,
+    long refusedFuel,
+    long admittedFuel) {
+  /** The sender, the keys that its call names, and two to spare. */
+  private static final int MAX_WAVES = 4;
+
+  private static final long FUEL_FOR_MANY_KEYS = 2_000_000;
+
+  /** Many trials run at once, and a small heap has no room for 16 MiB each. */
+  private static final int MAX_PAGES = 16;
+
+  /** A block's recordings are all held at once. */
+  private static final int MAX_RECORDING_BYTES = 24 << 10;
+
+  /** What is already recorded, and still holds, is not run again. */
+  List<SpeculatedTransaction> explore(List<SpeculatedTransaction> earlier) {
+    List<SpeculatedTransaction> trials = new ArrayList<>(earlier);
+    BitSet unsure = new BitSet();
+    unsure.set(0, trials.size());
+    for (int wave = 0; wave < MAX_WAVES && !unsure.isEmpty(); wave++) {
+      List<Lookup> unfinished = new ArrayList<>();
+      for (int i = unsure.nextSetBit(0); i >= 0; i = unsure.nextSetBit(i + 1)) {
+        SpeculativeStorage sketch = new SpeculativeStorage(state, null, unfinished);
+        trials.set(i, attempt(trials.get(i), sketch));
+        unsure.set(i, sketch.hasGuessed());
+      }
+      Lookup.finish(state, unfinished);
+    }
+    return trials;
+  }
+
+  /**
+   * For the block's own thread, when a dispatch has no recording that holds. It may name keys that
+   * no trial reached, as when its sender was funded a moment ago, and they are better fetched
+   * together than one by one. It has been paid for, so it gets all its fuel and memory.
+   */
+  public @Nullable CallRecording dispatchAgain(byte[] input, long fuel, StorageOverlay soFar) {
+    if (fuel < FUEL_FOR_MANY_KEYS) {
+      return null;
+    }
+    List<Lookup> unfinished = new ArrayList<>();
+    SpeculativeStorage sketch = new SpeculativeStorage(state, soFar, unfinished);
+    CallRecording recording = run(program, Entry.DISPATCH, input, fuel, sketch);
+    Lookup.finish(state, unfinished);
+    return recording;
+  }
+
+  private SpeculatedTransaction attempt(SpeculatedTransaction earlier, SpeculativeStorage sketch) {
+    Transaction transaction = earlier.transaction();
+    byte[] input = context.input(transaction);
+    CallRecording admit =
+        record(Entry.ADMIT, input, context.params().admitFuel(), earlier.admit(), sketch);
+    if (sketch.hasGuessed()) {
+      return new SpeculatedTransaction(transaction, admit, earlier.dispatch());
+    }
+    // A sender's later nonces are refused here and valid in the block, so go on regardless.
+    AdmitResult admission = admit == null ? null : AdmitResult.of(admit.result());
+    long fuel =
+        admission == null ? refusedFuel : Math.clamp(admission.fuelLimit(), 0, admittedFuel);
+    return new SpeculatedTransaction(
+        transaction, admit, record(Entry.DISPATCH, input, fuel, earlier.dispatch(), sketch));
+  }
+
+  private @Nullable CallRecording record(
+      Entry entry,
+      byte[] input,
+      long fuel,
+      @Nullable CallRecording earlier,
+      SpeculativeStorage sketch) {
+    if (earlier != null && earlier.replay(program, entry, input, fuel, sketch)) {
+      return earlier;
+    }
+    CallRecording recording = run(program.withMaxPages(MAX_PAGES), entry, input, fuel, sketch);
+    return recording != null && recording.heapBytes() <= MAX_RECORDING_BYTES ? recording : null;
+  }
+
+  /** Null if the call aborts, as it may for want of what the real run would give it. */
+  private @Nullable CallRecording run(
+      Program limited, Entry entry, byte[] input, long fuel, SpeculativeStorage sketch) {
+    int mark = sketch.mark();
+    HostFunctions host = new HostFunctions(sketch, signatures, false);
+    CallResult result = limited.call(entry.exportName(), input, fuel, host);
+    return result.aborted()
+        ? null
+        : new CallRecording(program, entry, input, sketch.since(mark), result);
+  }
+}

@@ -1,0 +1,99 @@
+package kestrel.execution.host;
+
+import static kestrel.trie.State.KEY_ORDER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import kestrel.trie.KeyValue;
+import kestrel.trie.ProofBuilder;
+import kestrel.trie.State;
+import org.junit.jupiter.api.Test;
+
+class StorageOverlayTest {
+  @Test
+  void actsLikeAPlainMapAndNeedsOnlyWhatItPutInTheWitness() {
+    for (int seed = 0; seed < 500; seed++) {
+      Random random = new Random(seed);
+      NavigableMap<byte[], byte[]> pairs = new TreeMap<>(KEY_ORDER);
+      for (int i = random.nextInt(60); i > 0; i--) {
+        pairs.put(key(random), value(random));
+      }
+      State parent = stateOf(pairs);
+      ProofBuilder witness = new ProofBuilder(parent);
+      witness.addPath(new byte[0]);
+      exercise(new StorageOverlay(parent, witness), pairs, seed);
+      exercise(new StorageOverlay(State.ofProof(parent.root(), witness.build())), pairs, seed);
+    }
+  }
+
+  private static void exercise(
+      StorageOverlay overlay, NavigableMap<byte[], byte[]> parent, int seed) {
+    Random random = new Random(~seed);
+    NavigableMap<byte[], byte[]> model = new TreeMap<>(parent);
+    NavigableMap<byte[], byte[]> saved = new TreeMap<>(parent);
+    int mark = 0;
+    for (int step = random.nextInt(80); step > 0; step--) {
+      byte[] key = key(random);
+      switch (random.nextInt(12)) {
+        case 0 -> assertThat(overlay.get(key)).isEqualTo(model.get(key));
+        case 1, 2 -> {
+          byte[] value = value(random);
+          overlay.set(key, value);
+          model.put(key, value);
+        }
+        case 3 -> {
+          overlay.undoTo(mark);
+          model = new TreeMap<>(saved);
+        }
+        case 4, 5 -> {
+          mark = overlay.mark();
+          saved = new TreeMap<>(model);
+        }
+        case 6, 7 -> checkNextKey(overlay, parent, model, key);
+        default -> {
+          overlay.clear(key);
+          model.remove(key);
+        }
+      }
+    }
+    assertThat(overlay.commit().root()).as("seed %d", seed).isEqualTo(stateOf(model).root());
+  }
+
+  /** H3: whatever the parent has between the argument and the answer must have been skipped. */
+  private static void checkNextKey(
+      StorageOverlay overlay,
+      NavigableMap<byte[], byte[]> parent,
+      NavigableMap<byte[], byte[]> model,
+      byte[] key) {
+    AtomicInteger skips = new AtomicInteger();
+    byte[] expected = model.higherKey(key);
+    assertThat(overlay.nextKey(key, skips::incrementAndGet)).isEqualTo(expected);
+    NavigableMap<byte[], byte[]> after = parent.tailMap(key, false);
+    assertThat(skips).hasValue((expected == null ? after : after.headMap(expected)).size());
+  }
+
+  private static State stateOf(NavigableMap<byte[], byte[]> pairs) {
+    List<KeyValue> list =
+        pairs.entrySet().stream().map(e -> new KeyValue(e.getKey(), e.getValue())).toList();
+    return State.of(list);
+  }
+
+  /** Short keys from few bytes, so that they collide and prefix each other. */
+  private static byte[] key(Random random) {
+    byte[] key = new byte[random.nextInt(4)];
+    for (int i = 0; i < key.length; i++) {
+      key[i] = (byte) (random.nextInt(2) << 7 | random.nextInt(2));
+    }
+    return key;
+  }
+
+  private static byte[] value(Random random) {
+    byte[] value = new byte[random.nextInt(50)];
+    random.nextBytes(value);
+    return value;
+  }
+}

@@ -1,0 +1,125 @@
+package kestrel.execution.speculation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import kestrel.crypto.Key;
+import kestrel.execution.CallSession;
+import kestrel.execution.Scribe;
+import kestrel.execution.host.BlockContext;
+import kestrel.execution.host.CallTrace.Detail;
+import kestrel.execution.host.SignatureCache;
+import kestrel.execution.host.StorageOverlay;
+import kestrel.execution.speculation.CallRecording.Access;
+import kestrel.execution.speculation.CallRecording.Kind;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.sandbox.CallResult;
+import kestrel.sandbox.Entry;
+import kestrel.sandbox.Program;
+import kestrel.trie.KeyValue;
+import kestrel.trie.State;
+import org.junit.jupiter.api.Test;
+
+class CallRecordingTest {
+  private static final Program PROGRAM = Program.compile(Scribe.program());
+  private static final State PARENT = State.of(List.of(new KeyValue(Scribe.SOURCE, new byte[40])));
+
+  private final StorageOverlay storage = new StorageOverlay(PARENT);
+  private final CallRecording copying = recordDispatch();
+
+  @Test
+  void aReplayWritesWhatTheProgramWouldAndUsesTheSameFuel() {
+    CallSession real =
+        new CallSession(
+            PROGRAM, SignatureCache.UNCACHED, new StorageOverlay(PARENT), Detail.NOTHING);
+    CallResult result = real.call(Entry.DISPATCH, copying.input(), Scribe.FUEL_LIMIT);
+    assertThat(replays(copying, result.fuelUsed())).isTrue();
+    assertThat(copying.result()).usingRecursiveComparison().isEqualTo(result);
+    assertThat(storage.commit().root()).isEqualTo(real.storage.commit().root());
+  }
+
+  @Test
+  void itDoesNotReplayOnceAValueThatItReadHasChangedOrGone() {
+    storage.set(Scribe.SOURCE, new byte[41]);
+    assertThat(replays(copying, Scribe.FUEL_LIMIT)).isFalse();
+    storage.clear(Scribe.SOURCE);
+    assertThat(replays(copying, Scribe.FUEL_LIMIT)).isFalse();
+    storage.set(Scribe.SOURCE, new byte[40]);
+    assertThat(replays(copying, Scribe.FUEL_LIMIT)).isTrue();
+  }
+
+  @Test
+  void itDoesNotReplayForAnotherProgramEntryOrInputOrWithTooLittleFuel() {
+    byte[] input = copying.input();
+    long fuel = copying.result().fuelUsed();
+    Program another = Program.compile(Scribe.program());
+    assertThat(copying.replay(another, Entry.DISPATCH, input, fuel, storage)).isFalse();
+    assertThat(copying.replay(PROGRAM, Entry.ADMIT, input, fuel, storage)).isFalse();
+    assertThat(copying.replay(PROGRAM, Entry.DISPATCH, new byte[input.length], fuel, storage))
+        .isFalse();
+    assertThat(replays(copying, fuel - 1)).isFalse();
+    assertThat(storage.get(Scribe.COPY)).isNull();
+  }
+
+  @Test
+  void aReplayThatFailsHalfwayLeavesNoWrite() {
+    CallRecording stale =
+        doing(
+            new Access(Kind.WRITE, Scribe.COPY, new byte[1]),
+            new Access(Kind.GET, Scribe.SOURCE, null));
+    assertThat(replays(stale, Scribe.FUEL_LIMIT)).isFalse();
+    assertThat(storage.get(Scribe.COPY)).isNull();
+  }
+
+  @Test
+  void anEmptyValueIsNotAnAbsentOne() {
+    storage.set(Scribe.COPY, new byte[0]);
+    assertThat(replays(doing(new Access(Kind.GET, Scribe.COPY, null)), Scribe.FUEL_LIMIT))
+        .isFalse();
+  }
+
+  @Test
+  void aNextKeyThatMustNowPayToSkipAKeyDoesNotReplayThoughItsAnswerIsTheSame() {
+    storage.clear(Scribe.SOURCE);
+    assertThat(replays(doing(new Access(Kind.NEXT_KEY, Scribe.SOURCE, null)), Scribe.FUEL_LIMIT))
+        .isTrue();
+    assertThat(replays(doing(new Access(Kind.NEXT_KEY, Scribe.COPY, null)), Scribe.FUEL_LIMIT))
+        .isFalse();
+  }
+
+  @Test
+  void aNextKeyDoesNotReplayOnceAKeyIsWrittenInBetween() {
+    CallRecording scan = doing(new Access(Kind.NEXT_KEY, new byte[0], Scribe.SOURCE));
+    assertThat(replays(scan, Scribe.FUEL_LIMIT)).isTrue();
+    storage.set(Scribe.COPY, new byte[1]);
+    assertThat(replays(scan, Scribe.FUEL_LIMIT)).isFalse();
+  }
+
+  private boolean replays(CallRecording recording, long fuel) {
+    return recording.replay(PROGRAM, Entry.DISPATCH, recording.input(), fuel, storage);
+  }
+
+  private CallRecording doing(Access... accesses) {
+    return new CallRecording(
+        PROGRAM, Entry.DISPATCH, copying.input(), List.of(accesses), copying.result());
+  }
+
+  private static CallRecording recordDispatch() {
+    ValidatorSet set = new ValidatorSet(List.of(Key.fromBytes(new byte[Key.BYTES])));
+    Header genesis = Header.genesis(ChainParams.preset(0, 6000), set, PARENT.root());
+    Speculator scout =
+        new Speculator(
+            new BlockContext(genesis, genesis, PARENT),
+            new ReadCache(PARENT, 1),
+            PROGRAM,
+            SignatureCache.UNCACHED,
+            0,
+            Scribe.FUEL_LIMIT);
+    List<SpeculatedTransaction> trials =
+        scout.explore(List.of(SpeculatedTransaction.untried(Scribe.transaction(0))));
+    return requireNonNull(trials.getFirst().dispatch());
+  }
+}

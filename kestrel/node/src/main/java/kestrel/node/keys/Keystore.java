@@ -1,0 +1,205 @@
+package kestrel.node.keys;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.Console;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
+import kestrel.node.config.Config;
+import kestrel.protocol.OperatorError;
+import kestrel.signer.KeyFile;
+import kestrel.signer.Signer;
+import kestrel.store.disk.DurableFiles;
+import org.jspecify.annotations.Nullable;
+
+/** One node's seeds: those in its folder of encrypted keys, and those in its plain seed file. */
+public final class Keystore {
+  private static final Pattern SEED = Pattern.compile("0x\\p{XDigit}{64}");
+  private static final Pattern KEY_FILE = Pattern.compile("0x[0-9a-f]{64}\\.pem");
+
+  private final Config.Validator config;
+  private char @Nullable [] password;
+
+  public Keystore(Config config) {
+    this.config = config.validator();
+  }
+
+  /** In ascending order. This needs no password, since each file is named by its public key. */
+  public List<Key> keys() {
+    return Stream.concat(encryptedKeys().stream(), plainSeeds().stream().map(Signer::keyOf))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  public List<byte[]> seeds() {
+    List<byte[]> seeds = new ArrayList<>(plainSeeds());
+    List<Key> encrypted = encryptedKeys();
+    if (!encrypted.isEmpty()) {
+      char[] secret = password(false);
+      seeds.addAll(encrypted.parallelStream().map(key -> decrypt(key, secret)).toList());
+    }
+    return seeds;
+  }
+
+  public boolean isEncrypted(Key key) {
+    return encryptedKeys().contains(key);
+  }
+
+  /** Fails now if {@link #add} would, and makes sure that one folder keeps one password. */
+  public void prepareToAdd() throws IOException {
+    Path seedFile = config.seedFile();
+    if (config.keys() == null && seedFile == null) {
+      throw new OperatorError("the configuration has no place for keys: set validator.keys");
+    }
+    if (seedFile != null && !Files.exists(seedFile)) {
+      DurableFiles.writePrivate(seedFile, "");
+    }
+    if (config.keys() != null) {
+      List<Key> held = encryptedKeys();
+      char[] secret = password(held.isEmpty());
+      held.stream().limit(1).forEach(key -> decrypt(key, secret));
+    }
+  }
+
+  /** Keeps the seeds, encrypted if there is a folder for that, and reads them back. */
+  public void add(List<byte[]> seeds) throws IOException {
+    prepareToAdd();
+    if (config.keys() == null) {
+      writePlain(Stream.concat(plainSeeds().stream(), seeds.stream()));
+      return;
+    }
+    for (byte[] seed : seeds) {
+      Key key = Signer.keyOf(seed);
+      DurableFiles.writePrivate(fileOf(key), KeyFile.encrypt(seed, password(false)));
+      decrypt(key, password(false));
+    }
+  }
+
+  public void remove(Collection<Key> keys) throws IOException {
+    for (Key key : encryptedKeys()) {
+      if (keys.contains(key)) {
+        DurableFiles.delete(fileOf(key));
+      }
+    }
+    if (config.seedFile() != null) {
+      writePlain(plainSeeds().stream().filter(seed -> !keys.contains(Signer.keyOf(seed))));
+    }
+  }
+
+  /** Seeds, one a line, or one encrypted key under this node's password. */
+  public List<byte[]> parse(String text, String source) {
+    if (!KeyFile.looksLikeOne(text)) {
+      return parseLines(text, source);
+    }
+    return List.of(KeyFile.decrypt(text, password(false)).orElseThrow(() -> undecryptable(source)));
+  }
+
+  private static List<byte[]> parseLines(String text, Object source) {
+    List<String> lines = text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
+    if (!lines.stream().allMatch(SEED.asMatchPredicate())) {
+      // The line may be most of a secret, so it is not quoted.
+      throw new OperatorError(source + ": each line must be 0x and 64 hex digits");
+    }
+    return lines.stream().map(Hex::decode).toList();
+  }
+
+  private List<byte[]> plainSeeds() {
+    Path file = config.seedFile();
+    return file == null ? List.of() : parseLines(readPrivate(file, "seed file"), file);
+  }
+
+  private void writePlain(Stream<byte[]> seeds) throws IOException {
+    String text =
+        seeds.map(seed -> Hex.encode(seed) + "\n").distinct().collect(Collectors.joining());
+    DurableFiles.writePrivate(requireNonNull(config.seedFile()), text);
+  }
+
+  private List<Key> encryptedKeys() {
+    Path folder = config.keys();
+    if (folder == null || !Files.exists(folder)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(folder)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(KEY_FILE.asMatchPredicate())
+          .map(name -> Key.fromHex(name.substring(0, name.indexOf('.'))))
+          .toList();
+    } catch (IOException e) {
+      throw new OperatorError("cannot list the keys in " + folder, e);
+    }
+  }
+
+  private Path fileOf(Key key) {
+    return requireNonNull(config.keys()).resolve(key + ".pem");
+  }
+
+  /** The scheme has no checksum of its own; the public key in the file's name is one. */
+  private byte[] decrypt(Key key, char[] secret) {
+    return KeyFile.decrypt(readPrivate(fileOf(key), "key"), secret)
+        .filter(seed -> Signer.keyOf(seed).equals(key))
+        .orElseThrow(() -> undecryptable(fileOf(key)));
+  }
+
+  private static OperatorError undecryptable(Object source) {
+    return new OperatorError(
+        "cannot decrypt " + source + ": the password is wrong, or the file damaged");
+  }
+
+  private char[] password(boolean isNew) {
+    if (password == null) {
+      Path file = config.passwordFile();
+      password =
+          file == null
+              ? ask(isNew)
+              : readPrivate(file, "password file").lines().findFirst().orElse("").toCharArray();
+    }
+    if (password.length == 0) {
+      throw new OperatorError("the keys' password is empty");
+    }
+    return password;
+  }
+
+  private static char[] ask(boolean twice) {
+    Console console = System.console();
+    char[] typed =
+        console == null || !console.isTerminal()
+            ? null
+            : console.readPassword("Password of the keys: ");
+    if (console == null || typed == null) {
+      throw new OperatorError(
+          "no terminal to ask for the keys' password: set validator.password_file");
+    }
+    if (twice && !Arrays.equals(typed, console.readPassword("Once more: "))) {
+      throw new OperatorError("the two passwords differ");
+    }
+    return typed;
+  }
+
+  private static String readPrivate(Path file, String what) {
+    try {
+      String text = Files.readString(file);
+      Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
+      if (permissions.contains(PosixFilePermission.GROUP_READ)
+          || permissions.contains(PosixFilePermission.OTHERS_READ)) {
+        throw new OperatorError("other users can read the " + what + ". Run: chmod 600 " + file);
+      }
+      return text;
+    } catch (IOException e) {
+      throw new OperatorError("cannot read the " + what + " " + file, e);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package kestrel.node.keys;
+
+import java.util.List;
+import java.util.stream.Stream;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.node.config.Config;
+import kestrel.signer.Disk;
+import kestrel.signer.FileDisk;
+import kestrel.signer.MemoryDisk;
+import kestrel.signer.Signer;
+import kestrel.signer.SignerException;
+import kestrel.signer.SlashingProtection;
+import kestrel.store.GenesisFile;
+
+/** Finds the keys that a configuration names, and their signing logs. */
+public final class ValidatorKeys {
+
+  private ValidatorKeys() {}
+
+  public static Signer openSigner(Config config) throws SignerException {
+    List<byte[]> seeds = new Keystore(config).seeds();
+    // A full node has nothing to mirror, and leaves nothing outside its data folder.
+    Disk mirror = seeds.isEmpty() ? new MemoryDisk() : new FileDisk(config.validator().mirror());
+    return Signer.open(
+        genesisHash(config),
+        seeds,
+        new FileDisk(config.signingFolder()),
+        mirror,
+        config.validator().autoResume());
+  }
+
+  public static SlashingProtection openLogs(Config config) throws SignerException {
+    return openLogs(config, List.of());
+  }
+
+  /** The logs of the node's keys, and of any that it is about to get. It needs no password. */
+  public static SlashingProtection openLogs(Config config, List<Key> newKeys)
+      throws SignerException {
+    return SlashingProtection.open(
+        genesisHash(config),
+        Stream.concat(keys(config).stream(), newKeys.stream()).toList(),
+        new FileDisk(config.signingFolder()),
+        new FileDisk(config.validator().mirror()),
+        config.validator().autoResume());
+  }
+
+  public static List<Key> keys(Config config) {
+    return new Keystore(config).keys();
+  }
+
+  private static Hash genesisHash(Config config) {
+    return GenesisFile.header(config.genesis()).hash();
+  }
+}

@@ -1,0 +1,109 @@
+package kestrel.node.monitor;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import kestrel.chain.Blockchain;
+import kestrel.crypto.Hash;
+import kestrel.engine.api.Event;
+import kestrel.engine.consensus.ConsensusStatus;
+import kestrel.node.loop.Clock;
+import kestrel.node.loop.EventLoop;
+import kestrel.node.service.DiskService;
+import kestrel.node.service.Divergence;
+import kestrel.node.service.DivergenceService;
+import kestrel.node.service.ShadowRecord;
+import kestrel.protocol.block.Header;
+import kestrel.rpc.json.Methods;
+import kestrel.store.api.Unexecuted;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The {@code tessera_} methods of R1, which are about this node rather than the chain. */
+public record OperatorMethods(
+    EventLoop loop,
+    DiskService writes,
+    DivergenceService disagreements,
+    Blockchain chain,
+    StatusCollector overviews,
+    ShadowRecord shadow) {
+  record Status(
+      String client,
+      boolean caughtUp,
+      Summary head,
+      Summary finalized,
+      long set,
+      long round,
+      int peers,
+      boolean alarm,
+      Divergence.@Nullable Summary divergence,
+      ClockReport clock,
+      @Nullable String conflict,
+      String checkpoint,
+      @Nullable Unexecuted unexecuted,
+      List<OwnKey> keys) {}
+
+  record Summary(String hash, long number, String stateRoot) {
+    Summary(Header header) {
+      this(header.hash().toString(), header.number(), header.stateRoot().toString());
+    }
+  }
+
+  record OwnKey(String key, boolean voting, boolean trusted, boolean contested) {}
+
+  public void addTo(Methods methods) {
+    methods.add("tessera_status", _ -> status());
+    methods.add("tessera_finality", _ -> overviews.finality());
+    methods.add("tessera_shadow", _ -> shadow.summary());
+    methods.addForOperator(
+        "tessera_signingHistory", _ -> JsonMapper.shared().readTree(writes.history().toJson()));
+    methods.add(
+        "tessera_blockTimes", arguments -> chain.times().of(arguments.parsed(0, Hash::fromHex)));
+  }
+
+  public void addClockSkipping(Methods methods, Clock clock) {
+    methods.addForOperator(
+        "test_skipClock",
+        arguments -> {
+          clock.skip(arguments.number(0, Integer.MAX_VALUE));
+          loop.post(new Event.Tick());
+          return null;
+        });
+  }
+
+  public int peers() {
+    return loop.ask(engine -> engine.peers().size());
+  }
+
+  /** N11, as {@code kestrel join} takes it: a set's id, and the block that announced the set. */
+  private String checkpointOf(long setId) {
+    return setId + ":" + requireNonNull(chain.store().blocks().endOfSet(setId - 1)).hash();
+  }
+
+  private Status status() {
+    ConsensusStatus now = loop.ask(engine -> engine.consensus().status());
+    Divergence.Summary divergence = disagreements.summary();
+    return new Status(
+        "kestrel",
+        chain.isCaughtUp(now),
+        new Summary(now.head()),
+        new Summary(now.finalized().header()),
+        now.position().setId(),
+        now.position().round(),
+        peers(),
+        disagreements.isAlarmed() || disagreements.conflict() != null,
+        divergence,
+        overviews.warnings().clockReport(),
+        disagreements.conflict(),
+        checkpointOf(now.finalized().setId()),
+        chain.store().blocks().unexecuted().orElse(null),
+        now.keys().stream()
+            .map(key ->
+                new OwnKey(
+                    key.key().toString(),
+                    key.voting() && now.signing() && divergence == null,
+                    key.trusted(),
+                    key.contested()))
+            .toList());
+  }
+}

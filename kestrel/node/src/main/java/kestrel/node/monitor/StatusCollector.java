@@ -1,0 +1,161 @@
+package kestrel.node.monitor;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import kestrel.chain.Blockchain;
+import kestrel.crypto.Key;
+import kestrel.engine.Engine;
+import kestrel.engine.api.Event;
+import kestrel.engine.api.PeerSummary;
+import kestrel.engine.consensus.Consensus;
+import kestrel.engine.consensus.ConsensusStatus;
+import kestrel.engine.validator.KeyState;
+import kestrel.node.config.Config;
+import kestrel.node.loop.Clock;
+import kestrel.node.loop.EventLoop;
+import kestrel.node.service.Activity;
+import kestrel.node.service.DivergenceService;
+import kestrel.protocol.Version;
+import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.txpool.TransactionPool;
+
+/** Gathers what the monitor shows: counts as events pass, and the rest when it is asked for. */
+public record StatusCollector(
+    Config config,
+    Blockchain chain,
+    EventLoop loop,
+    TransactionPool pool,
+    DivergenceService disagreements,
+    Clock clock,
+    Activity activity,
+    Warnings warnings) {
+
+  private static final int SLOTS_LOOKED_AHEAD = 1_000;
+
+  private record Reading(ConsensusStatus status, List<Header> headers, List<PeerSummary> peers) {
+    Reading(Engine engine) {
+      this(engine.consensus().status(), engine.consensus().liveAndDeadHeaders(), engine.peers());
+    }
+  }
+
+  /** Call on the consensus thread, after the engine has handled the event. */
+  public void count(Event event, Consensus consensus) {
+    switch (event) {
+      case Event.Executed(var block, boolean valid) ->
+          activity.executed(valid, chain.times().importMillis(block));
+      case Event.Signed signed -> activity.signed(signed.signatures());
+      case Event.Checked checked -> activity.checked(checked.good());
+      case Event.Finalized _ when consensus.isCaughtUp() -> {
+        Header block = consensus.checkpoint().header();
+        long sinceSlotMillis =
+            consensus.clock().nowMillis() - params().slotStartMillis(block.slot());
+        activity.finalized(
+            new Activity.Timing(
+                block.number(), chain.times().importMillis(block.hash()), sinceSlotMillis));
+      }
+      default -> {}
+    }
+  }
+
+  FinalityReport finality() {
+    return finality(loop.ask(Reading::new));
+  }
+
+  private FinalityReport finality(Reading now) {
+    return FinalityReport.of(now.status(), now.headers(), slot(now), config.followsVotes());
+  }
+
+  private static long slot(Reading now) {
+    return Math.max(0, now.status().slot());
+  }
+
+  public Overview take() {
+    Reading now = loop.ask(Reading::new);
+    long slot = slot(now);
+    List<PeerSummary> peers = now.peers();
+    return new Overview(
+        config.name(),
+        Version.NUMBER,
+        condition(now.status(), slot),
+        slot,
+        params().slotMillis(),
+        warnings.clockReport(),
+        finality(now),
+        duties(now.status(), slot),
+        peers.stream().collect(groupingBy(StatusCollector::clientOf, TreeMap::new, counting())),
+        peers.stream().filter(PeerSummary::member).count(),
+        peers.stream().mapToLong(peer -> peer.status().head().number()).max().orElse(0),
+        pool.size(),
+        chain.store().stats(),
+        activity.recent(),
+        disagreements.conflict(),
+        disagreements.summary());
+  }
+
+  private Condition condition(ConsensusStatus status, long slot) {
+    if (status.diverged() || disagreements.summary() != null) {
+      return Condition.DIVERGED;
+    }
+    if (activity.hasMetLocalFault()) {
+      return Condition.LOCAL_FAULT;
+    }
+    if (!status.signing()) {
+      return Condition.NOT_SIGNING;
+    }
+    if (status.keys().stream().anyMatch(KeyState::contested)) {
+      return Condition.CONTESTED;
+    }
+    if (!chain.isCaughtUp(status)) {
+      return Condition.CATCHING_UP;
+    }
+    if (disagreements.conflict() != null) {
+      return Condition.CONFLICT;
+    }
+    if (disagreements.isAlarmed()) {
+      return Condition.ALARM;
+    }
+    if (warnings.clockReport().differsFromPeers()) {
+      return Condition.WRONG_CLOCK;
+    }
+    return slot - status.finalized().header().slot() >= Condition.STALL_SLOTS
+        ? Condition.STALLED
+        : Condition.HEALTHY;
+  }
+
+  private List<Overview.Duty> duties(ConsensusStatus status, long slot) {
+    Map<Key, Long> nextSlots = new HashMap<>();
+    for (long ahead = 1; ahead <= SLOTS_LOOKED_AHEAD && !status.keys().isEmpty(); ahead++) {
+      List<Key> authors =
+          AuthorSchedule.authors(chain.store().genesis(), status.finalized().set(), slot + ahead);
+      nextSlots.putIfAbsent(authors.getFirst(), slot + ahead);
+    }
+    boolean signing = status.signing() && disagreements.summary() == null;
+    return status.keys().stream()
+        .map(key ->
+            new Overview.Duty(
+                key.key().toString(),
+                key.member(),
+                key.trusted(),
+                key.voting() && signing,
+                key.contested(),
+                nextSlots.get(key.key())))
+        .toList();
+  }
+
+  /** Peers choose their own names, which must not become metric labels without bound. */
+  private static String clientOf(PeerSummary peer) {
+    String client = peer.client().split("/", -1)[0];
+    return client.equals("kestrel") || client.equals("ordo") ? client : "other";
+  }
+
+  private ChainParams params() {
+    return chain.store().genesis().params();
+  }
+}

@@ -1,0 +1,94 @@
+package kestrel.node.monitor;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import kestrel.crypto.Key;
+import kestrel.engine.Engine;
+import kestrel.engine.api.Event;
+import kestrel.engine.api.PeerSummary;
+import kestrel.engine.consensus.ConsensusStatus;
+import kestrel.engine.validator.KeyState;
+import kestrel.node.loop.Clock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Notices a wrong clock or a contested key, and says so once each time it begins. */
+public final class Warnings {
+  private static final Logger log = LoggerFactory.getLogger(Warnings.class);
+  private static final long JUMP_MILLIS = 1000;
+  private static final long LOOK_EVERY_MILLIS = 1000;
+
+  private final Clock clock;
+  private final Set<Key> contested = new HashSet<>();
+  private volatile ClockReport report = new ClockReport(0, 0, 0);
+  private long wallOffsetMillis;
+  private long jumps;
+  private long lookedMillis = Long.MIN_VALUE;
+
+  public Warnings(Clock clock) {
+    this.clock = clock;
+  }
+
+  ClockReport clockReport() {
+    return report;
+  }
+
+  /** Call on the consensus thread, after the engine has handled the event. */
+  public void look(Event event, Engine engine) {
+    if (event instanceof Event.WallClockMoved(long offsetMillis)) {
+      noteMove(offsetMillis);
+    }
+    if (clock.timerMillis() - LOOK_EVERY_MILLIS >= lookedMillis) {
+      lookedMillis = clock.timerMillis();
+      ConsensusStatus status = engine.consensus().status();
+      note(new ClockReport(offsetFrom(engine.peers()), status.ledMillis(), jumps));
+      status.keys().forEach(this::note);
+    }
+  }
+
+  private void noteMove(long offsetMillis) {
+    long movedMillis = offsetMillis - wallOffsetMillis;
+    wallOffsetMillis = offsetMillis;
+    if (Math.abs(movedMillis) >= JUMP_MILLIS) {
+      jumps++;
+      log.warn(
+          "The clock jumped by {} ms. Unless you set it, check this machine's time service",
+          movedMillis);
+    }
+  }
+
+  private long offsetFrom(List<PeerSummary> peers) {
+    List<Long> offsets =
+        peers.stream()
+            .map(PeerSummary::wallOffsetMillis)
+            .filter(Objects::nonNull)
+            .sorted()
+            .toList();
+    return offsets.isEmpty() ? 0 : wallOffsetMillis - offsets.get(offsets.size() / 2);
+  }
+
+  private void note(ClockReport now) {
+    if (now.differsFromPeers() && !report.differsFromPeers()) {
+      log.warn(
+          "The clock is {} ms {} most peers'. Check this machine's time service: with a wrong clock the node misses its slots",
+          Math.abs(now.offsetMillis()),
+          now.offsetMillis() > 0 ? "ahead of" : "behind");
+    }
+    if (now.trailsChain() && !report.trailsChain()) {
+      log.warn(
+          "The finalized chain is {} ms ahead of the clock, and the node keeps the chain's time. Check this machine's time service; if it is right, do nothing, and the gap will close",
+          now.ledMillis());
+    }
+    report = now;
+  }
+
+  private void note(KeyState key) {
+    if (key.contested() && contested.add(key.key())) {
+      log.error(
+          "KEY IN USE ELSEWHERE: another process signs with {}, so this one has stopped using it. Find that process and stop one of the two; restart this node only if it is the one to keep",
+          key.key());
+    }
+  }
+}

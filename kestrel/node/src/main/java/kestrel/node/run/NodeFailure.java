@@ -1,8 +1,0 @@
-package kestrel.node.run;
-
-/** A running node stopped itself, because of the cause. */
-public final class NodeFailure extends Exception {
-  NodeFailure(Throwable cause) {
-    super(cause.getMessage(), cause);
-  }
-}

@@ -1,0 +1,87 @@
+package kestrel.node.service;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import kestrel.chain.BlockTimes.Moment;
+import kestrel.chain.Blockchain;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
+import kestrel.node.loop.Clock;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.signer.Signer;
+import kestrel.signer.SignerException;
+import kestrel.signer.SigningHistory;
+import kestrel.txpool.PoolMaintainer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Everything that goes to disk for consensus, on one thread and in the order asked. So the sync
+ * that ends a {@link Effect.Persist} also covers every block stored before it (S3).
+ */
+public record DiskService(
+    Blockchain chain,
+    Signer signer,
+    PoolMaintainer pool,
+    Clock clock,
+    Executor disk,
+    Consumer<Event> events) {
+  private static final Logger log = LoggerFactory.getLogger(DiskService.class);
+
+  public void inTurn(Runnable write) {
+    disk.execute(write);
+  }
+
+  public void store(Block block) {
+    chain.times().note(block.hash(), Moment.RECEIVED, clock.wallMillis());
+    inTurn(chain.shelf().put(block));
+  }
+
+  public void persist(Effect.Persist persist) {
+    inTurn(() -> {
+      persist.headers().forEach(chain.store().blocks()::put);
+      chain.store().saveConsensus(persist.rounds().encode());
+      events.accept(new Event.Persisted());
+    });
+  }
+
+  public void sign(Effect.Sign sign) {
+    inTurn(() -> {
+      try {
+        events.accept(new Event.Signed(signer.carryOut(sign.orders())));
+      } catch (SignerException e) {
+        log.error("Signing has stopped until the node is restarted: {}", e.getMessage());
+        events.accept(new Event.SigningFailed());
+      }
+    });
+  }
+
+  /** Waits its turn, since only the disk thread may touch the signer. */
+  public SigningHistory history() {
+    return CompletableFuture.supplyAsync(signer::history, disk).join();
+  }
+
+  public void finalize(Effect.Finalize finalize) {
+    inTurn(() -> {
+      Header last = finalize.checkpoint().header();
+      pool.leaveForksOf(last);
+      chain.store().finalize(last.hash(), finalize.justification());
+      chain.highest().update();
+      for (Header header : finalize.chain()) {
+        chain.times().note(header.hash(), Moment.FINALIZED, clock.wallMillis());
+      }
+      events.accept(new Event.Finalized());
+      logFinality(finalize);
+    });
+  }
+
+  private static void logFinality(Effect.Finalize finalize) {
+    Header last = finalize.checkpoint().header();
+    log.info("Finalized {}  round {}", last, finalize.justification().round());
+    if (last.announcement() != null) {
+      log.info("A new set of {} validators takes over", finalize.checkpoint().set().size());
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package kestrel.node.service;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.file.Path;
+import kestrel.crypto.Hash;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.scale.Encodable;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.vote.Justification;
+import org.jspecify.annotations.Nullable;
+
+/** D3: a block that this node rejected, and the justification that covers it all the same. */
+public record Divergence(
+    Header rejected,
+    String rule,
+    @Nullable Hash computedRoot,
+    Justification justification,
+    long setId)
+    implements Encodable {
+
+  /** R1's form, and the report's path if it could be written. */
+  public record Summary(
+      String hash,
+      long number,
+      String rule,
+      String headerRoot,
+      @Nullable String computedRoot,
+      @Nullable String report) {}
+
+  Summary summary(@Nullable Path report) {
+    return new Summary(
+        rejected.hash().toString(),
+        rejected.number(),
+        rule,
+        rejected.stateRoot().toString(),
+        computedRoot == null ? null : computedRoot.toString(),
+        report == null ? null : report.toString());
+  }
+
+  static Divergence decode(byte[] bytes) {
+    return ScaleReader.decode(
+        bytes,
+        in ->
+            new Divergence(
+                Header.read(in),
+                new String(in.bytes(), UTF_8),
+                in.option(ScaleReader::hash),
+                Justification.read(in),
+                in.u64()));
+  }
+
+  @Override
+  public void write(ScaleWriter out) {
+    out.put(rejected).bytes(rule.getBytes(UTF_8)).option(computedRoot, ScaleWriter::hash);
+    out.put(justification).u64(setId);
+  }
+}

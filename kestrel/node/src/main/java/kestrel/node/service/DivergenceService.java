@@ -1,0 +1,216 @@
+package kestrel.node.service;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import kestrel.chain.Blockchain;
+import kestrel.conformance.Json;
+import kestrel.conformance.explain.DivergenceReport;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
+import kestrel.engine.api.Effect;
+import kestrel.execution.Verdict;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.scale.Encodable;
+import kestrel.protocol.vote.Equivocation;
+import kestrel.protocol.vote.ValidJustification;
+import kestrel.store.disk.DurableFiles;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What the node does when it and other validators cannot both be right (D1 to D4). */
+public final class DivergenceService {
+  private static final Logger log = LoggerFactory.getLogger(DivergenceService.class);
+
+  private final Blockchain chain;
+  private final Path evidenceFolder;
+  private volatile @Nullable Header suspected;
+  private volatile Divergence.@Nullable Summary summary;
+  private volatile @Nullable String conflict;
+
+  public DivergenceService(Blockchain chain, Path data) {
+    this.chain = chain;
+    this.evidenceFolder = data.resolve("evidence");
+    if (Files.exists(conflictFile())) {
+      reportConflict();
+    }
+  }
+
+  /** D4: the file that proves conflicting finality. */
+  public @Nullable String conflict() {
+    return conflict;
+  }
+
+  /** D2's alarm lasts until finality has gone past the block by another way. */
+  public boolean isAlarmed() {
+    Header block = suspected;
+    return block != null && block.number() > chain.store().finalized().number();
+  }
+
+  public Divergence.@Nullable Summary summary() {
+    return summary;
+  }
+
+  public void raise(Effect.Alarm alarm) {
+    suspected = alarm.rejected();
+    log.error(
+        "ALARM: {} validators vote for {}, which this node rejects. One client has a bug, and"
+            + " finality may stall. This node carries on with its own chain.",
+        alarm.members(),
+        alarm.rejected());
+  }
+
+  public void record(Effect.Diverged diverged) {
+    Verdict.Rejected verdict = rejectionOf(diverged.rejected());
+    if (verdict == null) {
+      throw new IllegalStateException(diverged.rejected() + " was rejected, but is valid now");
+    }
+    Divergence found =
+        new Divergence(
+            diverged.rejected(),
+            verdict.rule().toString(),
+            verdict.root(),
+            diverged.justification(),
+            diverged.signedBySetId());
+    chain.store().saveDivergence(found.encode());
+    report(found);
+  }
+
+  /** D3, at start: tries the block again, and says whether the node is still diverged. */
+  public boolean stillDiverged() {
+    byte[] saved = chain.store().divergence();
+    if (saved == null) {
+      return false;
+    }
+    Divergence earlier = Divergence.decode(saved);
+    if (rejectionOf(earlier.rejected()) != null) {
+      report(earlier);
+      return true;
+    }
+    log.warn("{}, on which this node diverged, is valid now. Resuming.", earlier.rejected());
+    chain.store().clearDivergence();
+    return false;
+  }
+
+  /** One file for each offender, so that a validator cannot fill the disk by offending again. */
+  public void keep(Equivocation evidence) {
+    Path file = evidenceFolder.resolve(evidence.offender() + ".json");
+    if (Files.exists(file)) {
+      return;
+    }
+    String json =
+        switch (evidence) {
+          case Equivocation.DoubleVote(var first, var second) -> pair("votes", first, second);
+          case Equivocation.DoubleBlock(_, var first, var second) -> pair("headers", first, second);
+        };
+    log.warn("Validator {} signed twice. The proof is in {}", evidence.offender().brief(), file);
+    save(file, json);
+  }
+
+  /** D4. The first proof is enough, and the alarm lasts for as long as its file is there. */
+  public synchronized void keepConflict(ValidJustification rival) {
+    if (conflict != null) {
+      return;
+    }
+    BlockId target = rival.justification().target();
+    Header finalized = chain.store().finalized();
+    Hash own = chain.store().blocks().finalizedHash(target.number());
+    ObjectNode json = Json.object().put("set_id", rival.setId());
+    json.put("number", target.number()).put("hash", target.hash().toString());
+    json.put("justification", Hex.encode(rival.justification().encode()));
+    json.put("own_hash", own == null ? null : own.toString());
+    json.put("own_finalized", Hex.encode(finalized.encode()));
+    save(conflictFile(), Json.pretty(json));
+    reportConflict();
+  }
+
+  private Path conflictFile() {
+    return evidenceFolder.resolve("conflicting-finality.json").toAbsolutePath();
+  }
+
+  private void reportConflict() {
+    conflict = conflictFile().toString();
+    log.error(
+        "ALARM: a quorum has finalized a block that is not on this node's finalized chain, so over"
+            + " a third of its validators are faulty. The proof is in {}. Rely on no answer until"
+            + " you know which chain the network keeps.",
+        conflict);
+  }
+
+  private static void save(Path file, String json) {
+    try {
+      DurableFiles.write(file, json);
+    } catch (IOException e) {
+      log.warn("Could not write {}, which was to hold {}", file, json, e);
+    }
+  }
+
+  private static String pair(String field, Encodable first, Encodable second) {
+    return "{\"%s\": [\"%s\", \"%s\"]}\n"
+        .formatted(field, Hex.encode(first.encode()), Hex.encode(second.encode()));
+  }
+
+  /** Executes the block, after any ancestors whose state a crash has lost. */
+  private Verdict.@Nullable Rejected rejectionOf(Header header) {
+    Deque<Block> blocks = new ArrayDeque<>();
+    for (Hash hash = header.hash(); !chain.store().hasState(hash); ) {
+      blocks.addFirst(
+          requireNonNull(chain.shelf().block(hash), "a block of the divergence is lost"));
+      hash = blocks.getFirst().header().parentHash();
+    }
+    for (Block block : blocks) {
+      Verdict verdict = chain.importer().importBlock(block, chain.shelf().authorOf(block.header()));
+      if (verdict instanceof Verdict.Rejected rejected) {
+        return rejected;
+      }
+    }
+    return null;
+  }
+
+  private void report(Divergence found) {
+    Path file = writeReport(found);
+    summary = found.summary(file);
+    log.error(
+        "DIVERGED: a quorum finalized {} with root {}, but this node rejects it by rule {} and"
+            + " computed {}. It imports and signs nothing more, and answers for its finalized chain.",
+        found.rejected(),
+        found.rejected().stateRoot(),
+        found.rule(),
+        found.computedRoot() == null ? "no root" : found.computedRoot());
+    if (file != null) {
+      log.error(
+          "To find the cause, run: kestrel explain {} --against 'OTHER-CLIENT conform'", file);
+    }
+  }
+
+  /** The node has stopped whether or not this succeeds, and the next start tries it again. */
+  private @Nullable Path writeReport(Divergence found) {
+    Header header = found.rejected();
+    Path file = evidenceFolder.resolve("divergence-" + header.hash().brief() + ".json");
+    try {
+      if (!Files.exists(file)) {
+        Block block = requireNonNull(chain.shelf().block(header.hash()));
+        Key author = chain.shelf().authorOf(header);
+        new DivergenceReport(
+                chain.importer().witness(block, author),
+                chain.importer().trace(block, author),
+                found.justification(),
+                found.setId())
+            .write(file);
+      }
+      return file.toAbsolutePath();
+    } catch (IOException | RuntimeException e) {
+      log.error("Could not write the divergence report to {}", file, e);
+      return null;
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package kestrel.node.service;
+
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
+import kestrel.engine.api.PeerQuery;
+import kestrel.engine.api.StoredChain;
+import kestrel.protocol.wire.GetState;
+import kestrel.protocol.wire.GetWitness;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.Request;
+import kestrel.store.api.PrunedState;
+import kestrel.store.api.UnknownState;
+import kestrel.transport.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The effects that concern peers: reaching them, checking what they sign, and answering them. */
+public record PeerService(
+    Transport transport,
+    StoredChain chain,
+    Executor verifiers,
+    Executor servers,
+    Executor stateServers,
+    Consumer<Event> events) {
+  private static final Logger log = LoggerFactory.getLogger(PeerService.class);
+
+  public void dial(Effect.Dial dial) {
+    transport.dial(dial.address(), dial.mayBePrivate());
+  }
+
+  public void pause(Effect.Pause pause) {
+    transport.pause(pause.peer(), pause.millis());
+  }
+
+  public void send(Effect.Send send) {
+    transport.send(send.peer(), send.message());
+  }
+
+  public void disconnect(Effect.Disconnect disconnect) {
+    if (disconnect.misbehaved()) {
+      log.info("Dropping {}: {}", disconnect.peer(), disconnect.reason());
+    } else {
+      log.debug("Closing {}: {}", disconnect.peer(), disconnect.reason());
+    }
+    transport.disconnect(disconnect.peer(), disconnect.reason());
+  }
+
+  public void handled(Event.Received received) {
+    transport.handled(received);
+  }
+
+  public void verify(Effect.Verify verify) {
+    verifiers.execute(() -> events.accept(verify.check().run()));
+  }
+
+  public void serve(Effect.Serve serve) {
+
+    // A validator that lacks part of a block must not queue behind those who are joining or
+    // checking.
+    Request request = serve.query().request();
+    Executor threads =
+        request instanceof GetState || request instanceof GetWitness ? stateServers : servers;
+    threads.execute(() -> {
+      Message answer = answer(serve);
+      Event served = new Event.Served(serve.peer(), answer.encode().length);
+      transport.send(serve.peer(), answer, () -> events.accept(served));
+    });
+  }
+
+  /**
+   * No work is done for a peer that has gone, or asking and leaving would grow the queue for ever.
+   */
+  private Message answer(Effect.Serve serve) {
+    PeerQuery query = serve.query();
+    try {
+      return transport.isConnected(serve.peer())
+          ? query.answerFrom(chain)
+          : query.request().emptyAnswer();
+    } catch (PrunedState | UnknownState notKept) {
+      return query.request().emptyAnswer();
+    }
+  }
+}

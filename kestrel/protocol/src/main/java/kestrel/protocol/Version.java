@@ -1,0 +1,26 @@
+package kestrel.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+
+/** Kestrel's version, which the build fills in from the root {@code pom.xml}. */
+public final class Version {
+  public static final String NUMBER = read();
+
+  /** What a node calls itself to its peers (N3). */
+  public static final String CLIENT = "kestrel/" + NUMBER;
+
+  private Version() {}
+
+  private static String read() {
+    try (InputStream in = requireNonNull(Version.class.getResourceAsStream("version"))) {
+      return new String(in.readAllBytes(), UTF_8).strip();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

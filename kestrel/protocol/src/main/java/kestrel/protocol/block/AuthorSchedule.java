@@ -1,0 +1,33 @@
+package kestrel.protocol.block;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.protocol.scale.ScaleWriter;
+
+/** Who may author in a slot (B2), and so whose seal a header must carry (B3). */
+public final class AuthorSchedule {
+  private AuthorSchedule() {}
+
+  /** The slot's authors by rank, drawn from the set last announced in the parent's ancestry. */
+  public static List<Key> authors(Header genesis, ValidatorSet set, long slot) {
+    List<Key> remaining = new ArrayList<>(set.members());
+    List<Key> authors = new ArrayList<>();
+    for (int rank = 0; rank < Math.min(genesis.params().ranks(), set.size()); rank++) {
+      Hash draw = Hash.of(new ScaleWriter().hash(genesis.hash()).u64(slot).u8(rank).toBytes());
+      authors.add(
+          remaining.remove((int) Long.remainderUnsigned(draw.firstU64(), remaining.size())));
+    }
+    return authors;
+  }
+
+  /** B3, given the set that authors the parent's children. */
+  public static boolean passes(Header genesis, ValidatorSet set, Header parent, Header header) {
+    if (header.number() != parent.number() + 1 || header.slot() <= parent.slot()) {
+      return false;
+    }
+    List<Key> authors = authors(genesis, set, header.slot());
+    return header.rank() < authors.size() && header.isSealedBy(authors.get(header.rank()));
+  }
+}

@@ -1,0 +1,60 @@
+package kestrel.protocol.block;
+
+import java.util.List;
+import kestrel.crypto.Hash;
+import kestrel.protocol.scale.Encodable;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
+
+/** A block's transactions, in order (E5). */
+public record Body(List<Transaction> transactions) implements Encodable {
+  /** No chain allows more (X9), so a longer body does not decode. */
+  public static final int MAX_TRANSACTIONS = 65_535;
+
+  public static final Body EMPTY = new Body(List.of());
+
+  public Body {
+    transactions = List.copyOf(transactions);
+  }
+
+  public static Body decode(byte[] bytes) {
+    return ScaleReader.decode(bytes, Body::read);
+  }
+
+  public static Body read(ScaleReader in) {
+    return new Body(in.list(MAX_TRANSACTIONS, Transaction::read));
+  }
+
+  @Override
+  public void write(ScaleWriter out) {
+    out.list(transactions, ScaleWriter::put);
+  }
+
+  public int size() {
+    return transactions.size();
+  }
+
+  public long encodedLength() {
+    long length = ScaleWriter.compactLength(size());
+    for (Transaction transaction : transactions) {
+      length += transaction.encodedLength();
+    }
+    return length;
+  }
+
+  /** X3's {@code limits}. */
+  public boolean isWithin(ChainParams params) {
+    return size() <= params.maxTransactions()
+        && encodedLength() <= params.maxBodyBytes()
+        && transactions.stream().allMatch(each -> each.encodedLength() <= Transaction.MAX_BYTES);
+  }
+
+  /** E6: the hash of the transactions' hashes. */
+  public Hash root() {
+    byte[] hashes = new byte[size() * Hash.BYTES];
+    for (int i = 0; i < size(); i++) {
+      transactions.get(i).hash().write(hashes, i * Hash.BYTES);
+    }
+    return Hash.of(hashes);
+  }
+}

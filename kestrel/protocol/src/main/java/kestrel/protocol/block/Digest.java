@@ -1,0 +1,101 @@
+package kestrel.protocol.block;
+
+import java.util.List;
+import java.util.function.Function;
+import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
+
+/** The items that end a header (E4, X9). Each is a kind, an engine name and a payload. */
+final class Digest {
+  private static final byte[] SLOT = new ScaleWriter().u8(6).ascii("TSRA").toBytes();
+  private static final byte[] ECHO = new ScaleWriter().u8(6).ascii("TSRC").toBytes();
+  private static final byte[] PARAMS = new ScaleWriter().u8(4).ascii("TSRA").toBytes();
+  private static final byte[] ANNOUNCEMENT = new ScaleWriter().u8(4).ascii("FRNK").toBytes();
+  private static final byte[] SEAL = new ScaleWriter().u8(5).ascii("TSRA").toBytes();
+
+  private static final int MAX_ECHOED = 2 * ValidatorSet.MAX_MEMBERS;
+
+  record Turn(long slot, int rank) {}
+
+  private Digest() {}
+
+  static byte[] slotItem(long slot, int rank) {
+    return item(SLOT, new ScaleWriter().u64(slot).u8(rank).toBytes());
+  }
+
+  static Turn readSlot(ScaleReader in) {
+    return read(
+        in, SLOT, "the slot item", item -> new Turn(item.u64Within(48, "a slot"), item.u8()));
+  }
+
+  static byte[] echoItem(List<Challenge> echo) {
+    return item(ECHO, new ScaleWriter().list(echo, ScaleWriter::put).toBytes());
+  }
+
+  /** Empty, with nothing read, if the next item is not an echo. */
+  static List<Challenge> readEcho(ScaleReader in) {
+    if (!in.startsWith(ECHO)) {
+      return List.of();
+    }
+    List<Challenge> echo =
+        read(in, ECHO, "an echo", item -> item.list(MAX_ECHOED, Challenge::read));
+    if (echo.isEmpty() || !echo.equals(echo.stream().sorted().distinct().toList())) {
+      throw new DecodeException("an echo must list challenges in strictly ascending order");
+    }
+    return echo;
+  }
+
+  static byte[] paramsItem(ChainParams params) {
+    return item(PARAMS, params.encode());
+  }
+
+  static ChainParams readParams(ScaleReader in) {
+    return read(in, PARAMS, "the parameters", ChainParams::read);
+  }
+
+  static byte[] sealItem(Signature seal) {
+    return item(SEAL, seal.toBytes());
+  }
+
+  static Signature readSeal(ScaleReader in) {
+    return read(in, SEAL, "the seal", ScaleReader::signature);
+  }
+
+  static byte[] announcementItem(ValidatorSet set) {
+    ScaleWriter payload =
+        new ScaleWriter().u8(1).list(set.members(), (out, key) -> out.key(key).u64(1));
+    return item(ANNOUNCEMENT, payload.u32(0).toBytes());
+  }
+
+  static ValidatorSet readAnnouncement(ScaleReader in) {
+    return read(in, ANNOUNCEMENT, "an announcement", Digest::readSet);
+  }
+
+  private static ValidatorSet readSet(ScaleReader in) {
+    in.expect(new byte[] {1}, "a scheduled change");
+    List<Key> members = in.list(ValidatorSet.MAX_MEMBERS, Digest::readMember);
+    in.expect(new byte[4], "a delay of 0");
+    return new ValidatorSet(members);
+  }
+
+  private static Key readMember(ScaleReader in) {
+    Key key = in.key();
+    if (in.u64() != 1) {
+      throw new DecodeException("expected a weight of 1");
+    }
+    return key;
+  }
+
+  private static byte[] item(byte[] prefix, byte[] payload) {
+    return new ScaleWriter().raw(prefix).bytes(payload).toBytes();
+  }
+
+  private static <T> T read(
+      ScaleReader in, byte[] prefix, String what, Function<ScaleReader, T> payload) {
+    in.expect(prefix, what);
+    return ScaleReader.decode(in.bytes(), payload);
+  }
+}

@@ -1,0 +1,158 @@
+package kestrel.protocol.block;
+
+import java.util.List;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.Encodable;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
+import org.jspecify.annotations.Nullable;
+
+/** A sealed header (E4), or the genesis header (X9), which has parameters and no seal. */
+public final class Header implements Encodable {
+  private final UnsealedHeader fields;
+  private final @Nullable Signature seal;
+  private final @Nullable ChainParams params;
+  private final List<byte[]> digest;
+  private final byte[] encoded;
+  private final Hash hash;
+
+  Header(
+      UnsealedHeader fields,
+      @Nullable Signature seal,
+      @Nullable ChainParams params,
+      List<byte[]> digest) {
+    this.fields = fields;
+    this.seal = seal;
+    this.params = params;
+    this.digest = List.copyOf(digest);
+    this.encoded = fields.encodeWith(digest);
+    this.hash = Hash.of(encoded);
+  }
+
+  public static Header genesis(ChainParams params, ValidatorSet validators, Hash stateRoot) {
+    return new Header(
+        new UnsealedHeader(Hash.ZERO, 0, stateRoot, Body.EMPTY.root(), 0, 0, validators),
+        null,
+        params,
+        List.of(Digest.paramsItem(params), Digest.announcementItem(validators)));
+  }
+
+  public static Header decode(byte[] bytes) {
+    return ScaleReader.decode(bytes, Header::read);
+  }
+
+  public static Header read(ScaleReader in) {
+    Hash parentHash = in.hash();
+    long number = in.compact();
+    Hash stateRoot = in.hash();
+    Hash bodyRoot = in.hash();
+    long items = in.compact();
+    if (number == 0) {
+      if (items != 2 || !parentHash.equals(Hash.ZERO) || !bodyRoot.equals(Body.EMPTY.root())) {
+        throw new DecodeException("a header of number 0 is not a genesis header");
+      }
+      return genesis(Digest.readParams(in), Digest.readAnnouncement(in), stateRoot);
+    }
+    Digest.Turn turn = Digest.readSlot(in);
+    List<Challenge> echo = Digest.readEcho(in);
+    long others = items - (echo.isEmpty() ? 2 : 3);
+    if (others != 0 && others != 1) {
+      throw new DecodeException("this digest cannot have " + items + " items");
+    }
+    ValidatorSet announcement = others == 1 ? Digest.readAnnouncement(in) : null;
+    return new UnsealedHeader(
+            parentHash, number, stateRoot, bodyRoot, turn.slot(), turn.rank(), echo, announcement)
+        .seal(Digest.readSeal(in));
+  }
+
+  @Override
+  public void write(ScaleWriter out) {
+    out.raw(encoded);
+  }
+
+  @Override
+  public byte[] encode() {
+    return encoded;
+  }
+
+  public Hash hash() {
+    return hash;
+  }
+
+  public BlockId id() {
+    return new BlockId(hash, number());
+  }
+
+  public Hash parentHash() {
+    return fields.parentHash();
+  }
+
+  public long number() {
+    return fields.number();
+  }
+
+  public Hash stateRoot() {
+    return fields.stateRoot();
+  }
+
+  public Hash bodyRoot() {
+    return fields.bodyRoot();
+  }
+
+  public long slot() {
+    return fields.slot();
+  }
+
+  public int rank() {
+    return fields.rank();
+  }
+
+  /** The challenges that this block shows itself to be newer than (S2). */
+  public List<Challenge> echo() {
+    return fields.echo();
+  }
+
+  /** The next set, if this is a change block. Genesis is one. */
+  public @Nullable ValidatorSet announcement() {
+    return fields.announcement();
+  }
+
+  public UnsealedHeader unsealed() {
+    return fields;
+  }
+
+  /** Each digest item, encoded. */
+  public List<byte[]> digest() {
+    return digest;
+  }
+
+  public boolean isSealedBy(Key author) {
+    return seal != null && author.verifies(fields.sealMessage(), seal);
+  }
+
+  /** The chain's parameters. Only the genesis header has them. */
+  public ChainParams params() {
+    if (params == null) {
+      throw new IllegalStateException(this + " is not a genesis header");
+    }
+    return params;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Header header && hash.equals(header.hash);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return id().toString();
+  }
+}

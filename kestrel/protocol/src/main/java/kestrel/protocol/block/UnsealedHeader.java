@@ -1,0 +1,68 @@
+package kestrel.protocol.block;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Signature;
+import kestrel.protocol.scale.ScaleWriter;
+import org.jspecify.annotations.Nullable;
+
+/** All of a header but its seal: what a builder makes and the signer signs. */
+public record UnsealedHeader(
+    Hash parentHash,
+    long number,
+    Hash stateRoot,
+    Hash bodyRoot,
+    long slot,
+    int rank,
+    List<Challenge> echo,
+    @Nullable ValidatorSet announcement) {
+
+  /** As a builder makes it. The echo is added at sealing, since execution never reads it. */
+  public UnsealedHeader(
+      Hash parentHash,
+      long number,
+      Hash stateRoot,
+      Hash bodyRoot,
+      long slot,
+      int rank,
+      @Nullable ValidatorSet announcement) {
+    this(parentHash, number, stateRoot, bodyRoot, slot, rank, List.of(), announcement);
+  }
+
+  public UnsealedHeader echoing(Collection<Challenge> challenges) {
+    List<Challenge> sorted = challenges.stream().sorted().distinct().toList();
+    return new UnsealedHeader(
+        parentHash, number, stateRoot, bodyRoot, slot, rank, sorted, announcement);
+  }
+
+  /** What the author signs (E8). */
+  public byte[] sealMessage() {
+    return new ScaleWriter().ascii("tessera/seal").hash(Hash.of(encodeWith(items()))).toBytes();
+  }
+
+  public Header seal(Signature seal) {
+    List<byte[]> items = items();
+    items.add(Digest.sealItem(seal));
+    return new Header(this, seal, null, items);
+  }
+
+  List<byte[]> items() {
+    List<byte[]> items = new ArrayList<>();
+    items.add(Digest.slotItem(slot, rank));
+    if (!echo.isEmpty()) {
+      items.add(Digest.echoItem(echo));
+    }
+    if (announcement != null) {
+      items.add(Digest.announcementItem(announcement));
+    }
+    return items;
+  }
+
+  byte[] encodeWith(List<byte[]> items) {
+    ScaleWriter out =
+        new ScaleWriter().hash(parentHash).compact(number).hash(stateRoot).hash(bodyRoot);
+    return out.list(items, ScaleWriter::raw).toBytes();
+  }
+}

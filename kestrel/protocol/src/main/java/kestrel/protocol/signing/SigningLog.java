@@ -1,0 +1,105 @@
+package kestrel.protocol.signing;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import kestrel.crypto.Key;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.VoteKind;
+
+/**
+ * One key's signing log (S1). The signer keeps the durable one. Consensus keeps a copy that runs
+ * ahead by the orders in flight, and both change theirs by {@link #after}.
+ *
+ * @param slots the sealed slots above the slot floor, ascending
+ * @param votes those above the floor, in the order recorded
+ */
+public record SigningLog(
+    Key key,
+    boolean trusted,
+    long slotFloor,
+    List<Long> slots,
+    Position floor,
+    List<Ballot> votes) {
+  public SigningLog {
+    slots = slots.stream().filter(slot -> slot > slotFloor).sorted().distinct().toList();
+    votes = votes.stream().filter(vote -> vote.position().isAfter(floor)).toList();
+  }
+
+  public static SigningLog empty(Key key, boolean trusted) {
+    return new SigningLog(key, trusted, 0, List.of(), Position.ZERO, List.of());
+  }
+
+  /** S3. */
+  public boolean maySign(Position position, VoteKind kind) {
+    for (Ballot vote : votes) {
+      if (vote.position().isAfter(position)) {
+        return false;
+      }
+    }
+    return position.isAfter(floor) && !has(position, kind);
+  }
+
+  /** S4. */
+  public boolean maySeal(long slot) {
+    return slot > slotFloor && !slots.contains(slot);
+  }
+
+  public boolean has(Position position, VoteKind kind) {
+    for (Ballot vote : votes) {
+      if (vote.kind() == kind && vote.position().equals(position)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** S6: the key signed this, and the log should know it but does not. */
+  public boolean misses(Ballot vote) {
+    return vote.position().isAfter(floor) && !votes.contains(vote);
+  }
+
+  /** The log once the order has been carried out. Whether it may be is not asked here. */
+  public SigningLog after(SigningRequest order) {
+    return switch (order) {
+      case SigningRequest.Cast(_, Ballot ballot) -> recording(ballot);
+      case SigningRequest.Seal(_, UnsealedHeader header, long finalizedSlot) ->
+          withSlots(finalizedSlot, List.of(header.slot()));
+      case SigningRequest.Trust(_, Position least, long leastSlot) ->
+          withFloor(least).withSlots(leastSlot, List.of()).withTrust(true);
+      case SigningRequest.Distrust(_, Ballot seen) ->
+          (seen == null ? this : recording(seen)).withTrust(false);
+      case SigningRequest.Repeat _, SigningRequest.SignBeat _ -> this;
+    };
+  }
+
+  public SigningLog withTrust(boolean nowTrusted) {
+    return new SigningLog(key, nowTrusted, slotFloor, slots, floor, votes);
+  }
+
+  /** A floor never goes down. */
+  public SigningLog withFloor(Position least) {
+    return least.isAfter(floor)
+        ? new SigningLog(key, trusted, slotFloor, slots, least, votes)
+        : this;
+  }
+
+  /** Raises the slot floor to at least this, and records these slots as sealed. */
+  public SigningLog withSlots(long leastFloor, List<Long> sealed) {
+    List<Long> all = Stream.concat(slots.stream(), sealed.stream()).toList();
+    return new SigningLog(key, trusted, Math.max(slotFloor, leastFloor), all, floor, votes);
+  }
+
+  private SigningLog recording(Ballot vote) {
+    Position position = vote.position();
+    if (has(position, vote.kind())) {
+      return this;
+    }
+    List<Ballot> more = new ArrayList<>(votes);
+    more.add(vote);
+    return new SigningLog(key, trusted, slotFloor, slots, floor, more)
+        .withFloor(new Position(position.setId(), Math.max(position.round() - 2, 0)));
+  }
+}

@@ -1,0 +1,21 @@
+package kestrel.protocol.vote;
+
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.scale.Encodable;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
+
+/** What a vote says. Its encoding is the 53 bytes that a validator signs (E8). */
+public record Ballot(Position position, VoteKind kind, BlockId target) implements Encodable {
+  public static Ballot read(ScaleReader in) {
+    VoteKind kind = VoteKind.read(in);
+    BlockId target = BlockId.read(in);
+    long round = Position.readRound(in);
+    return new Ballot(new Position(Position.readSetId(in), round), kind, target);
+  }
+
+  @Override
+  public void write(ScaleWriter out) {
+    out.put(kind).put(target).u64(position.round()).u64(position.setId());
+  }
+}

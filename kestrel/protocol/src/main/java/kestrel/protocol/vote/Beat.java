@@ -1,0 +1,45 @@
+package kestrel.protocol.vote;
+
+import kestrel.crypto.Hash;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.Encodable;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
+
+/** What a heartbeat says (E8, S7): where a node is, and what it would like a block to echo. */
+public record Beat(Position position, long slot, Hash head, Challenge challenge, Standing standing)
+    implements Encodable {
+  /** How far the key has come back. Its byte is its place in this list. */
+  public enum Standing {
+    UNTRUSTED,
+    SILENT,
+    VOTING
+  }
+
+  static Beat read(ScaleReader in) {
+    return new Beat(
+        Position.read(in),
+        in.u64Within(48, "a slot"),
+        in.hash(),
+        Challenge.read(in),
+        standing(in.u8()));
+  }
+
+  @Override
+  public void write(ScaleWriter out) {
+    out.put(position).u64(slot).hash(head).put(challenge).u8(standing.ordinal());
+  }
+
+  /** What the member signs. */
+  public byte[] message(Hash genesisHash) {
+    return new ScaleWriter().ascii("tessera/beat").hash(genesisHash).put(this).toBytes();
+  }
+
+  private static Standing standing(int tag) {
+    if (tag >= Standing.values().length) {
+      throw new DecodeException("a key's standing cannot be " + tag);
+    }
+    return Standing.values()[tag];
+  }
+}

@@ -1,0 +1,58 @@
+package kestrel.protocol.vote;
+
+import java.util.List;
+import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.scale.Encodable;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
+
+/**
+ * The precommits of one round that make a block final, with the headers that link them to it (E8).
+ * It does not say which set signed; whether it is valid for a set is rule F7.
+ */
+public record Justification(
+    long round, BlockId target, List<Precommit> precommits, List<Header> ancestry)
+    implements Encodable {
+
+  /** A precommit without the round and set, which are the justification's. */
+  public record Precommit(BlockId target, Signature signature, Key voter) implements Encodable {
+    public static Precommit of(Vote vote) {
+      return new Precommit(vote.ballot().target(), vote.signature(), vote.voter());
+    }
+
+    static Precommit read(ScaleReader in) {
+      return new Precommit(BlockId.read(in), in.signature(), in.key());
+    }
+
+    @Override
+    public void write(ScaleWriter out) {
+      out.put(target).signature(signature).key(voter);
+    }
+
+    public Vote toVote(Position position) {
+      return new Vote(new Ballot(position, VoteKind.PRECOMMIT, target), voter, signature);
+    }
+  }
+
+  public Justification {
+    precommits = List.copyOf(precommits);
+    ancestry = List.copyOf(ancestry);
+  }
+
+  public static Justification decode(byte[] bytes) {
+    return ScaleReader.decode(bytes, Justification::read);
+  }
+
+  public static Justification read(ScaleReader in) {
+    return new Justification(
+        Position.readRound(in), BlockId.read(in), in.list(Precommit::read), in.list(Header::read));
+  }
+
+  @Override
+  public void write(ScaleWriter out) {
+    out.u64(round).put(target).list(precommits, ScaleWriter::put).list(ancestry, ScaleWriter::put);
+  }
+}

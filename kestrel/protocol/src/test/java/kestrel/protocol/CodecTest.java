@@ -1,0 +1,88 @@
+package kestrel.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import kestrel.crypto.SigningKey;
+import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.VoteKind;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.LongRange;
+import org.junit.jupiter.api.Test;
+
+class CodecTest {
+  private static final SigningKey AUTHOR = SigningKey.fromSeed(new byte[32]);
+  private static final ValidatorSet SET = new ValidatorSet(List.of(AUTHOR.key()));
+  private static final Header GENESIS = Header.genesis(ChainParams.preset(0, 6000), SET, Hash.ZERO);
+
+  @Property
+  void aCompactIntegerComesBack(@ForAll @LongRange(max = 0xffff_ffffL) long value) {
+    byte[] bytes = new ScaleWriter().compact(value).toBytes();
+    assertThat(bytes).hasSize(ScaleWriter.compactLength(value));
+    assertThat(ScaleReader.decode(bytes, ScaleReader::compact)).isEqualTo(value);
+  }
+
+  @Test
+  void paddedOversizedAndTrailingCompactsAreRefused() {
+    for (String hex : List.of("0x0100", "0xfeff0000", "0x03ffffff3f", "0x070000000001", "0x0000")) {
+      assertThatThrownBy(() -> ScaleReader.decode(Hex.decode(hex), ScaleReader::compact))
+          .isInstanceOf(DecodeException.class);
+    }
+  }
+
+  @Test
+  void theGenesisHeaderCarriesItsParametersAndFirstSet() {
+    Header decoded = Header.decode(GENESIS.encode());
+    assertThat(decoded.params()).isEqualTo(ChainParams.preset(0, 6000));
+    assertThat(decoded.announcement()).isEqualTo(SET);
+  }
+
+  @Test
+  void aHeaderPassesOnlyInALaterSlotAndAnExistingRank() {
+    assertThat(AuthorSchedule.passes(GENESIS, SET, GENESIS, child(1, 0))).isTrue();
+    assertThat(AuthorSchedule.passes(GENESIS, SET, GENESIS, child(0, 0))).isFalse();
+    assertThat(AuthorSchedule.passes(GENESIS, SET, GENESIS, child(1, 1))).isFalse();
+  }
+
+  @Property
+  void aChangedHeaderIsRefusedOrLosesItsSeal(
+      @ForAll @IntRange(max = 1000) int place, @ForAll @IntRange(min = 1, max = 255) int flip) {
+    byte[] bytes = child(1, 0).encode().clone();
+    bytes[place % bytes.length] ^= (byte) flip;
+    Header changed;
+    try {
+      changed = Header.decode(bytes);
+    } catch (DecodeException refused) {
+      return;
+    }
+    assertThat(changed.encode()).isEqualTo(bytes);
+    assertThat(changed.isSealedBy(AUTHOR.key())).isFalse();
+  }
+
+  @Test
+  void aBallotIsGrandpasFiftyThreeBytes() {
+    Ballot ballot = new Ballot(new Position(3, 2), VoteKind.PRECOMMIT, new BlockId(Hash.ZERO, 9));
+    assertThat(Hex.encode(ballot.encode()))
+        .isEqualTo("0x01" + "00".repeat(32) + "09000000" + "0200000000000000" + "0300000000000000");
+  }
+
+  private static Header child(long slot, int rank) {
+    var header = new UnsealedHeader(GENESIS.hash(), 1, Hash.ZERO, Hash.ZERO, slot, rank, SET);
+    return header.seal(AUTHOR.sign(header.sealMessage()));
+  }
+}

@@ -1,0 +1,182 @@
+package kestrel.rpc;
+
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import kestrel.chain.ChainHead;
+import kestrel.crypto.Hex;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.vote.Justification;
+import kestrel.rpc.json.Arguments;
+import kestrel.rpc.json.Methods;
+import kestrel.rpc.json.RpcError;
+import kestrel.rpc.json.Subscription;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The subscriptions that follow the chain (R2). Each subscriber remembers what it was last told and
+ * works out the difference, so it does not matter how many changes one call of {@link #advance}
+ * covers.
+ */
+final class Subscriptions {
+  private static final Logger log = LoggerFactory.getLogger(Subscriptions.class);
+  private static final int MAX_SUBSCRIBERS = 4_096;
+  private static final int MAX_WATCHED_BYTES = 64 << 20;
+
+  private final ChainView view;
+  private final StateMethods state;
+  private final Semaphore watchedBytes = new Semaphore(MAX_WATCHED_BYTES);
+
+  // Those who only want headers are told first, so that they never wait for others' reads.
+  private final Set<Subscriber> ofBlocks = ConcurrentHashMap.newKeySet();
+  private final Set<Subscriber> ofState = ConcurrentHashMap.newKeySet();
+
+  Subscriptions(ChainView view, StateMethods state) {
+    this.view = view;
+    this.state = state;
+  }
+
+  void addTo(Methods methods) {
+    Methods.Feed heads = (_, to) -> start(ofBlocks, to, new OnChange(to, JsonShapes::header));
+    add(methods, "chain_subscribeNewHeads", "chain_newHead", heads);
+    add(methods, "chain_subscribeNewHead", "chain_newHead", heads);
+    add(
+        methods,
+        "chain_subscribeFinalizedHeads",
+        "chain_finalizedHead",
+        (_, to) -> start(ofBlocks, to, new EachFinalized(to, JsonShapes::header)));
+    add(
+        methods,
+        "grandpa_subscribeJustifications",
+        "grandpa_justifications",
+        (_, to) -> start(ofBlocks, to, new EachFinalized(to, this::justification)));
+    add(
+        methods,
+        "state_subscribeRuntimeVersion",
+        "state_runtimeVersion",
+        (_, to) -> start(ofState, to, new OnChange(to, state::version)));
+    add(methods, "state_subscribeStorage", "state_storage", this::startStorage);
+  }
+
+  void advance() {
+    ofBlocks.forEach(Subscriber::advance);
+    ofState.forEach(Subscriber::advance);
+  }
+
+  private static void add(
+      Methods methods, String subscribe, String notification, Methods.Feed feed) {
+    methods.addFeed(subscribe, subscribe.replace("subscribe", "unsubscribe"), notification, feed);
+  }
+
+  private Runnable startStorage(Arguments arguments, Subscription to) {
+    requireRoom(ofState);
+    WatchedValues watched =
+        new WatchedValues(arguments.listOfBytes(0, StateMethods.MAX_KEYS), watchedBytes);
+    Runnable stop =
+        join(
+            ofState,
+            to,
+            _ ->
+                watched
+                    .changesIn(view.at(null, head -> state.values(head, watched.keys())))
+                    .ifPresent(to::send));
+    return () -> {
+      stop.run();
+      watched.release();
+    };
+  }
+
+  private Runnable start(Set<Subscriber> subscribers, Subscription to, Consumer<ChainHead> feed) {
+    requireRoom(subscribers);
+    return join(subscribers, to, feed);
+  }
+
+  private static void requireRoom(Set<Subscriber> subscribers) {
+    if (subscribers.size() >= MAX_SUBSCRIBERS) {
+      throw RpcError.invalidParams("this node has too many subscribers");
+    }
+  }
+
+  private Runnable join(Set<Subscriber> subscribers, Subscription to, Consumer<ChainHead> feed) {
+    Subscriber subscriber = new Subscriber(to, feed);
+    subscribers.add(subscriber);
+    subscriber.advance();
+    return () -> subscribers.remove(subscriber);
+  }
+
+  private @Nullable String justification(Header block) {
+    Justification justification = view.store().blocks().justification(block.hash());
+    return justification == null ? null : Hex.encode(justification.encode());
+  }
+
+  private final class Subscriber {
+    private final Subscription to;
+    private final Consumer<ChainHead> feed;
+
+    Subscriber(Subscription to, Consumer<ChainHead> feed) {
+      this.to = to;
+      this.feed = feed;
+    }
+
+    /** The standing is read under the lock, or two threads could tell it out of order. */
+    synchronized void advance() {
+      ChainHead now = view.standing();
+      try {
+        if (now.caughtUp()) {
+          feed.accept(now);
+        }
+      } catch (RuntimeException e) {
+        log.warn("Dropping a subscriber whose feed failed: {}", e.toString());
+        to.abandon(e);
+      }
+    }
+  }
+
+  /** Asks one thing of each new head, and tells the answer if it is new. */
+  private final class OnChange implements Consumer<ChainHead> {
+    private final Subscription to;
+    private final Function<Header, @Nullable Object> question;
+
+    private @Nullable Object told;
+
+    OnChange(Subscription to, Function<Header, @Nullable Object> question) {
+      this.to = to;
+      this.question = question;
+    }
+
+    @Override
+    public void accept(ChainHead now) {
+      Object answer = view.at(null, question);
+      if (answer != null && !answer.equals(told)) {
+        told = answer;
+        to.send(answer);
+      }
+    }
+  }
+
+  private final class EachFinalized implements Consumer<ChainHead> {
+    private final Subscription to;
+    private final Function<Header, @Nullable Object> form;
+    private long next = -1;
+
+    EachFinalized(Subscription to, Function<Header, @Nullable Object> form) {
+      this.to = to;
+      this.form = form;
+    }
+
+    @Override
+    public void accept(ChainHead now) {
+      long last = now.finalized().number();
+      for (next = next < 0 ? last : next; next <= last; next++) {
+        Object result = form.apply(view.finalizedHeader(next));
+        if (result != null) {
+          to.send(result);
+        }
+      }
+    }
+  }
+}

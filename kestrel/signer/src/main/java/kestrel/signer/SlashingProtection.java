@@ -1,0 +1,306 @@
+package kestrel.signer;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Position;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable logs of one node's keys (S1) with their mirror (S10), and an operator's commands on
+ * them (S11). It holds no secret. Opening it takes the lock, so the commands need the node stopped.
+ *
+ * <p>Damage to the newest change looks like a write torn by a power cut, and is dropped like one.
+ * That is safe because a lost vote or seal shows in the mirror, and a change that takes trust away
+ * is always written as a snapshot.
+ */
+public final class SlashingProtection implements AutoCloseable {
+  static final String FILE = "signing.log";
+
+  private final Hash genesisHash;
+  private final Set<Key> keys;
+  private final Disk disk;
+  private final RecordFile file;
+  private final Mirror mirror;
+  private final Map<Key, SigningHistory.Entry> entries = new TreeMap<>();
+  private final List<String> warnings = new ArrayList<>();
+
+  private SlashingProtection(Hash genesisHash, Set<Key> keys, Disk disk, Disk mirrorDisk)
+      throws IOException {
+    this.genesisHash = genesisHash;
+    this.keys = keys;
+    this.disk = disk;
+    this.file = new RecordFile(disk, FILE);
+    this.mirror = new Mirror(mirrorDisk, genesisHash, keys);
+  }
+
+  /** Locks the logs, creates those that are missing, and applies S10. */
+  public static SlashingProtection open(
+      Hash genesisHash, Collection<Key> keys, Disk disk, Disk mirrorDisk, boolean autoResume)
+      throws SignerException {
+    try {
+      if (!disk.lock()) {
+        throw new SignerException(
+            "another process has locked the signing log in " + disk + "; stop it first");
+      }
+      try {
+        SlashingProtection logs =
+            new SlashingProtection(genesisHash, new TreeSet<>(keys), disk, mirrorDisk);
+        logs.load();
+        logs.keys.forEach(key -> logs.checkAtStart(key, autoResume));
+        logs.keys.forEach(logs::recordMirroredSeal);
+        logs.rewrite();
+        return logs;
+      } catch (IOException | SignerException e) {
+        disk.close();
+        throw e;
+      }
+    } catch (IOException e) {
+      throw new SignerException(
+          "cannot open the signing log in " + disk + " or its mirror in " + mirrorDisk + ": " + e,
+          e);
+    }
+  }
+
+  /** The logs of the keys that may sign: those that are not retired. */
+  public List<SigningLog> active() {
+    return own().filter(entry -> !entry.retired()).map(SigningHistory.Entry::log).toList();
+  }
+
+  /** What opening found that the operator should hear of, a sentence each. */
+  public List<String> warnings() {
+    return List.copyOf(warnings);
+  }
+
+  /** S11: durably retires the keys, and then gives their history. */
+  public SigningHistory export() throws SignerException {
+    replace(own().map(entry -> new SigningHistory.Entry(entry.log(), true)).toList());
+    return history();
+  }
+
+  /** The logs as they stand, without retiring them. */
+  SigningHistory history() {
+    return new SigningHistory(genesisHash, own().toList());
+  }
+
+  /** S11. Every key in the file must be one of this node's, or its mirror could not be checked. */
+  public void importHistory(SigningHistory history) throws SignerException {
+    if (!history.genesisHash().equals(genesisHash)) {
+      throw new SignerException("the history is of another chain, " + history.genesisHash());
+    }
+    Map<Key, SigningHistory.Entry> merged = new TreeMap<>();
+    for (SigningHistory.Entry theirs : history.logs()) {
+      Key key = theirs.log().key();
+      if (!keys.contains(key)) {
+        throw new SignerException("this node does not have the key " + key + "; add it first");
+      }
+      SigningLog ours = merged.getOrDefault(key, entry(key)).log();
+      merged.put(key, new SigningHistory.Entry(merge(ours, theirs), false));
+    }
+    replace(merged.values());
+  }
+
+  /**
+   * S10's explicit command, which can cause double signing; it is also how a key that was just
+   * generated gets its trusted log (S1). The floor rises over whatever only the mirror remembers.
+   */
+  public void trust(Collection<Key> trusted) throws SignerException {
+    List<SigningHistory.Entry> changed = new ArrayList<>();
+    for (Key key : trusted) {
+      SigningLog log = entry(key).log();
+      Position floor = isBehindMirror(log) ? mirrored(key).position() : log.floor();
+      changed.add(
+          new SigningHistory.Entry(log.withFloor(floor).withTrust(true), entry(key).retired()));
+    }
+    replace(changed);
+  }
+
+  /** C5: puts logs in place as they are. */
+  public void install(Collection<SigningLog> logs) throws SignerException {
+    replace(logs.stream().map(log -> new SigningHistory.Entry(log, false)).toList());
+  }
+
+  @Override
+  public void close() throws SignerException {
+    try {
+      disk.close();
+    } catch (IOException e) {
+      throw new SignerException("cannot unlock the signing log in " + disk + ": " + e, e);
+    }
+  }
+
+  Hash genesisHash() {
+    return genesisHash;
+  }
+
+  SigningHistory.Entry entry(Key key) {
+    return requireNonNull(entries.get(key), "no log for this key");
+  }
+
+  /** Whether this vote, or a later one, was signed by a run that only the mirror remembers. */
+  boolean mayHaveForgotten(SigningLog log, Ballot vote) {
+    return isBehindMirror(log) && !Watermark.of(vote).isAheadOf(mirrored(log.key()));
+  }
+
+  /** S3, steps 2 and 3: one sync of the log, then one of the mirror. */
+  void record(Collection<SigningLog> logs) throws SignerException {
+    List<SigningHistory.Entry> changed =
+        logs.stream().map(log -> new SigningHistory.Entry(log, false)).toList();
+    if (logs.stream().anyMatch(log -> !log.trusted() && entry(log.key()).log().trusted())) {
+      replace(changed);
+      return;
+    }
+    put(changed);
+    try {
+      file.append(new SigningHistory(genesisHash, changed).encode(), this::snapshot);
+      mirror.raise(logs);
+    } catch (IOException e) {
+      throw writeFailure(e);
+    }
+  }
+
+  private void load() throws IOException, SignerException {
+    RecordFile.Contents contents = file.read();
+    if (contents == null) {
+      return;
+    }
+    if (contents.ending() == RecordFile.Ending.TORN || mirror.isTorn()) {
+      warnings.add(
+          "the last change to "
+              + file
+              + " or its mirror was half written or damaged, and is dropped");
+    }
+    try {
+      if (contents.ending() == RecordFile.Ending.DAMAGED) {
+        throw new DecodeException("a checksum is wrong");
+      }
+      for (byte[] record : contents.records()) {
+        SigningHistory history = ScaleReader.decode(record, SigningHistory::read);
+        if (!history.genesisHash().equals(genesisHash)) {
+          throw new SignerException(file + " belongs to another chain, " + history.genesisHash());
+        }
+        put(history.logs());
+      }
+    } catch (DecodeException e) {
+      throw new SignerException(
+          "%s is damaged (%s). Unless its keys were moved to another node, delete it: they will then vote once a new block is final"
+              .formatted(file, e.getMessage()),
+          e);
+    }
+  }
+
+  /** S1 and S10. */
+  private void checkAtStart(Key key, boolean autoResume) {
+    SigningHistory.Entry entry = entries.get(key);
+    if (entry == null) {
+      entries.put(key, new SigningHistory.Entry(SigningLog.empty(key, false), false));
+      warnings.add("key " + key.brief() + " had no signing log, and gets an untrusted one");
+      return;
+    }
+    if (entry.retired()) {
+      warnings.add("key " + key.brief() + " was exported, and signs nothing here");
+    }
+    String doubt = doubtAbout(entry.log(), autoResume);
+    if (doubt != null && entry.log().trusted()) {
+      entries.put(key, new SigningHistory.Entry(entry.log().withTrust(false), entry.retired()));
+      warnings.add("the signing log of key " + key.brief() + " is now untrusted: " + doubt);
+    }
+  }
+
+  private @Nullable String doubtAbout(SigningLog log, boolean autoResume) {
+    if (mirror.find(log.key()) == null) {
+      return "its mirror is missing or unreadable";
+    }
+    if (isBehindMirror(log) || lacksMirroredSeal(log)) {
+      return "its mirror is ahead of it, so it is an old copy";
+    }
+    return autoResume ? null : "auto_resume is off";
+  }
+
+  private SigningLog merge(SigningLog ours, SigningHistory.Entry imported) throws SignerException {
+    SigningLog theirs = imported.log();
+    List<Ballot> votes = new ArrayList<>(ours.votes());
+    for (Ballot vote : theirs.votes()) {
+      if (!ours.has(vote.position(), vote.kind())) {
+        votes.add(vote);
+      } else if (!votes.contains(vote)) {
+        throw new SignerException(
+            "the history conflicts with the log of key " + ours.key() + " at " + vote.position());
+      }
+    }
+    boolean trusted =
+        theirs.trusted()
+            && imported.retired()
+            && !Watermark.coveredBy(ours).isAheadOf(Watermark.coveredBy(theirs))
+            && !isBehindMirror(theirs)
+            && !lacksMirroredSeal(theirs);
+    return new SigningLog(ours.key(), trusted, ours.slotFloor(), ours.slots(), ours.floor(), votes)
+        .withFloor(theirs.floor())
+        .withSlots(theirs.slotFloor(), theirs.slots());
+  }
+
+  private boolean lacksMirroredSeal(SigningLog log) {
+    return log.maySeal(mirror.sealedSlot(log.key()));
+  }
+
+  /** Or the log would stay behind its mirror, and be free to seal that slot again. */
+  private void recordMirroredSeal(Key key) {
+    SigningHistory.Entry entry = entry(key);
+    SigningLog log = entry.log().withSlots(0, List.of(mirror.sealedSlot(key)));
+    entries.put(key, new SigningHistory.Entry(log, entry.retired()));
+  }
+
+  private boolean isBehindMirror(SigningLog log) {
+    return mirrored(log.key()).isAheadOf(Watermark.coveredBy(log));
+  }
+
+  private Watermark mirrored(Key key) {
+    return Objects.requireNonNullElse(mirror.find(key), Watermark.NONE);
+  }
+
+  private Stream<SigningHistory.Entry> own() {
+    return keys.stream().map(this::entry);
+  }
+
+  private void put(Collection<SigningHistory.Entry> changed) {
+    changed.forEach(entry -> entries.put(entry.log().key(), entry));
+  }
+
+  private void replace(Collection<SigningHistory.Entry> changed) throws SignerException {
+    put(changed);
+    try {
+      rewrite();
+    } catch (IOException e) {
+      throw writeFailure(e);
+    }
+  }
+
+  /** The log comes first: a mirror made before its log was marked untrusted would vouch for it. */
+  private void rewrite() throws IOException {
+    file.rewrite(snapshot());
+    mirror.rewrite(own().map(SigningHistory.Entry::log).toList());
+  }
+
+  private byte[] snapshot() {
+    return new SigningHistory(genesisHash, List.copyOf(entries.values())).encode();
+  }
+
+  private SignerException writeFailure(IOException cause) {
+    return new SignerException("cannot write " + file + " or its mirror: " + cause, cause);
+  }
+}

@@ -1,0 +1,128 @@
+package kestrel.statesync;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.protocol.OperatorError;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.scale.Encodable;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.vote.Justification;
+import kestrel.store.StateLoader;
+import kestrel.store.Store;
+import kestrel.store.api.FinalHeader;
+import kestrel.trie.Gap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Brings a store to a recent finalized block, carrying on from any attempt that was cut short. */
+public record StateSync(Store store, SyncPeers source, ValidatorSetProof trail, Pacing pacing) {
+  private static final Logger log = LoggerFactory.getLogger(StateSync.class);
+  private static final long PAUSE_MILLIS = 2_000;
+  private static final List<Gap> NEW_SWEEP = List.of(Gap.ALL);
+
+  /** What a checkpoint notes: the block being fetched, and what is left of the sweep. */
+  private record Plan(FinalHeader pivot, List<Gap> pending) implements Encodable {
+    static Plan read(ScaleReader in) {
+      FinalHeader pivot =
+          new FinalHeader(Header.read(in), in.option(Justification::read), in.u64());
+      return new Plan(
+          pivot,
+          in.list(gap -> new Gap(gap.bytes(), gap.option(ScaleReader::bytes), Gap.Held.MANY)));
+    }
+
+    @Override
+    public void write(ScaleWriter out) {
+      out.put(pivot.header()).option(pivot.justification(), ScaleWriter::put).u64(pivot.setId());
+      out.list(pending, (to, gap) -> to.bytes(gap.from()).option(gap.until(), ScaleWriter::bytes));
+    }
+  }
+
+  static void pauseBecause(String reason) throws InterruptedException {
+    log.warn("Waiting: {}", reason);
+    Thread.sleep(PAUSE_MILLIS);
+  }
+
+  /** Returns once the store is at a proven block, or at once if peers know of no later one. */
+  public void run() throws InterruptedException {
+    PeerComparison comparison = new PeerComparison(store.genesis(), source, trail.last());
+    trail.extend();
+    if (trail.proven().isEmpty()) {
+      return;
+    }
+    comparison.check(trail.proven());
+    try (StateLoader loader = store.loader(true)) {
+      FinalHeader pivot = fetch(loader, firstPlan(loader));
+      List<FinalHeader> proven = provenBelow(pivot);
+      proven.add(pivot);
+      // A fetch may take long, and move on to a later pivot.
+      comparison.check(trail.proven());
+      store.join(loader, proven);
+    }
+  }
+
+  private Plan firstPlan(StateLoader loader) {
+    if (loader.progress().length == 0) {
+      return atLatest(NEW_SWEEP);
+    }
+    Plan saved = ScaleReader.decode(loader.progress(), Plan::read);
+    if (!isUsable(saved.pivot())) {
+      return atLatest(saved.pending());
+    }
+    log.info("Resuming the state of {}", saved.pivot().header());
+    return saved;
+  }
+
+  private Plan atLatest(List<Gap> pending) {
+    FinalHeader latest = trail.proven().getLast();
+    log.info("Fetching the state of {}", latest.header());
+    return new Plan(latest, pending);
+  }
+
+  /** Sweeps until the loader holds some proven block's state, and gives that block. */
+  private FinalHeader fetch(StateLoader loader, Plan first) throws InterruptedException {
+    // From here on, a node that is started by mistake does not load genesis over the join.
+    loader.checkpoint(first.encode());
+    SyncEstimate progress = new SyncEstimate();
+    for (Plan plan = first; ; ) {
+      FinalHeader pivot = plan.pivot();
+      RangeDownload.Checkpoints checkpoints =
+          gaps -> loader.checkpoint(new Plan(pivot, gaps).encode());
+      List<Gap> left =
+          new RangeDownload(source, pivot.header(), loader, checkpoints, progress, pacing)
+              .run(plan.pending());
+      if (!left.isEmpty()) {
+        plan = afterExpiry(pivot, left);
+      } else if (loader.state().root().equals(pivot.header().stateRoot())) {
+        return pivot;
+      } else if (plan.pending().equals(NEW_SWEEP)) {
+        throw new OperatorError(
+            "the fetched state is damaged. Delete the chain folder, and join again.");
+      } else {
+        log.info("Bringing what came from earlier blocks up to {}", pivot.header());
+        plan = new Plan(pivot, NEW_SWEEP);
+      }
+    }
+  }
+
+  /** The sweep goes on from where it is, or its last keys might never have a turn. */
+  private Plan afterExpiry(FinalHeader pivot, List<Gap> left) throws InterruptedException {
+    log.warn("No peer serves the state of {} now. What has been fetched is kept.", pivot.header());
+    trail.extend();
+    return atLatest(left);
+  }
+
+  /** A saved pivot is of no use if the store has passed it, or its set is not proven. */
+  private boolean isUsable(FinalHeader pivot) {
+    List<FinalHeader> below = provenBelow(pivot);
+    long knownSetId = below.isEmpty() ? store.blocks().setId() : below.getLast().setId();
+    boolean setIsKnown = pivot.header().announcement() != null || pivot.setId() == knownSetId;
+    return setIsKnown && pivot.header().number() > store.finalized().number();
+  }
+
+  private List<FinalHeader> provenBelow(FinalHeader pivot) {
+    List<FinalHeader> proven = new ArrayList<>(trail.proven());
+    proven.removeIf(block -> block.header().number() >= pivot.header().number());
+    return proven;
+  }
+}

@@ -1,0 +1,332 @@
+package kestrel.statesync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
+import kestrel.crypto.Hash;
+import kestrel.crypto.SigningKey;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.Justification;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.Answer;
+import kestrel.protocol.wire.GetJustifications;
+import kestrel.protocol.wire.GetState;
+import kestrel.protocol.wire.Justifications;
+import kestrel.protocol.wire.Request;
+import kestrel.protocol.wire.StateNodes;
+import kestrel.store.Store;
+import kestrel.store.api.StoreOptions;
+import kestrel.trie.Changes;
+import kestrel.trie.KeyValue;
+import kestrel.trie.State;
+import kestrel.trie.TrieCursor;
+import kestrel.trie.range.StateRange;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StateSyncTest {
+  private static final SigningKey FIRST = SigningKey.fromSeed(Hash.of(new byte[1]).toBytes());
+  private static final SigningKey SECOND = SigningKey.fromSeed(Hash.of(new byte[2]).toBytes());
+  private static final Header GENESIS =
+      Header.genesis(ChainParams.preset(0, 6000), setOf(FIRST), State.EMPTY_ROOT);
+  private static final long FIRST_SET = Position.first(GENESIS.hash()).setId();
+
+  private static final Pacing HASTY = new Pacing(Duration.ZERO, Duration.ofMillis(30));
+
+  private final List<KeyValue> pairs = somePairs();
+  private final State state = State.of(pairs);
+  private final Header change = header(10, setOf(SECOND));
+  private final Header pivot = header(20, null);
+  private final List<String> blames = new CopyOnWriteArrayList<>();
+
+  @TempDir Path folder;
+
+  @Test
+  void followsASetChangeAndFetchesEveryPair() throws InterruptedException {
+    join(this::honest);
+    assertJoined();
+    assertThat(blames).isEmpty();
+  }
+
+  @Test
+  void aLiarIsBlamedAndChangesNothing() throws InterruptedException {
+    AtomicInteger turn = new AtomicInteger();
+    join(withId -> turn.getAndIncrement() % 3 == 0 ? lying(withId) : honest(withId));
+    assertJoined();
+    assertThat(blames)
+        .contains("its justification is not valid", "its proof does not match the state root");
+  }
+
+  @Test
+  void aCheckpointStandsInForTheSetsBeforeIt() throws InterruptedException {
+    try (Store store = open()) {
+      ValidatorSetProof trail = new ValidatorSetProof(this::honest, Checkpoint.genesis(GENESIS));
+      trail.trust(FIRST_SET + 1, change.hash());
+      new StateSync(store, this::honest, trail, HASTY).run();
+      assertThat(store.blocks().justification(change.hash())).isNull();
+    }
+    assertJoined();
+  }
+
+  @Test
+  void anInterruptedJoinDoesNotStartOver() throws InterruptedException {
+    assertThatThrownBy(() -> join(this::brokenAfterOneRange)).hasRootCauseMessage("broken");
+    List<byte[]> starts = new CopyOnWriteArrayList<>();
+    join(withId -> {
+      if (withId.apply(0) instanceof GetState get) {
+        starts.add(get.from());
+      }
+      return honest(withId);
+    });
+    assertJoined();
+    assertThat(starts).noneMatch(start -> start.length == 0);
+  }
+
+  @Test
+  void whatWasFetchedOutlivesItsPivot() throws InterruptedException {
+    MovingChain chain = new MovingChain(1, 100, 30);
+    join(chain);
+    chain.assertJoined();
+    assertThat(chain.bytesServed).isLessThan(bytesOfOneFetch() * 3 / 2);
+  }
+
+  @Test
+  void aJoinThatNoPivotOutlastsStillEnds() throws InterruptedException {
+    MovingChain chain = new MovingChain(5, 30, 30);
+    join(chain);
+    chain.assertJoined();
+    assertThat(blames).isEmpty();
+  }
+
+  @Test
+  void expiriesCrashesAndLiesTogetherCostOnlyTime() throws InterruptedException {
+    MovingChain chain = new MovingChain(6, 60, 1000);
+    AtomicInteger turn = new AtomicInteger();
+    SyncPeers troubled =
+        withId -> {
+          int now = withId.apply(0) instanceof GetState ? turn.incrementAndGet() : -1;
+          if (now % 97 == 0 && now < 1000) {
+            throw new IllegalStateException("broken");
+          }
+          return now % 7 == 0 ? chain.fromAnotherState(withId) : chain.ask(withId);
+        };
+    int crashes = 0;
+    while (!joinsWithoutCrashing(troubled)) {
+      crashes++;
+    }
+    chain.assertJoined();
+    assertThat(crashes).isGreaterThan(2);
+    assertThat(blames).containsOnly("its proof does not match the state root");
+  }
+
+  /**
+   * Serves only its newest state, and makes another after so many answers, so many times. Each move
+   * changes one key that is withheld until the last, so no join can end before that.
+   */
+  private final class MovingChain implements SyncPeers {
+    private static final byte[] CLOCK_KEY = {-1, -1};
+
+    private final SplittableRandom random = new SplittableRandom(2);
+    private final int answersEach;
+    private final int changesEach;
+    private int movesLeft;
+    private int answers;
+    private long bytesServed;
+    private State newest;
+    private Header finalized;
+
+    MovingChain(int moves, int answersEach, int changesEach) {
+      this.changesEach = changesEach;
+      this.movesLeft = moves;
+      this.answersEach = answersEach;
+      this.newest = state.apply(Changes.builder().put(CLOCK_KEY, clock()).build());
+      this.finalized = header(1, null, newest);
+    }
+
+    private byte[] clock() {
+      return Arrays.copyOf(new byte[] {(byte) movesLeft}, 100);
+    }
+
+    @Override
+    public synchronized Reply ask(LongFunction<Request> withId) {
+      if (!(withId.apply(1) instanceof GetState get)) {
+        return new Reply(
+            new Justifications(1, List.of(justified(finalized, FIRST, FIRST_SET))), blames::add);
+      }
+      if (!get.block().equals(finalized.hash())) {
+        return new Reply(get.emptyAnswer(), blames::add);
+      }
+      StateNodes answer = proof(newest, get);
+      if (movesLeft > 0 && answer.nodes().stream().anyMatch(node -> Arrays.equals(node, clock()))) {
+        answer = new StateNodes(get.id(), List.of());
+      }
+      bytesServed += answer.encode().length;
+      if (++answers % answersEach == 0 && movesLeft > 0) {
+        movesLeft--;
+        move();
+      }
+      return new Reply(answer, blames::add);
+    }
+
+    Reply fromAnotherState(LongFunction<Request> withId) {
+      return new Reply(proof(state, (GetState) withId.apply(1)), blames::add);
+    }
+
+    /** Rewrites, deletes and adds. */
+    private void move() {
+      Changes.Builder changes = Changes.builder();
+      for (int i = 0; i < changesEach; i++) {
+        byte[] key = pairs.get(random.nextInt(pairs.size())).key().clone();
+        key[key.length - 1] += (byte) (i % 3 / 2);
+        changes.put(key, i % 3 == 0 ? null : Hash.of(key).toBytes());
+      }
+      changes.put(CLOCK_KEY, clock());
+      newest = newest.apply(changes.build());
+      finalized = header(finalized.number() + 300, null, newest);
+    }
+
+    void assertJoined() {
+      assertThat(movesLeft).isZero();
+      try (Store store = open()) {
+        assertThat(store.finalized()).isEqualTo(finalized);
+        assertThat(pairsOf(store.state(finalized.hash()).checked())).isEqualTo(pairsOf(newest));
+      }
+    }
+  }
+
+  private static StateNodes proof(State of, GetState get) {
+    long maxBytes = Math.min(get.maxBytes(), 10_000);
+    return new StateNodes(get.id(), StateRange.prove(of, get.from(), get.until(), maxBytes));
+  }
+
+  private long bytesOfOneFetch() throws InterruptedException {
+    Store.delete(folder);
+    MovingChain still = new MovingChain(0, 1, 0);
+    join(still);
+    return still.bytesServed;
+  }
+
+  private static List<KeyValue> pairsOf(State state) {
+    List<KeyValue> found = new ArrayList<>();
+    for (TrieCursor cursor = new TrieCursor(state, new byte[0], null); cursor.advance(); ) {
+      found.add(new KeyValue(cursor.key(), cursor.value()));
+    }
+    return found;
+  }
+
+  private boolean joinsWithoutCrashing(SyncPeers source) throws InterruptedException {
+    try {
+      join(source);
+      return true;
+    } catch (IllegalStateException crash) {
+      assertThat(crash).hasRootCauseMessage("broken");
+      return false;
+    }
+  }
+
+  private SyncPeers.Reply brokenAfterOneRange(LongFunction<Request> withId) {
+    if (withId.apply(0) instanceof GetState get && get.from().length > 0) {
+      throw new IllegalStateException("broken");
+    }
+    return honest(withId);
+  }
+
+  private void join(SyncPeers source) throws InterruptedException {
+    try (Store store = open()) {
+      new StateSync(
+              store, source, new ValidatorSetProof(source, Checkpoint.genesis(GENESIS)), HASTY)
+          .run();
+    }
+  }
+
+  private void assertJoined() {
+    try (Store store = open()) {
+      assertThat(store.finalized()).isEqualTo(pivot);
+      assertThat(store.blocks().setId()).isEqualTo(FIRST_SET + 1);
+      assertThat(store.authorsAfter(pivot.hash())).isEqualTo(setOf(SECOND));
+      State joined = store.state(pivot.hash());
+      pairs.forEach(pair -> assertThat(joined.get(pair.key())).isEqualTo(pair.value()));
+    }
+  }
+
+  private Store open() {
+    return Store.open(folder, StoreOptions.defaults(), _ -> GENESIS);
+  }
+
+  private SyncPeers.Reply honest(LongFunction<Request> withId) {
+    Answer answer =
+        switch (withId.apply(1)) {
+          case GetJustifications(long id, long setId) -> {
+            var all =
+                List.of(
+                    justified(change, FIRST, FIRST_SET), justified(pivot, SECOND, FIRST_SET + 1));
+            yield new Justifications(id, all.subList((int) (setId - FIRST_SET), 2));
+          }
+          case GetState get -> proof(state, get);
+          case Request other -> other.emptyAnswer();
+        };
+    return new SyncPeers.Reply(answer, blames::add);
+  }
+
+  private SyncPeers.Reply lying(LongFunction<Request> withId) {
+    SigningKey stranger = SigningKey.fromSeed(new byte[32]);
+    Answer answer =
+        withId.apply(1) instanceof GetState get
+            ? new StateNodes(
+                1,
+                StateRange.prove(State.of(pairs.subList(0, 99)), get.from(), get.until(), 20_000))
+            : new Justifications(1, List.of(justified(header(99, null), stranger, FIRST_SET)));
+    return new SyncPeers.Reply(answer, blames::add);
+  }
+
+  private static Justifications.Item justified(Header header, SigningKey voter, long setId) {
+    byte[] ballot = new Ballot(new Position(setId, 1), VoteKind.PRECOMMIT, header.id()).encode();
+    var precommit = new Justification.Precommit(header.id(), voter.sign(ballot), voter.key());
+    return new Justifications.Item(
+        header, new Justification(1, header.id(), List.of(precommit), List.of()));
+  }
+
+  private Header header(long number, @Nullable ValidatorSet announcement) {
+    return header(number, announcement, state);
+  }
+
+  private static Header header(long number, @Nullable ValidatorSet announcement, State state) {
+    return new UnsealedHeader(Hash.ZERO, number, state.root(), Hash.ZERO, number, 0, announcement)
+        .seal(FIRST.sign(new byte[0]));
+  }
+
+  private static ValidatorSet setOf(SigningKey member) {
+    return new ValidatorSet(List.of(member.key()));
+  }
+
+  /** Three maps, far apart, as a program would keep them. */
+  private static List<KeyValue> somePairs() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<KeyValue> pairs = new ArrayList<>();
+    for (int i = 0; i < 9_000; i++) {
+      byte[] key = new byte[40];
+      byte[] value = new byte[random.nextInt(80)];
+      random.nextBytes(key);
+      random.nextBytes(value);
+      Hash.of(new byte[i % 3]).write(key, 0);
+      pairs.add(new KeyValue(key, value));
+    }
+    return pairs;
+  }
+}

@@ -1,6 +1,0 @@
-package kestrel.store;
-
-/**
- * Rows of state fetched from and sent to the database since it was opened, and the cache's size.
- */
-public record StoreStats(long rowsRead, long rowBytesRead, long rowBytesWritten, long cacheBytes) {}

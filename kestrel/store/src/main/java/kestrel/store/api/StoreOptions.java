@@ -1,0 +1,85 @@
+package kestrel.store.api;
+
+/**
+ * How a store uses the machine. None of these changes an answer, and all may differ between runs.
+ *
+ * @param cacheBytes heap for rows of the trie; 0 turns the cache off
+ * @param directReads bypass the operating system's page cache
+ * @param threads how many threads hash a block's changes
+ * @param historyBlocks how many finalized blocks below the last keep their state
+ * @param rowBytes the largest subtree that goes in one row; 0 gives each node a row
+ * @param fileBytes an update with this many bytes of rows gets a file of its own
+ * @param synced false to sync only on closing, which no node may do (F11)
+ */
+public record StoreOptions(
+    long cacheBytes,
+    boolean directReads,
+    int threads,
+    long historyBlocks,
+    int rowBytes,
+    int fileBytes,
+    boolean synced) {
+  /** N11: what every node must serve. */
+  public static final long MIN_HISTORY_BLOCKS = 256;
+
+  public static final long ARCHIVE = Long.MAX_VALUE;
+
+  public StoreOptions {
+    if (cacheBytes < 0 || threads < 1 || rowBytes < 0 || fileBytes < 1) {
+      throw new IllegalArgumentException("sizes cannot be negative, and one thread is needed");
+    }
+    if (historyBlocks < MIN_HISTORY_BLOCKS) {
+      throw new IllegalArgumentException(
+          "history must cover at least " + MIN_HISTORY_BLOCKS + " finalized blocks");
+    }
+  }
+
+  /** Sized to the heap and the cores that this process was given. */
+  public static StoreOptions defaults() {
+    Runtime runtime = Runtime.getRuntime();
+    long heapBytes = runtime.maxMemory();
+    long cacheBytes = Math.min(Math.max(heapBytes / 8, (heapBytes - (1 << 30)) / 2), 2L << 30);
+    return new StoreOptions(
+        cacheBytes, false, runtime.availableProcessors(), MIN_HISTORY_BLOCKS, 3072, 1 << 20, true);
+  }
+
+  public StoreOptions withCacheBytes(long bytes) {
+    return new StoreOptions(
+        bytes, directReads, threads, historyBlocks, rowBytes, fileBytes, synced);
+  }
+
+  public StoreOptions withDirectReads(boolean direct) {
+    return new StoreOptions(
+        cacheBytes, direct, threads, historyBlocks, rowBytes, fileBytes, synced);
+  }
+
+  public StoreOptions withThreads(int count) {
+    return new StoreOptions(
+        cacheBytes, directReads, count, historyBlocks, rowBytes, fileBytes, synced);
+  }
+
+  public StoreOptions withHistoryBlocks(long blocks) {
+    return new StoreOptions(cacheBytes, directReads, threads, blocks, rowBytes, fileBytes, synced);
+  }
+
+  public StoreOptions withRowBytes(int bytes) {
+    return new StoreOptions(
+        cacheBytes, directReads, threads, historyBlocks, bytes, fileBytes, synced);
+  }
+
+  public StoreOptions withFileBytes(int bytes) {
+    return new StoreOptions(
+        cacheBytes, directReads, threads, historyBlocks, rowBytes, bytes, synced);
+  }
+
+  /** For tools whose data need not outlive a power cut. */
+  public StoreOptions unsynced() {
+    return new StoreOptions(
+        cacheBytes, directReads, threads, historyBlocks, rowBytes, fileBytes, false);
+  }
+
+  /** Buffers follow the cache, so that one setting scales the whole store. */
+  public int bufferBytes() {
+    return Math.clamp(cacheBytes / 8, 4 << 20, 64 << 20);
+  }
+}

@@ -1,0 +1,6 @@
+package kestrel.store.api;
+
+/**
+ * Rows of state fetched from and sent to the database since it was opened, and the cache's size.
+ */
+public record StoreStats(long rowsRead, long rowBytesRead, long rowBytesWritten, long cacheBytes) {}

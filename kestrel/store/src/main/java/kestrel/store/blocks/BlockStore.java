@@ -1,0 +1,277 @@
+package kestrel.store.blocks;
+
+import static kestrel.store.disk.RocksDatabase.Table.BULK;
+import static kestrel.store.disk.RocksDatabase.Table.RECORDS;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.LongStream;
+import kestrel.crypto.Hash;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.vote.Justification;
+import kestrel.store.api.FinalHeader;
+import kestrel.store.api.Unexecuted;
+import kestrel.store.disk.DatabaseKeys;
+import kestrel.store.disk.RocksDatabase;
+import kestrel.store.disk.RocksDatabase.Batch;
+import kestrel.trie.KeyValue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Headers, bodies and justifications: the finalized chain, and whatever it was given above F, valid
+ * or not. What {@link #put} writes is durable after the next finalizing or saving of consensus.
+ */
+public final class BlockStore {
+  /** F11: a peer that is far behind can finalize, and so prune, once in this many blocks. */
+  public static final int JUSTIFIED_SPAN = 128;
+
+  private static final char BODY = 'b';
+  private static final char CHANGE_BY_NUMBER = 'c';
+  private static final char FINALIZED = 'f';
+  private static final char HEADER = 'h';
+  private static final char JUSTIFICATION = 'j';
+  private static final char SKIPPED_FROM = 'K';
+  private static final char SKIPPED_TO = 'k';
+  private static final char HASH_BY_NUMBER = 'n';
+  private static final char CHANGE_BY_SET = 's';
+
+  /** Marks a block above F, and says whether its body is held. */
+  private static final char UNFINALIZED = 'u';
+
+  private record Tip(Header header, long setId) {}
+
+  private final RocksDatabase database;
+  private final long historyBlocks;
+  private volatile @Nullable Tip tip;
+
+  public BlockStore(RocksDatabase database, long historyBlocks) {
+    this.database = database;
+    this.historyBlocks = historyBlocks;
+    this.tip =
+        database.read(
+            RECORDS, DatabaseKeys.of(FINALIZED), in -> new Tip(Header.read(in), in.u64()));
+  }
+
+  /** Does nothing for a block that is already here, or is not above F. */
+  public synchronized void put(Header header) {
+    if (header.number() > finalized().number() && mark(header.id()) == null) {
+      database.write(batch -> putUnfinalized(batch, header, false));
+    }
+  }
+
+  /** The body must be the header's (E6). Does nothing if it is here, or the block not above F. */
+  public synchronized void put(Block block) {
+    Header header = block.header();
+    if (header.number() > finalized().number() && !isWhole(header.id())) {
+      database.write(batch -> {
+        putUnfinalized(batch, header, true);
+        batch.put(BULK, DatabaseKeys.of(BODY, header.id()), block.body().encode());
+      });
+    }
+  }
+
+  private static void putUnfinalized(Batch batch, Header header, boolean whole) {
+    batch.put(RECORDS, DatabaseKeys.of(HEADER, header.hash()), header.encode());
+    batch.put(
+        RECORDS,
+        DatabaseKeys.of(UNFINALIZED, header.id()),
+        new ScaleWriter(1).bool(whole).toBytes());
+  }
+
+  public @Nullable Header header(Hash hash) {
+    return database.read(RECORDS, DatabaseKeys.of(HEADER, hash), Header::read);
+  }
+
+  public @Nullable Block block(Hash hash) {
+    Header header = header(hash);
+    if (header == null) {
+      return null;
+    }
+    Body body =
+        header.number() == 0
+            ? Body.EMPTY
+            : database.read(BULK, DatabaseKeys.of(BODY, header.id()), Body::read);
+    return body == null ? null : new Block(header, body);
+  }
+
+  /** Kept for ever for a change block and the first in a span (F11), else as long as the state. */
+  public @Nullable Justification justification(Hash hash) {
+    return database.read(RECORDS, DatabaseKeys.of(JUSTIFICATION, hash), Justification::read);
+  }
+
+  /** Null above F, and for a block that this node skipped when it joined. */
+  public @Nullable Hash finalizedHash(long number) {
+    return database.read(RECORDS, DatabaseKeys.of(HASH_BY_NUMBER, number), ScaleReader::hash);
+  }
+
+  /** The number of the block at which this node last joined (N11), or 0. It has all later ones. */
+  public long joinedAt() {
+    Long number = database.read(RECORDS, DatabaseKeys.of(SKIPPED_TO), ScaleReader::u64);
+    return number == null ? 0 : number;
+  }
+
+  public Optional<Unexecuted> unexecuted() {
+    long last = joinedAt();
+    return last == 0
+        ? Optional.empty()
+        : Optional.of(new Unexecuted(database.number(SKIPPED_FROM, 1), last));
+  }
+
+  public boolean isFinalized(BlockId block) {
+    return block.hash().equals(finalizedHash(block.number()));
+  }
+
+  /** F1: the id of the current set. */
+  public long setId() {
+    return tip().setId;
+  }
+
+  /** The finalized change block that ended this set, by announcing the next. */
+  public @Nullable Header endOfSet(long setId) {
+    Hash hash =
+        database.read(RECORDS, DatabaseKeys.of(CHANGE_BY_SET, setId + 1), ScaleReader::hash);
+    return hash == null ? null : header(hash);
+  }
+
+  public Header finalized() {
+    return tip().header;
+  }
+
+  public boolean isCreated() {
+    return tip != null;
+  }
+
+  private Tip tip() {
+    Tip current = tip;
+    if (current == null) {
+      throw new IllegalStateException("the chain has no genesis yet");
+    }
+    return current;
+  }
+
+  /** Whether the block is above F and its body is here. */
+  public boolean isWhole(BlockId block) {
+    return Boolean.TRUE.equals(mark(block));
+  }
+
+  private @Nullable Boolean mark(BlockId block) {
+    return database.read(RECORDS, DatabaseKeys.of(UNFINALIZED, block), ScaleReader::bool);
+  }
+
+  /** In ascending order of number, then of hash. */
+  public synchronized List<Header> unfinalized() {
+    List<Header> headers = new ArrayList<>();
+    for (BlockId block : unfinalizedUpTo(Long.MAX_VALUE - 1)) {
+      Header header = header(block.hash());
+      if (header == null) {
+        throw database.corrupt("the header of " + block + " is missing");
+      }
+      headers.add(header);
+    }
+    return headers;
+  }
+
+  private List<BlockId> unfinalizedUpTo(long number) {
+    long from = isCreated() ? finalized().number() + 1 : 0;
+    return database
+        .scan(DatabaseKeys.of(UNFINALIZED, from), DatabaseKeys.of(UNFINALIZED, number + 1))
+        .stream()
+        .map(KeyValue::key)
+        .map(DatabaseKeys::blockOf)
+        .toList();
+  }
+
+  /** The set announced by the last change block at or below this finalized one. */
+  public ValidatorSet setAfterFinalized(long number) {
+    return database
+        .floor(DatabaseKeys.of(CHANGE_BY_NUMBER, number))
+        .map(hash -> header(Hash.fromBytes(hash)))
+        .map(Header::announcement)
+        .orElseThrow(() -> database.corrupt("no change block is at or below block " + number));
+  }
+
+  /** In one durable write, the last of these ascending blocks becomes F, and their rivals go. */
+  public void finalizeAll(List<FinalHeader> chain) {
+    moveTo(chain, false);
+  }
+
+  /** The same, for blocks that have others between them. */
+  public void skipTo(List<FinalHeader> proven) {
+    moveTo(proven, true);
+  }
+
+  private synchronized void moveTo(List<FinalHeader> chain, boolean skips) {
+    FinalHeader last = chain.getLast();
+    Set<Hash> kept = new HashSet<>();
+    chain.forEach(block -> kept.add(block.header().hash()));
+    List<BlockId> passed = unfinalizedUpTo(last.header().number());
+    database.writeDurably(batch -> {
+      for (BlockId block : passed) {
+        if (kept.contains(block.hash())) {
+          batch.delete(RECORDS, DatabaseKeys.of(UNFINALIZED, block));
+        } else {
+          delete(batch, block);
+        }
+      }
+      chain.forEach(block -> putFinal(batch, block));
+      byte[] record = new ScaleWriter().put(last.header()).u64(last.setId()).toBytes();
+      batch.put(RECORDS, DatabaseKeys.of(FINALIZED), record);
+      if (skips) {
+        batch.putNumber(
+            SKIPPED_FROM, unexecuted().map(Unexecuted::first).orElse(finalized().number() + 1));
+        batch.put(
+            RECORDS,
+            DatabaseKeys.of(SKIPPED_TO),
+            new ScaleWriter().u64(last.header().number()).toBytes());
+      }
+    });
+    tip = new Tip(last.header(), last.setId());
+  }
+
+  private void putFinal(Batch batch, FinalHeader block) {
+    Header header = block.header();
+    byte[] hash = header.hash().toBytes();
+    batch.put(RECORDS, DatabaseKeys.of(HEADER, header.hash()), header.encode());
+    batch.put(RECORDS, DatabaseKeys.of(HASH_BY_NUMBER, header.number()), hash);
+    if (header.announcement() != null) {
+      batch.put(RECORDS, DatabaseKeys.of(CHANGE_BY_NUMBER, header.number()), hash);
+      batch.put(RECORDS, DatabaseKeys.of(CHANGE_BY_SET, block.setId()), hash);
+    }
+    Justification justification = block.justification();
+    if (justification != null) {
+      batch.put(RECORDS, DatabaseKeys.of(JUSTIFICATION, header.hash()), justification.encode());
+    }
+    if (header.number() > historyBlocks) {
+      pruneJustification(batch, header.number() - historyBlocks - 1);
+    }
+  }
+
+  private void pruneJustification(Batch batch, long number) {
+    Hash hash = finalizedHash(number);
+    if (hash != null
+        && database.get(RECORDS, DatabaseKeys.of(CHANGE_BY_NUMBER, number)) == null
+        && LongStream.range(number - number % JUSTIFIED_SPAN, number).anyMatch(this::isJustified)) {
+      batch.delete(RECORDS, DatabaseKeys.of(JUSTIFICATION, hash));
+    }
+  }
+
+  private boolean isJustified(long number) {
+    Hash hash = finalizedHash(number);
+    return hash != null && database.get(RECORDS, DatabaseKeys.of(JUSTIFICATION, hash)) != null;
+  }
+
+  private static void delete(Batch batch, BlockId block) {
+    batch.delete(RECORDS, DatabaseKeys.of(UNFINALIZED, block));
+    batch.delete(RECORDS, DatabaseKeys.of(HEADER, block.hash()));
+    batch.delete(BULK, DatabaseKeys.of(BODY, block));
+  }
+}

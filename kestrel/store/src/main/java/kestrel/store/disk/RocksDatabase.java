@@ -1,0 +1,268 @@
+package kestrel.store.disk;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import kestrel.protocol.LocalFault;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.store.api.StoreOptions;
+import kestrel.store.api.StoreRefused;
+import kestrel.trie.KeyValue;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WALRecoveryMode;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** One RocksDB. Every failure is a {@link LocalFault}, and so is any use after closing. */
+public final class RocksDatabase implements AutoCloseable {
+  public enum Table {
+    /** Small records, under {@link DatabaseKeys}. */
+    RECORDS,
+    /** Large values that arrive in about the order of their keys: rows, or bodies. */
+    BULK
+  }
+
+  private interface Call<T> {
+    T call() throws RocksDBException;
+  }
+
+  private interface Action {
+    void run() throws RocksDBException;
+  }
+
+  private final Path path;
+  private final boolean synced;
+  private final RocksOptions tuning;
+  private final RocksDB rocks;
+  private final List<ColumnFamilyHandle> tables = new ArrayList<>();
+
+  /** Closing under a native call would crash the process, so each call holds this to read. */
+  private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
+
+  private boolean closed;
+  private @Nullable String loss;
+
+  public RocksDatabase(Path path, StoreOptions options) {
+    NativeLibrary.load();
+    this.path = path;
+    this.synced = options.synced();
+    this.tuning = new RocksOptions(options);
+    List<ColumnFamilyDescriptor> families =
+        List.of(
+            new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.records),
+            new ColumnFamilyDescriptor("bulk".getBytes(US_ASCII), tuning.bulk));
+    try {
+      rocks = open(families);
+    } catch (RocksDBException e) {
+      tuning.close();
+      if (String.valueOf(e.getMessage()).matches("(?s).*(While lock file|lock hold by).*")) {
+        throw new StoreRefused(
+            path.getParent() + " is in use by another node. Stop it, or choose another folder.", e);
+      }
+      throw fault(path, e);
+    }
+  }
+
+  /** By default RocksDB drops its log from the first bad record on, and tells nobody. */
+  private RocksDB open(List<ColumnFamilyDescriptor> families) throws RocksDBException {
+    try {
+      tuning.database.setWalRecoveryMode(WALRecoveryMode.AbsoluteConsistency);
+      return RocksDB.open(tuning.database, path.toString(), families, tables);
+    } catch (RocksDBException e) {
+      if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Corruption) {
+        throw e;
+      }
+      loss =
+          ("The latest writes to %s were half written or damaged (%s), and are dropped. Unless the"
+                  + " machine has just crashed, check the disk.")
+              .formatted(path, e.getMessage());
+      tuning.database.setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery);
+      return RocksDB.open(tuning.database, path.toString(), families, tables);
+    }
+  }
+
+  /** What opening had to give up, if anything. */
+  public Optional<String> loss() {
+    return Optional.ofNullable(loss);
+  }
+
+  public byte @Nullable [] get(Table table, byte[] key) {
+    return call(() -> Optional.ofNullable(rocks.get(handle(table), key))).orElse(null);
+  }
+
+  public <T> @Nullable T read(Table table, byte[] key, Function<ScaleReader, T> read) {
+    byte[] bytes = get(table, key);
+    try {
+      return bytes == null ? null : ScaleReader.decode(bytes, read);
+    } catch (DecodeException e) {
+      throw fault(path, e);
+    }
+  }
+
+  public long number(char kind, long ifAbsent) {
+    byte[] bytes = get(Table.RECORDS, DatabaseKeys.of(kind));
+    return bytes == null ? ifAbsent : DatabaseKeys.numberOf(bytes);
+  }
+
+  /** The records from one key up to, but not including, another. */
+  public List<KeyValue> scan(byte[] from, byte[] until) {
+    return call(() -> {
+      List<KeyValue> found = new ArrayList<>();
+      try (Slice bound = new Slice(until);
+          ReadOptions options = new ReadOptions().setIterateUpperBound(bound);
+          RocksIterator records = rocks.newIterator(handle(Table.RECORDS), options)) {
+        for (records.seek(from); records.isValid(); records.next()) {
+          found.add(new KeyValue(records.key(), records.value()));
+        }
+        records.status();
+      }
+      return found;
+    });
+  }
+
+  /** The value of the last record of this key's kind that is not above the key. */
+  public Optional<byte[]> floor(byte[] key) {
+    return call(() -> {
+      try (Slice kind = new Slice(Arrays.copyOf(key, 1));
+          ReadOptions options = new ReadOptions().setIterateLowerBound(kind);
+          RocksIterator records = rocks.newIterator(handle(Table.RECORDS), options)) {
+        records.seekForPrev(key);
+        records.status();
+        return records.isValid() ? Optional.of(records.value()) : Optional.empty();
+      }
+    });
+  }
+
+  /** Atomic. A power cut may lose it, along with everything written after it. */
+  public void write(Consumer<Batch> writes) {
+    write(writes, false);
+  }
+
+  /** Atomic and durable, with all that was written before. Nobody reads it until it is. */
+  public void writeDurably(Consumer<Batch> writes) {
+    write(writes, synced);
+  }
+
+  private void write(Consumer<Batch> writes, boolean sync) {
+    run(() -> {
+      try (WriteBatch batch = new WriteBatch();
+          WriteOptions options = new WriteOptions().setSync(sync)) {
+        writes.accept(new Batch(batch));
+        rocks.write(options, batch);
+      }
+    });
+  }
+
+  public void sync() {
+    if (synced) {
+      run(rocks::syncWal);
+    }
+  }
+
+  @Override
+  public void close() {
+    lifetime.writeLock().lock();
+    try {
+      if (!closed) {
+        closed = true;
+        syncAndRelease();
+      }
+    } finally {
+      lifetime.writeLock().unlock();
+    }
+  }
+
+  private void syncAndRelease() {
+    try {
+      rocks.syncWal();
+    } catch (RocksDBException _) {
+      // Nothing unsynced was promised to anyone, so this is no worse than a power cut.
+    }
+    tables.forEach(ColumnFamilyHandle::close);
+    rocks.close();
+    tuning.close();
+  }
+
+  public LocalFault corrupt(String what) {
+    return new LocalFault("the database at %s is corrupt: %s".formatted(path, what));
+  }
+
+  private ColumnFamilyHandle handle(Table table) {
+    return tables.get(table.ordinal());
+  }
+
+  private void run(Action action) {
+    call(() -> {
+      action.run();
+      return this;
+    });
+  }
+
+  private <T> T call(Call<T> call) {
+    lifetime.readLock().lock();
+    try {
+      if (closed) {
+        throw new LocalFault("the database at " + path + " is closed");
+      }
+      return call.call();
+    } catch (RocksDBException e) {
+      throw fault(path, e);
+    } finally {
+      lifetime.readLock().unlock();
+    }
+  }
+
+  private static LocalFault fault(Path path, Exception cause) {
+    return new LocalFault("the database at " + path + " failed: " + cause.getMessage(), cause);
+  }
+
+  /** Writes that happen together or not at all. */
+  public final class Batch {
+    private final WriteBatch batch;
+
+    private Batch(WriteBatch batch) {
+      this.batch = batch;
+    }
+
+    public void put(Table table, byte[] key, byte[] value) {
+      add(() -> batch.put(handle(table), key, value));
+    }
+
+    public void putNumber(char kind, long number) {
+      put(Table.RECORDS, DatabaseKeys.of(kind), DatabaseKeys.number(number));
+    }
+
+    public void delete(Table table, byte[] key) {
+      add(() -> batch.delete(handle(table), key));
+    }
+
+    public void deleteRange(Table table, byte[] from, byte[] until) {
+      add(() -> batch.deleteRange(handle(table), from, until));
+    }
+
+    private void add(Action action) {
+      try {
+        action.run();
+      } catch (RocksDBException e) {
+        throw fault(path, e);
+      }
+    }
+  }
+}

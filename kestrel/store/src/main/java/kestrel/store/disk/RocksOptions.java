@@ -1,0 +1,67 @@
+package kestrel.store.disk;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.store.api.StoreOptions;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.InfoLogLevel;
+
+/** RocksDB's settings, and the native objects that hold them. */
+final class RocksOptions implements AutoCloseable {
+  private final List<AbstractNativeReference> owned = new ArrayList<>();
+  final DBOptions database;
+  final ColumnFamilyOptions records;
+  final ColumnFamilyOptions bulk;
+
+  RocksOptions(StoreOptions options) {
+    long bufferBytes = options.bufferBytes();
+    database =
+        own(new DBOptions())
+            .setCreateIfMissing(true)
+            .setCreateMissingColumnFamilies(true)
+            .setUseDirectReads(options.directReads())
+            .setUseDirectIoForFlushAndCompaction(options.directReads())
+            .setMaxBackgroundJobs(2)
+            .setMaxFileOpeningThreads(Math.min(options.threads() * 2, 16))
+            .setMaxTotalWalSize(4 * bufferBytes)
+            // Small, steady syncs leave little for the one that finality waits for.
+            .setWalBytesPerSync(1 << 20)
+            .setBytesPerSync(1 << 20)
+            .setAllowFAllocate(false)
+            .setStatsDumpPeriodSec(0)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setMaxLogFileSize(4 << 20)
+            .setKeepLogFileNum(3);
+    records = table(bufferBytes / 4);
+    bulk = table(bufferBytes).setMaxBytesForLevelBase(8 * bufferBytes);
+  }
+
+  /** Rows are cached on the heap, so a block cache would only hold them twice. */
+  private ColumnFamilyOptions table(long bufferBytes) {
+    BlockBasedTableConfig format =
+        new BlockBasedTableConfig()
+            .setNoBlockCache(true)
+            .setIndexBlockRestartInterval(16)
+            .setFilterPolicy(own(new BloomFilter(10)));
+    return own(new ColumnFamilyOptions())
+        .setTableFormatConfig(format)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setWriteBufferSize(bufferBytes)
+        .setMaxWriteBufferNumber(3);
+  }
+
+  private <T extends AbstractNativeReference> T own(T reference) {
+    owned.add(reference);
+    return reference;
+  }
+
+  @Override
+  public void close() {
+    owned.reversed().forEach(AbstractNativeReference::close);
+  }
+}

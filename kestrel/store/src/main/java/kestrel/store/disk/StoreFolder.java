@@ -1,0 +1,104 @@
+package kestrel.store.disk;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import kestrel.protocol.LocalFault;
+import kestrel.store.api.StoreRefused;
+
+/** A store's folder, which a file marks as ours before anything else is put there. */
+public record StoreFolder(Path path) {
+  private static final String FORMAT = "kestrel store, format 2";
+
+  public Path chain() {
+    return path.resolve("chain");
+  }
+
+  public Path state() {
+    return path.resolve("state");
+  }
+
+  public Path rows() {
+    return path.resolve("rows");
+  }
+
+  private Path marker() {
+    return path.resolve("FORMAT");
+  }
+
+  /** Makes the folder a store's if it is new or empty, and refuses anyone else's. */
+  public void claim() {
+    try {
+      Files.createDirectories(path);
+      if (Files.exists(marker()) && Files.size(marker()) > 0) {
+        checkFormat();
+      } else {
+        checkEmpty();
+        Files.writeString(marker(), FORMAT + "\n");
+        sync(marker());
+      }
+      Files.createDirectories(chain());
+      Files.createDirectories(state());
+      Files.createDirectories(rows());
+      // A folder's name is durable only once the folder that holds it is synced.
+      for (Path above = path.toAbsolutePath(); above != null; above = above.getParent()) {
+        if (Files.isWritable(above)) {
+          sync(above);
+        }
+      }
+    } catch (IOException e) {
+      throw new StoreRefused("cannot use " + path + " for the database: " + e, e);
+    }
+  }
+
+  private void checkFormat() throws IOException {
+    String found = Files.readString(marker()).strip();
+    if (!found.equals(FORMAT)) {
+      throw new StoreRefused(
+          "%s holds \"%s\", and this version reads \"%s\". Sync into an empty folder instead."
+              .formatted(path, found, FORMAT));
+    }
+  }
+
+  private void checkEmpty() throws IOException {
+    try (Stream<Path> entries = Files.list(path)) {
+      if (entries.anyMatch(entry -> !entry.equals(marker()))) {
+        throw new StoreRefused(
+            path + " is not empty and is not a Kestrel database. Choose another folder.");
+      }
+    }
+  }
+
+  /** The chain goes first: what is left after a crash is then a store that was never created. */
+  public void delete() {
+    deleteTree(chain());
+    deleteTree(state());
+    deleteTree(rows());
+    deleteTree(marker());
+  }
+
+  public static void deleteTree(Path root) {
+    if (!Files.exists(root)) {
+      return;
+    }
+    try (Stream<Path> walk = Files.walk(root)) {
+      List<Path> deepestFirst = walk.sorted(Comparator.reverseOrder()).toList();
+      for (Path entry : deepestFirst) {
+        Files.delete(entry);
+      }
+    } catch (IOException e) {
+      throw new LocalFault("cannot delete " + root + ": " + e, e);
+    }
+  }
+
+  static void sync(Path fileOrFolder) throws IOException {
+    try (FileChannel channel = FileChannel.open(fileOrFolder, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package kestrel.store.rows;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import kestrel.crypto.Hash;
+import kestrel.store.rows.RowReader.Embedded;
+import kestrel.store.rows.RowReader.Linked;
+import kestrel.store.rows.RowReader.LinkedValue;
+import kestrel.trie.NodeSink;
+import kestrel.trie.Subtree;
+import kestrel.trie.TrieNode;
+import kestrel.trie.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts one update's nodes into rows, from the bottom up: a node takes all its children into its own
+ * row if they fit, and otherwise gives each a row.
+ *
+ * <p>A change anywhere in a row changes the row's top node, so a row is replaced exactly when its
+ * top node is. What it embedded is then copied into new rows.
+ */
+final class RowLayout implements NodeSink {
+  /** A longer value gets a row, so that it is not copied whenever a neighbour changes. */
+  private static final int MAX_EMBEDDED_VALUE_BYTES = 512;
+
+  private final RowReader reader;
+  private final long serial;
+  private final int rowBytes;
+  private final List<byte[]> rows = new ArrayList<>();
+  private final LongStream.Builder replaced = LongStream.builder();
+  private long addedBytes;
+
+  RowLayout(RowReader reader, long serial, int rowBytes) {
+    this.reader = reader;
+    this.serial = serial;
+    this.rowBytes = rowBytes;
+  }
+
+  @Override
+  public Subtree keep(TrieNode node, byte[] reference) {
+    Subtree[] children = new Subtree[Integer.bitCount(node.children())];
+    long size = RowNode.size(node.partial(), children.length, node.value());
+    int count = 0;
+    for (int rest = node.children(); rest != 0; rest &= rest - 1) {
+      Subtree child = requireNonNull(node.child(Integer.numberOfTrailingZeros(rest)));
+      size += child instanceof Embedded embedded ? embedded.size : Integer.MAX_VALUE;
+      children[count++] = child;
+    }
+    if (size > rowBytes) {
+      Arrays.setAll(children, i -> link(children[i]));
+    }
+    byte[] bytes = RowNode.write(node, children);
+    return reader.new Embedded(reference, 0, reference.length, bytes, 0, bytes.length);
+  }
+
+  @Override
+  public Value keep(byte[] value) {
+    if (value.length <= MAX_EMBEDDED_VALUE_BYTES) {
+      return Value.of(value);
+    }
+    return reader.new LinkedValue(Hash.of(value), add(value));
+  }
+
+  @Override
+  public void replaced(Subtree subtree) {
+    if (subtree instanceof Linked linked) {
+      replace(linked.id);
+    }
+  }
+
+  @Override
+  public void replaced(Value value) {
+    if (value instanceof LinkedValue linked) {
+      replace(linked.id);
+    }
+  }
+
+  /** The id of the new state's top row. */
+  long topRow(@Nullable Subtree top) {
+    return top == null ? NewRows.NO_ROW : link(top).id;
+  }
+
+  NewRows finish() {
+    return new NewRows(serial, rows, addedBytes, replaced.build().toArray());
+  }
+
+  private Linked link(Subtree subtree) {
+    if (!(subtree instanceof Embedded embedded)) {
+      return (Linked) subtree;
+    }
+    byte[] row =
+        embedded.size == embedded.bytes.length
+            ? embedded.bytes
+            : Arrays.copyOfRange(embedded.bytes, embedded.start, embedded.start + embedded.size);
+    byte[] reference = new byte[subtree.referenceLength()];
+    subtree.writeReference(reference, 0);
+    return reader.new Linked(reference, 0, reference.length, add(row));
+  }
+
+  private long add(byte[] row) {
+    synchronized (rows) {
+      rows.add(row);
+      addedBytes += row.length;
+      return NewRows.id(serial, rows.size() - 1);
+    }
+  }
+
+  private void replace(long id) {
+    synchronized (replaced) {
+      replaced.add(id);
+    }
+  }
+}

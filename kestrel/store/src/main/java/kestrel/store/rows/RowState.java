@@ -1,0 +1,70 @@
+package kestrel.store.rows;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import kestrel.crypto.Hash;
+import kestrel.trie.Changes;
+import kestrel.trie.State;
+import kestrel.trie.Subtree;
+import kestrel.trie.TrieUpdate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A state in rows. Applying changes gives one whose new rows are only in memory, and which costs
+ * nothing to drop; {@link kestrel.store.Store#putState} is what keeps it.
+ *
+ * @param origin how this state was made, if it was not read from the store
+ */
+public record RowState(
+    RowStore rows, RowReader reader, long topRow, Hash root, @Nullable Origin origin)
+    implements State {
+  public record Origin(long parentTopRow, NewRows added, AtomicBoolean stored) {}
+
+  @Override
+  public @Nullable Subtree top() {
+    return topRow == NewRows.NO_ROW
+        ? null
+        : reader.new Linked(root.toBytes(), 0, Hash.BYTES, topRow);
+  }
+
+  @Override
+  public State apply(Changes changes) {
+    return apply(changes, rows.nextSerial());
+  }
+
+  public RowState apply(Changes changes, long serial) {
+    RowLayout layout = new RowLayout(reader, serial, rows.options().rowBytes());
+    Subtree top = rows.inParallel(changes.size(), () -> TrieUpdate.apply(top(), changes, layout));
+    long newTopRow = layout.topRow(top);
+    NewRows added = layout.finish();
+    return new RowState(
+        rows,
+        new RowReader(new RowSource.WithNew(reader.source(), added), reader.checked()),
+        newTopRow,
+        top == null ? EMPTY_ROOT : top.hash(),
+        new Origin(topRow, added, new AtomicBoolean()));
+  }
+
+  @Override
+  public State scanned() {
+    RowReader scan = new RowReader(new RowScan(rows, reader.source()), reader.checked());
+    return new RowState(rows, scan, topRow, root, origin);
+  }
+
+  @Override
+  public void prefetch(List<Subtree> subtrees) {
+    if (!reader.checked() && subtrees.size() > 1) {
+      rows.prefetch(
+          subtrees.stream()
+              .filter(RowReader.Linked.class::isInstance)
+              .mapToLong(subtree -> ((RowReader.Linked) subtree).id)
+              .distinct()
+              .toArray());
+    }
+  }
+
+  @Override
+  public State checked() {
+    return new RowState(rows, new RowReader(reader.source(), true), topRow, root, origin);
+  }
+}

@@ -1,0 +1,202 @@
+package kestrel.store.rows;
+
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import kestrel.crypto.Hash;
+import kestrel.protocol.LocalFault;
+import kestrel.store.api.StoreOptions;
+import kestrel.store.api.StoreStats;
+import kestrel.store.disk.RocksDatabase;
+import kestrel.store.disk.RocksDatabase.Batch;
+import kestrel.trie.Subtree;
+import org.jspecify.annotations.Nullable;
+
+/** Every state's rows, by id: in the cache, on their way to the disk, or on it. */
+public final class RowStore implements AutoCloseable {
+  private static final char NEXT_SERIAL = 'n';
+  private static final int MIN_PARALLEL_CHANGES = 64;
+
+  private final DiskRows disk;
+  private final StoreOptions options;
+  private final RowCache cache;
+  private final Map<Long, NewRows> unwritten = new ConcurrentHashMap<>();
+  private final AtomicLong nextSerial;
+  private final AtomicLong highestStagedSerial = new AtomicLong();
+  private final ForkJoinPool hashers;
+  private final LongAdder rowsRead = new LongAdder();
+  private final LongAdder bytesRead = new LongAdder();
+  private final LongAdder bytesWritten = new LongAdder();
+
+  public RowStore(RocksDatabase database, Path folder, StoreOptions options) {
+    this.disk = new DiskRows(database, folder, options);
+    this.options = options;
+    this.cache = new RowCache(options.cacheBytes());
+    this.nextSerial = new AtomicLong(database.number(NEXT_SERIAL, 1));
+    this.hashers = new ForkJoinPool(options.threads());
+  }
+
+  public StoreOptions options() {
+    return options;
+  }
+
+  /** A state on stored rows. {@code whyMissing} explains a row that is not there. */
+  public RowState state(long topRow, Hash root, Supplier<LocalFault> whyMissing) {
+    return new RowState(this, new RowReader(new Stored(whyMissing), false), topRow, root, null);
+  }
+
+  private final class Stored implements RowSource {
+    private final Supplier<LocalFault> whyMissing;
+
+    Stored(Supplier<LocalFault> whyMissing) {
+      this.whyMissing = whyMissing;
+    }
+
+    @Override
+    public Row row(long id, boolean checked) {
+      Row held = checked ? unwritten(id) : atHand(id);
+      if (held != null) {
+        return held;
+      }
+      byte[] row = disk.read(id);
+      if (row == null) {
+        throw whyMissing.get();
+      }
+      count(row);
+      if (!checked) {
+        cache.put(id, row);
+      }
+      return Row.of(row);
+    }
+
+    @Override
+    public @Nullable Row atHand(long id) {
+      Row cached = cache.get(id);
+      return cached != null ? cached : unwritten(id);
+    }
+  }
+
+  private @Nullable Row unwritten(long id) {
+    NewRows waiting = unwritten.get(NewRows.serialOf(id));
+    return waiting == null ? null : Row.of(waiting.row(id));
+  }
+
+  /** Brings what it can of these rows closer to hand. */
+  void prefetch(long[] ids) {
+    prefetch(ids, cache::put);
+  }
+
+  /** The same, but what comes as far as the heap goes to the sink. */
+  void prefetch(long[] ids, Prefetcher.RowSink sink) {
+    disk.prefetch(ids, counting(sink));
+  }
+
+  private Prefetcher.RowSink counting(Prefetcher.RowSink sink) {
+    return (id, row) -> {
+      count(row);
+      sink.accept(id, row);
+    };
+  }
+
+  private void count(byte[] rowRead) {
+    rowsRead.increment();
+    bytesRead.add(rowRead.length);
+  }
+
+  /** Gives what it can of the rows from one id to another, which are in one file. */
+  void readRun(long first, long last, Prefetcher.RowSink sink) {
+    disk.readRun(first, last, counting(sink));
+  }
+
+  public long nextSerial() {
+    return nextSerial.getAndIncrement();
+  }
+
+  public void skipSerialsTo(long serial) {
+    nextSerial.accumulateAndGet(serial, Math::max);
+  }
+
+  /** Makes rows readable before they are written. */
+  public void stage(NewRows added) {
+    unwritten.put(added.serial(), added);
+    highestStagedSerial.accumulateAndGet(added.serial(), Math::max);
+  }
+
+  public long highestStagedSerial() {
+    return highestStagedSerial.get();
+  }
+
+  /** The rows are in the database now. */
+  public void unstage(NewRows added) {
+    unwritten.remove(added.serial());
+    bytesWritten.add(added.bytes());
+  }
+
+  public void cache(NewRows added) {
+    for (int i = 0; i < added.rows().size(); i++) {
+      cache.put(NewRows.id(added.serial(), i), added.rows().get(i));
+    }
+    cache.tidy();
+  }
+
+  public void uncache(long[] ids) {
+    for (long id : ids) {
+      cache.remove(id);
+    }
+  }
+
+  public void put(Batch batch, NewRows added) {
+    disk.put(batch, added);
+  }
+
+  /** Goes with any write of rows, so that no later run gives their ids to others. */
+  public void putNextSerial(Batch batch) {
+    batch.putNumber(NEXT_SERIAL, nextSerial.get());
+  }
+
+  public void delete(Batch batch, long[] ids) {
+    uncache(ids);
+    disk.delete(batch, ids);
+  }
+
+  /** Durably deletes every row of these updates, in one write with some others. */
+  public void deleteSerials(long from, long until, Consumer<Batch> others) {
+    disk.deleteSerials(from, until, others);
+  }
+
+  public void sweepIfDue() {
+    disk.sweepIfDue();
+  }
+
+  public void awaitIdle() {
+    disk.awaitIdle();
+  }
+
+  @Nullable Subtree inParallel(int changes, Supplier<@Nullable Subtree> update) {
+    if (changes < MIN_PARALLEL_CHANGES || options.threads() == 1) {
+      return update.get();
+    }
+    try {
+      return hashers.submit(ForkJoinTask.adapt(update::get)).join();
+    } catch (RejectedExecutionException e) {
+      throw new LocalFault("the store is closed", e);
+    }
+  }
+
+  public StoreStats stats() {
+    return new StoreStats(rowsRead.sum(), bytesRead.sum(), bytesWritten.sum(), cache.heldBytes());
+  }
+
+  @Override
+  public void close() {
+    hashers.close();
+    disk.close();
+  }
+}

@@ -1,0 +1,26 @@
+package kestrel.store.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DurableFilesTest {
+  @Test
+  void aWriteThatFailsHalfWayLeavesWhatWasThere(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("evidence/proof.json");
+    DurableFiles.write(file, "whole");
+    DurableFiles.Contents failing =
+        out -> {
+          out.write(new byte[100_000]);
+          throw new IOException("the disk is full");
+        };
+
+    assertThatThrownBy(() -> DurableFiles.write(file, failing)).hasMessage("the disk is full");
+    assertThat(file).hasContent("whole");
+    assertThat(folder.resolve("evidence")).isDirectoryNotContaining("glob:**.new");
+  }
+}

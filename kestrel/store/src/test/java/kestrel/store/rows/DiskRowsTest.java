@@ -1,0 +1,178 @@
+package kestrel.store.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import kestrel.protocol.LocalFault;
+import kestrel.store.TestChain;
+import kestrel.store.api.StoreOptions;
+import kestrel.store.disk.RocksDatabase;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskRowsTest {
+  private static final int ROWS = 1000;
+  private static final StoreOptions OPTIONS = TestChain.SMALL.withFileBytes(100_000);
+
+  @TempDir Path state;
+  @TempDir Path folder;
+  private final NewRows added = randomRows();
+  private RocksDatabase database;
+  private DiskRows disk;
+
+  /** Of every length from none to many pages, with runs of zeros. */
+  private static NewRows randomRows() {
+    Random random = new Random(1);
+    List<byte[]> rows = new ArrayList<>();
+    for (int i = 0; i < ROWS; i++) {
+      byte[] row = new byte[i == 501 ? 1_500_000 : 3 * i];
+      random.nextBytes(row);
+      Arrays.fill(row, row.length / 3, row.length / 2, (byte) 0);
+      rows.add(row);
+    }
+    return new NewRows(7, rows, rows.stream().mapToLong(row -> row.length).sum(), new long[0]);
+  }
+
+  @BeforeEach
+  void store() {
+    open(OPTIONS);
+    database.write(batch -> disk.put(batch, added));
+  }
+
+  private void open(StoreOptions options) {
+    database = new RocksDatabase(state, options);
+    disk = new DiskRows(database, folder, options);
+  }
+
+  @AfterEach
+  void close() {
+    disk.close();
+    database.close();
+  }
+
+  @Test
+  void aFileShrinksAndAtLastMovesIntoTheDatabaseUnderAReader() throws IOException {
+    AtomicBoolean done = new AtomicBoolean();
+    CompletableFuture<Void> reader =
+        CompletableFuture.runAsync(() -> {
+          while (!done.get()) {
+            assertRows(place -> place % 100 == 0);
+          }
+        });
+    long before = Files.size(folder.resolve("7-0.rows"));
+    delete(place -> place % 2 == 1);
+    disk.awaitIdle();
+    assertThat(fileNames()).containsExactly("7-1.rows");
+    assertThat(Files.size(folder.resolve("7-1.rows"))).isLessThan(before / 2);
+    assertRows(place -> place % 2 == 0);
+    assertThat(disk.read(id(1))).isNull();
+
+    delete(place -> place % 2 == 0 && place % 100 != 0);
+    disk.awaitIdle();
+    done.set(true);
+    reader.join();
+    assertThat(fileNames()).isEmpty();
+    assertRows(place -> place % 100 == 0);
+    assertThat(disk.read(id(2))).isNull();
+  }
+
+  @Test
+  void aCrashInARewriteLeavesTheOldFileAndTheNotes() throws IOException {
+    delete(place -> place % 2 == 1);
+    close();
+    Files.write(folder.resolve("7-1.rows"), new byte[10]);
+    Files.write(folder.resolve("8-0.rows"), new byte[10]);
+    open(OPTIONS);
+    assertThat(fileNames()).containsExactly("7-0.rows");
+    disk.awaitIdle();
+    assertThat(fileNames()).containsExactly("7-1.rows");
+    assertRows(place -> place % 2 == 0);
+  }
+
+  @Test
+  void aFlippedBitIsAFaultAndIsNeverCopied() throws IOException {
+    close();
+    flipABitOfTheFirstRow();
+    open(OPTIONS);
+    assertThatThrownBy(() -> disk.read(id(0))).hasMessageContaining("7-0.rows is damaged");
+    delete(place -> place % 2 == 1);
+    assertThatThrownBy(disk::awaitIdle).isInstanceOf(LocalFault.class);
+  }
+
+  @Test
+  void aMissingFileIsAFaultAtTheStart() throws IOException {
+    disk.close();
+    Files.delete(folder.resolve("7-0.rows"));
+    assertThatThrownBy(() -> new DiskRows(database, folder, OPTIONS))
+        .isInstanceOf(LocalFault.class)
+        .hasMessageContaining("7-0.rows");
+  }
+
+  @Test
+  @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
+  void aBatchBringsTheRowsThatAreSoundAndPassesOverTheRest() throws IOException {
+    close();
+    flipABitOfTheFirstRow();
+    open(OPTIONS.withDirectReads(true));
+    Map<Long, byte[]> fetched = new HashMap<>();
+    long[] absent = {id(ROWS), NewRows.id(8, 0)};
+    disk.prefetch(absent, fetched::put);
+    disk.prefetch(IntStream.range(0, ROWS).mapToLong(this::id).toArray(), fetched::put);
+    assertThat(fetched).hasSize(ROWS - 2).doesNotContainKeys(id(0), id(501));
+    fetched.forEach((id, row) -> assertThat(row).isEqualTo(added.row(id)));
+  }
+
+  @Test
+  void anInterruptedReaderSpoilsNothing() {
+    Thread.currentThread().interrupt();
+    assertRows(place -> place < 3);
+    assertThat(Thread.interrupted()).isTrue();
+    assertRows(_ -> true);
+  }
+
+  private void flipABitOfTheFirstRow() throws IOException {
+    Path file = folder.resolve("7-0.rows");
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[4] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  private void delete(IntPredicate which) {
+    long[] ids = IntStream.range(0, ROWS).filter(which).mapToLong(this::id).toArray();
+    database.write(batch -> disk.delete(batch, ids));
+  }
+
+  private void assertRows(IntPredicate which) {
+    IntStream.range(0, ROWS)
+        .filter(which)
+        .forEach(place -> assertThat(disk.read(id(place))).isEqualTo(added.rows().get(place)));
+  }
+
+  private long id(int place) {
+    return NewRows.id(added.serial(), place);
+  }
+
+  private List<String> fileNames() throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.map(file -> file.getFileName().toString()).toList();
+    }
+  }
+}

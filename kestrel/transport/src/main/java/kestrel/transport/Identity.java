@@ -1,0 +1,120 @@
+package kestrel.transport;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.EdECPrivateKeySpec;
+import java.security.spec.NamedParameterSpec;
+import java.time.Instant;
+import java.util.Date;
+import kestrel.crypto.Key;
+import org.bouncycastle.asn1.edec.EdECObjectIdentifiers;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.AlgorithmIdentifier;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** The Ed25519 key by which peers know this node (N1). It is no validator's key. */
+public final class Identity {
+  private static final int SEED_BYTES = 32;
+
+  private final Key key;
+  private final PrivateKey secret;
+  private final X509Certificate certificate;
+
+  private Identity(byte[] seed) {
+    key = Key.fromBytes(new Ed25519PrivateKeyParameters(seed).generatePublicKey().getEncoded());
+    try {
+      secret =
+          KeyFactory.getInstance("Ed25519", "SunEC")
+              .generatePrivate(new EdECPrivateKeySpec(NamedParameterSpec.ED25519, seed));
+      certificate = selfSigned(key, secret);
+    } catch (GeneralSecurityException | OperatorCreationException | IOException e) {
+      throw new IllegalStateException("this JDK cannot make an Ed25519 certificate", e);
+    }
+  }
+
+  /** An identity that lasts as long as the process. */
+  public static Identity random() {
+    return new Identity(randomSeed());
+  }
+
+  /** Reads the identity kept in this file, making one if there is none. */
+  public static Identity loadOrCreate(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      // A temporary file is readable by its owner alone.
+      Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), "identity", ".tmp");
+      Files.write(draft, randomSeed(), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+    byte[] seed = Files.readAllBytes(file);
+    if (seed.length != SEED_BYTES) {
+      throw new IOException(file + " is not an identity. Delete it, and a new one will be made.");
+    }
+    return new Identity(seed);
+  }
+
+  public Key key() {
+    return key;
+  }
+
+  SslContext listenerTls() throws IOException {
+    return tls(SslContextBuilder.forServer(secret, certificate).clientAuth(ClientAuth.REQUIRE));
+  }
+
+  SslContext diallerTls() throws IOException {
+    return tls(SslContextBuilder.forClient().keyManager(secret, certificate));
+  }
+
+  private static SslContext tls(SslContextBuilder builder) throws IOException {
+    return builder
+        .sslProvider(SslProvider.JDK)
+        .protocols("TLSv1.3")
+        .trustManager(new AnyEd25519Key())
+        .endpointIdentificationAlgorithm(null)
+        .sessionCacheSize(1)
+        .build();
+  }
+
+  private static byte[] randomSeed() {
+    byte[] seed = new byte[SEED_BYTES];
+    new SecureRandom().nextBytes(seed);
+    return seed;
+  }
+
+  private static X509Certificate selfSigned(Key key, PrivateKey secret)
+      throws GeneralSecurityException, OperatorCreationException, IOException {
+    X500Name name = new X500Name("CN=tessera");
+    AlgorithmIdentifier ed25519 = new AlgorithmIdentifier(EdECObjectIdentifiers.id_Ed25519);
+    byte[] encoded =
+        new X509v3CertificateBuilder(
+                name,
+                BigInteger.ONE,
+                Date.from(Instant.EPOCH),
+                Date.from(Instant.parse("9999-12-31T23:59:59Z")),
+                name,
+                new SubjectPublicKeyInfo(ed25519, key.toBytes()))
+            .build(new JcaContentSignerBuilder("Ed25519").setProvider("SunEC").build(secret))
+            .getEncoded();
+    return (X509Certificate)
+        CertificateFactory.getInstance("X.509")
+            .generateCertificate(new ByteArrayInputStream(encoded));
+  }
+}

@@ -1,0 +1,27 @@
+package kestrel.transport;
+
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.util.HexFormat;
+import kestrel.protocol.wire.Origin;
+
+/** Sorts IP addresses into machines and subnets. */
+final class Origins {
+  private Origins() {}
+
+  static Origin of(InetAddress ip) {
+    byte[] bytes = ip.getAddress();
+    boolean isV4 = ip instanceof Inet4Address;
+    boolean isCarrierGrade = isV4 && bytes[0] == 100 && (bytes[1] & 0xc0) == 64;
+    boolean isUniqueLocal = !isV4 && (bytes[0] & 0xfe) == 0xfc;
+    return new Origin(
+        HexFormat.of().formatHex(bytes, 0, isV4 ? 4 : 8),
+        HexFormat.of().formatHex(bytes, 0, isV4 ? 3 : 6),
+        ip.isLoopbackAddress()
+            || ip.isAnyLocalAddress()
+            || ip.isSiteLocalAddress()
+            || ip.isLinkLocalAddress()
+            || isCarrierGrade
+            || isUniqueLocal);
+  }
+}

@@ -1,0 +1,238 @@
+package kestrel.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.ArrayDeque;
+import java.util.EnumSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import kestrel.engine.api.Event;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.wire.AwaitedAnswers;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Tag;
+import org.jspecify.annotations.Nullable;
+
+/** One peer, after the handshake: what waits to go to it, and what it has sent that waits. */
+final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
+  /** Reading from the socket stops while this much from the peer is still to be handled. */
+  private static final long MAX_UNHANDLED_BYTES = 512 << 10;
+
+  /** What a message costs besides its bytes, so that tiny ones cannot pile up either. */
+  private static final int MESSAGE_OVERHEAD_BYTES = 512;
+
+  /**
+   * A peer's turn: how much of it may be decoded and in the engine's queue at a time. The rest
+   * waits here as bytes, so a message waits for at most one turn of each other peer.
+   */
+  private static final int TURN_MESSAGES = 16;
+
+  private static final int TURN_BYTES = 64 << 10;
+
+  private static final Set<Tag> FAREWELL = EnumSet.of(Tag.HELLO, Tag.STATUS, Tag.PEERS);
+
+  private static final int MAX_INLINE_DECODE_BYTES = 256 << 10;
+  private static final long MAX_UNSENT_BYTES = 40 << 20;
+  private static final long MAX_BLOCKED_SECONDS = 20;
+
+  private final PeerId id;
+  private final Channel channel;
+  private final Consumer<Event> events;
+  private final Executor worker;
+  private final Traffic traffic;
+  private final FrameDecoder inbox;
+  private final FrameQueue outbox = new FrameQueue();
+  private final AwaitedAnswers awaited = new AwaitedAnswers();
+  private final Queue<byte[]> undecoded = new ArrayDeque<>();
+  private long unhandledBytes;
+  private long turnBytes;
+
+  /** It grows from one, so that coming back on a new connection does not buy a whole turn. */
+  private int turnMessages = 1;
+
+  private int messagesInTurn;
+  private @Nullable Future<?> pauseTimer;
+  private boolean hasGreeted;
+  private boolean isGarbled;
+  private boolean isPumpDue;
+  private @Nullable Future<?> blockedTimer;
+
+  /** Null while it is open. The worker reads it too. */
+  private volatile @Nullable String closeReason;
+
+  PeerConnection(
+      PeerId id,
+      Channel channel,
+      Consumer<Event> events,
+      Executor worker,
+      Traffic traffic,
+      Runnable whenBuffersGrow) {
+    this.id = id;
+    this.channel = channel;
+    this.events = events;
+    this.worker = worker;
+    this.traffic = traffic;
+    this.inbox = new FrameDecoder(whenBuffersGrow);
+    channel.pipeline().addLast(inbox, this);
+  }
+
+  /** What is half received, received but not handled, or unsent. */
+  long bufferedBytes() {
+    return closeReason == null ? inbox.bytes() + unhandledBytes + outbox.bytes() : 0;
+  }
+
+  void send(Message message, Runnable whenGone) {
+    if (closeReason != null) {
+      whenGone.run();
+      return;
+    }
+    awaited.sent(message);
+    byte[] bytes = message.encode();
+    traffic.countSent(message.tag(), bytes.length);
+    outbox.add(message.lane(), bytes, whenGone);
+    if (outbox.bytes() > MAX_UNSENT_BYTES) {
+      close("it does not read what it is sent");
+    } else if (!isPumpDue) {
+      // Behind the sends that are already queued, so that they share a TLS record and a packet.
+      isPumpDue = true;
+      channel.eventLoop().execute(this::pump);
+    }
+  }
+
+  void sendUnframed(byte[] bytes) {
+    channel.writeAndFlush(Unpooled.wrappedBuffer(bytes));
+  }
+
+  void handled(int bytes) {
+    unhandledBytes -= bytes + MESSAGE_OVERHEAD_BYTES;
+    turnBytes -= bytes;
+    messagesInTurn--;
+    turnMessages = Math.min(TURN_MESSAGES, turnMessages + 1);
+    takeTurn();
+  }
+
+  void pause(long millis) {
+    if (pauseTimer != null) {
+      pauseTimer.cancel(false);
+    }
+    pauseTimer = channel.eventLoop().schedule(this::resume, millis, TimeUnit.MILLISECONDS);
+  }
+
+  void close(String reason) {
+    if (closeReason == null) {
+      closeReason = reason;
+      outbox.discard();
+      undecoded.clear();
+      channel.close();
+    }
+  }
+
+  private void pump() {
+    isPumpDue = false;
+    while (!outbox.isEmpty() && channel.isWritable()) {
+      channel.write(outbox.nextFrame(channel.alloc()));
+    }
+    channel.flush();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (blockedTimer != null) {
+      blockedTimer.cancel(false);
+    }
+    if (channel.isWritable()) {
+      channel.eventLoop().execute(this::pump);
+    } else {
+      blockedTimer =
+          channel
+              .eventLoop()
+              .schedule(() -> close("it stopped reading"), MAX_BLOCKED_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, byte[] bytes) {
+    if (closeReason != null) {
+      return;
+    }
+    unhandledBytes += bytes.length + MESSAGE_OVERHEAD_BYTES;
+    undecoded.add(bytes);
+    takeTurn();
+  }
+
+  private void resume() {
+    pauseTimer = null;
+    takeTurn();
+  }
+
+  private void takeTurn() {
+    try {
+      while (!undecoded.isEmpty()
+          && pauseTimer == null
+          && messagesInTurn < turnMessages
+          && turnBytes < TURN_BYTES) {
+        startDecoding(undecoded.remove());
+      }
+    } catch (DecodeException e) {
+      channel.pipeline().fireExceptionCaught(e);
+    }
+    channel.config().setAutoRead(unhandledBytes < MAX_UNHANDLED_BYTES);
+  }
+
+  private void startDecoding(byte[] arrived) {
+    if (!hasGreeted && Tag.of(arrived[0]) != Tag.HELLO) {
+      throw new DecodeException("it did not begin with a Hello");
+    }
+    hasGreeted = true;
+    int length = arrived.length;
+    messagesInTurn++;
+    turnBytes += length;
+    byte[] bytes = awaited.screen(arrived);
+    if (bytes.length <= MAX_INLINE_DECODE_BYTES) {
+      deliver(bytes, length);
+    } else {
+      worker.execute(() -> deliverFromWorker(bytes));
+    }
+  }
+
+  private void deliver(byte[] bytes, int arrivedLength) {
+    Message message = Message.decode(bytes);
+    traffic.countReceived(message.tag(), arrivedLength);
+    events.accept(new Event.Received(id, message, arrivedLength));
+  }
+
+  private void deliverFromWorker(byte[] bytes) {
+    try {
+      if (closeReason == null) {
+        deliver(bytes, bytes.length);
+      }
+    } catch (DecodeException e) {
+      channel.pipeline().fireExceptionCaught(e);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    isGarbled |= error instanceof DecodeException || error.getCause() instanceof DecodeException;
+    close(Transport.describe(error));
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    // A node with no room may close straight after its Hello, Status and Peers (N5).
+    undecoded.removeIf(bytes -> !FAREWELL.contains(Tag.of(bytes[0])));
+    turnMessages = FAREWELL.size();
+    takeTurn();
+    close("it closed the connection");
+    events.accept(new Event.Disconnected(id, requireNonNull(closeReason), isGarbled));
+  }
+}

@@ -1,0 +1,303 @@
+package kestrel.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import kestrel.crypto.Key;
+import kestrel.engine.api.Event;
+import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.Origin;
+import kestrel.protocol.wire.PeerId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's sockets. Any thread may call it, and no method but {@link #close} blocks.
+ *
+ * <p>It reports {@code Connected}, {@code DialFailed}, {@code Received} and {@code Disconnected}
+ * events. Each {@code Received} must be given back to {@link #handled}, or reading from that peer
+ * stops. Calls that name a connection that has closed do nothing.
+ */
+public final class Transport implements AutoCloseable {
+  private static final int MAX_CONNECTIONS = 512;
+  private static final long MAX_BUFFERED_BYTES = 64 << 20;
+  private static final int CONNECT_MILLIS = 4000;
+  private static final int HANDSHAKE_MILLIS = 10_000;
+
+  private final EventLoopGroup group =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("network", true), NioIoHandler.newFactory());
+  private final EventLoop loop = group.next();
+  private final ExecutorService worker =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("network-worker", true));
+  private final Map<PeerId, PeerConnection> connections = new ConcurrentHashMap<>();
+  private final HandshakeLimiter doorway = new HandshakeLimiter();
+  private final Traffic traffic = new Traffic();
+  private final Consumer<Event> events;
+  private final SslContext listenerTls;
+  private final SslContext diallerTls;
+  private final InetSocketAddress bound;
+  private long connectionsMade;
+
+  /**
+   * Starts listening.
+   *
+   * @param listen port 0 takes any free port; a specific host is also the source of all dials
+   * @param events is called on the transport's threads, and must not block
+   */
+  public Transport(Identity identity, Address listen, Consumer<Event> events) throws IOException {
+    this.events = events;
+    this.listenerTls = identity.listenerTls();
+    this.diallerTls = identity.diallerTls();
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(group)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(onOpen(this::accept))
+            .bind(listen.host(), listen.port())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      close();
+      throw new IOException(
+          "cannot listen for peers at " + listen + ": " + describe(binding.cause()));
+    }
+    this.bound = (InetSocketAddress) binding.channel().localAddress();
+  }
+
+  public int port() {
+    return bound.getPort();
+  }
+
+  public Traffic traffic() {
+    return traffic;
+  }
+
+  public boolean isConnected(PeerId peer) {
+    return connections.containsKey(peer);
+  }
+
+  /** Ends in one {@code Connected} or one {@code DialFailed}. */
+  public void dial(Address address) {
+    dial(address, true);
+  }
+
+  /** The same, but it can refuse a host that turns out to be private or loopback (N5). */
+  public void dial(Address address, boolean mayBePrivate) {
+    // Looking up a name blocks, which the thread that carries votes must never do.
+    Thread.startVirtualThread(() -> {
+      InetSocketAddress remote = new InetSocketAddress(address.host(), address.port());
+      onLoop(() -> connect(address, remote, mayBePrivate));
+    });
+  }
+
+  public void send(PeerId peer, Message message) {
+    send(peer, message, () -> {});
+  }
+
+  /** Also runs {@code whenGone} once the message has left the queue, sent or not. */
+  public void send(PeerId peer, Message message, Runnable whenGone) {
+    onLoop(() -> {
+      PeerConnection connection = connections.get(peer);
+      if (connection == null) {
+        whenGone.run();
+      } else {
+        connection.send(message, whenGone);
+        shedIfOverfull();
+      }
+    });
+  }
+
+  /** Writes bytes into the TLS stream as they are, for tests of how a peer takes garbage. */
+  public void sendUnframed(PeerId peer, byte[] bytes) {
+    with(peer, connection -> connection.sendUnframed(bytes));
+  }
+
+  /** Lets more be read from the message's sender. */
+  public void handled(Event.Received received) {
+    with(received.peer(), connection -> connection.handled(received.bytes()));
+  }
+
+  /** Reports no message from the peer for so long, in place of any earlier pause. */
+  public void pause(PeerId peer, long millis) {
+    with(peer, connection -> connection.pause(millis));
+  }
+
+  /** Drops what is unsent. A {@code Disconnected} with this reason follows. */
+  public void disconnect(PeerId peer, String reason) {
+    with(peer, connection -> connection.close(reason));
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    worker.shutdownNow();
+  }
+
+  static String describe(Throwable error) {
+    Throwable cause = error;
+    while (cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    return cause.getMessage() == null ? cause.getClass().getSimpleName() : cause.getMessage();
+  }
+
+  private void accept(SocketChannel channel) {
+    if (connections.size() < MAX_CONNECTIONS && doorway.admit(channel, originOf(channel))) {
+      shakeHands(channel, null);
+    } else {
+      channel.close();
+    }
+  }
+
+  private void connect(Address address, InetSocketAddress remote, boolean mayBePrivate) {
+    if (remote.isUnresolved()) {
+      events.accept(new Event.DialFailed(address, "no such host"));
+      return;
+    }
+    if (!mayBePrivate && Origins.of(remote.getAddress()).isPrivate()) {
+      events.accept(new Event.DialFailed(address, "it is private, and was heard of from outside"));
+      return;
+    }
+    Bootstrap dialler =
+        new Bootstrap()
+            .group(group)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+            // Or the source port, lingering after a close, could keep a node from listening on it.
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(new ChannelInboundHandlerAdapter());
+    if (!bound.getAddress().isAnyLocalAddress()) {
+      dialler.localAddress(bound.getAddress(), 0);
+    }
+    ChannelFuture connecting = dialler.connect(remote);
+    connecting.addListener(_ -> {
+      if (connecting.isSuccess()) {
+        shakeHands((SocketChannel) connecting.channel(), address);
+      } else {
+        events.accept(new Event.DialFailed(address, describe(connecting.cause())));
+      }
+    });
+  }
+
+  private void shakeHands(SocketChannel channel, @Nullable Address dialled) {
+    channel.config().setTcpNoDelay(true);
+    SslHandler tls =
+        (dialled == null ? listenerTls : diallerTls).newHandler(channel.alloc(), worker);
+    tls.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS);
+    tls.setCloseNotifyFlushTimeoutMillis(200);
+    tls.handshakeFuture()
+        .addListener(handshake -> {
+          doorway.leave(channel);
+          if (handshake.isSuccess()) {
+            open(channel, tls, dialled);
+          } else {
+            refuse(channel, dialled, handshake.cause());
+          }
+        });
+    channel.pipeline().addLast(tls, new CloseOnError());
+  }
+
+  private void open(SocketChannel channel, SslHandler tls, @Nullable Address dialled) {
+    Key identity;
+    try {
+      identity = AnyEd25519Key.identityOf(tls.engine().getSession().getPeerCertificates());
+    } catch (CertificateException | SSLPeerUnverifiedException e) {
+      refuse(channel, dialled, e);
+      return;
+    }
+    PeerId peer = new PeerId(++connectionsMade);
+    channel.pipeline().remove(CloseOnError.class);
+    connections.put(
+        peer, new PeerConnection(peer, channel, events, worker, traffic, this::shedIfOverfull));
+    channel.closeFuture().addListener(_ -> connections.remove(peer));
+    Address local = new Address(channel.localAddress().getAddress().getHostAddress(), port());
+    events.accept(new Event.Connected(peer, identity, originOf(channel), dialled, local));
+  }
+
+  private static Origin originOf(SocketChannel channel) {
+    return Origins.of(channel.remoteAddress().getAddress());
+  }
+
+  private void refuse(Channel channel, @Nullable Address dialled, Throwable why) {
+    channel.close();
+    if (dialled != null) {
+      events.accept(new Event.DialFailed(dialled, describe(why)));
+    }
+  }
+
+  /** Every peer may send the largest message, but not all of them at once. */
+  private void shedIfOverfull() {
+    long total = 0;
+    PeerConnection fullest = null;
+    for (PeerConnection connection : connections.values()) {
+      total += connection.bufferedBytes();
+      if (fullest == null || connection.bufferedBytes() > fullest.bufferedBytes()) {
+        fullest = connection;
+      }
+    }
+    if (fullest != null && total > MAX_BUFFERED_BYTES) {
+      fullest.close("it held the most when buffers ran short");
+    }
+  }
+
+  private void with(PeerId peer, Consumer<PeerConnection> action) {
+    onLoop(() -> {
+      PeerConnection connection = connections.get(peer);
+      if (connection != null) {
+        action.accept(connection);
+      }
+    });
+  }
+
+  private void onLoop(Runnable task) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException closed) {
+      // The transport has closed, and with it every connection that the task could concern.
+    }
+  }
+
+  private static ChannelInitializer<SocketChannel> onOpen(Consumer<SocketChannel> action) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(SocketChannel channel) {
+        action.accept(channel);
+      }
+    };
+  }
+
+  /** A stranger's failed handshake is not worth a line in the log. */
+  private static final class CloseOnError extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+      context.close();
+    }
+  }
+}

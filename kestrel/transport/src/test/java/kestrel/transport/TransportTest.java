@@ -1,0 +1,232 @@
+package kestrel.transport;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
+import kestrel.engine.api.Event;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.GetState;
+import kestrel.protocol.wire.Hello;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.Origin;
+import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.StateNodes;
+import kestrel.protocol.wire.Status;
+import kestrel.protocol.wire.Tag;
+import kestrel.protocol.wire.Transactions;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TransportTest {
+  private static final Status STATUS =
+      new Status(new BlockId(Hash.ZERO, 2), new BlockId(Hash.ZERO, 1), new Position(7, 3));
+
+  private static final Hello HELLO = new Hello(Hello.VERSION, Hash.ZERO, "", "", List.of());
+  private static final Origin LOOPBACK = new Origin("7f000001", "7f0000", true);
+
+  private final End alice = new End();
+  private final End bob = new End();
+
+  private static final class End {
+    final Identity identity = Identity.random();
+    final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+    final Transport transport;
+
+    End() {
+      try {
+        transport = new Transport(identity, new Address("127.0.0.1", 0), events::add);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    Address address() {
+      return new Address("127.0.0.1", transport.port());
+    }
+
+    <E extends Event> E next(Class<E> type) throws InterruptedException {
+      Event event = events.poll(60, TimeUnit.SECONDS);
+      assertThat(event).isInstanceOf(type);
+      return type.cast(requireNonNull(event));
+    }
+
+    Message read() throws InterruptedException {
+      Event.Received received = next(Event.Received.class);
+      transport.handled(received);
+      return received.message();
+    }
+  }
+
+  @AfterEach
+  void close() {
+    alice.transport.close();
+    bob.transport.close();
+  }
+
+  private PeerId aliceDialsBob() throws InterruptedException {
+    alice.transport.dial(bob.address());
+    bob.next(Event.Connected.class);
+    PeerId peer = alice.next(Event.Connected.class).peer();
+    alice.transport.send(peer, HELLO);
+    bob.read();
+    return peer;
+  }
+
+  private static Message bulky(int bytes) {
+    return new Transactions(List.of(Transaction.ofContent(new byte[bytes])));
+  }
+
+  @Test
+  void eachEndLearnsTheOthersIdentity() throws InterruptedException {
+    alice.transport.dial(bob.address());
+
+    assertThat(alice.next(Event.Connected.class))
+        .isEqualTo(
+            new Event.Connected(
+                new PeerId(1), bob.identity.key(), LOOPBACK, bob.address(), alice.address()));
+    assertThat(bob.next(Event.Connected.class))
+        .isEqualTo(
+            new Event.Connected(
+                new PeerId(1), alice.identity.key(), LOOPBACK, null, bob.address()));
+  }
+
+  @Test
+  void anUrgentMessageOvertakesBulkThatThePeerIsSlowToRead() throws InterruptedException {
+    PeerId peer = aliceDialsBob();
+    Message block = bulky(1 << 20);
+    for (int i = 0; i < 32; i++) {
+      alice.transport.send(peer, block);
+    }
+    alice.transport.send(peer, STATUS);
+
+    List<Message> arrived = new ArrayList<>();
+    for (int i = 0; i < 33; i++) {
+      arrived.add(bob.read());
+    }
+    assertThat(arrived).containsOnly(block, STATUS).containsOnlyOnce(STATUS);
+    assertThat(arrived.indexOf(STATUS)).isLessThan(32);
+    assertThat(bob.transport.traffic().receivedBytes(Tag.STATUS)).isEqualTo(STATUS.encode().length);
+  }
+
+  @Test
+  void aPeerThatDoesNotReadIsDropped() throws InterruptedException {
+    PeerId peer = aliceDialsBob();
+    Message block = bulky(1 << 20);
+    for (int i = 0; i < 100; i++) {
+      alice.transport.send(peer, block);
+    }
+
+    assertThat(alice.next(Event.Disconnected.class).reason()).contains("does not read");
+  }
+
+  @Test
+  void largeMessagesThatWaitToBeHandledCountTowardsTheLimitOnBuffers() throws InterruptedException {
+    Message large = bulky(24 << 20);
+    for (int i = 0; i < 2; i++) {
+      alice.transport.send(aliceDialsBob(), large);
+      bob.next(Event.Received.class);
+    }
+    alice.transport.send(aliceDialsBob(), large);
+
+    assertThat(bob.next(Event.Disconnected.class).reason()).contains("buffers ran short");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0x04010008, flags 4",
+    "0x020000, length 0",
+    "0x03010008, wrong lane",
+    "0x02010014, tag 20",
+    "0x0202000800, left over"
+  })
+  void aBadFrameOrMessageEndsTheConnection(String bytes, String reason)
+      throws InterruptedException {
+    alice.transport.sendUnframed(aliceDialsBob(), Hex.decode(bytes));
+
+    assertThat(bob.next(Event.Disconnected.class).reason()).contains(reason);
+  }
+
+  @Test
+  void aMessageTooLargeForItsLaneEndsTheConnection() throws InterruptedException {
+    PeerId peer = aliceDialsBob();
+    byte[] unfinishedFrame = Arrays.copyOf(Hex.decode("0x00ffff"), 3 + 65_535);
+    for (int i = 0; i < 5; i++) {
+      alice.transport.sendUnframed(peer, unfinishedFrame);
+    }
+
+    assertThat(bob.next(Event.Disconnected.class).reason()).contains("too large");
+  }
+
+  @Test
+  void anAnswerIsDecodedOnlyIfAskedForAndThenOnlyIfItWouldNotSwell() throws InterruptedException {
+    Message bomb = new StateNodes(1, Collections.nCopies(100_000, new byte[0]));
+    PeerId peer = aliceDialsBob();
+    alice.transport.send(peer, bomb);
+    Event.Received unasked = bob.next(Event.Received.class);
+    assertThat(unasked.message()).isEqualTo(new StateNodes(1, List.of()));
+    assertThat(unasked.bytes()).isEqualTo(bomb.encode().length);
+    bob.transport.handled(unasked);
+
+    bob.transport.send(unasked.peer(), HELLO);
+    bob.transport.send(unasked.peer(), new GetState(1, Hash.ZERO, new byte[0], null, 1));
+    alice.read();
+    alice.read();
+    alice.transport.send(peer, bomb);
+    Event.Disconnected end = bob.next(Event.Disconnected.class);
+    assertThat(end.reason()).contains("too many items");
+    assertThat(end.garbled()).isTrue();
+  }
+
+  @Test
+  void aPausedPeerIsNotHeardUntilThePauseIsLifted() throws InterruptedException {
+    PeerId peer = aliceDialsBob();
+    bob.transport.pause(new PeerId(1), 3_600_000);
+    alice.transport.send(peer, STATUS);
+
+    assertThat(bob.events.poll(300, TimeUnit.MILLISECONDS)).isNull();
+    bob.transport.pause(new PeerId(1), 0);
+    assertThat(bob.read()).isEqualTo(STATUS);
+  }
+
+  @Test
+  void aNameThatWasHeardFromOutsideIsNotDialledIfItIsLoopback() throws InterruptedException {
+    alice.transport.dial(new Address("localhost", bob.transport.port()), false);
+
+    assertThat(alice.next(Event.DialFailed.class).reason()).contains("private");
+  }
+
+  @Test
+  void aDialToNobodyFails() throws InterruptedException {
+    Address nobody = new Address("127.0.0.1", 1);
+    alice.transport.dial(nobody);
+
+    assertThat(alice.next(Event.DialFailed.class).address()).isEqualTo(nobody);
+  }
+
+  @Test
+  void anIdentityOutlivesTheProcess(@TempDir Path data) throws IOException {
+    Key first = Identity.loadOrCreate(data.resolve("identity")).key();
+
+    assertThat(Identity.loadOrCreate(data.resolve("identity")).key()).isEqualTo(first);
+    assertThat(Identity.loadOrCreate(data.resolve("other")).key()).isNotEqualTo(first);
+  }
+}

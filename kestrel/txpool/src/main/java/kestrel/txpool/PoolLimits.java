@@ -1,0 +1,22 @@
+package kestrel.txpool;
+
+import kestrel.protocol.block.Transaction;
+
+/** How much the pool may hold. */
+public record PoolLimits(int transactions, long bytes, int perSender) {
+  /** Room for about thirty full blocks. */
+  public static final PoolLimits DEFAULT = new PoolLimits(65_536, 32 << 20, 8_192);
+
+  /**
+   * The room that a transaction takes: its length, but at least an equal part of the pool. Keeping
+   * the total weight within {@link #bytes} therefore bounds the count as well.
+   */
+  long weightOf(Transaction transaction) {
+    return Math.max(transaction.encodedLength(), Math.ceilDiv(bytes, transactions));
+  }
+
+  /** Future transactions cost their sender nothing, so they get only part of the pool. */
+  long futureWeight() {
+    return bytes / 4;
+  }
+}

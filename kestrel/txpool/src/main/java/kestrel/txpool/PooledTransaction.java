@@ -1,0 +1,56 @@
+package kestrel.txpool;
+
+import java.math.BigInteger;
+import kestrel.crypto.Key;
+import kestrel.execution.Validity;
+import kestrel.protocol.block.Transaction;
+
+/** A pooled transaction, with what the program said of it. */
+final class PooledTransaction {
+  final Transaction transaction;
+  final Key sender;
+  final long nonce;
+
+  /** Unsigned. */
+  final long priority;
+
+  final long weight;
+  final long arrival;
+
+  /** Times, here, are counts of the heads that the pool has seen. */
+  final long addedAt;
+
+  long checkedAt;
+  boolean ready;
+
+  /** How many others have held this sender and nonce, each replaced by the next. */
+  int replaced;
+
+  PooledTransaction(
+      Transaction transaction, Validity.Valid valid, long weight, long arrival, long now) {
+    this.transaction = transaction;
+    this.sender = valid.sender();
+    this.nonce = valid.nonce();
+    this.priority = valid.priority();
+    this.weight = weight;
+    this.arrival = arrival;
+    this.addedAt = now;
+    this.checkedAt = now;
+  }
+
+  static BigInteger unsigned(long priority) {
+    return new BigInteger(Long.toUnsignedString(priority));
+  }
+
+  /** The n-th replacement must add n tenths, so that one fee buys only a few dozen (X11). */
+  BigInteger priorityToReplace() {
+    BigInteger own = unsigned(priority);
+    BigInteger tenth = own.add(BigInteger.valueOf(9)).divide(BigInteger.TEN).max(BigInteger.ONE);
+    return own.add(tenth.multiply(BigInteger.valueOf(replaced + 1L)));
+  }
+
+  /** Puts it first in line for the next check. */
+  void suspect() {
+    checkedAt = -1;
+  }
+}

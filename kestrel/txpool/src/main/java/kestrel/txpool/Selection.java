@@ -1,0 +1,94 @@
+package kestrel.txpool;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.execution.speculation.Candidates;
+import kestrel.protocol.block.Transaction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pool's offer for one block (X11): by priority, senders in turn among equals, and nonces
+ * rising. Once a transaction is left out, its sender's others are passed over.
+ */
+final class Selection implements Candidates {
+  /** A sender's next candidate, and how many it has had. */
+  private record Front(PooledTransaction entry, int turn) implements Comparable<Front> {
+    @Override
+    public int compareTo(Front other) {
+      if (entry.priority != other.entry.priority) {
+        return Long.compareUnsigned(other.entry.priority, entry.priority);
+      }
+      return turn != other.turn
+          ? turn - other.turn
+          : Long.compare(entry.arrival, other.entry.arrival);
+    }
+  }
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final PriorityQueue<Front> fronts;
+  private final int batchSize;
+  private final Function<PooledTransaction, @Nullable PooledTransaction> successor;
+  private final ToLongFunction<Key> nonceAtParent;
+  private final Map<Hash, PooledTransaction> drawn = new ConcurrentHashMap<>();
+
+  /** For some senders, the lowest nonce that is still worth trying. */
+  private final Map<Key, Long> resumeAt = new ConcurrentHashMap<>();
+
+  Selection(
+      List<PooledTransaction> firsts,
+      int batchSize,
+      Function<PooledTransaction, @Nullable PooledTransaction> successor,
+      ToLongFunction<Key> nonceAtParent) {
+    this.fronts = new PriorityQueue<>(firsts.stream().map(first -> new Front(first, 0)).toList());
+    this.batchSize = batchSize;
+    this.successor = successor;
+    this.nonceAtParent = nonceAtParent;
+  }
+
+  @Override
+  public List<Transaction> nextBatch() {
+    List<Transaction> batch = new ArrayList<>();
+    while (batch.size() < batchSize
+        && fronts.poll() instanceof Front(PooledTransaction entry, int turn)) {
+      if (resumeAt(entry) != NEVER) {
+        drawn.put(entry.transaction.hash(), entry);
+        batch.add(entry.transaction);
+        if (successor.apply(entry) instanceof PooledTransaction next) {
+          fronts.add(new Front(next, turn + 1));
+        }
+      }
+    }
+    return batch;
+  }
+
+  /** The pool may lag the block's parent, and a nonce that is merely used bars no later one. */
+  @Override
+  public void leftOut(Transaction transaction) {
+    PooledTransaction entry = entryOf(transaction);
+    long next = nonceAtParent.applyAsLong(entry.sender);
+    resumeAt.put(entry.sender, entry.nonce < next ? next : NEVER);
+  }
+
+  @Override
+  public boolean isPassedOver(Transaction transaction) {
+    PooledTransaction entry = entryOf(transaction);
+    return entry.nonce < resumeAt(entry);
+  }
+
+  private long resumeAt(PooledTransaction entry) {
+    return resumeAt.getOrDefault(entry.sender, 0L);
+  }
+
+  private PooledTransaction entryOf(Transaction transaction) {
+    return Objects.requireNonNull(drawn.get(transaction.hash()));
+  }
+}

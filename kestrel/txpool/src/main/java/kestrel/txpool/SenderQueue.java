@@ -1,0 +1,74 @@
+package kestrel.txpool;
+
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One sender's transactions. Those from {@code accountNonce} up to {@code firstGap} are ready. */
+final class SenderQueue {
+  /** Lower for a sender that came earlier. */
+  final long arrival;
+
+  final TreeMap<Long, PooledTransaction> entries = new TreeMap<>();
+  long accountNonce;
+  long firstGap;
+  long weight;
+  long futureWeight;
+
+  /** How many checks in a row have found the same gap. */
+  int checksAtGap;
+
+  /** How many ready entries have each priority. */
+  private final TreeMap<Long, Integer> priorities = new TreeMap<>(Long::compareUnsigned);
+
+  SenderQueue(long accountNonce, long arrival) {
+    this.accountNonce = accountNonce;
+    this.firstGap = accountNonce;
+    this.arrival = arrival;
+  }
+
+  /**
+   * The lowest priority among the ready entries, or the highest possible if there are none. The end
+   * of a run is worth no more than that, since it cannot run before the rest.
+   */
+  long worth() {
+    return priorities.isEmpty() ? -1 : priorities.firstKey();
+  }
+
+  /** A wallet's nonces arrive out of order by moments, not by blocks. */
+  boolean isStuck() {
+    return checksAtGap >= 3;
+  }
+
+  PooledTransaction last() {
+    return entries.lastEntry().getValue();
+  }
+
+  @Nullable PooledTransaction readyAt(long nonce) {
+    return nonce < firstGap ? entries.get(nonce) : null;
+  }
+
+  void put(PooledTransaction entry) {
+    entries.put(entry.nonce, entry);
+    count(entry, 1);
+  }
+
+  void remove(PooledTransaction entry) {
+    entries.remove(entry.nonce);
+    count(entry, -1);
+  }
+
+  void setReady(PooledTransaction entry, boolean ready) {
+    count(entry, -1);
+    entry.ready = ready;
+    count(entry, 1);
+  }
+
+  private void count(PooledTransaction entry, int change) {
+    weight += change * entry.weight;
+    if (entry.ready) {
+      priorities.merge(entry.priority, change, (a, b) -> a + b == 0 ? null : a + b);
+    } else {
+      futureWeight += change * entry.weight;
+    }
+  }
+}

@@ -1,0 +1,314 @@
+package kestrel.txpool;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.protocol.block.Transaction;
+import org.jspecify.annotations.Nullable;
+
+/** Each sender's transactions in nonce order, within the pool's bounds (X11). Not thread-safe. */
+final class SenderQueues {
+  private final PoolLimits limits;
+  private final BiConsumer<Transaction, TransactionStatus> tell;
+  private final Consumer<Transaction> overtaken;
+  private final Map<Key, SenderQueue> queues = new HashMap<>();
+  private final Map<Hash, PooledTransaction> byHash = new LinkedHashMap<>();
+  private final EvictionOrder order = new EvictionOrder();
+
+  /**
+   * @param overtaken hears of each transaction that leaves because another has used its nonce
+   */
+  SenderQueues(
+      PoolLimits limits,
+      BiConsumer<Transaction, TransactionStatus> tell,
+      Consumer<Transaction> overtaken) {
+    this.limits = limits;
+    this.tell = tell;
+    this.overtaken = overtaken;
+  }
+
+  @Nullable PooledTransaction get(Hash hash) {
+    return byHash.get(hash);
+  }
+
+  /** Oldest first. */
+  Collection<PooledTransaction> entries() {
+    return byHash.values();
+  }
+
+  int size() {
+    return byHash.size();
+  }
+
+  boolean isFirstOfItsSender(PooledTransaction entry) {
+    return queueOf(entry.sender).entries.firstKey() == entry.nonce;
+  }
+
+  /** The nonce that would follow on from the account's and from those pooled. */
+  long nextNonce(Key sender, long accountNonce) {
+    SenderQueue queue = queues.get(sender);
+    long next = accountNonce;
+    while (queue != null && queue.entries.containsKey(next)) {
+      next++;
+    }
+    return next;
+  }
+
+  SubmitResult add(PooledTransaction entry, long accountNonce) {
+    setAccountNonce(entry.sender, accountNonce);
+    SenderQueue known = queues.get(entry.sender);
+    SenderQueue queue = known != null ? known : new SenderQueue(accountNonce, entry.arrival);
+    PooledTransaction rival = queue.entries.get(entry.nonce);
+    if (rival != null
+        && PooledTransaction.unsigned(entry.priority).compareTo(rival.priorityToReplace()) < 0) {
+      return new SubmitResult.Outbid(rival.priorityToReplace());
+    }
+    order.remove(queue);
+    String noRoom = makeRoom(queue, entry, rival);
+    if (noRoom == null) {
+      if (rival != null) {
+        entry.replaced = rival.replaced + 1;
+        unlink(queue, rival);
+        tell.accept(rival.transaction, new TransactionStatus.Usurped(entry.transaction.hash()));
+      }
+      link(queue, entry);
+    }
+    putBack(entry.sender, queue);
+    return noRoom == null ? new SubmitResult.Added() : new SubmitResult.Full(noRoom);
+  }
+
+  /** Takes an entry out, which leaves a gap before its sender's later ones. */
+  void remove(PooledTransaction entry) {
+    change(entry.sender, queue -> cut(queue, entry));
+  }
+
+  /** Lets go of an entry, and of its sender's later ones, which cannot run without it. */
+  void dropFrom(PooledTransaction entry) {
+    change(
+        entry.sender,
+        queue -> {
+          while (queue.entries.containsKey(entry.nonce)) {
+            dropLast(queue);
+          }
+        });
+  }
+
+  /** Takes out an entry that a block has used, and moves its account's nonce past it. */
+  void include(PooledTransaction entry) {
+    change(
+        entry.sender,
+        queue -> {
+          unlink(queue, entry);
+          moveTo(queue, entry.nonce + 1);
+        });
+  }
+
+  /** Entries below the new nonce can never run on this chain. */
+  void setAccountNonce(Key sender, long accountNonce) {
+    SenderQueue known = queues.get(sender);
+    if (known != null && known.accountNonce != accountNonce) {
+      change(sender, queue -> moveTo(queue, accountNonce));
+    }
+  }
+
+  /** Call once for each check, so that a gap that stays can be told from one that is closing. */
+  void ageGaps() {
+    for (SenderQueue queue : queues.values()) {
+      if (queue.futureWeight > 0 && !queue.isStuck()) {
+        order.remove(queue);
+        queue.checksAtGap++;
+        order.add(queue);
+      }
+    }
+  }
+
+  /** Each sender's first transaction, if it is ready. */
+  List<PooledTransaction> firsts() {
+    List<PooledTransaction> firsts = new ArrayList<>(queues.size());
+    for (SenderQueue queue : queues.values()) {
+      if (queue.readyAt(queue.accountNonce) instanceof PooledTransaction first) {
+        firsts.add(first);
+      }
+    }
+    return firsts;
+  }
+
+  /** The ready transaction that follows this one, which may itself have left. */
+  @Nullable PooledTransaction readyAfter(PooledTransaction entry) {
+    SenderQueue queue = queues.get(entry.sender);
+    return queue == null ? null : queue.readyAt(Math.max(entry.nonce + 1, queue.accountNonce));
+  }
+
+  /**
+   * Drops what ranks below the entry until it fits, or else says why it cannot. Its own queue is
+   * out of the order meanwhile, and so is compared with the others as it would be with the entry.
+   */
+  private @Nullable String makeRoom(
+      SenderQueue own, PooledTransaction entry, @Nullable PooledTransaction rival) {
+    if (rival == null && own.entries.size() >= limits.perSender() && !giveWay(own, entry)) {
+      return "the sender has " + limits.perSender() + " transactions waiting; no priority would do";
+    }
+    long extra = entry.weight - (rival == null ? 0 : rival.weight);
+    return entry.nonce > own.firstGap
+        ? makeRoomForFuture(own, entry, extra)
+        : makeRoomForReady(own, entry, extra);
+  }
+
+  private @Nullable String makeRoomForFuture(SenderQueue own, PooledTransaction entry, long extra) {
+    // A reorg may have left more than the bound behind gaps, which are about to be filled.
+    long bound = Math.max(limits.futureWeight(), order.futureWeight() + own.futureWeight);
+    while (isOverfull(own, extra) || order.futureWeight() + own.futureWeight + extra > bound) {
+      SenderQueue other = order.firstWithAGap();
+      if (other != null && (other.isStuck() || other.futureWeight > own.futureWeight + extra)) {
+        evictFrom(other);
+      } else if (!giveWay(own, entry)) {
+        return "there is no room behind nonce gaps; no priority would do, so send nonce %d first"
+            .formatted(own.firstGap);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String makeRoomForReady(SenderQueue own, PooledTransaction entry, long extra) {
+    long worth =
+        Long.compareUnsigned(entry.priority, own.worth()) < 0 ? entry.priority : own.worth();
+    while (isOverfull(own, extra)) {
+      if (order.firstWithAGap() instanceof SenderQueue other) {
+        evictFrom(other);
+      } else if (!giveWay(own, entry)) {
+        long mean = (order.weight() + own.weight) / Math.max(1, queues.size());
+        SenderQueue other = order.cheapestRun(mean);
+        if (other == null) {
+          return "the sender holds more than its share of a full pool; no priority would do";
+        }
+        long holds = own.weight + extra;
+        int dearer = Long.compareUnsigned(worth, other.worth());
+        boolean outranks = dearer > 0 || (dearer == 0 && holds < other.weight);
+        if (!outranks && !EvictionOrder.isSmall(holds, mean)) {
+          return "it needs a priority of at least %s, as do its sender's earlier transactions"
+              .formatted(PooledTransaction.unsigned(other.worth()).add(BigInteger.ONE));
+        }
+        evictFrom(other);
+      }
+    }
+    return null;
+  }
+
+  private boolean isOverfull(SenderQueue own, long extra) {
+    return order.weight() + own.weight + extra > limits.bytes();
+  }
+
+  /** Drops the queue's last entry if that could run only after the newcomer. */
+  private boolean giveWay(SenderQueue own, PooledTransaction newcomer) {
+    boolean hasLater = own.entries.higherKey(newcomer.nonce) != null;
+    if (hasLater) {
+      dropLast(own);
+    }
+    return hasLater;
+  }
+
+  private void evictFrom(SenderQueue queue) {
+    change(queue.last().sender, this::dropLast);
+  }
+
+  private void change(Key sender, Consumer<SenderQueue> change) {
+    SenderQueue queue = queueOf(sender);
+    order.remove(queue);
+    change.accept(queue);
+    putBack(sender, queue);
+  }
+
+  private void putBack(Key sender, SenderQueue queue) {
+    order.add(queue);
+    if (queue.entries.isEmpty()) {
+      queues.remove(sender);
+    } else {
+      queues.put(sender, queue);
+    }
+  }
+
+  private void dropLast(SenderQueue queue) {
+    PooledTransaction last = queue.last();
+    cut(queue, last);
+    tell.accept(last.transaction, new TransactionStatus.Dropped());
+  }
+
+  private void cut(SenderQueue queue, PooledTransaction entry) {
+    unlink(queue, entry);
+    if (entry.ready) {
+      demote(queue, entry.nonce);
+    }
+  }
+
+  private void link(SenderQueue queue, PooledTransaction entry) {
+    queue.put(entry);
+    byHash.put(entry.transaction.hash(), entry);
+    if (entry.nonce < queue.firstGap) {
+      setReady(queue, entry, true);
+    } else if (entry.nonce > queue.firstGap) {
+      tell.accept(entry.transaction, new TransactionStatus.Future());
+    } else {
+      promote(queue);
+    }
+  }
+
+  private void unlink(SenderQueue queue, PooledTransaction entry) {
+    queue.remove(entry);
+    byHash.remove(entry.transaction.hash());
+  }
+
+  private void moveTo(SenderQueue queue, long accountNonce) {
+    for (PooledTransaction stale : List.copyOf(queue.entries.headMap(accountNonce).values())) {
+      unlink(queue, stale);
+      overtaken.accept(stale.transaction);
+    }
+    if (accountNonce < queue.accountNonce) {
+      demote(queue, accountNonce);
+    }
+    queue.accountNonce = accountNonce;
+    queue.firstGap = Math.max(queue.firstGap, accountNonce);
+    promote(queue);
+    // What has just run may have emptied the account.
+    if (queue.readyAt(accountNonce) instanceof PooledTransaction first) {
+      first.suspect();
+    }
+  }
+
+  private void promote(SenderQueue queue) {
+    for (PooledTransaction next;
+        (next = queue.entries.get(queue.firstGap)) != null;
+        queue.firstGap++) {
+      queue.checksAtGap = 0;
+      setReady(queue, next, true);
+    }
+  }
+
+  private void demote(SenderQueue queue, long gap) {
+    for (PooledTransaction entry : queue.entries.subMap(gap, queue.firstGap).values()) {
+      setReady(queue, entry, false);
+    }
+    queue.firstGap = gap;
+  }
+
+  private void setReady(SenderQueue queue, PooledTransaction entry, boolean ready) {
+    queue.setReady(entry, ready);
+    tell.accept(
+        entry.transaction, ready ? new TransactionStatus.Ready() : new TransactionStatus.Future());
+  }
+
+  private SenderQueue queueOf(Key sender) {
+    SenderQueue queue = queues.get(sender);
+    if (queue == null) {
+      throw new IllegalStateException(sender + " has nothing in the pool");
+    }
+    return queue;
+  }
+}

@@ -1,0 +1,20 @@
+package kestrel.txpool;
+
+import java.math.BigInteger;
+
+/** The pool's answer to a transaction. */
+public sealed interface SubmitResult {
+  record Added() implements SubmitResult {}
+
+  /** It is in the pool already, or in a recent block of the head's chain. */
+  record Known() implements SubmitResult {}
+
+  /** The program refused it, for the reason given. */
+  record Refused(String reason) implements SubmitResult {}
+
+  /** A pooled transaction has the same sender and nonce, and only this priority replaces it. */
+  record Outbid(BigInteger neededPriority) implements SubmitResult {}
+
+  /** There is no room. The reason names the bound, and the priority that would do. */
+  record Full(String reason) implements SubmitResult {}
+}

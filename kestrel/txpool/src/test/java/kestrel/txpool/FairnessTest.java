@@ -1,0 +1,162 @@
+package kestrel.txpool;
+
+import static kestrel.txpool.ToyChain.sentBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import kestrel.execution.Validity;
+import kestrel.execution.speculation.Candidates;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import org.junit.jupiter.api.Test;
+
+/** X11, in a pool of 64 places of 1 KiB, of which 16 may be behind gaps. */
+class FairnessTest extends PoolFixture {
+  FairnessTest() {
+    super(new PoolLimits(64, 64 << 10, 32));
+  }
+
+  @Test
+  void whatIsNotReadyGoesFirstWhateverItPromises() {
+    List<TransactionStatus> squatter = watch(sentBy(1, 9, 127, 15_000));
+    offerRun(2, 24, 0);
+    offerRun(3, 25, 0);
+    assertThat(squatter).containsExactly(new TransactionStatus.Future());
+
+    offer(sentBy(4, 0, 0));
+    assertThat(squatter).endsWith(new TransactionStatus.Dropped());
+    assertThat(candidates()).hasSize(50);
+  }
+
+  @Test
+  void aWalletsGapDisplacesALargerOneAndThenAnyThatIsStuck() {
+    List<TransactionStatus> large = watch(sentBy(1, 9, 127, 16_000));
+    offer(sentBy(2, 1, 0));
+    assertThat(large).endsWith(new TransactionStatus.Dropped());
+
+    IntStream.range(10, 25).forEach(sender -> offer(sentBy(sender, 9, 127)));
+    assertThat(reasonFor(sentBy(3, 1, 0))).endsWith("send nonce 0 first");
+    IntStream.range(0, 3).forEach(_ -> extend());
+    IntStream.range(0, 16).forEach(back -> offer(sentBy(3, 15 - back, 0)));
+    assertThat(candidates()).hasSize(16);
+  }
+
+  @Test
+  void aRunIsWorthItsLowestPriorityAndLosesItsEnd() {
+    offer(sentBy(1, 0, 1));
+    IntStream.range(1, 32).forEach(nonce -> offer(sentBy(1, nonce, 127)));
+    offerRun(2, 32, 5);
+    offer(sentBy(3, 0, 2));
+    assertThat(candidates()).hasSize(64).doesNotContain(sentBy(1, 31, 127));
+  }
+
+  @Test
+  void tipsThatMayNeverBePaidCannotShutOutOthers() {
+    offerRun(1, 32, 127);
+    offerRun(2, 32, 127);
+    offerRun(3, 15, 0);
+    IntStream.range(4, 10).forEach(sender -> offer(sentBy(sender, 0, 0)));
+    offer(sentBy(10, 0, 0));
+    assertThat(candidates()).hasSize(64).contains(sentBy(3, 0, 0), sentBy(4, 0, 0));
+  }
+
+  @Test
+  void amongEqualsTheSenderThatHoldsMostGivesWay() {
+    offerRun(1, 21, 3);
+    offerRun(2, 23, 3);
+    offerRun(3, 20, 3);
+    offer(sentBy(3, 20, 3));
+    assertThat(candidates()).hasSize(64).doesNotContain(sentBy(2, 22, 3));
+  }
+
+  @Test
+  void aRefusalNamesAPriorityThatWouldDoAndIsReported() {
+    IntStream.range(0, 64).forEach(sender -> offer(sentBy(sender, 0, 20)));
+    assertThat(reasonFor(sentBy(99, 0, 20))).contains("at least 21");
+    assertThat(refusals).hasSize(1);
+    offer(sentBy(99, 0, 21));
+  }
+
+  @Test
+  void aFarNonceDoesNotLiftTheSendersLimit() {
+    offer(sentBy(1, 100, 0));
+    offerRun(1, 32, 0);
+    assertThat(reasonFor(sentBy(1, 32, 0))).contains("32 transactions waiting");
+    assertThat(pool.size()).isEqualTo(32);
+  }
+
+  @Test
+  void eachReplacementCostsMoreThanTheLast() {
+    offer(sentBy(1, 0, 50));
+    for (int needed : List.of(55, 67, 88)) {
+      assertThat(pool.offer(sentBy(1, 0, needed - 1)))
+          .isEqualTo(new SubmitResult.Outbid(BigInteger.valueOf(needed)));
+      offer(sentBy(1, 0, needed));
+    }
+  }
+
+  @Test
+  void aSenderThatCannotPayIsPassedOverAndThenLetGo() {
+    offerRun(1, 30, 9);
+    offerRun(2, 2, 0);
+    Candidates candidates = pool.candidates(pool.head(), 3);
+    assertThat(candidates.nextBatch()).hasSize(3);
+    candidates.leftOut(sentBy(1, 1, 9));
+    assertThat(candidates.isPassedOver(sentBy(1, 2, 9))).isTrue();
+    assertThat(candidates.nextBatch()).containsExactly(sentBy(2, 0, 0), sentBy(2, 1, 0));
+
+    chain.broke.add(1);
+    extend(sentBy(1, 0, 9));
+    assertThat(gossiped).containsExactly(sentBy(2, 0, 0), sentBy(2, 1, 0));
+    assertThat(pool.size()).isEqualTo(2);
+  }
+
+  @Test
+  void aPoolThatLagsTheParentStillOffersTheRestOfARun() {
+    offerRun(1, 3, 0);
+    Block parent = chain.child(pool.head(), sentBy(1, 0, 0), sentBy(1, 1, 0));
+    Candidates candidates = pool.candidates(parent.header(), 3);
+    assertThat(candidates.nextBatch()).hasSize(3);
+    candidates.leftOut(sentBy(1, 0, 0));
+    assertThat(candidates.isPassedOver(sentBy(1, 1, 0))).isTrue();
+    assertThat(candidates.isPassedOver(sentBy(1, 2, 0))).isFalse();
+  }
+
+  @Test
+  void noMixOfOffersAndReorgsBreaksABoundOrARun() {
+    RandomGenerator random = new SplittableRandom(1);
+    for (int round = 0; round < 40; round++) {
+      for (int i = 0; i < 500; i++) {
+        int sender = random.nextInt(12);
+        int nonce = (int) pool.nextNonce(ToyChain.account(sender)) + random.nextInt(-3, 4);
+        int length = random.nextInt(20) == 0 ? random.nextInt(3, 20_000) : 3;
+        pool.offer(sentBy(sender, nonce, random.nextInt(100), length));
+        assertThat(gossiped).hasSize(pool.size()).hasSizeLessThanOrEqualTo(64);
+        assertThat(gossiped.stream().mapToInt(Transaction::encodedLength).sum())
+            .isLessThanOrEqualTo(64 << 10);
+      }
+      Header parent = pool.head();
+      Block block = extend(candidates().stream().limit(5).toArray(Transaction[]::new));
+      for (Transaction each : block.body().transactions()) {
+        assertThat(chain.validate(block.header(), each)).isEqualTo(new Validity.Refused("stale"));
+      }
+      if (random.nextBoolean()) {
+        pool.retract(block, parent);
+        pool.check();
+      }
+    }
+  }
+
+  private void offerRun(int sender, int count, int tip) {
+    IntStream.range(0, count).forEach(nonce -> offer(sentBy(sender, nonce, tip)));
+  }
+
+  private String reasonFor(Transaction transaction) {
+    return ((SubmitResult.Full) pool.offer(transaction)).reason();
+  }
+}

@@ -1,0 +1,60 @@
+package kestrel.txpool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Transaction;
+
+/** A pool on a {@link ToyChain}, and the moves that tests make with it. */
+abstract class PoolFixture implements TransactionPool.Listener {
+  final ToyChain chain = new ToyChain();
+  final Set<Transaction> gossiped = new LinkedHashSet<>();
+  final List<SubmitResult> refusals = new ArrayList<>();
+  final TransactionPool pool;
+
+  PoolFixture(PoolLimits limits) {
+    pool = new TransactionPool(chain, limits, chain.genesis, this);
+  }
+
+  @Override
+  public void added(Transaction transaction, boolean local) {
+    gossiped.add(transaction);
+  }
+
+  @Override
+  public void gone(Transaction transaction) {
+    gossiped.remove(transaction);
+  }
+
+  @Override
+  public void refused(SubmitResult admission) {
+    refusals.add(admission);
+  }
+
+  List<Transaction> candidates() {
+    return pool.candidates(pool.head(), 999).nextBatch();
+  }
+
+  void offer(Transaction... transactions) {
+    for (Transaction transaction : transactions) {
+      assertThat(pool.offer(transaction)).isEqualTo(new SubmitResult.Added());
+    }
+  }
+
+  List<TransactionStatus> watch(Transaction transaction) {
+    List<TransactionStatus> fates = new ArrayList<>();
+    pool.submit(transaction, fates::add);
+    return fates;
+  }
+
+  Block extend(Transaction... transactions) {
+    Block block = chain.child(pool.head(), transactions);
+    pool.enact(block);
+    pool.check();
+    return block;
+  }
+}

@@ -1,0 +1,88 @@
+package kestrel.txpool;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
+import kestrel.execution.Validity;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.block.ValidatorSet;
+
+/** A chain whose state is only nonces, and whose transactions are a sender, a nonce and a tip. */
+final class ToyChain implements TransactionValidator {
+  final Header genesis =
+      Header.genesis(ChainParams.preset(0, 6000), new ValidatorSet(List.of(account(0))), Hash.ZERO);
+  final Set<Integer> broke = new HashSet<>();
+
+  private final Map<Hash, long[]> noncesAt = new HashMap<>(Map.of(genesis.hash(), new long[128]));
+  private long slot;
+
+  static Key account(int sender) {
+    byte[] bytes = new byte[Key.BYTES];
+    bytes[0] = (byte) sender;
+    return Key.fromBytes(bytes);
+  }
+
+  static Transaction sentBy(int sender, int nonce, int tip) {
+    return sentBy(sender, nonce, tip, 3);
+  }
+
+  static Transaction sentBy(int sender, int nonce, int tip, int length) {
+    byte[] content = new byte[length];
+    content[length - 3] = (byte) sender;
+    content[length - 2] = (byte) nonce;
+    content[length - 1] = (byte) tip;
+    return Transaction.ofContent(content);
+  }
+
+  Block child(Header parent, Transaction... transactions) {
+    long[] nonces = nonces(parent).clone();
+    for (Transaction transaction : transactions) {
+      nonces[fields(transaction)[0]]++;
+    }
+    Body body = new Body(List.of(transactions));
+    Header header =
+        new UnsealedHeader(
+                parent.hash(), parent.number() + 1, Hash.ZERO, body.root(), ++slot, 0, null)
+            .seal(Signature.fromBytes(new byte[Signature.BYTES]));
+    noncesAt.put(header.hash(), nonces);
+    return new Block(header, body);
+  }
+
+  @Override
+  public Validity validate(Header at, Transaction transaction) {
+    byte[] bytes = fields(transaction);
+    int sender = bytes[0];
+    long accountNonce = nonces(at)[sender];
+    if (broke.contains(sender) || bytes[1] < accountNonce) {
+      return new Validity.Refused(broke.contains(sender) ? "fee" : "stale");
+    }
+    return new Validity.Valid(account(sender), bytes[1], accountNonce, bytes[2]);
+  }
+
+  @Override
+  public OptionalLong nonce(Header at, Key account) {
+    return OptionalLong.of(nonces(at)[account.toBytes()[0]]);
+  }
+
+  private static byte[] fields(Transaction transaction) {
+    byte[] bytes = transaction.encode();
+    return Arrays.copyOfRange(bytes, bytes.length - 3, bytes.length);
+  }
+
+  private long[] nonces(Header at) {
+    return Objects.requireNonNull(noncesAt.get(at.hash()));
+  }
+}
