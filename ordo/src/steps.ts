@@ -6,6 +6,18 @@ const SLICE_MILLIS = 8;
 /** On a crowded machine a job can seem long only because the process had to wait for a core. */
 const MAX_REST_MILLIS = 200;
 
+const PULSE_MILLIS = 50;
+const pulse = { atMillis: performance.now(), attentiveMillis: 0 };
+setInterval(() => {
+  pulse.attentiveMillis = attentiveMillis();
+  pulse.atMillis = performance.now();
+}, PULSE_MILLIS).unref();
+
+/** The clock for peers' timeouts. It stands still while this process is too late to read (N3). */
+export function attentiveMillis(): number {
+  return pulse.attentiveMillis + Math.min(performance.now() - pulse.atMillis, 1.5 * PULSE_MILLIS);
+}
+
 export type Steps<T> = Generator<void, T>;
 type Step<T> = IteratorResult<void, T>;
 

@@ -39,19 +39,18 @@ test("an answer that was not asked for is not decoded", async () => {
   assert.deepEqual((await answer)?.justified, [], peer.closedBy);
 });
 
-test("a peer is not silent while it waits for its turn, or is part way through a message", async (context) => {
+test("a peer is not silent while it waits for its turn, or while this node is stalled", async (context) => {
   const { peer, socket } = connect();
-  const clock = context.mock.method(performance, "now", () => 1e9);
-  assert.ok(peer.silentMillis > 60_000);
+  await until("it has been silent", () => peer.silentMillis > 200);
   SHARES.strangers.charge(10);
   socket.push(Buffer.of(1, 1, 0, 11));
   await breathe();
-  clock.mock.mockImplementation(() => 2e9);
   assert.equal(peer.silentMillis, 0);
 
   await until("it has had its turn", () => !socket.isPaused());
-  clock.mock.mockImplementation(() => 2e9 + 7);
-  assert.equal(peer.silentMillis, 7);
+  const before = peer.silentMillis;
+  context.mock.method(performance, "now", () => 1e9);
+  assert.ok(peer.silentMillis - before < 100, "a stall here was held against it");
 });
 
 test("a private address is learnt only from a peer at one", () => {

@@ -4,11 +4,12 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createConnection } from "node:net";
 import { test, type TestContext } from "node:test";
-import { bodyRoot, sealHeader, shortId, type Body, type Header } from "../src/codec/block.js";
+import { bodyRoot, sealHeader, type Body, type Header } from "../src/codec/block.js";
 import { bytes, encode, fromHex } from "../src/codec/scale.js";
 import { PRECOMMIT, voteMessage } from "../src/codec/votes.js";
 import { hashOf } from "../src/crypto.js";
 import { parseAddress } from "../src/network/addresses.js";
+import { entryOf } from "../src/network/announces.js";
 import { dialler } from "./stranger.js";
 import { member, Testnet, until } from "./testnet.js";
 
@@ -50,7 +51,7 @@ test("a body that breaks the limits is taken as missing, however it comes", asyn
   const { caller, seal, held } = await lone(context);
   const large = filler(250_000);
   const [crowded, bomb] = [Array(2001).fill(filler(1)), Array(9).fill(large)];
-  const id = shortId(hashOf(large));
+  const id = entryOf(seal(bomb).hash, hashOf(large));
   caller.peer.send({ type: "announce", header: seal(crowded), entries: crowded });
   caller.peer.send({ type: "announce", header: seal(bomb), entries: Array(9).fill(id) });
   const request = await until("it asks", () => caller.heard.find((it) => it.type === "getMissing"));

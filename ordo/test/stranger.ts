@@ -7,6 +7,7 @@ import { EMPTY } from "../src/codec/scale.js";
 import { ValidatorSet } from "../src/consensus/set.js";
 import { parseAddress } from "../src/network/addresses.js";
 import { identityOf, newIdentityKey } from "../src/network/identity.js";
+import { EVERYONE } from "../src/network/members.js";
 import type { Message } from "../src/network/messages.js";
 import { Peer } from "../src/network/peer.js";
 import type { TestNode } from "./testnet.js";
@@ -34,6 +35,7 @@ export function dialler(genesis: Header) {
       wallMillis: Date.now(),
     };
     peer.send(status);
+    peer.send({ type: "wants", entries: true, offers: true, leastPriority: 0, members: EVERYONE });
     return { peer, socket, heard, status };
   };
 }

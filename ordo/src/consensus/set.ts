@@ -40,6 +40,11 @@ export class ValidatorSet {
     return this.indices.get(key);
   }
 
+  /** Bit i stands for member i. Other keys are left out. */
+  bitsOf(keys: Key[]): bigint {
+    return keys.reduce((bits, key) => bits | (1n << BigInt(this.indexOf(key) ?? -1)), 0n);
+  }
+
   primary(round: number): Key {
     return this.keys[round % this.keys.length];
   }

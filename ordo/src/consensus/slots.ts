@@ -25,6 +25,11 @@ export class Slots {
     return Math.floor((now - this.params.genesisMillis) / this.millis);
   }
 
+  /** A timeout that doubles with each retry, up to 2 slots (N6, N7, N9). */
+  backOff(firstMillis: number, retries: number): number {
+    return Math.max(Math.min(firstMillis * 2 ** retries, 2 * this.millis), firstMillis);
+  }
+
   window(slot: number, rank: number): number {
     return this.start(slot) + Math.floor((rank * this.millis) / 3);
   }

@@ -1,18 +1,31 @@
 /** Announcing blocks in compact form, and putting announced ones together again (N6). */
 
 import { isWithinLimits } from "../chain/execution.js";
-import type { Body, Header, Transaction } from "../codec/block.js";
+import { shortId, type Body, type Hash, type Header } from "../codec/block.js";
+import { byteLength, fromHex } from "../codec/scale.js";
 import { STALL_SLOTS } from "../consensus/slots.js";
+import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
+import { Recent } from "../recent.js";
 import { frame, type Frames } from "./link.js";
-import { MAX_MESSAGE_BYTES, type Message } from "./messages.js";
+import type { Message } from "./messages.js";
 import type { Peer } from "./peer.js";
 import type { Sync } from "./sync.js";
 import type { TransactionGossip } from "./transactions.js";
 
 const REMEMBERED_ANNOUNCES = 16;
 
+/** A short id, and then its check. */
+export function entryOf(block: Hash, transaction: Hash): string {
+  return shortId(transaction) + hashOf(fromHex(block + transaction.slice(2))).slice(2, 6);
+}
+
 export class Announces {
+  /** The last blocks that this node announced, with entries. */
+  private readonly announced = new Recent<Frames>(REMEMBERED_ANNOUNCES);
+  /** Each is asked for once. If that fails, sync fetches the block whole. */
+  private readonly asked = new Recent<{ entries: boolean; missing: boolean }>(256);
+
   constructor(
     private readonly node: Node,
     private readonly peers: Set<Peer>,
@@ -24,48 +37,61 @@ export class Announces {
 
   announce(header: Header, body: Body): void {
     if (header.slot < this.node.consensus.slot - STALL_SLOTS) return;
-    const frames = this.compact(header, body);
+    const full = this.announced.obtain(header.hash, () => this.compact(header, body));
+    const bare = body.length > 0 ? frame({ type: "announce", header, entries: null }) : full;
     for (const peer of this.peers) {
-      if (peer.status.head !== header.hash && !peer.announced.includes(header.hash)) {
-        peer.send(frames);
-      }
+      if (peer.status.head === header.hash || peer.announced.includes(header.hash)) continue;
+      peer.send(peer.wants.entries ? full : bare);
     }
   }
 
-  /** A transaction that has only just arrived here has probably not reached every peer. */
   compact(header: Header, body: Body): Frames {
-    const noted = this.transactions.noteBody(body);
-    const recentMillis = this.node.consensus.slots.T / 4;
-    const mixed = noted.map(({ id, ageMillis }, i) => (ageMillis < recentMillis ? body[i] : id));
-    const fits = (entries: (string | Transaction)[]) => {
-      const sizes = entries.map((entry) => 1 + (typeof entry === "string" ? 8 : entry.length));
-      return sizes.reduce((a, b) => a + b, header.bytes.length + 8) <= MAX_MESSAGE_BYTES[0];
-    };
-    const entries = [mixed, noted.map(({ id }) => id)].find(fits) ?? null;
+    const entries = body.map((transaction) => {
+      const hash = hashOf(transaction);
+      return this.transactions.isFresh(shortId(hash)) ? transaction : entryOf(header.hash, hash);
+    });
     return frame({ type: "announce", header, entries });
   }
 
+  takeWant(peer: Peer, { block }: Message<"wantEntries">): void {
+    const full = this.announced.obtain(block, () => undefined);
+    if (full && (peer.allowance.wantedBytes -= byteLength(full.frames)) >= 0) peer.send(full);
+  }
+
   async take(peer: Peer, { header, entries }: Message<"announce">): Promise<void> {
-    const { blocks, consensus, pool, store } = this.node;
+    const { blocks, consensus, pool, store, tree } = this.node;
+    const { hash } = header;
     if (consensus.diverged) return;
-    peer.announced = [header.hash, ...peer.announced.slice(0, REMEMBERED_ANNOUNCES - 1)];
+    peer.announced = [hash, ...peer.announced.slice(0, REMEMBERED_ANNOUNCES - 1)];
     if (!blocks.lacks(header) || !this.sync.isWithinReach(header.number)) return;
     peer.lead = header;
-    if (!blocks.add(header) || !entries) return;
+    if (!blocks.add(header)) return;
+    const asked = this.asked.obtain(hash, () => ({ entries: false, missing: false }));
+    if (!entries) {
+      if (asked.entries || asked.missing || !tree.live.has(hash)) return;
+      asked.entries = true;
+      this.sync.expect([hash]);
+      return peer.send({ type: "wantEntries", block: hash });
+    }
 
-    const body = entries.map((entry) => (typeof entry === "string" ? pool.find(entry) : entry));
+    if (entries.length > store.params.maxTransactions) return;
+    const body = entries.map((entry) => {
+      if (typeof entry !== "string") return entry;
+      const found = pool.find(shortId(entry));
+      return found && entryOf(hash, found.hash) === entry ? found.transaction : undefined;
+    });
     // A few short ids could otherwise stand for gigabytes to hash.
     const found = body.filter((transaction) => !!transaction);
     if (!isWithinLimits(store.params, found, body.length)) return;
     const indices = [...body.keys()].filter((index) => !body[index]);
     if (indices.length > 0) {
-      const answer = await this.sync.whileFetchingBody(header.hash, () =>
-        peer.request({ type: "getMissing", block: header.hash, indices }),
-      );
+      if (asked.missing) return;
+      asked.missing = true;
+      this.sync.expect([hash]);
+      const answer = await peer.request({ type: "getMissing", block: hash, indices });
       if (answer?.transactions.length !== indices.length) return;
       for (const [place, index] of indices.entries()) body[index] = answer.transactions[place];
     }
-    // If the root differs the block stays without a body, and sync fetches it whole.
     blocks.add(header, body as Body);
   }
 }

@@ -2,7 +2,7 @@
 
 import type { Duplex } from "node:stream";
 import { byteLength, encode, ensure, DecodeError, EMPTY } from "../codec/scale.js";
-import { SHARES } from "../steps.js";
+import { attentiveMillis, SHARES } from "../steps.js";
 import { laneOf, MAX_MESSAGE_BYTES, Message } from "./messages.js";
 
 const HEADER_BYTES = 3;
@@ -10,6 +10,7 @@ const LANE = 1;
 const END = 2;
 /** Smaller than a frame may be: a vote waits behind at most one of these. */
 const FRAME_BYTES = 16_384 - HEADER_BYTES;
+const CLOGGED_BYTES = 2 ** 23;
 const MAX_BACKLOG_BYTES = 2 ** 26;
 /** A peer whose messages have taken this long waits for the others, and for the node's own work. */
 const TURN_MILLIS = { member: 20, stranger: 2 };
@@ -22,7 +23,7 @@ export interface Frames {
 
 export function frame(message: Message): Frames {
   const bytes = encode(Message, message);
-  const lane = laneOf(bytes[0]);
+  const lane = laneOf(bytes[0]) ?? Number(bytes.length > 4 * FRAME_BYTES);
   const frames = [];
   for (let start = 0; start < bytes.length; start += FRAME_BYTES) {
     const part = bytes.subarray(start, start + FRAME_BYTES);
@@ -47,7 +48,7 @@ export class Link {
   private readonly slowLane: Buffer[] = [];
   private slowBytes = 0;
   private isAwaitingTurn = false;
-  private heardMillis = performance.now();
+  private heardMillis = attentiveMillis();
   /** How long its messages have taken since it last gave way. */
   private spentMillis = 0;
 
@@ -66,6 +67,11 @@ export class Link {
     return this.socket.writableLength + this.slowBytes;
   }
 
+  /** Transactions can wait, so none are sent or offered on top of this. */
+  get isClogged(): boolean {
+    return this.backlogBytes > CLOGGED_BYTES;
+  }
+
   /** With the messages that it has begun, and not ended. */
   get heldBytes(): number {
     return this.backlogBytes + byteLength(this.partial.map(({ bytes }) => bytes));
@@ -73,7 +79,7 @@ export class Link {
 
   /** N3. A peer whose bytes wait for their turn is not the one that is slow. */
   get silentMillis(): number {
-    return this.isAwaitingTurn ? 0 : performance.now() - this.heardMillis;
+    return this.isAwaitingTurn ? 0 : attentiveMillis() - this.heardMillis;
   }
 
   close(reason: string): void {
@@ -135,7 +141,7 @@ export class Link {
   }
 
   private read(): void {
-    this.heardMillis = performance.now();
+    this.heardMillis = attentiveMillis();
     const turnMillis = TURN_MILLIS[this.isStranger ? "stranger" : "member"];
     try {
       while (this.unread.length >= HEADER_BYTES && !this.closedBy) {
@@ -167,7 +173,7 @@ export class Link {
       payload = partial.bytes.subarray(0, length);
       this.partial[lane] = { bytes: EMPTY, length: 0 };
     }
-    ensure(laneOf(payload[0]) === lane, "a message is in the wrong lane");
+    ensure((laneOf(payload[0]) ?? lane) === lane, "a message is in the wrong lane");
     this.receive(payload);
   }
 }

@@ -47,6 +47,9 @@ function either<A, B>(a: Codec<A>, b: Codec<B>, isA: (value: A | B) => boolean):
 const isHex = (value: unknown) => typeof value === "string";
 
 const ShortId = fixedHex(8);
+/** A short id, and then its check. */
+const Entry = either(fixedHex(10), Transaction, isHex);
+const Members = bytes(125);
 const Address = bytes(128);
 export const FoldedList = nonEmpty(vec(Challenge, MAX_FOLDED));
 
@@ -70,7 +73,7 @@ const FIELDS = {
   }),
   announce: struct({
     header: Header,
-    entries: option(vec(either(ShortId, Transaction, isHex), 65_535)),
+    entries: option(vec(Entry, 65_535)),
   }),
   votes: struct({
     setId: SetId,
@@ -125,6 +128,9 @@ const FIELDS = {
   witness: struct({ id: u32, witness: option(Witness) }),
   challenge: struct({ challenge: Challenge, hops: ranged(u8, 0, MAX_HOPS) }),
   folded: struct({ list: FoldedList }),
+  wants: struct({ entries: bool, offers: bool, leastPriority: option(u64), members: Members }),
+  wantVotes: struct({ setId: SetId, round: Round, kind: Kind, members: Members }),
+  wantEntries: struct({ block: Hash }),
 };
 
 export type MessageType = keyof typeof FIELDS;
@@ -135,15 +141,16 @@ export type Message<T extends MessageType = MessageType> = {
 const TYPES = Object.keys(FIELDS) as MessageType[];
 const LANE_1_TAGS = new Set([5, 6, 7, 9, 11, 13, 15, 17, 19]);
 
-export function laneOf(tag: number): number {
-  return LANE_1_TAGS.has(tag) ? 1 : 0;
+/** Nothing for Announce, which may go in either. */
+export function laneOf(tag: number): number | undefined {
+  return TYPES[tag] === "announce" ? undefined : Number(LANE_1_TAGS.has(tag));
 }
 
 export const Message: Codec<Message> = {
   read(reader) {
     const tag = reader.byte();
     ensure(tag < TYPES.length, `unknown tag ${tag}`);
-    ensure(reader.source.length <= MAX_MESSAGE_BYTES[laneOf(tag)], "the message is too large");
+    ensure(reader.source.length <= MAX_MESSAGE_BYTES[laneOf(tag) ?? 1], "the message is too large");
     return { type: TYPES[tag], ...FIELDS[TYPES[tag]].read(reader) } as Message;
   },
   write(writer, message) {

@@ -2,32 +2,37 @@
 
 import { isDeepStrictEqual } from "node:util";
 import type { Node } from "../node/node.js";
-import { SHARES } from "../steps.js";
 import { Announces } from "./announces.js";
 import { Answerer } from "./answers.js";
 import { Folding } from "./folding.js";
 import type { Identity } from "./identity.js";
 import { frame } from "./link.js";
 import type { Message } from "./messages.js";
+import { Offers } from "./offers.js";
 import type { Peer } from "./peer.js";
 import { Peers } from "./peers.js";
 import { Sync } from "./sync.js";
 import { TransactionGossip } from "./transactions.js";
 import { VoteGossip } from "./votes.js";
+import { Wants } from "./wants.js";
 
 const MAINTAIN_MILLIS = 250;
+/** All that can wait goes to a peer in one write, on one tick in this many. A tick is T/10. */
+const TICKS_PER_TURN = 4;
 
 export class Network {
   readonly peers: Peers;
   private readonly votes: VoteGossip;
   private readonly transactions: TransactionGossip;
+  private readonly offers: Offers;
+  private readonly wants: Wants;
   private readonly folding: Folding;
   private readonly sync: Sync;
   private readonly announces: Announces;
   private readonly answerer: Answerer;
   private readonly timers: NodeJS.Timeout[] = [];
   private batch?: NodeJS.Timeout;
-  private isFlushingTheRest = false;
+  private ticks = 0;
   private sentStatus?: Message<"status">;
   private slot = -Infinity;
 
@@ -38,7 +43,9 @@ export class Network {
     this.peers = new Peers(node, identity, this);
     const { connected } = this.peers;
     this.votes = new VoteGossip(node, connected);
-    this.transactions = new TransactionGossip(node, connected);
+    this.transactions = new TransactionGossip(node);
+    this.offers = new Offers(node, connected, this.transactions);
+    this.wants = new Wants(node, connected);
     this.folding = new Folding(node, connected);
     this.sync = new Sync(node, connected);
     this.announces = new Announces(node, connected, this.transactions, this.sync);
@@ -49,8 +56,7 @@ export class Network {
 
   async start(): Promise<void> {
     await this.peers.listen();
-    // Each tick may cost a write to every peer, and a read there.
-    const tickMillis = Math.min(Math.max(this.node.consensus.slots.T / 2, 20), 100);
+    const tickMillis = Math.min(Math.max(this.node.consensus.slots.T / 10, 10), 100);
     this.timers.push(setInterval(() => this.tick(), tickMillis));
     this.timers.push(setInterval(() => this.peers.maintain(), MAINTAIN_MILLIS));
     this.peers.maintain();
@@ -79,10 +85,11 @@ export class Network {
 
   joined(peer: Peer): void {
     peer.send(this.status());
+    this.wants.tell(peer);
     peer.leadMillis = peer.status.wallMillis - this.node.now();
     this.folding.joined(peer);
     this.votes.onStatus(peer);
-    this.transactions.joined(peer);
+    this.offers.joined(peer);
     this.onChange();
   }
 
@@ -97,6 +104,13 @@ export class Network {
         return this.onChange();
       case "announce":
         return void this.announces.take(peer, message);
+      case "wantEntries":
+        return this.announces.takeWant(peer, message);
+      case "wants":
+        this.votes.takeWants(peer, message);
+        return this.onChange();
+      case "wantVotes":
+        return this.votes.takeWantVotes(peer, message);
       case "votes":
         return this.votes.takeVotes(peer, message);
       case "heartbeats":
@@ -108,7 +122,7 @@ export class Network {
       case "haveTransactions":
         return this.transactions.takeOffer(peer, message);
       case "wantTransactions":
-        return this.transactions.takeWant(peer, message);
+        return this.transactions.sendTransactions(peer, message.ids);
       case "transactions":
         return this.transactions.takeTransactions(peer, message);
       case "getBlocks":
@@ -129,23 +143,14 @@ export class Network {
     }, this.node.consensus.slots.T / 40);
   }
 
-  private flushVotes(arePrompt = true): void {
+  private flushVotes(toShow: Peer[] = []): void {
     const status = this.status();
     if (!isDeepStrictEqual({ ...status, wallMillis: 0 }, this.sentStatus)) {
       this.sentStatus = { ...status, wallMillis: 0 };
       const frames = frame(status);
       for (const peer of this.peers.connected) peer.send(frames);
     }
-    this.votes.flush([...this.peers.connected].filter((peer) => peer.isPrompt === arePrompt));
-  }
-
-  private flushVotesToTheRest(): void {
-    if (this.isFlushingTheRest) return;
-    this.isFlushingTheRest = true;
-    SHARES.strangers.run(() => {
-      this.isFlushingTheRest = false;
-      this.flushVotes(false);
-    });
+    this.votes.flush(toShow);
   }
 
   private tick(): void {
@@ -159,9 +164,19 @@ export class Network {
       this.folding.onSlot();
       this.node.time.compare([...this.peers.connected].map(({ leadMillis }) => leadMillis));
       this.transactions.onSlot(slot);
+      this.offers.onSlot();
+      this.wants.onSlot();
     }
-    this.transactions.flush();
-    this.flushVotesToTheRest();
+    const peers = [...this.peers.connected];
+    const turn = this.ticks++ % TICKS_PER_TURN;
+    const served = peers.filter((_, index) => index % TICKS_PER_TURN === turn);
+    this.flushVotes(served);
+    this.votes.askForLacking();
+    if (turn === 0) this.transactions.askOthers();
+    for (const peer of served) {
+      this.wants.tell(peer);
+      this.offers.flush(peer);
+    }
     this.onChange();
   }
 }

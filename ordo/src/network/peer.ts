@@ -4,12 +4,14 @@ import type { TLSSocket } from "node:tls";
 import type { Hash, Header, Key } from "../codec/block.js";
 import { byteLength, decode } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
+import { attentiveMillis } from "../steps.js";
 import { isPrivate, originOf } from "./addresses.js";
 import { Link } from "./link.js";
 import { answerId, answerType, Message, type Answers } from "./messages.js";
 
 export const MAX_OUTSTANDING = 16;
-const REQUEST_TIMEOUT_MILLIS = 30_000;
+/** Others are asked long before this, but a late answer is still taken (N6). */
+const REQUEST_TIMEOUT_MILLIS = 120_000;
 /** More is flooding (N4). The 16 bodies that sync asks for just fit, with 65,535 transactions each. */
 const MAX_ITEMS = 2 ** 20;
 /** Roughly what a precommit or a header takes to hold, besides a header's bytes. */
@@ -27,7 +29,7 @@ export const ALLOWANCE = {
 };
 
 export class Peer extends Link {
-  readonly openedMillis = performance.now();
+  readonly openedMillis = attentiveMillis();
   /** Where it really is, whatever its Hello says. */
   readonly remote: { host: string; port?: number; isPrivate: boolean; isHere: boolean };
   /** From its Hello. A proof is checked once its key matters, and then moves to `keys`. */
@@ -41,8 +43,13 @@ export class Peer extends Link {
   announced: Hash[] = [];
   /** The last header that it announced, or gave by number. Its ancestors are worth fetching. */
   lead?: Header;
-  /** The members whose votes it has, for each round, kind and target (N7). */
-  readonly knownVotes = new Map<string, bigint>();
+  /** By round, kind and target (N7). */
+  readonly knownVotes = new Map<string, { has: bigint; shown: bigint; asked: bigint }>();
+  /** Its last Wants, and this node's last to it. */
+  wants = { entries: false, offers: false, leastPriority: null as number | null, members: 0n };
+  toldWants?: object;
+  /** How many votes and heartbeats it was the first to bring, halved each slot. */
+  firsts = 0;
   /** Those it sent whose targets are not yet live. Kept by peer, so a forgery hides no other. */
   justifications: Justification[] = [];
   /** Its requests that are not yet answered. */

@@ -12,7 +12,7 @@ import { STALL_SLOTS } from "../consensus/slots.js";
 import { verify } from "../crypto.js";
 import { CLIENT, type Node } from "../node/node.js";
 import { report } from "../report.js";
-import { SHARES } from "../steps.js";
+import { attentiveMillis, SHARES } from "../steps.js";
 import {
   AddressBook,
   formatAddress,
@@ -165,7 +165,7 @@ export class Peers {
     for (const peer of this.all) {
       const isSilent = peer.status
         ? peer.silentMillis > 5 * consensus.slots.millis + 10_000
-        : now - peer.openedMillis > 2 * HANDSHAKE_MILLIS;
+        : attentiveMillis() - peer.openedMillis > 2 * HANDSHAKE_MILLIS;
       if (isSilent) peer.close("it fell silent");
     }
     for (const peer of overBudget(this.all, BUDGET_BYTES)) peer.close("it holds too much memory");
@@ -258,7 +258,7 @@ export class Peers {
     this.all.add(peer);
     socket.on("close", () => {
       this.all.delete(peer);
-      const wasPeer = performance.now() - peer.openedMillis > LONGEST_REFUSAL_MILLIS;
+      const wasPeer = attentiveMillis() - peer.openedMillis > LONGEST_REFUSAL_MILLIS;
       if (this.connected.delete(peer) && wasPeer) this.noteBootNode(peer, true);
       this.classify();
       if (peer.closedBy?.startsWith("it ")) report(`dropped ${peer.name}: ${peer.closedBy}`);
@@ -371,9 +371,10 @@ export class Peers {
   }
 
   private sendPeers(peer: Peer): void {
+    const isMember = peer.greeting!.keys.length > 0;
     const shared = [...this.book.contacts.values()].filter((contact) => contact.isShared);
     const peers = sample(shared, MAX_ADDRESSES).map(({ address, validator }) => {
-      return { address: Buffer.from(address), validator };
+      return { address: Buffer.from(address), validator: isMember ? validator : null };
     });
     peer.send({ type: "peers", peers });
   }

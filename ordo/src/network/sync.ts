@@ -10,6 +10,7 @@ import { byteLength } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import type { Node } from "../node/node.js";
+import { attentiveMillis } from "../steps.js";
 import { sample } from "./addresses.js";
 import { MAX_BLOCKS } from "./messages.js";
 import type { Peer } from "./peer.js";
@@ -30,16 +31,17 @@ interface Need {
   /** Peers that probably have it are asked first. */
   isLikely(peer: Peer): boolean;
   /** Resolves to whether the answer held anything. */
-  ask(peer: Peer): Promise<boolean>;
+  ask(peer: Peer, dueMillis: number): Promise<boolean>;
   /** Before the first request: what is about to arrive by gossip need not be fetched. */
   graceMillis?: number;
-  /** After a request, before the next. */
+  /** After the first request, before the next. It doubles with each timeout. */
   patienceMillis?: number;
   isOnItsWay?: boolean;
 }
 
 interface Attempt {
   dueMillis: number;
+  timeouts: number;
   asked: Set<Peer>;
 }
 
@@ -66,21 +68,9 @@ export class Sync {
     return number <= this.tip.header.number + MAX_BLOCKS;
   }
 
-  /** Does nothing if the body is already on its way. */
-  async whileFetchingBody<T>(hash: Hash, fetch: () => Promise<T>): Promise<T | undefined> {
-    return this.isExpected(hash) ? undefined : this.expecting([hash], fetch());
-  }
-
-  private isExpected(hash: Hash): boolean {
-    return (this.expected.get(hash) ?? 0) > performance.now();
-  }
-
-  private expecting<T>(hashes: Hash[], request: Promise<T>): Promise<T> {
-    const until = performance.now() + this.patienceMillis * (hashes.length > 1 ? 3 : 1);
-    for (const hash of hashes) this.expected.set(hash, until);
-    return request.finally(() => {
-      for (const hash of hashes) if (this.expected.get(hash) === until) this.expected.delete(hash);
-    });
+  /** These bodies have been asked for, and are not again until then. */
+  expect(hashes: Hash[], dueMillis = attentiveMillis() + this.patienceMillis): void {
+    for (const hash of hashes) this.expected.set(hash, dueMillis);
   }
 
   pass(): void {
@@ -89,12 +79,17 @@ export class Sync {
     this.tip = tree.best([tree.head, ...tree.unexecuted], () => true)!;
     for (const peer of this.peers) this.applyJustifications(peer);
 
-    const now = performance.now();
+    const now = attentiveMillis();
+    for (const [hash, dueMillis] of this.expected) if (dueMillis <= now) this.expected.delete(hash);
     const earlier = this.attempts;
     let requests = 0;
     this.attempts = new Map();
     for (const need of this.needs()) {
-      const fresh = { dueMillis: now + (need.graceMillis ?? 0), asked: new Set<Peer>() };
+      const fresh = {
+        dueMillis: now + (need.graceMillis ?? 0),
+        timeouts: 0,
+        asked: new Set<Peer>(),
+      };
       const attempt = this.attempts.get(need.key) ?? earlier.get(need.key) ?? fresh;
       this.attempts.set(need.key, attempt);
       if (need.isOnItsWay || attempt.dueMillis > now) continue;
@@ -106,12 +101,17 @@ export class Sync {
     const unasked = [...this.peers].filter((peer) => !peer.isBusy && !attempt.asked.has(peer));
     const likely = unasked.filter(need.isLikely);
     const [peer] = sample(likely.length > 0 ? likely : unasked, 1);
-    const dueMillis = performance.now() + (need.patienceMillis ?? this.patienceMillis);
+    const patience = need.patienceMillis ?? this.patienceMillis;
+    const waitMillis = this.node.consensus.slots.backOff(patience, peer ? attempt.timeouts++ : 0);
+    const dueMillis = attentiveMillis() + waitMillis;
     attempt.dueMillis = dueMillis;
     if (!peer) return attempt.asked.clear();
     attempt.asked.add(peer);
-    const wasUseful = await need.ask(peer);
-    if (!wasUseful && likely.length > 1 && attempt.dueMillis === dueMillis) attempt.dueMillis = 0;
+    const wasUseful = await need.ask(peer, dueMillis);
+    if (attempt.dueMillis === dueMillis) {
+      attempt.timeouts--;
+      if (!wasUseful && likely.length > 1) attempt.dueMillis = 0;
+    }
     this.node.wake();
   }
 
@@ -189,17 +189,23 @@ export class Sync {
       const { hash, number } = block.header;
       if (block.status !== "header" || number > tree.head.header.number + BODIES_AHEAD) continue;
       const below = runs.get(block.parent);
-      const extended = below && below.length < BODIES_PER_REQUEST && !this.isExpected(hash);
+      const extended = below && below.length < BODIES_PER_REQUEST && !this.expected.has(hash);
       if (extended) runs.delete(block.parent);
-      runs.set(block, this.isExpected(hash) ? [] : extended ? [...below, hash] : [hash]);
+      runs.set(block, this.expected.has(hash) ? [] : extended ? [...below, hash] : [hash]);
     }
     for (const [block, run] of runs) {
       const { hash, number } = block!.header;
-      const ask = (peer: Peer) => this.expecting(run, this.getBlocks(peer, hash, run.length, true));
+      const ask = async (peer: Peer, dueMillis: number) => {
+        this.expect(run, dueMillis);
+        const wasUseful = await this.getBlocks(peer, hash, run.length, true);
+        for (const one of run) if (this.expected.get(one) === dueMillis) this.expected.delete(one);
+        return wasUseful;
+      };
+      const patienceMillis = this.patienceMillis * Math.min(run.length, 3);
       const isLikely = ({ status, announced }: Peer) =>
         status.head === hash || status.headNumber > number || announced.includes(hash);
       // A body that is on its way keeps its attempt, so that another peer is asked next.
-      yield { key: `body/${hash}`, isLikely, ask, isOnItsWay: run.length === 0 };
+      yield { key: `body/${run[0] ?? hash}`, isLikely, ask, patienceMillis, isOnItsWay: !run[0] };
     }
   }
 

@@ -1,44 +1,45 @@
 /** Relaying votes (N7) and heartbeats (N8). */
 
-import { ensure } from "../codec/scale.js";
+import { byteLength, ensure } from "../codec/scale.js";
 import type { Heartbeat } from "../codec/votes.js";
 import type { Target } from "../consensus/poll.js";
 import { STALL_SLOTS } from "../consensus/slots.js";
 import type { Node } from "../node/node.js";
+import { attentiveMillis } from "../steps.js";
 import { frame, type Frames } from "./link.js";
+import { fromBitmap, fromPattern, indices, toBitmap } from "./members.js";
 import type { Message } from "./messages.js";
 import type { Peer } from "./peer.js";
 
-const MAX_KNOWN_TARGETS = 4096;
+/** A `have` is not signed, so a peer can make up any number of targets. */
+const MAX_UNHELD_TARGETS = 256;
 
-function toBitmap(members: bigint, setSize: number): Buffer {
-  const digits = 2 * Math.ceil(setSize / 8);
-  return Buffer.from(members.toString(16).padStart(digits, "0"), "hex").reverse();
+/** Votes for one round, kind and target that a peer has shown, and this node lacks. */
+interface Gap {
+  readonly message: Message<"votes">;
+  /** As of the last look, which was at least T/4 before it is due. */
+  lacked: bigint;
+  dueMillis: number;
+  retries: number;
 }
 
-function fromBitmap(bitmap: Buffer, setSize: number): bigint {
-  ensure(bitmap.length === Math.ceil(setSize / 8), "a bitmap has the wrong length");
-  const members = BigInt("0x" + Buffer.from(bitmap).reverse().toString("hex"));
-  ensure(members >> BigInt(setSize) === 0n, "a bitmap has spare bits set");
-  return members;
-}
-
-function indices(bitmap: Buffer): number[] {
-  const found = [];
-  for (let index = 0; index < 8 * bitmap.length; index++) {
-    if (bitmap[index >> 3] & (1 << (index & 7))) found.push(index);
-  }
-  return found;
-}
-
-function targetKey(round: number, kind: number, hash: string, number: number): string {
+function keyOf(round: number, kind: number, hash: string, number: number): string {
   return `${round}/${kind}/${number}/${hash}`;
 }
 
+/** The members whose votes the peer has, was last shown, and was asked for. */
+function knownOf({ knownVotes }: Peer, key: string) {
+  if (!knownVotes.has(key)) knownVotes.set(key, { has: 0n, shown: 0n, asked: 0n });
+  return knownVotes.get(key)!;
+}
+
 export class VoteGossip {
-  private newHeartbeats: { heartbeat: Heartbeat; from?: Peer }[] = [];
-  /** When the round last changed, or what peers have was last forgotten. */
+  private readonly gaps = new Map<string, Gap>();
+  private readonly newHeartbeats: { heartbeat: Heartbeat; from?: Peer }[] = [];
+  /** When the round last changed, or `have` was last repeated. */
   private since = { setId: 0, round: 0, slot: 0 };
+  /** The members whose keys are here. */
+  private own = 0n;
 
   constructor(
     private readonly node: Node,
@@ -54,6 +55,13 @@ export class VoteGossip {
     this.sendHeartbeats(peer, this.node.consensus.heartbeats.all);
   }
 
+  takeWants(peer: Peer, wants: Message<"wants">): void {
+    const earlier = peer.wants.members;
+    peer.wants = { ...wants, members: fromPattern(wants.members) };
+    const added = peer.wants.members & ~earlier;
+    if (added) this.sendHeartbeats(peer, this.node.consensus.heartbeats.all, added);
+  }
+
   onSlot(): void {
     const { rounds, clock } = this.node.consensus;
     for (const round of rounds.held) {
@@ -61,7 +69,7 @@ export class VoteGossip {
     }
     if (clock.timerSlot < this.since.slot + STALL_SLOTS) return;
     this.since.slot = clock.timerSlot;
-    for (const peer of this.peers) peer.knownVotes.clear();
+    for (const peer of this.peers) peer.knownVotes.forEach((known) => (known.shown = 0n));
   }
 
   /** F10: no peer may have a vote that is in the node's own log, and it cannot be cast again. */
@@ -77,33 +85,87 @@ export class VoteGossip {
     const isNear = ({ status }: Peer) => {
       return status.setId === setId && Math.abs(status.round - round) <= 1;
     };
-    return round <= own + 1 || [...this.peers].some(isNear);
+    return round >= own - 1 && (round <= own + 1 || [...this.peers].some(isNear));
+  }
+
+  private held({ round, kind, targetHash, targetNumber }: Message<"votes">): Target | undefined {
+    return this.node.consensus.rounds.poll(round, kind).target(targetHash, targetNumber);
   }
 
   takeVotes(peer: Peer, message: Message<"votes">): void {
     const { consensus } = this.node;
-    const { set, rounds } = consensus;
+    const { keys, id } = consensus.set;
     const { setId, round, kind, targetHash, targetNumber, signatures } = message;
-    if (setId !== set.id) return;
-    const size = set.keys.length;
-    const has = fromBitmap(message.have, size) | fromBitmap(message.included, size);
+    if (setId !== id) return;
+    const has = fromBitmap(message.have, keys.length) | fromBitmap(message.included, keys.length);
     const members = indices(message.included);
     ensure(members.length === signatures.length, "a bitmap does not match its signatures");
-    if (round < rounds.current - 1 || !this.isKept(round)) return;
-    this.noteKnown(peer, targetKey(round, kind, targetHash, targetNumber), has);
-    const held = rounds.poll(round, kind).target(targetHash, targetNumber)?.votes;
+    if (!this.isKept(round)) return;
+    const earlier = this.held(message)?.votes;
     for (const [place, member] of members.entries()) {
-      if (held?.has(member)) continue;
-      const signed = { key: set.keys[member], signature: signatures[place] };
+      if (earlier?.has(member)) continue;
+      const signed = { key: keys[member], signature: signatures[place] };
       const vote = { kind, targetHash, targetNumber, round, setId, ...signed };
-      this.node.wake();
+      if (!consensus.rounds.wants(vote)) continue;
       ensure(consensus.takeVote(vote), "a vote has a bad signature");
+      peer.firsts++;
+      this.node.wake();
+    }
+
+    const held = this.held(message)?.members ?? 0n;
+    if (!held && peer.knownVotes.size >= MAX_UNHELD_TARGETS) return;
+    const key = keyOf(round, kind, targetHash, targetNumber);
+    knownOf(peer, key).has |= has;
+    if (!(has & ~held) || this.gaps.has(key)) return;
+    const dueMillis = attentiveMillis() + consensus.slots.T / 4;
+    this.gaps.set(key, { message, lacked: has & ~held, dueMillis, retries: 0 });
+  }
+
+  askForLacking(): void {
+    for (const [key, gap] of this.gaps) {
+      if (gap.dueMillis > attentiveMillis()) continue;
+      const { setId, round } = gap.message;
+      if (setId === this.node.consensus.set.id && this.isKept(round)) this.askFor(key, gap);
+      else gap.lacked = 0n;
+      if (!gap.lacked) this.gaps.delete(key);
     }
   }
 
-  private noteKnown(peer: Peer, key: string, members: bigint): void {
-    if (peer.knownVotes.size >= MAX_KNOWN_TARGETS) peer.knownVotes.clear();
-    peer.knownVotes.set(key, (peer.knownVotes.get(key) ?? 0n) | members);
+  /** Asks for each overdue vote one peer that showed it and has not been asked. */
+  private askFor(key: string, gap: Gap): void {
+    const { set, slots } = this.node.consensus;
+    const held = this.held(gap.message)?.members ?? 0n;
+    const showers = [...this.peers].filter(({ knownVotes }) => knownVotes.has(key));
+    const overdue = gap.lacked & ~held;
+    const isRetry = showers.some((peer) => knownOf(peer, key).asked & overdue);
+    let unasked = overdue;
+    gap.lacked = 0n;
+    for (const peer of showers.sort((a, b) => b.firsts - a.firsts)) {
+      const known = knownOf(peer, key);
+      const wanted = known.has & unasked & ~known.asked;
+      gap.lacked |= known.has & ~held;
+      if (!wanted) continue;
+      known.asked |= wanted;
+      unasked &= ~wanted;
+      peer.send({ ...gap.message, type: "wantVotes", members: toBitmap(wanted, set.keys.length) });
+    }
+    // Where every peer has had its turn, the turns begin again.
+    for (const peer of showers) knownOf(peer, key).asked &= ~unasked;
+    gap.retries = isRetry ? gap.retries + 1 : 0;
+    gap.dueMillis = attentiveMillis() + slots.backOff(slots.T / 4, gap.retries);
+  }
+
+  takeWantVotes(peer: Peer, { setId, round, kind, members }: Message<"wantVotes">): void {
+    const { set, rounds } = this.node.consensus;
+    if (setId !== set.id) return;
+    for (const target of rounds.poll(round, kind).targets.values()) {
+      const wanted = target.members & fromPattern(members);
+      if (!wanted || peer.allowance.wantedBytes < 0) continue;
+      const votes = this.frameVotes(target, wanted);
+      peer.allowance.wantedBytes -= byteLength(votes.frames);
+      peer.send(votes);
+      knownOf(peer, keyOf(round, kind, target.hash, target.number)).has |= wanted;
+    }
   }
 
   takeHeartbeats(peer: Peer, { heartbeats }: Message<"heartbeats">): void {
@@ -112,20 +174,18 @@ export class VoteGossip {
       if (!consensus.heartbeats.wants(heartbeat)) continue;
       ensure(consensus.takeHeartbeat(heartbeat), "a heartbeat has a bad signature");
       this.newHeartbeats.push({ heartbeat, from: peer });
+      peer.firsts++;
       this.node.wake();
     }
   }
 
-  /** Sends these peers the votes that they may lack. The caller has sent the node's Status. */
-  flush(peers: Peer[]): void {
-    const { rounds, position, clock } = this.node.consensus;
-    if (position.round !== this.since.round || position.setId !== this.since.setId) {
-      this.forgetOldRounds();
-      this.since = { ...position, slot: clock.timerSlot };
-    }
+  /** Sends what peers want, and shows some of them the rest. The caller has sent its Status. */
+  flush(toShow: Peer[]): void {
+    const { rounds, position } = this.node.consensus;
+    if (position.round !== this.since.round || position.setId !== this.since.setId) this.move();
     for (const round of [position.round - 1, position.round, position.round + 1]) {
       for (const [kind, poll] of (rounds.polls.get(round) ?? []).entries()) {
-        for (const target of poll.targets.values()) this.sendTarget(peers, round, kind, target);
+        for (const target of poll.targets.values()) this.sendTarget(toShow, round, kind, target);
       }
     }
     const beats = this.newHeartbeats.splice(0);
@@ -135,42 +195,48 @@ export class VoteGossip {
     }
   }
 
-  private forgetOldRounds(): void {
-    const { setId, round } = this.node.consensus.position;
+  private move(): void {
+    const { position, clock, set, signers } = this.node.consensus;
+    const isOld = (key: string) =>
+      set.id !== this.since.setId || parseInt(key) < position.round - 1;
     for (const { knownVotes } of this.peers) {
-      for (const key of knownVotes.keys()) {
-        if (setId !== this.since.setId || parseInt(key) < round - 1) knownVotes.delete(key);
-      }
+      for (const key of knownVotes.keys()) if (isOld(key)) knownVotes.delete(key);
     }
+    this.since = { ...position, slot: clock.timerSlot };
+    this.own = set.bitsOf(signers.map(({ key }) => key));
   }
 
-  private sendTarget(peers: Peer[], round: number, kind: number, target: Target): void {
+  private sendTarget(toShow: Peer[], round: number, kind: number, target: Target): void {
     const { id: setId } = this.node.consensus.set;
-    const key = targetKey(round, kind, target.hash, target.number);
+    const key = keyOf(round, kind, target.hash, target.number);
     // Most peers lack the same votes, so each message is encoded once.
     const messages = new Map<bigint, Frames>();
-    for (const peer of peers) {
-      const { status } = peer;
+    for (const peer of this.peers) {
+      const { status, wants } = peer;
       if (status.setId !== setId || status.round === 0 || round < status.round - 1) continue;
-      const lacking = target.members & ~(peer.knownVotes.get(key) ?? 0n);
-      if (lacking === 0n) continue;
-      if (!messages.has(lacking)) messages.set(lacking, this.frameVotes(target, lacking));
-      peer.send(messages.get(lacking)!);
-      this.noteKnown(peer, key, lacking);
+      const known = knownOf(peer, key);
+      const due = target.members & (wants.members | this.own) & ~known.has;
+      if (!due && (known.shown === target.members || !toShow.includes(peer))) continue;
+      if (!messages.has(due)) messages.set(due, this.frameVotes(target, due));
+      peer.send(messages.get(due)!);
+      known.has |= due;
+      known.shown = target.members;
     }
   }
 
-  private frameVotes(target: Target, members: bigint): Frames {
+  private frameVotes({ votes, members: held }: Target, members: bigint): Frames {
     const { length } = this.node.consensus.set.keys;
-    const [have, included] = [target.members, members].map((it) => toBitmap(it, length));
-    const votes = indices(included).map((member) => target.votes.get(member)!);
-    const signatures = votes.map(({ signature }) => signature);
-    return frame({ type: "votes", ...votes[0], have, included, signatures });
+    const [have, included] = [held, members].map((it) => toBitmap(it, length));
+    const signatures = indices(included).map((member) => votes.get(member)!.signature);
+    const [ballot] = votes.values();
+    return frame({ type: "votes", ...ballot, have, included, signatures });
   }
 
-  private sendHeartbeats(peer: Peer, heartbeats: Heartbeat[]): void {
-    while (heartbeats.length > 0 && peer.status.round > 0) {
-      peer.send({ type: "heartbeats", heartbeats: heartbeats.splice(0, 1000) });
+  private sendHeartbeats(peer: Peer, all: Heartbeat[], members = peer.wants.members | this.own) {
+    const { set } = this.node.consensus;
+    const due = all.filter(({ key }) => members & set.bitsOf([key]));
+    while (due.length > 0 && peer.status.round > 0) {
+      peer.send({ type: "heartbeats", heartbeats: due.splice(0, 1000) });
     }
   }
 }

@@ -24,11 +24,11 @@ function likelyTip(transaction: Transaction): number {
     .reduceRight((sum, byte) => 256 * sum + byte, 0);
 }
 
-type Item = { hash: Hash; weight: number; tip: number };
+type Item = { hash: Hash; transaction: Transaction; tip: number };
 
 export class Arrivals {
   /** By short id. */
-  private readonly waiting = new Map<string, Transaction>();
+  private readonly waiting = new Map<string, Item>();
   private readonly queues = new Map<string, { weight: number; items: Item[] }>();
   private weight = 0;
   private state: "idle" | "working" | "stopped" = "idle";
@@ -38,8 +38,14 @@ export class Arrivals {
     private readonly check: (hash: Hash, transaction: Transaction) => void,
   ) {}
 
-  find(id: string): Transaction | undefined {
+  find(id: string): Item | undefined {
     return this.waiting.get(id);
+  }
+
+  /** What would wait behind a long queue had better stay with its peer (N13). */
+  leastPriority(origin: string): number {
+    const queue = this.queues.get(origin);
+    return queue && queue.weight > this.capacity / 64 ? queue.items[0].tip + 1 : 0;
   }
 
   /** Returns false if there is no room, and that origin has its share already. */
@@ -49,11 +55,12 @@ export class Arrivals {
     if (tip > (this.queues.get(origin)?.items[0]?.tip ?? Infinity)) origin += "/tipped";
     const queue = this.queues.get(origin) ?? { weight: 0, items: [] };
     if (Math.min(this.weight, queue.weight * this.queues.size) >= this.capacity) return false;
-    queue.items.push({ hash, weight: weightOf(transaction), tip });
+    const item = { hash, transaction, tip };
+    queue.items.push(item);
     queue.weight += weightOf(transaction);
     this.weight += weightOf(transaction);
     this.queues.set(origin, queue);
-    this.waiting.set(shortId(hash), transaction);
+    this.waiting.set(shortId(hash), item);
     if (this.state === "idle") {
       this.state = "working";
       void inSlices(this.working(), SHARES.clients);
@@ -71,12 +78,10 @@ export class Arrivals {
       if (this.state === "stopped") return;
       const endMillis = performance.now() + TURN_MILLIS;
       do {
-        const { hash, weight } = queue.items.shift()!;
-        const transaction = this.find(shortId(hash));
-        queue.weight -= weight;
-        this.weight -= weight;
-        this.delete(shortId(hash));
-        if (transaction) this.check(hash, transaction);
+        const { hash, transaction } = queue.items.shift()!;
+        queue.weight -= weightOf(transaction);
+        this.weight -= weightOf(transaction);
+        if (this.waiting.delete(shortId(hash))) this.check(hash, transaction);
       } while (queue.items.length > 0 && performance.now() < endMillis);
       this.queues.delete(origin);
       if (queue.items.length > 0) this.queues.set(origin, queue);

@@ -50,6 +50,8 @@ export class Pool extends EventEmitter<{
   private readonly accounts = new Map<Key, Account>();
   private weight = 0;
   private heads = 0;
+  /** What outbids the last to go for want of room. It lapses once a block has made some. */
+  private floor = 0;
 
   constructor(
     private readonly chain: Pick<Chain, "validate" | "nonce">,
@@ -60,8 +62,13 @@ export class Pool extends EventEmitter<{
     this.arrivals = new Arrivals(capacity, (hash, transaction) => this.check(hash, transaction));
   }
 
-  find(id: string): Transaction | undefined {
-    return this.entries.get(id)?.transaction ?? this.arrivals.find(id);
+  find(id: string): Pick<Entry, "hash" | "transaction"> | undefined {
+    return this.entries.get(id) ?? this.arrivals.find(id);
+  }
+
+  /** The least that is worth sending here from that origin (N13). */
+  leastPriority(origin: string): number {
+    return Math.max(this.floor, this.arrivals.leastPriority(origin));
   }
 
   entry(hash: Hash): Entry | undefined {
@@ -122,6 +129,7 @@ export class Pool extends EventEmitter<{
         const order = other.run.at(-1)!.rank - victim.run.at(-1)!.rank;
         if ((order || victim.weight - other.weight) < 0) victim = other;
       }
+      if (!this.isGreedy(victim)) this.floor = victim.run.at(-1)!.rank + 1;
       if (victim.run.at(-1) === newcomer) return false;
       this.drop(victim.run.at(-1)!);
     }
@@ -207,6 +215,7 @@ export class Pool extends EventEmitter<{
   moveHead(head: Header, retracted: Iterable<Body>, enacted: Iterable<Body>): void {
     this.head = head;
     this.heads++;
+    this.floor = 0;
     for (const transaction of [...retracted].flat()) {
       this.reconsider({ hash: hashOf(transaction), transaction: Buffer.from(transaction) });
     }

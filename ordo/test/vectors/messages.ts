@@ -35,6 +35,8 @@ const votes = (round: number, kind: number, signatures = 1) =>
     bytes(signatures),
     many(signatures, signature),
   );
+const wantVotes = (round: number, kind: number, length = 1) =>
+  join(23, uint(5, 8), uint(round, 8), kind, bytes(filled(length, 255)));
 const getBlocks = (from: Part, count: number, bodies = 1) =>
   join(10, id, from, uint(count, 2), bodies);
 const getMissing = (...indices: number[]) =>
@@ -53,7 +55,7 @@ const TYPICAL: Record<string, Buffer> = {
     block.bytes,
     1,
     vec([
-      [0, shortId],
+      [0, shortId, filled(2, 5)],
       [1, transaction],
     ]),
   ),
@@ -99,6 +101,9 @@ const TYPICAL: Record<string, Buffer> = {
   ),
   Challenge: join(20, challenge, 0),
   Folded: join(21, vec([challenge, filled(16)])),
+  Wants: join(22, 1, 1, 1, filled(8, 255), bytes(255)),
+  WantVotes: wantVotes(1, 0),
+  WantEntries: join(24, hash),
 };
 
 /** The last that decodes, and the first that does not. */
@@ -133,7 +138,18 @@ const LIMITS: Record<string, [Buffer, Buffer]> = {
   "Challenge's hops": [join(20, challenge, 4), join(20, challenge, 5)],
   "Folded's least count": [join(21, many(1, challenge)), join(21, many(0, challenge))],
   "Folded's greatest count": [join(21, many(256, challenge)), join(21, many(257, challenge))],
-  "the tag": [join(21, many(1, challenge)), join(22, many(1, challenge))],
+  "Announce's check": [
+    join(2, block.bytes, 1, vec([[0, shortId, filled(2)]])),
+    join(2, block.bytes, 1, vec([[0, shortId]])),
+  ],
+  "Wants' entries": [join(22, 1, 0, 0, 0), join(22, 2, 0, 0, 0)],
+  "Wants' offers": [join(22, 0, 1, 0, 0), join(22, 0, 2, 0, 0)],
+  "Wants' option": [join(22, 0, 0, 1, filled(8), 0), join(22, 0, 0, 2, filled(8), 0)],
+  "Wants' members": [join(22, 0, 0, 0, bytes(filled(125))), join(22, 0, 0, 0, bytes(filled(126)))],
+  "WantVotes' round": [wantVotes(1, 0, 0), wantVotes(0, 0, 0)],
+  "WantVotes' kind": [wantVotes(1, 2), wantVotes(1, 3)],
+  "WantVotes' members": [wantVotes(1, 0, 125), wantVotes(1, 0, 126)],
+  "the tag": [join(24, hash), join(25, hash)],
 };
 
 function vector(name: string, bytes: Buffer, valid: boolean): Vector {

@@ -1,0 +1,119 @@
+/** Offering pooled transactions to each peer that wants them, the highest first (N9). */
+
+import Heap from "tinyqueue";
+import { shortId, type Hash } from "../codec/block.js";
+import { STALL_SLOTS } from "../consensus/slots.js";
+import type { Node } from "../node/node.js";
+import type { Peer } from "./peer.js";
+import type { TransactionGossip } from "./transactions.js";
+
+interface Offer {
+  readonly id: string;
+  readonly rank: number;
+  /** Among equals: when it became ready, or else its nonce. Either keeps a sender's in order. */
+  readonly order: number;
+  /** What the node's own clients submitted is sent unasked, the first time. */
+  readonly isLocal: boolean;
+  /** Slots that it has stayed for while blocks had room. */
+  waited: number;
+}
+
+const byRank = (a: Offer, b: Offer) => b.rank - a.rank || a.order - b.order;
+
+/** What one peer has yet to be offered, and how many it was in this slot. */
+class Queue {
+  /** For a peer that wants offers, and for any. */
+  private readonly heaps = [new Heap<Offer>([], byRank), new Heap<Offer>([], byRank)];
+  offered = 0;
+
+  constructor(offers: Iterable<Offer>) {
+    for (const offer of offers) this.push(offer);
+  }
+
+  get all(): Set<Offer> {
+    return new Set(this.heaps.flatMap(({ data }) => data));
+  }
+
+  push(offer: Offer): void {
+    this.heaps[Number(offer.isLocal || offer.waited >= STALL_SLOTS)].push(offer);
+  }
+
+  /** The best that the peer wants. */
+  pop({ offers, leastPriority }: Peer["wants"]): Offer | undefined {
+    const [heap] = this.heaps
+      .filter(({ length }, isForAny) => length > 0 && (offers || isForAny))
+      .sort((a, b) => byRank(a.peek()!, b.peek()!));
+    const isWanted = heap && Math.max(heap.peek()!.rank, 0) >= (leastPriority ?? Infinity);
+    return isWanted ? heap.pop() : undefined;
+  }
+}
+
+export class Offers {
+  private readonly pooled = new Map<string, Offer>();
+  private readonly queues = new WeakMap<Peer, Queue>();
+  private slotMillis = performance.now();
+  private count = 0;
+
+  constructor(
+    private readonly node: Node,
+    private readonly peers: Set<Peer>,
+    private readonly gossip: TransactionGossip,
+  ) {
+    node.pool.on("added", (hash, isLocal) => this.add(hash, isLocal));
+    // It ranked below every priority while it waited for a lower nonce.
+    node.pool.on("status", (hash, status) => {
+      const isWaiting = this.pooled.get(shortId(hash))?.rank === -1;
+      if (status === "ready" && isWaiting && node.pool.entry(hash)!.rank > 0) this.add(hash, false);
+    });
+  }
+
+  private add(hash: Hash, isLocal: boolean): void {
+    const { rank, nonce } = this.node.pool.entry(hash)!;
+    const order = rank < 0 ? nonce : this.count++;
+    const offer = { id: shortId(hash), rank, order, isLocal, waited: 0 };
+    this.pooled.set(offer.id, offer);
+    if (isLocal) this.gossip.arrive(offer.id);
+    this.enqueue(offer);
+  }
+
+  private enqueue(offer: Offer): void {
+    for (const peer of this.peers) this.queues.get(peer)!.push(offer);
+  }
+
+  joined(peer: Peer): void {
+    this.queues.set(peer, new Queue(this.pooled.values()));
+  }
+
+  onSlot(): void {
+    const { pool, store, tree } = this.node;
+    const hasRoom = (store.body(tree.head.header.hash)?.length ?? 0) < store.params.maxTransactions;
+    for (const offer of this.pooled.values()) {
+      if (!pool.entries.has(offer.id)) this.pooled.delete(offer.id);
+      // After 5 slots, 10 more, 20 more and so on.
+      else if (hasRoom && Math.log2(++offer.waited / STALL_SLOTS + 1) % 1 === 0)
+        this.enqueue(offer);
+    }
+    for (const peer of this.peers) {
+      const live = [...this.queues.get(peer)!.all].filter(({ id }) => this.pooled.has(id));
+      this.queues.set(peer, new Queue(live));
+    }
+    this.slotMillis = performance.now();
+  }
+
+  /** Half of a slot's offers are spread over it, so that a late high tip still finds room. */
+  flush(peer: Peer): void {
+    const { pool, store, consensus } = this.node;
+    const queue = this.queues.get(peer)!;
+    const passed = Math.min((performance.now() - this.slotMillis) / consensus.slots.millis, 1);
+    const most = Math.floor(store.params.maxTransactions * (1 + passed));
+    const [ids, own]: string[][] = [[], []];
+    for (let offer; queue.offered < most && !peer.isClogged && (offer = queue.pop(peer.wants));) {
+      const { id, isLocal, waited } = offer;
+      if (!pool.entries.has(id) || this.gossip.isHeldBy(peer, id)) continue;
+      (isLocal && waited < STALL_SLOTS ? own : ids).push(id);
+      queue.offered++;
+    }
+    this.gossip.sendIds(peer, "haveTransactions", ids);
+    this.gossip.sendTransactions(peer, own);
+  }
+}

@@ -1,0 +1,68 @@
+/** Telling each peer what to send unasked (N13). */
+
+import { isDeepStrictEqual } from "node:util";
+import { EMPTY } from "../codec/scale.js";
+import type { Node } from "../node/node.js";
+import { sample } from "./addresses.js";
+import { EVERYONE, toBitmap } from "./members.js";
+import type { Peer } from "./peer.js";
+
+/** These have been first most often. The others are drawn each slot, and may take their places. */
+const KEPT_SOURCES = 3;
+const VOTE_SOURCES = 4;
+const OFFER_SOURCES = 8;
+const REPORT_PRIORITY = 2 ** 62;
+
+export class Wants {
+  /** The first few send entries, and the votes of all members: a split would cost more packets. */
+  private sources: Peer[] = [];
+
+  constructor(
+    private readonly node: Node,
+    private readonly peers: Set<Peer>,
+  ) {}
+
+  onSlot(): void {
+    const ranked = sample(this.peers, this.peers.size).sort((a, b) => b.firsts - a.firsts);
+    this.sources = ranked.splice(0, KEPT_SOURCES);
+    this.sources.push(...sample(ranked, OFFER_SOURCES - KEPT_SOURCES));
+    for (const peer of this.peers) peer.firsts /= 2;
+  }
+
+  /** Sends a Wants, unless the last one still holds. */
+  tell(peer: Peer): void {
+    this.sources = this.sources.filter(({ closedBy }) => !closedBy);
+    if (!this.sources.includes(peer) && this.sources.length < OFFER_SOURCES)
+      this.sources.push(peer);
+    const offers = this.sources.includes(peer);
+    const entries = offers && this.sources.indexOf(peer) < VOTE_SOURCES;
+    const members = entries ? EVERYONE : this.unheard(peer);
+    const least = this.isBehind ? Infinity : this.node.pool.leastPriority(peer.origin);
+    const wants = { entries, offers, leastPriority: Math.min(least, REPORT_PRIORITY), members };
+    if (isDeepStrictEqual(wants, peer.toldWants)) return;
+    peer.toldWants = wants;
+    peer.send({ type: "wants", ...wants });
+  }
+
+  /** Judged by signed blocks and votes, since a Status can lie. */
+  private get isBehind(): boolean {
+    const { tree, rounds, set, clock } = this.node.consensus;
+    const lagsInBlocks = [...tree.unexecuted].some(({ header, firstNotValid }) => {
+      const isFar = header.number > tree.head.header.number + 1 && !clock.isEarly(header);
+      return isFar && firstNotValid?.status === "whole";
+    });
+    const lagsInVotes = [...rounds.polls].some(([round, polls]) => {
+      return round > rounds.current + 1 && polls.some(({ byMember }) => byMember.size > set.f);
+    });
+    return lagsInBlocks || lagsInVotes;
+  }
+
+  /** N8: a stalled node that is short of heartbeats asks each peer in turn for the rest. */
+  private unheard(peer: Peer): Buffer {
+    const { isStalled, heartbeats, set, clock, slots } = this.node.consensus;
+    if (!isStalled || heartbeats.byMember.size >= set.t) return EMPTY;
+    if ([...this.peers][Math.floor(clock.timer / slots.T) % this.peers.size] !== peer) return EMPTY;
+    const unheard = set.keys.filter((key) => !heartbeats.byMember.has(key));
+    return toBitmap(set.bitsOf(unheard), set.keys.length);
+  }
+}
