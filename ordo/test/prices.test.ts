@@ -81,7 +81,7 @@ test("answers are paced in bytes, and reconnecting renews nothing", async (conte
   const body = [filler(250_000)];
   const header = seal(body);
   caller.peer.send({ type: "announce", header, entries: body });
-  assert.equal(await held(header), "whole");
+  await until("it is held", async () => (await held(header)) === "whole");
   const startMillis = performance.now();
   for (let connection = 0; connection < 5; connection++) {
     const { peer } = await dial();
