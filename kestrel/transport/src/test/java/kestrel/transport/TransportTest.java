@@ -155,7 +155,7 @@ class TransportTest {
     "0x04010008, flags 4",
     "0x020000, length 0",
     "0x03010008, wrong lane",
-    "0x02010014, tag 20",
+    "0x020100c8, tag 200",
     "0x0202000800, left over"
   })
   void aBadFrameOrMessageEndsTheConnection(String bytes, String reason)
