@@ -324,7 +324,7 @@
         </plugin>
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
-          <version>3.8.1</version>
+          <version>3.9.0</version>
           <executions>
             <!-- Tells bin/lib.sh which jars a program needs. -->
             <execution>
@@ -425,6 +425,34 @@
                 <goals>
                   <goal>check</goal>
                 </goals>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <!-- A module names each Kestrel module that it uses, and no other. A library may
+                   bring its own parts, such as Netty's buffers. -->
+              <execution>
+                <id>declared</id>
+                <goals>
+                  <goal>analyze-only</goal>
+                </goals>
+                <configuration>
+                  <failOnWarning>true</failOnWarning>
+                  <ignoredDependencies>
+                    <ignored>com.*</ignored>
+                    <ignored>ch.*</ignored>
+                    <ignored>io.*</ignored>
+                    <ignored>net.*</ignored>
+                    <ignored>tools.*</ignored>
+                    <ignored>org.assertj</ignored>
+                    <ignored>org.bouncycastle</ignored>
+                    <ignored>org.jspecify</ignored>
+                    <ignored>org.junit.*</ignored>
+                    <ignored>org.opentest4j</ignored>
+                  </ignoredDependencies>
+                </configuration>
               </execution>
             </executions>
           </plugin>

@@ -34,5 +34,9 @@
       <groupId>org.tessera</groupId>
       <artifactId>kestrel-chain</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
+      <artifactId>kestrel-trie</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -11,7 +11,7 @@ import kestrel.store.Store;
 public record Blockchain(
     Store store,
     BlockImporter importer,
-    RecentBlockCache shelf,
+    RecentBlockCache blocks,
     BlockTimes times,
     HighestFinalized highest)
     implements AutoCloseable {

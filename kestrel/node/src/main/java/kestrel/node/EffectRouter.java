@@ -14,46 +14,46 @@ import kestrel.node.service.ShadowRecord;
 
 /** Hands each effect to the part that carries it out. Nothing here may block. */
 record EffectRouter(
-    PeerService links,
+    PeerService peers,
     BlockService blocks,
-    DiskService writes,
+    DiskService disk,
     PoolService transactions,
-    DivergenceService disagreements,
+    DivergenceService divergences,
     HeadPublisher publisher,
-    StatusCollector overviews,
+    StatusCollector collector,
     ShadowRecord shadow) {
 
   void carryOut(Effect effect) {
     switch (effect) {
-      case Effect.Dial dial -> links.dial(dial);
-      case Effect.Pause pause -> links.pause(pause);
-      case Effect.Send send -> links.send(send);
-      case Effect.Disconnect disconnect -> links.disconnect(disconnect);
-      case Effect.Verify verify -> links.verify(verify);
-      case Effect.Serve serve -> links.serve(serve);
+      case Effect.Dial dial -> peers.dial(dial);
+      case Effect.Pause pause -> peers.pause(pause);
+      case Effect.Send send -> peers.send(send);
+      case Effect.Disconnect disconnect -> peers.disconnect(disconnect);
+      case Effect.Verify verify -> peers.verify(verify);
+      case Effect.Serve serve -> peers.serve(serve);
       case Effect.Admit admit -> transactions.admit(admit.transactions());
-      case Effect.Store store -> writes.store(store.block());
+      case Effect.Store store -> disk.store(store.block());
       case Effect.Execute execute -> blocks.execute(execute.header());
       case Effect.Build build -> blocks.build(build);
-      case Effect.Persist persist -> writes.persist(persist);
-      case Effect.Sign sign -> writes.sign(sign);
+      case Effect.Persist persist -> disk.persist(persist);
+      case Effect.Sign sign -> disk.sign(sign);
       case Effect.Finalize finalize -> {
         shadow.finalizing(finalize.chain());
-        writes.finalize(finalize);
+        disk.finalize(finalize);
       }
-      case Effect.Alarm alarm -> disagreements.raise(alarm);
-      case Effect.Diverged diverged -> writes.inTurn(() -> disagreements.record(diverged));
-      case Effect.Equivocated proof -> writes.inTurn(() -> disagreements.keep(proof.evidence()));
+      case Effect.Alarm alarm -> divergences.raise(alarm);
+      case Effect.Diverged diverged -> disk.inTurn(() -> divergences.record(diverged));
+      case Effect.Equivocated proof -> disk.inTurn(() -> divergences.keep(proof.evidence()));
     }
   }
 
   /** Call once the event's effects have been handed out. */
   void handled(Event event, Engine engine) {
     if (event instanceof Event.Received received) {
-      links.handled(received);
+      peers.handled(received);
     }
     publisher.publish(engine.consensus());
-    overviews.count(event, engine.consensus());
+    collector.count(event, engine.consensus());
     shadow.follow(event, engine.consensus());
   }
 }

@@ -46,15 +46,15 @@ final class NodeWiring {
   private final NodeThreads workers;
   private final Blockchain chain;
   private final Engine engine;
-  private final DivergenceService disagreements;
+  private final DivergenceService divergences;
   private final boolean startedDiverged;
   private final ShadowRecord shadow;
   private final EventLoop loop;
   private final PoolService transactions;
-  private final PoolMaintainer follower;
-  private final DiskService writes;
+  private final PoolMaintainer maintainer;
+  private final DiskService disk;
   private final ChainView view;
-  private final StatusCollector overviews;
+  private final StatusCollector collector;
   private final ChainApi api;
 
   NodeWiring(
@@ -69,27 +69,27 @@ final class NodeWiring {
     this.workers = workers;
     this.chain = chain;
     this.engine = engine;
-    disagreements = new DivergenceService(chain, config.data());
-    startedDiverged = disagreements.stillDiverged();
+    divergences = new DivergenceService(chain, config.data());
+    startedDiverged = divergences.stillDiverged();
     shadow = startShadowing(signer);
     loop = new EventLoop(engine, clock);
 
     Activity activity = new Activity();
     transactions = new PoolService(chain, config, workers, activity, loop::post);
     TransactionPool pool = transactions.pool();
-    follower = new PoolMaintainer(chain, pool);
-    writes = new DiskService(chain, signer, follower, clock, workers.pool("disk", 1), loop::post);
+    maintainer = new PoolMaintainer(chain, pool);
+    disk = new DiskService(chain, signer, maintainer, clock, workers.pool("disk", 1), loop::post);
 
     Header finalized = chain.store().finalized();
     boolean caughtUp = engine.consensus().isCaughtUp() && chain.highest().isReachedBy(finalized);
     view =
         new ChainView(
             chain.store(), new ChainHead(finalized, finalized, caughtUp, startedDiverged));
-    overviews =
+    collector =
         new StatusCollector(
-            config, chain, loop, pool, disagreements, clock, activity, new Warnings(clock));
+            config, chain, loop, pool, divergences, clock, activity, new Warnings(clock));
     OperatorMethods operator =
-        new OperatorMethods(loop, writes, disagreements, chain, overviews, shadow);
+        new OperatorMethods(loop, disk, divergences, chain, collector, shadow);
     api =
         new ChainApi(
             view, chain.importer(), pool, Version.NUMBER, operator::peers, config.rpc().limits());
@@ -106,29 +106,29 @@ final class NodeWiring {
 
   /** Starts the consensus thread, with these sockets. */
   void run(Transport transport) {
-    PeerService links =
+    PeerService peers =
         new PeerService(
             transport,
-            chain.shelf(),
+            chain.blocks(),
             workers.shared("verify", config.threads()),
             workers.pool("serve", 2),
             workers.pool("serve-state", Math.clamp(config.threads() / 2, 1, 4)),
             loop::post);
     BlockService blocks = new BlockService(chain, transactions.pool(), clock, workers, loop::post);
-    HeadPublisher publisher = HeadPublisher.of(view, chain.highest(), follower, api, workers);
+    HeadPublisher publisher = HeadPublisher.of(view, chain.highest(), maintainer, api, workers);
     EffectRouter effects =
         new EffectRouter(
-            links, blocks, writes, transactions, disagreements, publisher, overviews, shadow);
+            peers, blocks, disk, transactions, divergences, publisher, collector, shadow);
     Launch launch = new Launch(config.genesis());
     SavedAddresses addresses = new SavedAddresses(config.data(), workers.pool("addresses", 1));
     engine.restore(addresses.read());
     ConflictWatch conflicts =
         new ConflictWatch(
-            chain.store(), workers.pool("conflicts", 1), loop::post, disagreements::keepConflict);
+            chain.store(), workers.pool("conflicts", 1), loop::post, divergences::keepConflict);
     Consumer<Event> handled =
         event -> {
           effects.handled(event, engine);
-          overviews.warnings().look(event, engine);
+          collector.warnings().look(event, engine);
           launch.follow(engine.consensus().checkpoint().header());
           addresses.saveIfDue(engine, clock.timerMillis());
           conflicts.handled(event, engine.consensus(), clock.timerMillis());
@@ -156,12 +156,12 @@ final class NodeWiring {
 
   MonitorServer serveMonitor(Traffic traffic) throws IOException {
     return new MonitorServer(
-        config.http(), config.rpc().access(), overviews::take, overviews.activity(), traffic);
+        config.http(), config.rpc().access(), collector::take, collector.activity(), traffic);
   }
 
   RpcServer serveRpc() throws IOException {
     Config.Rpc rpc = config.rpc();
-    Activity activity = overviews.activity();
+    Activity activity = collector.activity();
     Service service =
         new Service(
             api.methods(), rpc.access(), rpc.limits(), activity::refused, activity::readFailed);
@@ -173,6 +173,6 @@ final class NodeWiring {
     List<Key> own = signer.logs().stream().map(SigningLog::key).toList();
     List<Key> keys = config.shadowed().stream().filter(key -> !own.contains(key)).toList();
     keys.forEach(engine.consensus()::shadow);
-    return new ShadowRecord(keys, config.data(), chain.shelf()::header, workers.pool("shadow", 1));
+    return new ShadowRecord(keys, config.data(), chain.blocks()::header, workers.pool("shadow", 1));
   }
 }

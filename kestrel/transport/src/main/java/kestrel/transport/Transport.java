@@ -57,7 +57,7 @@ public final class Transport implements AutoCloseable {
   private final ExecutorService worker =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("network-worker", true));
   private final Map<PeerId, PeerConnection> connections = new ConcurrentHashMap<>();
-  private final HandshakeLimiter doorway = new HandshakeLimiter();
+  private final HandshakeLimiter handshakes = new HandshakeLimiter();
   private final Traffic traffic = new Traffic();
   private final Consumer<Event> events;
   private final SslContext listenerTls;
@@ -169,7 +169,7 @@ public final class Transport implements AutoCloseable {
   }
 
   private void accept(SocketChannel channel) {
-    if (connections.size() < MAX_CONNECTIONS && doorway.admit(channel, originOf(channel))) {
+    if (connections.size() < MAX_CONNECTIONS && handshakes.admit(channel, originOf(channel))) {
       shakeHands(channel, null);
     } else {
       channel.close();
@@ -214,7 +214,7 @@ public final class Transport implements AutoCloseable {
     tls.setCloseNotifyFlushTimeoutMillis(200);
     tls.handshakeFuture()
         .addListener(handshake -> {
-          doorway.leave(channel);
+          handshakes.leave(channel);
           if (handshake.isSuccess()) {
             open(channel, tls, dialled);
           } else {

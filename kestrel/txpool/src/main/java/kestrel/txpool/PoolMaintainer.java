@@ -48,7 +48,7 @@ public final class PoolMaintainer {
       travel(route);
     }
     while (toldFinalized < standing.finalized().number()) {
-      pool.finalized(requireNonNull(chain.shelf().finalizedAt(++toldFinalized)));
+      pool.finalized(requireNonNull(chain.blocks().finalizedAt(++toldFinalized)));
     }
     if (standing.diverged()) {
       pool.dismissWatchers();
@@ -87,10 +87,10 @@ public final class PoolMaintainer {
     while (from != null && to != null && !from.equals(to)) {
       if (from.number() >= to.number()) {
         back.add(from);
-        from = chain.shelf().header(from.parentHash());
+        from = chain.blocks().header(from.parentHash());
       } else {
         forward.add(to);
-        to = chain.shelf().header(to.parentHash());
+        to = chain.blocks().header(to.parentHash());
       }
     }
     return from == null || to == null ? null : new Route(back, from, forward.reversed());
@@ -100,7 +100,8 @@ public final class PoolMaintainer {
     forEachBlock(
         route.back(),
         block ->
-            pool.retract(block, requireNonNull(chain.shelf().header(block.header().parentHash()))));
+            pool.retract(
+                block, requireNonNull(chain.blocks().header(block.header().parentHash()))));
     forEachBlock(route.forward(), pool::enact);
   }
 
@@ -124,6 +125,6 @@ public final class PoolMaintainer {
 
   private Block block(Header header) {
     return requireNonNull(
-        chain.shelf().block(header.hash()), () -> "the body of " + header + " is lost");
+        chain.blocks().block(header.hash()), () -> "the body of " + header + " is lost");
   }
 }

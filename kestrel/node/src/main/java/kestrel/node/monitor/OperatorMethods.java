@@ -22,10 +22,10 @@ import tools.jackson.databind.json.JsonMapper;
 /** The {@code tessera_} methods of R1, which are about this node rather than the chain. */
 public record OperatorMethods(
     EventLoop loop,
-    DiskService writes,
-    DivergenceService disagreements,
+    DiskService disk,
+    DivergenceService divergences,
     Blockchain chain,
-    StatusCollector overviews,
+    StatusCollector collector,
     ShadowRecord shadow) {
   record Status(
       String client,
@@ -53,10 +53,10 @@ public record OperatorMethods(
 
   public void addTo(Methods methods) {
     methods.add("tessera_status", _ -> status());
-    methods.add("tessera_finality", _ -> overviews.finality());
+    methods.add("tessera_finality", _ -> collector.finality());
     methods.add("tessera_shadow", _ -> shadow.summary());
     methods.addForOperator(
-        "tessera_signingHistory", _ -> JsonMapper.shared().readTree(writes.history().toJson()));
+        "tessera_signingHistory", _ -> JsonMapper.shared().readTree(disk.history().toJson()));
     methods.add(
         "tessera_blockTimes", arguments -> chain.times().of(arguments.parsed(0, Hash::fromHex)));
   }
@@ -82,7 +82,7 @@ public record OperatorMethods(
 
   private Status status() {
     ConsensusStatus now = loop.ask(engine -> engine.consensus().status());
-    Divergence.Summary divergence = disagreements.summary();
+    Divergence.Summary divergence = divergences.summary();
     return new Status(
         "kestrel",
         chain.isCaughtUp(now),
@@ -91,10 +91,10 @@ public record OperatorMethods(
         now.position().setId(),
         now.position().round(),
         peers(),
-        disagreements.isAlarmed() || disagreements.conflict() != null,
+        divergences.isAlarmed() || divergences.conflict() != null,
         divergence,
-        overviews.warnings().clockReport(),
-        disagreements.conflict(),
+        collector.warnings().clockReport(),
+        divergences.conflict(),
         checkpointOf(now.finalized().setId()),
         chain.store().blocks().unexecuted().orElse(null),
         now.keys().stream()

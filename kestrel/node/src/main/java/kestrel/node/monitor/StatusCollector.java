@@ -32,7 +32,7 @@ public record StatusCollector(
     Blockchain chain,
     EventLoop loop,
     TransactionPool pool,
-    DivergenceService disagreements,
+    DivergenceService divergences,
     Clock clock,
     Activity activity,
     Warnings warnings) {
@@ -95,12 +95,12 @@ public record StatusCollector(
         pool.size(),
         chain.store().stats(),
         activity.recent(),
-        disagreements.conflict(),
-        disagreements.summary());
+        divergences.conflict(),
+        divergences.summary());
   }
 
   private Condition condition(ConsensusStatus status, long slot) {
-    if (status.diverged() || disagreements.summary() != null) {
+    if (status.diverged() || divergences.summary() != null) {
       return Condition.DIVERGED;
     }
     if (activity.hasMetLocalFault()) {
@@ -115,10 +115,10 @@ public record StatusCollector(
     if (!chain.isCaughtUp(status)) {
       return Condition.CATCHING_UP;
     }
-    if (disagreements.conflict() != null) {
+    if (divergences.conflict() != null) {
       return Condition.CONFLICT;
     }
-    if (disagreements.isAlarmed()) {
+    if (divergences.isAlarmed()) {
       return Condition.ALARM;
     }
     if (warnings.clockReport().differsFromPeers()) {
@@ -136,7 +136,7 @@ public record StatusCollector(
           AuthorSchedule.authors(chain.store().genesis(), status.finalized().set(), slot + ahead);
       nextSlots.putIfAbsent(authors.getFirst(), slot + ahead);
     }
-    boolean signing = status.signing() && disagreements.summary() == null;
+    boolean signing = status.signing() && divergences.summary() == null;
     return status.keys().stream()
         .map(key ->
             new Overview.Duty(

@@ -32,7 +32,7 @@ public final class BlockService {
 
   private final Store store;
   private final BlockImporter importer;
-  private final RecentBlockCache shelf;
+  private final RecentBlockCache blocks;
   private final TransactionPool pool;
   private final BlockTimes times;
   private final Clock clock;
@@ -53,7 +53,7 @@ public final class BlockService {
       Consumer<Event> events) {
     this.store = chain.store();
     this.importer = chain.importer();
-    this.shelf = chain.shelf();
+    this.blocks = chain.blocks();
     this.times = chain.times();
     this.pool = pool;
     this.clock = clock;
@@ -67,7 +67,7 @@ public final class BlockService {
     working = true;
     importing.execute(() -> {
       try {
-        Block block = shelf.block(header.hash());
+        Block block = blocks.block(header.hash());
         if (block != null) {
           events.accept(new Event.Executed(header.hash(), judge(block)));
         }
@@ -92,18 +92,18 @@ public final class BlockService {
    * Spends the wait for peers on the last blocks again, so that the first new one meets a warm JIT.
    */
   private void rehearse() {
-    Block block = shelf.block(store.finalized().hash());
+    Block block = blocks.block(store.finalized().hash());
     for (int i = 0; i < REHEARSALS && !working && block != null; i++) {
       Hash parent = block.header().parentHash();
       if (block.body().size() == 0 || !store.hasState(parent)) {
         return;
       }
       try {
-        importer.rehearse(block, shelf.authorOf(block.header()));
+        importer.rehearse(block, blocks.authorOf(block.header()));
       } catch (UnknownState | PrunedState gone) {
         return;
       }
-      block = shelf.block(parent);
+      block = blocks.block(parent);
     }
   }
 
@@ -119,7 +119,7 @@ public final class BlockService {
     }
 
     long startedMillis = clock.timerMillis();
-    Verdict verdict = importer.importBlock(block, shelf.authorOf(header));
+    Verdict verdict = importer.importBlock(block, blocks.authorOf(header));
     if (verdict instanceof Verdict.Rejected rejected) {
       log.warn("Rejected {} by rule {}: {}", header, rejected.rule(), rejected.detail());
       return false;

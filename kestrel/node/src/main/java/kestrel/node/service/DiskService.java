@@ -36,7 +36,7 @@ public record DiskService(
 
   public void store(Block block) {
     chain.times().note(block.hash(), Moment.RECEIVED, clock.wallMillis());
-    inTurn(chain.shelf().put(block));
+    inTurn(chain.blocks().put(block));
   }
 
   public void persist(Effect.Persist persist) {

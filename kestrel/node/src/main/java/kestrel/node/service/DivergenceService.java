@@ -164,11 +164,12 @@ public final class DivergenceService {
     Deque<Block> blocks = new ArrayDeque<>();
     for (Hash hash = header.hash(); !chain.store().hasState(hash); ) {
       blocks.addFirst(
-          requireNonNull(chain.shelf().block(hash), "a block of the divergence is lost"));
+          requireNonNull(chain.blocks().block(hash), "a block of the divergence is lost"));
       hash = blocks.getFirst().header().parentHash();
     }
     for (Block block : blocks) {
-      Verdict verdict = chain.importer().importBlock(block, chain.shelf().authorOf(block.header()));
+      Verdict verdict =
+          chain.importer().importBlock(block, chain.blocks().authorOf(block.header()));
       if (verdict instanceof Verdict.Rejected rejected) {
         return rejected;
       }
@@ -198,8 +199,8 @@ public final class DivergenceService {
     Path file = evidenceFolder.resolve("divergence-" + header.hash().brief() + ".json");
     try {
       if (!Files.exists(file)) {
-        Block block = requireNonNull(chain.shelf().block(header.hash()));
-        Key author = chain.shelf().authorOf(header);
+        Block block = requireNonNull(chain.blocks().block(header.hash()));
+        Key author = chain.blocks().authorOf(header);
         new DivergenceReport(
                 chain.importer().witness(block, author),
                 chain.importer().trace(block, author),

@@ -21,13 +21,13 @@ public record HeadPublisher(ChainView view, HighestFinalized highest, List<Runna
   public static HeadPublisher of(
       ChainView view,
       HighestFinalized highest,
-      PoolMaintainer follower,
+      PoolMaintainer maintainer,
       ChainApi api,
       NodeThreads workers) {
-    Runnable checkSoon = workers.coalescing("pool-check", follower::check);
+    Runnable checkSoon = workers.coalescing("pool-check", maintainer::check);
     Runnable follow =
         () -> {
-          follower.follow(view.standing());
+          maintainer.follow(view.standing());
           checkSoon.run();
         };
     return new HeadPublisher(

@@ -41,7 +41,7 @@ public final class PoolService implements TransactionPool.Listener {
   private final TransactionPool pool;
   private final Activity activity;
   private final Executor admitting;
-  private final Semaphore room = new Semaphore(MAX_WAITING_BYTES);
+  private final Semaphore freeBytes = new Semaphore(MAX_WAITING_BYTES);
   private final Queue<Note> notes = new ConcurrentLinkedQueue<>();
   private final Runnable reportSoon;
   private final Consumer<Event> events;
@@ -71,10 +71,10 @@ public final class PoolService implements TransactionPool.Listener {
       List<Transaction> batch =
           transactions.subList(start, Math.min(start + BATCH, transactions.size()));
       int bytes = batch.stream().mapToInt(each -> OVERHEAD_BYTES + each.encodedLength()).sum();
-      if (room.tryAcquire(bytes)) {
+      if (freeBytes.tryAcquire(bytes)) {
         admitting.execute(() -> {
           batch.forEach(pool::offer);
-          room.release(bytes);
+          freeBytes.release(bytes);
         });
       }
     }
