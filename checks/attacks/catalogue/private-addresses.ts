@@ -13,6 +13,7 @@ import { peers, Tag } from "../protocol/wire.js";
 /** `bin/attack` gives these to the loopback device of a network namespace, where it can make one. */
 const [ATTACKER, PUBLIC, PRIVATE] = ["203.0.113.5", "198.51.100.5", "10.0.0.5"];
 const DIALLING_MILLIS = 60_000;
+export const NO_NAMESPACE = "this machine allows no network namespace";
 
 export const privateAddresses: Attack = {
   name: "private-addresses",
@@ -45,7 +46,7 @@ async function listen(host: string) {
     socket.destroy();
   });
   await once(door.server.listen(0, host), "listening").catch(() => {
-    throw new NotStaged("this machine allows no network namespace");
+    throw new NotStaged(NO_NAMESPACE);
   });
   door.address = `${host}:${(door.server.address() as AddressInfo).port}`;
   return door;
