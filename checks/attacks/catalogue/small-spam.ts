@@ -12,6 +12,7 @@ import { call, TSR } from "../protocol/transactions.js";
 const SPAMMERS = 17;
 /** The exchange shuffles this many withdrawals at a time. */
 const WINDOW = 100;
+const MOST_TRIES = 6;
 
 export const smallSpam: Attack = {
   name: "small-spam",
@@ -42,13 +43,13 @@ export const smallSpam: Attack = {
   },
 };
 
-/** Sends them over half of the attack, retries for the other half, and counts the refusals. */
+/** Sends them over half of the attack, and counts the refusals. */
 async function pipeline(scene: Scene, transactions: Hex[]): Promise<number> {
   const { nodes } = scene.network;
   let refusals = 0;
   const send = async (transaction: Hex, delaySlots: number) => {
     await scene.sleepSlots(delaySlots);
-    for (let tries = 0; tries < scene.slots / 2; tries++) {
+    for (let tries = 0; tries < MOST_TRIES; tries++) {
       const [reply] = await scene.random.pick(nodes).submit([transaction]);
       if (reply.result) return;
       refusals++;
