@@ -26,7 +26,7 @@ export const blockBomb: Attack = {
     const [onlooker, peer] = [await Onlooker.join(scene), await scene.mustConnect()];
     const header = (await awaitTurn(scene))(root);
     scene.mustHappen(peer.isOpen, "the member was dropped before its turn");
-    peer.send(announce(header, Array(COPIES).fill(shortEntry(hash))));
+    peer.send(announce(header, Array(COPIES).fill(shortEntry(header.hash, hash))));
     await scene.sleepSlots(2);
     scene.mustHold(!onlooker.wasRelayed(header), "relayed the block");
     scene.mustHold(!(await onlooker.isBodyServed(header)), "serves the body");

@@ -3,7 +3,7 @@ import { createConnection } from "node:net";
 import { connect, type TLSSocket } from "node:tls";
 import { X509CertificateGenerator } from "@peculiar/x509";
 import type { Hex } from "../../history/scale.js";
-import { type BlockId, FrameReader, hello, Tag, toFrames, withHead } from "../protocol/wire.js";
+import { type BlockId, FrameReader, hello, Tag, toFrames, wantsAllVotes, withHead } from "../protocol/wire.js";
 
 const GREETING_TIMEOUT_MILLIS = 10_000;
 const BACKLOG_BYTES = 4096;
@@ -50,8 +50,10 @@ export class Peer {
         peer.receivedBytes += data.length;
         for (const message of frames.read(data)) {
           if (message[0] === Tag.Status) {
+            const isFirst = !peer.status;
             peer.status = message;
             peer.sendStatus();
+            if (isFirst) peer.send(wantsAllVotes());
             clearTimeout(timer);
             resolve(peer);
           }

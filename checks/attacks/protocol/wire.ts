@@ -15,6 +15,7 @@ export enum Tag {
   Blocks = 11,
   GetState = 16,
   State = 17,
+  Wants = 22,
 }
 
 export const PROPOSAL = 2;
@@ -134,6 +135,11 @@ export function hello(genesis: Hex, address = ""): Buffer {
   return message(Tag.Hello, version, genesis, bytes(text("attack")), bytes(text(address)), vec([]));
 }
 
+/** Wants every member's votes, and neither entries nor transactions. */
+export function wantsAllVotes(): Buffer {
+  return message(Tag.Wants, uint(1, 0), uint(1, 0), NONE, bytes(uint(1, 0xff)));
+}
+
 export function withHead(status: Buffer, head: BlockId): Buffer {
   const start = message(Tag.Status, head.hash, uint(4, head.number));
   return concat(start, status.subarray(start.length));
@@ -143,8 +149,9 @@ export function announce(header: Header, entries?: Buffer[]): Buffer {
   return message(Tag.Announce, header.encoded, entries ? concat(SOME, vec(entries)) : NONE);
 }
 
-export function shortEntry(transactionHash: Buffer): Buffer {
-  return concat(uint(1, 0), transactionHash.subarray(0, 8));
+export function shortEntry(block: Hex, transactionHash: Buffer): Buffer {
+  const check = blake256(concat(block, transactionHash)).subarray(0, 2);
+  return concat(uint(1, 0), transactionHash.subarray(0, 8), check);
 }
 
 export function wholeEntry(transaction: Buffer): Buffer {

@@ -1,5 +1,7 @@
 package lab.bench;
 
+import kestrel.protocol.wire.MemberMask;
+import kestrel.protocol.wire.Wants;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -78,11 +80,7 @@ final class LabPeer implements AutoCloseable {
 
   /** N6: by short ids, so the node must ask for whatever it has not pooled. */
   static Announce announcementOf(Block block) {
-    return new Announce(
-        block.header(),
-        block.body().transactions().stream()
-            .<Announce.Entry>map(each -> new Announce.ShortId(each.shortId()))
-            .toList());
+    return Announce.inShort(block);
   }
 
   synchronized void announce(Announce announcement) {
@@ -153,6 +151,7 @@ final class LabPeer implements AutoCloseable {
     node = peer;
     send(new Hello(Hello.VERSION, committee.genesis().hash(), "lab", "", List.of()));
     sendStatus();
+    send(new Wants(true, false, null, MemberMask.EVERYBODY));
   }
 
   private void hear(Message message) {

@@ -1,5 +1,7 @@
 package lab.run;
 
+import kestrel.protocol.wire.MemberMask;
+import kestrel.protocol.wire.Wants;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -97,6 +99,7 @@ final class ListeningPeer implements AutoCloseable {
         peers.put(peer, dialled);
         transport.send(peer, new Hello(Hello.VERSION, genesis.hash(), "lab", "", List.of()));
         report(peer);
+        transport.send(peer, new Wants(false, false, null, MemberMask.EVERYBODY));
       }
       case Event.DialFailed(Address address, _) -> undialled.add(address);
       case Event.Disconnected(PeerId peer, _, _) -> {

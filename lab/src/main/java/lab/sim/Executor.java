@@ -1,5 +1,6 @@
 package lab.sim;
 
+import kestrel.protocol.block.RankedTransaction;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -59,7 +60,7 @@ final class Executor {
       requireNonNull(chain.body(ancestor.hash())).transactions().forEach(chosen::remove);
       ancestor = chain.header(ancestor.parentHash());
     }
-    Body body = new Body(List.copyOf(chosen));
+    Body body = new Body(chosen.stream().limit(build.maxTransactions()).toList());
     UnsealedHeader header = world.rules.build(build.parent(), build.slot(), build.rank(), body);
     process.after(world.workMillis(), new Event.Built(header, body));
   }
@@ -74,7 +75,10 @@ final class Executor {
               added.add(transaction);
             }
           }
-          process.handle(new Event.Pooled(added, local));
+          process.handle(new Event.Pooled(RankedTransaction.equally(added), local));
+          if (!local) {
+ process.handle(new Event.Admitted(transactions.size()));
+}
         });
   }
 

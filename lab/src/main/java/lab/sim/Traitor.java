@@ -161,7 +161,7 @@ final class Traitor {
         process.machine.chain.store(new Block(header, body));
       }
       Announce.Entry entry =
-          withholds ? new Announce.ShortId(salt.shortId()) : new Announce.Whole(salt);
+          withholds ? Announce.ShortId.of(header.hash(), salt) : new Announce.Whole(salt);
       somePeers().forEach(peer -> process.send(peer, new Announce(header, List.of(entry))));
       seen.add(header);
       world.count(withholds ? "withheld bodies" : "traitors' blocks");

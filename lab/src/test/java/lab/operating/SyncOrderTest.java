@@ -1,5 +1,6 @@
 package lab.operating;
 
+import kestrel.protocol.wire.Wants;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -162,6 +163,7 @@ class SyncOrderTest {
               .send(
                   received.peer(),
                   new Status(status.finalized(), status.finalized(), status.position()));
+          peer.join().send(received.peer(), Wants.EVERYTHING);
         }
         default -> {}
       }

@@ -1,5 +1,13 @@
 package kestrel.engine;
 
+import kestrel.engine.gossip.AdmissionQueue;
+import kestrel.protocol.block.RankedTransaction;
+import kestrel.engine.gossip.VoteFetch;
+import kestrel.engine.gossip.VoteSources;
+import kestrel.protocol.wire.WantEntries;
+import kestrel.protocol.wire.WantVotes;
+import kestrel.protocol.wire.Wants;
+import kestrel.engine.gossip.WantsBeacon;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -60,11 +68,15 @@ public final class MessageRouter {
   private final RecentTransactions recent = new RecentTransactions();
   private final PeerConnections roster;
   private final StatusBeacon beacon;
+  private final VoteSources voteSources;
   private final VoteGossip votes;
+  private final VoteFetch voteFetch;
   private final HeartbeatGossip heartbeats;
   private final ChallengeFolding folding;
   private final TransactionGossip transactionGossip;
   private final TransactionFetch transactionFetch;
+  private final AdmissionQueue admission;
+  private final WantsBeacon wants;
   private final Sync sync;
   private final RequestServer server;
 
@@ -72,12 +84,18 @@ public final class MessageRouter {
     this.context = new PeerContext(consensus, settings, random);
     this.consensus = consensus;
     this.beacon = new StatusBeacon(context);
+    this.voteSources = new VoteSources(context);
     this.votes = new VoteGossip(context);
+    this.voteFetch = new VoteFetch(context, voteSources);
     this.heartbeats = new HeartbeatGossip(context);
     this.folding = new ChallengeFolding(context);
     this.transactionGossip = new TransactionGossip(context, recent);
-    this.transactionFetch = new TransactionFetch(context, recent);
+    this.admission = new AdmissionQueue(context, recent);
+    this.transactionFetch = new TransactionFetch(context, recent, admission);
     this.sync = new Sync(context, recent);
+    this.wants =
+        new WantsBeacon(
+            context, voteSources, sync.entrySources, transactionFetch.offerSources, admission);
     this.server = new RequestServer(context);
     this.roster = new PeerConnections(context, this::welcome, this::forget);
   }
@@ -100,7 +118,10 @@ public final class MessageRouter {
     folding.advance();
     consensus.takeNews().forEach(this::spread);
     beacon.advance();
+    admission.advance();
+    wants.advance();
     votes.advance();
+    voteFetch.advance();
     heartbeats.advance();
     transactionFetch.advance();
     transactionGossip.advance();
@@ -160,7 +181,7 @@ public final class MessageRouter {
         switch (result.check()) {
           case SignatureCheck.OfProofs check -> checkedProofs(check, result.good());
           case SignatureCheck.OfVotes check -> {
-            consensus.votes(votes.checked(check, result.good()));
+            consensus.votes(voteFetch.checked(check, result.good()));
             yield result.good() == check.votes().size();
           }
           case SignatureCheck.OfHeartbeats check -> {
@@ -203,8 +224,23 @@ public final class MessageRouter {
     sync.intake.rejected(header);
   }
 
-  public void pooled(List<Transaction> transactions, boolean local) {
-    for (Transaction transaction : transactions) {
+  public void admitted(int count) {
+    admission.admitted(count);
+  }
+
+  
+
+  public void congested(Event.Congested event) {
+    withPeer(event.peer(), peer -> peer.isCongested = event.isCongested());
+    votes.sendSoon();
+    heartbeats.sendSoon();
+  }
+
+  public void pooled(List<RankedTransaction> transactions, boolean local) {
+    if (local) {
+ context.clientSubmitted();
+ }
+    for (RankedTransaction transaction : transactions) {
       RecentTransactions.Entry entry = recent.pool(transaction, context.now());
       transactionFetch.pooled(entry);
       transactionGossip.pooled(entry, local);
@@ -216,7 +252,7 @@ public final class MessageRouter {
   }
 
   private void receive(Peer peer, Message message, int bytes) {
-    peer.heardMillis = Math.max(peer.heardMillis, context.now());
+    peer.silentBeats = 0;
     context.charge(peer, Prices.ofReading(message, bytes));
     if ((peer.hello == null) != (message instanceof Hello)
         || (peer.hello != null && !peer.hasStatus() && !(message instanceof Status))) {
@@ -231,10 +267,17 @@ public final class MessageRouter {
       case Hello hello -> roster.receive(peer, hello);
       case Status status -> receive(peer, status);
       case Announce announce -> {
-        sync.relay.receive(peer, announce);
+        sync.receive(peer, announce);
         sync.lookAgain();
       }
-      case Votes batch -> votes.receive(peer, batch);
+      case Wants theirs -> receive(peer, theirs);
+      case WantEntries want -> sync.announcer.receive(peer, want);
+      case Votes batch -> {
+        if (voteFetch.receive(peer, batch)) {
+          votes.noteHas(peer, batch);
+        }
+      }
+      case WantVotes want -> votes.receive(peer, want);
       case Heartbeats batch -> heartbeats.receive(peer, batch);
       case AskEcho ask -> folding.receive(peer, ask);
       case Folded folded -> folding.receive(peer, folded);
@@ -246,6 +289,16 @@ public final class MessageRouter {
       case Request request -> server.receive(peer, request);
       case Answer _ -> {}
     }
+  }
+
+  private void receive(Peer peer, Wants theirs) {
+    Wants before = peer.wants;
+    peer.wants = theirs;
+    if (!theirs.members().equals(before.members())) {
+      votes.sendSoon();
+      heartbeats.sendSoon();
+    }
+    transactionGossip.wantsChanged(peer, before);
   }
 
   private void receive(Peer peer, Status status) {
@@ -263,9 +316,11 @@ public final class MessageRouter {
       votes.forget(peer);
       heartbeats.forget(peer);
       heartbeats.sendSoon();
+      wants.reconsider();
     }
     if (!before.equals(status.position())) {
-      votes.peerMoved();
+      votes.sendSoon();
+      voteFetch.dropFarRounds();
     }
     sync.lookAgain();
   }
@@ -280,33 +335,39 @@ public final class MessageRouter {
   private void spread(News news) {
     switch (news) {
       case News.VoteHeld(Vote vote, boolean own) -> {
-        votes.held(own);
+        votes.held(vote, own);
         if (consensus.statusOf(vote.ballot().target().hash()).compareTo(BlockStatus.WHOLE) < 0) {
           sync.lookAgain();
         }
       }
       case News.HeartbeatHeld _ -> heartbeats.sendSoon();
-      case News.BlockWhole(Header header) -> sync.relay.announce(header);
+      case News.BlockWhole(Header header) -> sync.announcer.announce(header);
       case News.Finalized(Checkpoint checkpoint, _) -> {
         if (checkpoint.header().announcement() != null) {
           heartbeats.setChanged();
           roster.setChanged();
+          wants.reconsider();
         }
       }
     }
   }
 
   private void welcome(Peer peer) {
-    votes.peerMoved();
+    wants.reconsider();
+    votes.sendSoon();
     heartbeats.sendSoon();
     folding.welcome(peer);
-    transactionGossip.offerPool(peer);
+    
     sync.lookAgain();
   }
 
   private void forget(Peer peer) {
     votes.forget(peer);
     heartbeats.forget(peer);
+    voteFetch.forget(peer);
+    voteSources.forget(peer);
+    wants.reconsider();
+    transactionGossip.forget(peer);
     folding.forget(peer);
     transactionFetch.forget(peer);
     sync.forget(peer);

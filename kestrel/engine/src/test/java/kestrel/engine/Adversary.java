@@ -1,5 +1,9 @@
 package kestrel.engine;
 
+import kestrel.protocol.wire.MemberMask;
+import kestrel.protocol.wire.WantEntries;
+import kestrel.protocol.wire.WantVotes;
+import kestrel.protocol.wire.Wants;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -79,6 +83,10 @@ final class Adversary {
             () -> new Transactions(several(upTo(4096), this::anyTransaction)),
             () -> new Peers(several(upTo(128), this::anyAddress)),
             GetPeers::new,
+            () -> random.nextBoolean() ? Wants.EVERYTHING : Wants.NOTHING,
+            () -> new WantVotes(victim.position(), VoteKind.PREVOTE, MemberMask.EVERYBODY),
+            () -> new WantEntries(victim.head().hash()),
+            this::boast,
             () -> new GetBlocks(1, new GetBlocks.DownFrom(latest.hash()), upTo(256), true),
             () -> new GetMissing(1, victim.head().hash(), List.of(0)),
             () -> new GetWitness(1, victim.head().hash()));
@@ -126,7 +134,7 @@ final class Adversary {
         new UnsealedHeader(parent.hash(), parent.number() + 1, anyHash(), root, slot, rank, null);
     return new Announce(
         remember(fields.seal(key.sign(fields.sealMessage()))),
-        Collections.nCopies(copies, new Announce.ShortId(large.shortId())));
+        Collections.nCopies(copies, Announce.ShortId.of(latest.hash(), large)));
   }
 
   private Message voteForInventedChain() {
@@ -141,6 +149,14 @@ final class Adversary {
     BitSet own = new BitSet();
     own.set(bench.set.indexOf(key.key()));
     return Votes.of(ballot, bench.set.size(), own, own, List.of(key.sign(ballot.encode())));
+  }
+
+  /** Shows every member's vote for a made-up block, and sends none. */
+  private Message boast() {
+    BitSet all = new BitSet();
+    all.set(0, bench.set.size());
+    Ballot ballot = new Ballot(claimed, VoteKind.PRECOMMIT, new BlockId(anyHash(), 1));
+    return Votes.of(ballot, bench.set.size(), all, new BitSet(), List.of());
   }
 
   private Message swollen(long id) {

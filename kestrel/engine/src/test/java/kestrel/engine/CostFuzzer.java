@@ -1,5 +1,6 @@
 package kestrel.engine;
 
+import kestrel.protocol.block.RankedTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -98,7 +99,7 @@ final class CostFuzzer {
               ? bench.greetedPeer(Origin.named("shared"), bench.members.get(i))
               : bench.greetedPeer());
     }
-    bench.handle(new Event.Pooled(List.of(adversary.large), false));
+    bench.handle(new Event.Pooled(RankedTransaction.equally(List.of(adversary.large)), false));
   }
 
   /** Returns how many hostile messages the engine was given. */

@@ -1,5 +1,6 @@
 package kestrel.engine;
 
+import kestrel.protocol.block.RankedTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -36,9 +37,7 @@ class GossipTest {
   private final PeerId bob = bench.greetedPeer();
   private final Block block = bench.blockOfSlotOne(FIRST, SECOND);
   private final Announce inShort =
-      new Announce(
-          block.header(),
-          List.of(new Announce.ShortId(FIRST.shortId()), new Announce.ShortId(SECOND.shortId())));
+      Announce.inShort(block);
 
   @Test
   void aVoteIsCheckedOnceAndSentOnlyToThoseWhoLackIt() {
@@ -78,7 +77,7 @@ class GossipTest {
 
   @Test
   void anAnnouncedBlockIsFilledFromThePoolAndRelayedBeforeItIsExecuted() {
-    bench.handle(new Event.Pooled(List.of(FIRST), false));
+    bench.handle(new Event.Pooled(RankedTransaction.equally(List.of(FIRST)), false));
     bench.pass(1000);
     bench.hear(alice, inShort);
     GetMissing request = bench.sentTo(alice, GetMissing.class).getFirst();
@@ -88,7 +87,7 @@ class GossipTest {
     assertThat(bench.take(Effect.Store.class)).containsExactly(new Effect.Store(block));
     assertThat(bench.sentTo(alice, Announce.class)).isEmpty();
     assertThat(bench.sentTo(bob, Announce.class).getFirst().entries())
-        .containsExactly(new Announce.ShortId(FIRST.shortId()), new Announce.Whole(SECOND));
+        .containsExactly(Announce.ShortId.of(block.hash(), FIRST), new Announce.Whole(SECOND));
   }
 
   @Test

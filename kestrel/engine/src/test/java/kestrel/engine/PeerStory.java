@@ -1,5 +1,6 @@
 package kestrel.engine;
 
+import kestrel.protocol.wire.Wants;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -114,6 +115,7 @@ public final class PeerStory {
     hear(peer, new Hello(Hello.VERSION, genesis.hash(), "test", "", proofs));
     verify();
     hear(peer, atGenesis);
+    hear(peer, Wants.EVERYTHING);
     return peer;
   }
 

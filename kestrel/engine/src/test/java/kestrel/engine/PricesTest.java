@@ -1,5 +1,6 @@
 package kestrel.engine;
 
+import kestrel.protocol.block.RankedTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -112,10 +113,10 @@ class PricesTest {
     Block bomb = bench.blockOfSlotOne(Collections.nCopies(9, large).toArray(Transaction[]::new));
     PeerId author = bench.greetedPeer();
     PeerId other = bench.greetedPeer();
-    bench.handle(new Event.Pooled(List.of(large), false));
+    bench.handle(new Event.Pooled(RankedTransaction.equally(List.of(large)), false));
     bench.hear(
         author,
-        new Announce(bomb.header(), Collections.nCopies(9, new Announce.ShortId(large.shortId()))));
+        new Announce(bomb.header(), Collections.nCopies(9, Announce.ShortId.of(bomb.hash(), large))));
 
     assertThat(bench.take(Effect.Store.class)).isEmpty();
     assertThat(bench.sentTo(other, Announce.class)).isEmpty();

@@ -42,13 +42,15 @@ final class BlockBuilder {
     } catch (Rejection rejection) {
       return new BuildResult.NoBlock(rejection.verdict());
     }
-    while (!run.isFull() && !stop.getAsBoolean() && trials.hasNext()) {
+    int room = candidates.limit();
+    while (room > 0 && !run.isFull() && !stop.getAsBoolean() && trials.hasNext()) {
       SpeculatedTransaction candidate = trials.next();
       if (candidates.isPassedOver(candidate.transaction())) {
         continue;
       }
       try {
         run.include(candidate);
+        room--;
       } catch (Rejection rejection) {
         leaveOut(candidate.transaction(), rejection);
         candidates.leftOut(candidate.transaction());

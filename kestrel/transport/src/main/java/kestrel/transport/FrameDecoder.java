@@ -48,7 +48,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
     Lane lane = (flags & FrameQueue.LANE_FLAG) == 0 ? Lane.URGENT : Lane.BULK;
     ByteArrayOutputStream message =
         partial.computeIfAbsent(lane, _ -> new ByteArrayOutputStream(length));
-    if (message.size() == 0 && Tag.of(in.getUnsignedByte(in.readerIndex())).lane() != lane) {
+    if (message.size() == 0 && !Tag.of(in.getUnsignedByte(in.readerIndex())).mayTravelIn(lane)) {
       throw new DecodeException("a message is in the wrong lane");
     }
     if (message.size() + length > lane.maxMessageBytes()) {

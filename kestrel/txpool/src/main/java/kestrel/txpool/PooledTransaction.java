@@ -1,5 +1,6 @@
 package kestrel.txpool;
 
+import kestrel.protocol.block.RankedTransaction;
 import java.math.BigInteger;
 import kestrel.crypto.Key;
 import kestrel.execution.Validity;
@@ -22,6 +23,10 @@ final class PooledTransaction {
 
   long checkedAt;
   boolean ready;
+  boolean isLocal;
+
+  /** As it was when the transaction last became ready, or stopped being so. */
+  RankedTransaction rank;
 
   /** How many others have held this sender and nonce, each replaced by the next. */
   int replaced;
@@ -29,6 +34,7 @@ final class PooledTransaction {
   PooledTransaction(
       Transaction transaction, Validity.Valid valid, long weight, long arrival, long now) {
     this.transaction = transaction;
+    this.rank = RankedTransaction.notReady(transaction);
     this.sender = valid.sender();
     this.nonce = valid.nonce();
     this.priority = valid.priority();

@@ -70,6 +70,12 @@ final class Selection implements Candidates {
     return batch;
   }
 
+  /** A batch is one block's worth. */
+  @Override
+  public int limit() {
+    return batchSize;
+  }
+
   /** The pool may lag the block's parent, and a nonce that is merely used bars no later one. */
   @Override
   public void leftOut(Transaction transaction) {

@@ -1,5 +1,6 @@
 package kestrel.txpool;
 
+import kestrel.protocol.block.RankedTransaction;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -300,6 +301,10 @@ final class SenderQueues {
 
   private void setReady(SenderQueue queue, PooledTransaction entry, boolean ready) {
     queue.setReady(entry, ready);
+    entry.rank =
+        ready
+            ? new RankedTransaction(entry.transaction, queue.worth(), entry.nonce - queue.accountNonce)
+            : RankedTransaction.notReady(entry.transaction);
     tell.accept(
         entry.transaction, ready ? new TransactionStatus.Ready() : new TransactionStatus.Future());
   }

@@ -1,5 +1,6 @@
 package kestrel.txpool;
 
+import kestrel.protocol.block.RankedTransaction;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionPool {
   /** Hears of every transaction that enters or leaves, in order to gossip it. */
   public interface Listener {
-    void added(Transaction transaction, boolean local);
+    /** It has entered, or has become ready or stopped being so. */
+    void ranked(RankedTransaction transaction, boolean local);
 
     void gone(Transaction transaction);
 
@@ -82,11 +84,13 @@ public final class TransactionPool {
     watchers.remove(transaction, watcher);
   }
 
-  /** Every ready transaction is on offer, so that no number of refusals leaves the block short. */
-  public synchronized Candidates candidates(Header parent, int batchSize) {
+  /** For a block of at most {@code count}. No number of refusals leaves it short of that. */
+  public synchronized Candidates candidates(Header parent, int count) {
     return new Selection(
-        queues.firsts(), batchSize, this::readyAfter, sender -> nonceAt(parent, sender));
+        queues.firsts(), count, this::readyAfter, sender -> nonceAt(parent, sender));
   }
+
+  
 
   public synchronized int size() {
     return queues.size();
@@ -245,12 +249,13 @@ public final class TransactionPool {
         PooledTransaction entry =
             new PooledTransaction(
                 transaction, valid, limits.weightOf(transaction), arrivals++, now);
+        entry.isLocal = local;
         SubmitResult admission = queues.add(entry, valid.accountNonce());
         if (admission instanceof SubmitResult.Added) {
           doubts.pooled(transaction);
           endings.remove(transaction);
           watchers.noteClaim(entry);
-          listener.added(transaction, local);
+          
         }
         yield admission;
       }
@@ -399,6 +404,8 @@ public final class TransactionPool {
   private void tell(Transaction transaction, TransactionStatus fate) {
     if (fate.isLast() || fate instanceof TransactionStatus.InBlock) {
       listener.gone(transaction);
+    } else if (queues.get(transaction.hash()) instanceof PooledTransaction entry) {
+      listener.ranked(entry.rank, entry.isLocal);
     }
     watchers.tell(transaction.hash(), fate);
   }

@@ -1,5 +1,6 @@
 package kestrel.txpool;
 
+import kestrel.protocol.block.RankedTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -21,8 +22,8 @@ abstract class PoolFixture implements TransactionPool.Listener {
   }
 
   @Override
-  public void added(Transaction transaction, boolean local) {
-    gossiped.add(transaction);
+  public void ranked(RankedTransaction ranked, boolean local) {
+    gossiped.add(ranked.transaction());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package lab.sim.scale;
 
+import kestrel.protocol.block.RankedTransaction;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -204,7 +205,10 @@ final class TimedNode {
           List<Transaction> fresh =
               transactions.stream().filter(each -> !included.get(Cluster.serialOf(each))).toList();
           pool.addAll(fresh);
-          handle(new Event.Pooled(fresh, local));
+          handle(new Event.Pooled(RankedTransaction.equally(fresh), local));
+ if (!local) {
+ handle(new Event.Admitted(transactions.size()));
+}
         });
   }
 
@@ -217,7 +221,7 @@ final class TimedNode {
   }
 
   private void build(Effect.Build build) {
-    Body body = new Body(pool.stream().limit(cluster.params.maxTransactions()).toList());
+    Body body = new Body(pool.stream().limit(build.maxTransactions()).toList());
     Header parent = build.parent();
     UnsealedHeader header =
         new UnsealedHeader(

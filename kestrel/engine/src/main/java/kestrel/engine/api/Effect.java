@@ -29,7 +29,11 @@ public sealed interface Effect {
   record Execute(Header header) implements Effect {}
 
   /** Build a block on a valid parent; answer that it was built, or not. One runs at a time. */
-  record Build(Header parent, long slot, int rank, Key author) implements Effect {}
+  record Build(Header parent, long slot, int rank, Key author, int maxTransactions) implements Effect {
+    public Build limitedTo(int transactions) {
+      return new Build(parent, slot, rank, author, transactions);
+    }
+  }
 
   /**
    * S3, step 1. Make durable the rounds, replacing the last ones, and these headers, each with its
@@ -90,6 +94,6 @@ public sealed interface Effect {
   /** On another thread, send the peer the query's answer; then answer that it is served. */
   record Serve(PeerId peer, PeerQuery query) implements Effect {}
 
-  /** Offer a peer's transactions to the pool, or drop them if it is too busy. Needs no answer. */
+  /** Offer a peer's transactions to the pool, and answer that they are admitted. */
   record Admit(List<Transaction> transactions) implements Effect {}
 }

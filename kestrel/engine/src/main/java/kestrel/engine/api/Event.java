@@ -1,5 +1,6 @@
 package kestrel.engine.api;
 
+import kestrel.protocol.block.RankedTransaction;
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -80,9 +81,19 @@ public sealed interface Event {
   /** Answers {@link Effect.Finalize}. */
   record Finalized() implements Event {}
 
-  /** These have entered the pool, or come back to it. {@code local} if from this node's clients. */
-  record Pooled(List<Transaction> transactions, boolean local) implements Event {}
+  /** Answers {@link Effect.Admit}: the pool has judged this many. */
+  record Admitted(int count) implements Event {}
 
-  /** These have left the pool, for whatever reason. */
+  
+
+  /** Whether the peer takes what it is sent more slowly than that comes. At the start it does not. */
+  record Congested(PeerId peer, boolean isCongested) implements Event {}
+
+  /**
+   * These have entered the pool, come back to it, or changed rank. {@code local} if from this node's clients.
+   */
+  record Pooled(List<RankedTransaction> transactions, boolean local) implements Event {}
+
+  /** These have left the pool, for whatever reason, or have passed it by in a block. */
   record Unpooled(List<Transaction> transactions) implements Event {}
 }

@@ -1,5 +1,6 @@
 package kestrel.engine.gossip;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -21,7 +22,7 @@ import kestrel.protocol.wire.BoundedMap;
 import kestrel.protocol.wire.Heartbeats;
 import kestrel.protocol.wire.PeerId;
 
-/** N8: sends each follower the held heartbeats that it is not known to have. */
+/** N8: sends each follower the held heartbeats that it wants, and is not known to have. */
 public final class HeartbeatGossip {
   private static final int KNOWN_PER_MEMBER = 4;
 
@@ -58,7 +59,7 @@ public final class HeartbeatGossip {
   }
 
   public void sendSoon() {
-    timer.paced(context.params.gossipMillis() / 10);
+    timer.paced(context.params.gossipMillis() / 5);
   }
 
   public void forget(Peer peer) {
@@ -73,13 +74,19 @@ public final class HeartbeatGossip {
     if (!timer.fires()) {
       return;
     }
-    Collection<Heartbeat> held = context.consensus.heldHeartbeats();
+    List<Heartbeat> held = context.consensus.heldHeartbeats();
+    int[] members = held.stream().mapToInt(each -> context.currentSet().indexOf(each.member())).toArray();
+    BitSet own = new BitSet();
+    context.settings.proofs().stream()
+        .mapToInt(proof -> context.currentSet().indexOf(proof.key()))
+        .filter(member -> member >= 0)
+        .forEach(own::set);
     for (Peer peer : held.isEmpty() ? List.<Peer>of() : Followers.of(context)) {
-
       List<Heartbeat> lacks = new ArrayList<>();
-      for (Heartbeat heartbeat : held) {
-        if (learns(peer, heartbeat)) {
-          lacks.add(heartbeat);
+      for (int i = 0; i < members.length; i++) {
+        boolean isWanted = !peer.isCongested && peer.wants.members().names(members[i]);
+        if ((isWanted || own.get(members[i])) && learns(peer, held.get(i))) {
+          lacks.add(held.get(i));
         }
       }
       for (List<Heartbeat> batch : Batches.of(lacks, ValidatorSet.MAX_MEMBERS)) {

@@ -1,5 +1,6 @@
 package kestrel.engine.gossip;
 
+import kestrel.protocol.block.RankedTransaction;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -19,8 +20,32 @@ public final class RecentTransactions {
     public long sinceMillis;
     @Nullable PeerId source;
 
+    /** Null unless it is pooled. */
+    @Nullable RankedTransaction rank;
+
+    /** The seats that it has been offered to. */
+    final BitSet offered = new BitSet();
+
+    /** Whether it goes to every peer that wants its priority, and not only to those that want offers. */
+    boolean isForAll;
+
+    int repeats;
+
     Entry(Transaction transaction) {
       this.transaction = transaction;
+    }
+
+    long priority() {
+      return rank == null ? 0 : rank.priority();
+    }
+
+    long ahead() {
+      return rank == null ? 0 : rank.ahead();
+    }
+
+    void forget(int seat) {
+      holders.clear(seat);
+      offered.clear(seat);
     }
   }
 
@@ -76,22 +101,30 @@ public final class RecentTransactions {
     return entry;
   }
 
-  public Entry pool(Transaction transaction, long nowMillis) {
-    Entry entry = pooled.remove(transaction.shortId());
-    if (entry == null) {
-      entry = others.remove(transaction.shortId());
+  public Entry pool(RankedTransaction ranked, long nowMillis) {
+    Transaction transaction = ranked.transaction();
+    Entry entry = find(transaction.shortId());
+    if (entry == null || entry.rank == null || !entry.transaction.equals(transaction)) {
+      pooled.remove(transaction.shortId());
+      others.remove(transaction.shortId());
+      if (entry == null || !entry.transaction.equals(transaction)) {
+        entry = new Entry(transaction);
+      }
+      entry.offered.clear();
+      pooled.add(entry, nowMillis);
     }
-    if (entry == null || !entry.transaction.equals(transaction)) {
-      entry = new Entry(transaction);
-    }
-    pooled.add(entry, nowMillis);
+    entry.rank = ranked;
     return entry;
   }
 
+  /** One that came in a block is noted too, or the offers of slower peers would fetch it again. */
   public void unpool(Transaction transaction, long nowMillis) {
     Entry entry = pooled.remove(transaction.shortId());
     if (entry != null) {
+      entry.rank = null;
       others.add(entry, nowMillis);
+    } else if (find(transaction.shortId()) == null) {
+      arrive(transaction, nowMillis);
     }
   }
 
@@ -104,7 +137,7 @@ public final class RecentTransactions {
   }
 
   public void vacate(int seat) {
-    pooled.entries.values().forEach(entry -> entry.holders.clear(seat));
-    others.entries.values().forEach(entry -> entry.holders.clear(seat));
+    pooled.entries.values().forEach(entry -> entry.forget(seat));
+    others.entries.values().forEach(entry -> entry.forget(seat));
   }
 }

@@ -1,5 +1,10 @@
 package kestrel.engine.gossip;
 
+import kestrel.engine.peers.Favourites;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -37,17 +42,24 @@ public final class TransactionFetch {
   }
 
   /** {@code others} are the seats of the peers that have offered it and not been asked. */
-  private record Wanted(Source asked, long dueMillis, BitSet others) {}
+  private record Wanted(Source asked, long askedMillis, long dueMillis, int tries, BitSet others) {}
 
+  public final Favourites offerSources;
   private final PeerContext context;
+  private final AdmissionQueue admission;
   private final RecentTransactions recent;
   private final Timer timer;
   private final SequencedMap<PeerId, Source> sources = new LinkedHashMap<>();
-  private final SequencedMap<Long, Wanted> wanted = new LinkedHashMap<>();
+  private final Map<Long, Wanted> wanted = new HashMap<>();
 
-  public TransactionFetch(PeerContext context, RecentTransactions recent) {
+  /** The short ids to look at again, by when. Most will have come by then. */
+  private final NavigableMap<Long, List<Long>> due = new TreeMap<>();
+
+  public TransactionFetch(PeerContext context, RecentTransactions recent, AdmissionQueue admission) {
+    this.offerSources = new Favourites(context, Integer.getInteger("OE", 4), Integer.getInteger("OD", 3));
     this.context = context;
     this.recent = recent;
+    this.admission = admission;
     this.timer = context.newTimer();
   }
 
@@ -63,7 +75,7 @@ public final class TransactionFetch {
       } else if (earlier != null) {
         earlier.others.set(peer.seat);
       } else if (mayAsk(source)) {
-        want(shortId, source, new BitSet());
+        want(shortId, source, 0, new BitSet());
         asking.add(shortId);
       }
     }
@@ -73,22 +85,23 @@ public final class TransactionFetch {
   public void receive(Peer peer, Transactions message) {
 
     recent.forgetUnpooledBefore(context.staleMillis());
-    List<Transaction> admitting = new ArrayList<>();
+    
     for (Transaction transaction : message.transactions()) {
       RecentTransactions.Entry entry = recent.find(transaction.shortId());
       if (entry == null && peer.account.afford(Budget.REFUSALS, Prices.ofValidating(transaction))) {
         entry = recent.arrive(transaction, context.now());
         entry.source = peer.id;
+        if (wanted.get(transaction.shortId()) instanceof Wanted was && was.asked.peer.equals(peer)) {
+          context.pressure.answered(peer, was.askedMillis);
+        }
         entry.holders.or(unwant(transaction.shortId()));
-        admitting.add(transaction);
+        admission.add(transaction);
       }
       if (entry != null) {
         entry.holders.set(peer.seat);
       }
     }
-    if (!admitting.isEmpty()) {
-      context.emit(new Effect.Admit(admitting));
-    }
+    
   }
 
   /** A transaction is paid for on arrival, and the price comes back if the pool takes it. */
@@ -96,6 +109,7 @@ public final class TransactionFetch {
     entry.holders.or(unwant(entry.transaction.shortId()));
     Peer source = context.connections.get(entry.source);
     if (source != null) {
+      offerSources.wasFirst(source);
       source.account.refund(Budget.REFUSALS, Prices.ofValidating(entry.transaction));
     }
     entry.source = null;
@@ -106,25 +120,32 @@ public final class TransactionFetch {
   }
 
   public void advance() {
-    if (!timer.fires()) {
+    if (!timer.firesAfterResting(context.params.gossipMillis() / 5)) {
       return;
     }
     SequencedMap<Source, List<Long>> asking = new LinkedHashMap<>();
-    while (!wanted.isEmpty() && wanted.firstEntry().getValue().dueMillis <= context.now()) {
-      long shortId = wanted.firstEntry().getKey();
-      BitSet others = unwant(shortId);
-      List<Source> choices =
-          sources.values().stream().filter(source -> others.get(source.peer.seat)).toList();
-      if (!choices.isEmpty()) {
-        Source next = context.pick(choices);
-        others.clear(next.peer.seat);
-        want(shortId, next, others);
-        asking.computeIfAbsent(next, _ -> new ArrayList<>()).add(shortId);
+    while (!due.isEmpty() && due.firstKey() <= context.now()) {
+      for (long shortId : due.pollFirstEntry().getValue()) {
+        if (wanted.get(shortId) instanceof Wanted late && late.dueMillis <= context.now()) {
+          askAnother(shortId, late, asking);
+        }
       }
     }
     asking.forEach((source, shortIds) -> ask(source.peer, shortIds));
-    if (!wanted.isEmpty()) {
-      timer.at(wanted.firstEntry().getValue().dueMillis);
+    if (!due.isEmpty()) {
+      timer.at(due.firstKey());
+    }
+  }
+
+  private void askAnother(long shortId, Wanted late, Map<Source, List<Long>> asking) {
+    BitSet others = unwant(shortId);
+    List<Source> choices =
+        sources.values().stream().filter(source -> others.get(source.peer.seat)).toList();
+    if (!choices.isEmpty() && recent.find(shortId) == null) {
+      Source next = context.pick(choices);
+      others.clear(next.peer.seat);
+      want(shortId, next, late.tries + 1, others);
+      asking.computeIfAbsent(next, _ -> new ArrayList<>()).add(shortId);
     }
   }
 
@@ -133,9 +154,10 @@ public final class TransactionFetch {
         < (wanted.size() < MAX_WANTED ? MAX_WANTED_PER_PEER : LEAST_WANTED_PER_PEER);
   }
 
-  private void want(long shortId, Source source, BitSet others) {
-    long dueMillis = context.now() + 2 * context.patienceMillis();
-    wanted.put(shortId, new Wanted(source, dueMillis, others));
+  private void want(long shortId, Source source, int tries, BitSet others) {
+    long dueMillis = context.now() + context.patienceMillis(tries + 1);
+    wanted.put(shortId, new Wanted(source, context.now(), dueMillis, tries, others));
+    due.computeIfAbsent(dueMillis, _ -> new ArrayList<>()).add(shortId);
     source.wanted++;
     timer.at(dueMillis);
   }

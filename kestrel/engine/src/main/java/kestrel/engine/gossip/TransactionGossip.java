@@ -1,100 +1,197 @@
 package kestrel.engine.gossip;
 
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.List;
-import java.util.Objects;
-import java.util.function.Predicate;
 import kestrel.engine.peers.Batches;
 import kestrel.engine.peers.Budget;
+import java.util.HashMap;
+import kestrel.protocol.wire.HaveTransactions;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
+import java.util.SequencedSet;
 import kestrel.engine.peers.Timer;
+import kestrel.protocol.wire.TokenBucket;
 import kestrel.protocol.block.Transaction;
-import kestrel.protocol.wire.HaveTransactions;
 import kestrel.protocol.wire.Transactions;
 import kestrel.protocol.wire.WantTransactions;
+import kestrel.protocol.wire.Wants;
+import kestrel.engine.gossip.RecentTransactions.Entry;
 
-/** N9, outward: offers the pool's transactions, and sends those of the node's own clients whole. */
+/**
+ * N9, outward: offers the pool's transactions, and sends those of the node's own clients whole.
+ *
+ * <p>Nothing is queued for a peer. It has an allowance, and what it could not be given stays in the
+ * pool, where a later sweep finds whatever is by then the best.
+ */
 public final class TransactionGossip {
-  private static final int MESSAGE_BYTES = 256 << 10;
+  /** Small, since a block's missing transactions share the lane and must wait for one. */
+  private static final int MESSAGE_BYTES = 32 << 10;
+
+  private static final int BLOCKS_A_SLOT = 2;
+  private static final int MAX_DOUBLINGS = 16;
 
   private final PeerContext context;
   private final RecentTransactions recent;
   private final Timer offerTimer;
   private final Timer pushTimer;
+  private final Timer sweepTimer;
   private final Timer repeatTimer;
-  private final List<RecentTransactions.Entry> unoffered = new ArrayList<>();
-  private final List<RecentTransactions.Entry> unpushed = new ArrayList<>();
+  private final List<Entry> unoffered = new ArrayList<>();
+  private final List<Entry> unpushed = new ArrayList<>();
+  private final Map<Peer, TokenBucket> allowances = new HashMap<>();
+
+  /** The peers that may want more of the pool than they have been offered. */
+  private final SequencedSet<Peer> owed = new LinkedHashSet<>();
 
   public TransactionGossip(PeerContext context, RecentTransactions recent) {
     this.context = context;
     this.recent = recent;
     this.offerTimer = context.newTimer();
     this.pushTimer = context.newTimer();
+    this.sweepTimer = context.newTimer();
     this.repeatTimer = context.newTimer();
   }
 
-  public void pooled(RecentTransactions.Entry entry, boolean local) {
-    long paceMillis = Math.clamp(context.params.gossipMillis() / 10, 20, 100);
-    if (local) {
-      unpushed.add(entry);
-      pushTimer.paced(paceMillis / 2);
-    } else {
-      unoffered.add(entry);
-      offerTimer.paced(paceMillis);
-    }
+  public void pooled(Entry entry, boolean local) {
+    entry.isForAll |= local;
+    (local ? unpushed : unoffered).add(entry);
+    pace(local ? pushTimer : offerTimer);
   }
 
-  public void offerPool(Peer peer) {
-    offer(peer, recent.allPooled(), _ -> true);
+  public void wantsChanged(Peer peer, Wants before) {
+    Wants now = peer.wants;
+    if (now.leastPriority() instanceof Long least
+        && (!before.takes(least) || (now.offers() && !before.offers()))) {
+      owe(peer);
+    }
   }
 
   public void receive(Peer peer, WantTransactions want) {
     send(peer, want.shortIds().stream().map(recent::find).filter(Objects::nonNull).toList());
   }
 
+  public void forget(Peer peer) {
+    allowances.remove(peer);
+    owed.remove(peer);
+  }
+
   public void advance() {
     if (pushTimer.fires()) {
-      for (Peer peer : context.peers()) {
-        send(peer, unpushed.stream().filter(entry -> !entry.holders.get(peer.seat)).toList());
-      }
+      List<Entry> ordered = OfferOrder.of(unpushed);
+      context.peers().forEach(peer -> send(peer, choose(peer, ordered)));
       unpushed.clear();
     }
     if (offerTimer.fires()) {
-      for (Peer peer : context.peers()) {
-        offer(peer, unoffered, entry -> !entry.holders.get(peer.seat));
-      }
+      List<Entry> ordered = OfferOrder.of(unoffered);
+      context.peers().forEach(peer -> offer(peer, choose(peer, ordered)));
       unoffered.clear();
     }
     if (repeatTimer.fires()) {
+      repeatTimer.after(context.slots(1));
       recent.forgetUnpooledBefore(context.staleMillis());
-
-      for (Peer peer : context.peers()) {
-        offer(peer, recent.allPooled(), entry -> entry.sinceMillis <= context.staleMillis());
-      }
-      repeatTimer.after(context.slots(PeerContext.RETRY_SLOTS));
+      repeatWhatIsLeftOver();
+    }
+    if (sweepTimer.fires()) {
+      sweep();
     }
   }
 
-  private void offer(
-      Peer peer,
-      Collection<RecentTransactions.Entry> entries,
-      Predicate<RecentTransactions.Entry> suits) {
-    List<Long> shortIds = new ArrayList<>();
-    for (RecentTransactions.Entry entry : entries) {
-      if (suits.test(entry)) {
-        shortIds.add(entry.transaction.shortId());
-      }
-    }
-    for (List<Long> batch : Batches.of(shortIds, Transactions.MAX_COUNT)) {
-      if (mayBeSent(peer, (long) batch.size() * Long.BYTES)) {
-        context.send(peer, new HaveTransactions(batch));
-      }
+  /**
+   * A transaction gains nothing by reaching the next author early. So offers are gathered into a
+   * few large messages for most of a slot, and hurry only as the next block draws near.
+   */
+  private void pace(Timer timer) {
+    long periodMillis = context.params.gossipMillis();
+    long untilHurryMillis = context.slots(1) - periodMillis * Integer.getInteger("HW", 10) / 10 - context.millisIntoSlot();
+    if (untilHurryMillis <= 0 || context.millisIntoSlot() < periodMillis / 5) {
+      timer.paced(Math.max(periodMillis / Integer.getInteger("HP", 20), 10));
+    } else {
+      timer.paced(periodMillis * 2 / 5);
+      timer.after(untilHurryMillis);
     }
   }
 
-  private void send(Peer peer, List<RecentTransactions.Entry> entries) {
+  private void owe(Peer peer) {
+    owed.add(peer);
+    sweepTimer.paced(context.params.gossipMillis());
+  }
+
+  private void sweep() {
+    List<Peer> peers = owed.stream().filter(Peer::isActive).toList();
+    peers.forEach(owed::remove);
+    List<Entry> lacked =
+        recent.allPooled().stream()
+            .filter(entry -> peers.stream().anyMatch(peer -> suits(peer, entry)))
+            .toList();
+    List<Entry> ordered = OfferOrder.of(lacked);
+    peers.forEach(peer -> offer(peer, choose(peer, ordered)));
+    List.copyOf(owed).forEach(this::owe);
+  }
+
+  /** What blocks had room for and did not take has probably not reached their authors. */
+  private void repeatWhatIsLeftOver() {
+    if (!context.pressure.blocksHaveRoom() || context.pressure.isEasing()) {
+      return;
+    }
+    boolean isAnyDue = false;
+    for (Entry entry : recent.allPooled()) {
+      long waits = (2L << Math.min(entry.repeats, MAX_DOUBLINGS)) - 1;
+      if (context.now() - entry.sinceMillis >= waits * context.slots(PeerContext.RETRY_SLOTS)) {
+        entry.repeats++;
+        entry.isForAll = true;
+        entry.offered.clear();
+        entry.holders.clear();
+        isAnyDue = true;
+      }
+    }
+    if (isAnyDue) {
+      context.peers().forEach(this::owe);
+    }
+  }
+
+  /** The first of these that the peer wants and lacks, as far as its allowance goes. */
+  private List<Entry> choose(Peer peer, List<Entry> ordered) {
+    TokenBucket allowance = allowances.computeIfAbsent(peer, _ -> newAllowance());
+    List<Entry> chosen = new ArrayList<>();
+    for (Entry entry : ordered) {
+      if (!suits(peer, entry)) {
+        continue;
+      }
+      if (peer.isCongested || !allowance.take(1, context.now())) {
+        owe(peer);
+        break;
+      }
+      chosen.add(entry);
+    }
+    return chosen;
+  }
+
+  private TokenBucket newAllowance() {
+    int perBlock = Math.max(1, context.params.maxTransactions());
+    long perSecond = Math.ceilDiv(1000L * BLOCKS_A_SLOT * perBlock, context.slots(1));
+    return new TokenBucket(perSecond, perBlock, context.now());
+  }
+
+  private static boolean suits(Peer peer, Entry entry) {
+    return (entry.isForAll || peer.wants.offers())
+        && !entry.offered.get(peer.seat)
+        && !entry.holders.get(peer.seat)
+        && entry.rank != null
+        && peer.wants.takes(entry.priority());
+  }
+
+  private void offer(Peer peer, List<Entry> entries) {
+    for (List<Entry> batch : Batches.of(entries, Transactions.MAX_COUNT)) {
+      batch.forEach(entry -> entry.offered.set(peer.seat));
+      context.send(
+          peer, new HaveTransactions(batch.stream().map(entry -> entry.transaction.shortId()).toList()));
+    }
+  }
+
+  private void send(Peer peer, List<Entry> entries) {
     int from = 0;
     while (from < entries.size()) {
       int to = from;
@@ -102,20 +199,17 @@ public final class TransactionGossip {
       while (to < entries.size() && to - from < Transactions.MAX_COUNT && bytes < MESSAGE_BYTES) {
         bytes += entries.get(to++).transaction.encodedLength();
       }
-      if (!mayBeSent(peer, bytes)) {
+      if (!peer.account.afford(Budget.GOSSIP, 1 + bytes / 1024)) {
+        owe(peer);
         return;
       }
       List<Transaction> batch = new ArrayList<>();
-      for (RecentTransactions.Entry entry : entries.subList(from, to)) {
+      for (Entry entry : entries.subList(from, to)) {
         entry.holders.set(peer.seat);
         batch.add(entry.transaction);
       }
       context.send(peer, new Transactions(batch));
       from = to;
     }
-  }
-
-  private static boolean mayBeSent(Peer peer, long bytes) {
-    return peer.account.afford(Budget.GOSSIP, 1 + bytes / 1024);
   }
 }

@@ -1,161 +1,191 @@
 package kestrel.engine.gossip;
 
 import java.util.ArrayList;
+import kestrel.protocol.vote.Ballot;
 import java.util.BitSet;
+import kestrel.engine.peers.Budget;
+import kestrel.engine.consensus.Consensus;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
-import kestrel.crypto.Signature;
-import kestrel.engine.api.SignatureCheck;
-import kestrel.engine.consensus.Consensus;
-import kestrel.engine.grandpa.TargetVotes;
-import kestrel.engine.peers.Misbehaviour;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
-import kestrel.engine.peers.Prices;
-import kestrel.engine.peers.Timer;
-import kestrel.protocol.block.ValidatorSet;
-import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Position;
+import java.util.function.Predicate;
+import kestrel.crypto.Signature;
+import kestrel.engine.grandpa.TargetVotes;
+import kestrel.engine.peers.Timer;
 import kestrel.protocol.vote.Vote;
-import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Votes;
-
-/** N7: sends each follower the held votes that it is not known to have. */
+import kestrel.protocol.wire.WantVotes;
+/** N7, outward: sends each follower the votes that it wants, and shows it the rest. */
 public final class VoteGossip {
   /** Beyond this, a peer's word that it has votes for yet another ballot is not noted. */
   private static final int MAX_BALLOTS_PER_PEER = 128;
 
+  /** For one peer and ballot: the votes that it has or has been sent, and those that it was shown. */
+  private record Known(BitSet has, BitSet shown) {}
+
+  private enum Occasion {
+    /** Only signatures that the peer is waiting for. */
+    PUSH,
+    /** Also the other wanted ones, and news of those that it does not want. */
+    SUMMARY,
+    /** All that is held is shown again, in case the peer has dropped it (F10). */
+    REPEAT
+  }
+
   private final PeerContext context;
   private final Consensus consensus;
-  private final VerificationQueue<Vote> unchecked;
-  private final Timer sendTimer;
-  private final Timer forgetTimer;
-  private final SequencedMap<PeerId, Map<Ballot, BitSet>> known = new LinkedHashMap<>();
+  private final Timer pushTimer;
+  private final Timer summaryTimer;
+  private final Timer repeatTimer;
+  private final Map<Peer, Map<Ballot, Known>> known = new LinkedHashMap<>();
+  private final Map<Ballot, BitSet> own = new HashMap<>();
   private Position position = Position.ZERO;
-  private long forgetMillis;
+  private long repeatMillis;
 
   public VoteGossip(PeerContext context) {
     this.context = context;
     this.consensus = context.consensus;
-    this.unchecked = new VerificationQueue<>(context, SignatureCheck.OfVotes::new);
-    this.sendTimer = context.newTimer();
-    this.forgetTimer = context.newTimer();
+    this.pushTimer = context.newTimer();
+    this.summaryTimer = context.newTimer();
+    this.repeatTimer = context.newTimer();
   }
 
-  public void receive(Peer peer, Votes message) {
-    Position at = message.ballot().position();
-    if (at.setId() != consensus.position().setId()) {
-      return;
-    }
-    ValidatorSet set = context.currentSet();
-    if (!message.fits(set.size())) {
-      throw new Misbehaviour("its bitmaps do not fit the set");
-    }
-    if (!isNear(at.round(), consensus.position()) && !keeps(at.round())) {
-      return;
-    }
-    Map<Ballot, BitSet> ballots = knownTo(peer);
+  public void noteHas(Peer peer, Votes message) {
+    Map<Ballot, Known> ballots = known.getOrDefault(peer, Map.of());
     if (ballots.size() < MAX_BALLOTS_PER_PEER || ballots.containsKey(message.ballot())) {
-      BitSet has = ballots.computeIfAbsent(message.ballot(), _ -> new BitSet());
+      BitSet has = knownTo(peer, message.ballot()).has;
       has.or(BitSet.valueOf(message.have()));
       has.or(BitSet.valueOf(message.included()));
     }
-    List<Vote> votes = message.votes(set);
-    votes.removeIf(vote -> !consensus.wouldHold(vote));
-    context.charge(peer, unchecked.offer(peer.id, votes) * Prices.SIGNATURE);
   }
 
-  /** Returns the good votes. */
-  public List<Vote> checked(SignatureCheck.OfVotes check, int good) {
-    return unchecked.checked(check.peer(), check.votes(), good);
+  public void receive(Peer peer, WantVotes want) {
+    if (want.position().setId() != consensus.position().setId()) {
+      return;
+    }
+    BitSet members = want.members().within(context.currentSet().size());
+    for (TargetVotes held : consensus.heldVotes(want.position().round())) {
+      BitSet asked = held.members();
+      asked.and(members);
+      if (held.ballot().kind() == want.kind()
+          && !asked.isEmpty()
+          && peer.account.afford(Budget.GOSSIP, 1 + asked.cardinality() * Signature.BYTES / 1024)) {
+        send(peer, held, asked);
+      }
+    }
   }
 
-  public void held(boolean own) {
-    sendTimer.paced(own ? 0 : context.params.gossipMillis() / 40);
+  public void held(Vote vote, boolean isOwn) {
+    if (isOwn) {
+      int member = context.currentSet().indexOf(vote.voter());
+      if (member >= 0) {
+        own.computeIfAbsent(vote.ballot(), _ -> new BitSet()).set(member);
+      }
+      pushTimer.now();
+    }
+    sendSoon();
   }
 
-  public void peerMoved() {
-    sendTimer.now();
-    dropFarRounds();
+  public void sendSoon() {
+    pushTimer.paced(context.params.gossipMillis() / Integer.getInteger("VP", 25));
+    summaryTimer.after(context.params.gossipMillis() * 2 / 5);
   }
 
   public void forget(Peer peer) {
-    known.remove(peer.id);
+    known.remove(peer);
   }
 
   public void advance() {
     if (!consensus.position().equals(position)) {
       position = consensus.position();
       Position last = new Position(position.setId(), position.round() - 1);
-      known.values().forEach(ballots -> ballots.keySet().removeIf(b -> last.isAfter(b.position())));
-      forgetMillis = context.now() + context.slots(PeerContext.RETRY_SLOTS);
-      sendTimer.now();
+      Predicate<Ballot> isOver = ballot -> last.isAfter(ballot.position());
+      known.values().forEach(ballots -> ballots.keySet().removeIf(isOver));
+      own.keySet().removeIf(isOver);
+      repeatMillis = context.now() + context.slots(PeerContext.RETRY_SLOTS);
+      sendSoon();
     }
-    if (forgetTimer.fires()) {
-      if (context.now() >= forgetMillis) {
-        known.clear();
-        forgetMillis = context.now() + context.slots(PeerContext.RETRY_SLOTS);
-        sendTimer.now();
+    if (repeatTimer.fires()) {
+      if (context.now() >= repeatMillis) {
+        repeatMillis = context.now() + context.slots(PeerContext.RETRY_SLOTS);
+        sendHeldVotes(Occasion.REPEAT);
       }
-      forgetTimer.at(forgetMillis);
+      repeatTimer.at(repeatMillis);
     }
-    if (sendTimer.fires()) {
-      sendHeldVotes();
+    if (summaryTimer.fires()) {
+      sendHeldVotes(Occasion.SUMMARY);
+    }
+    if (pushTimer.fires()) {
+      sendHeldVotes(Occasion.PUSH);
     }
   }
 
-  private void dropFarRounds() {
-    consensus.dropRoundsUnless(round -> isNear(round, consensus.position()) || keeps(round));
-  }
-
-  private boolean keeps(long round) {
-    for (Peer peer : context.connections.values()) {
-      if (peer.status().followsVotes() && isNear(round, peer.status().position())) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private boolean isNear(long round, Position other) {
-    return other.setId() == consensus.position().setId() && Math.abs(round - other.round()) <= 1;
-  }
-
-  private void sendHeldVotes() {
-    List<Peer> followers = Followers.of(context);
+  private void sendHeldVotes(Occasion occasion) {
+    List<TargetVotes> held = new ArrayList<>();
     for (long round = Math.max(1, position.round() - 1); round <= position.round() + 1; round++) {
-      for (TargetVotes held : consensus.heldVotes(round)) {
-        BitSet have = held.members();
-        for (Peer peer : followers) {
-          Position theirs = peer.status().position();
-          if (theirs.setId() == position.setId() && round >= theirs.round() - 1) {
-            sendUnknown(peer, held, have);
-          }
+      held.addAll(consensus.heldVotes(round));
+    }
+    for (Peer peer : held.isEmpty() ? List.<Peer>of() : Followers.of(context)) {
+      Position theirs = peer.status().position();
+      if (theirs.setId() != position.setId()) {
+        continue;
+      }
+      BitSet wanted = peer.wants.members().within(context.currentSet().size());
+      for (TargetVotes votes : held) {
+        if (votes.ballot().position().round() >= theirs.round() - 1) {
+          sendIfDue(peer, votes, wanted, occasion);
         }
       }
     }
   }
 
-  private void sendUnknown(Peer peer, TargetVotes held, BitSet have) {
-    BitSet has = knownTo(peer).computeIfAbsent(held.ballot(), _ -> new BitSet());
-    BitSet lacks = (BitSet) have.clone();
-    lacks.andNot(has);
-    if (lacks.isEmpty()) {
+  private void sendIfDue(Peer peer, TargetVotes held, BitSet wanted, Occasion occasion) {
+    Known theirs = knownTo(peer, held.ballot());
+    BitSet lacks = held.members();
+    lacks.andNot(theirs.has);
+    if (lacks.isEmpty() && occasion != Occasion.REPEAT) {
       return;
     }
-    has.or(lacks);
-    List<Signature> signatures = new ArrayList<>(lacks.cardinality());
-    for (int member = lacks.nextSetBit(0); member >= 0; member = lacks.nextSetBit(member + 1)) {
-      signatures.add(held.vote(member).signature());
+    BitSet ours = own.getOrDefault(held.ballot(), new BitSet(0));
+    BitSet due = (BitSet) wanted.clone();
+    due.or(ours);
+    due.and(lacks);
+    lacks.andNot(theirs.shown);
+    boolean isDue =
+        switch (occasion) {
+          case PUSH -> due.intersects(ours) || (!due.isEmpty() && isWaiting(peer, held, theirs));
+          case SUMMARY -> !due.isEmpty() || !lacks.isEmpty();
+          case REPEAT -> true;
+        };
+    if (isDue) {
+      send(peer, held, due);
     }
-    int members = context.currentSet().size();
-    context.send(peer, Votes.of(held.ballot(), members, have, lacks, signatures));
   }
 
-  private Map<Ballot, BitSet> knownTo(Peer peer) {
-    return known.computeIfAbsent(peer.id, _ -> new HashMap<>());
+  /** Whether a few more of these votes could move the peer on, and would reach it soon. */
+  private boolean isWaiting(Peer peer, TargetVotes held, Known theirs) {
+    return !peer.isCongested
+        && peer.status().position().round() <= held.ballot().position().round()
+        && theirs.has.cardinality() < context.currentSet().threshold();
+  }
+
+  private void send(Peer peer, TargetVotes held, BitSet included) {
+    BitSet have = held.members();
+    Known theirs = knownTo(peer, held.ballot());
+    theirs.has.or(included);
+    theirs.shown.or(have);
+    List<Signature> signatures = included.stream().mapToObj(each -> held.vote(each).signature()).toList();
+    int members = context.currentSet().size();
+    context.send(peer, Votes.of(held.ballot(), members, have, included, signatures));
+  }
+
+  private Known knownTo(Peer peer, Ballot ballot) {
+    return known
+        .computeIfAbsent(peer, _ -> new HashMap<>())
+        .computeIfAbsent(ballot, _ -> new Known(new BitSet(), new BitSet()));
   }
 }

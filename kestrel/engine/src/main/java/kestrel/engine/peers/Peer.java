@@ -1,5 +1,6 @@
 package kestrel.engine.peers;
 
+import kestrel.protocol.wire.Wants;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -31,6 +32,9 @@ public final class Peer {
     LEAVING
   }
 
+  /** A little over a slot, in which every node sends a Status (N3). */
+  private static final int QUIET_BEATS = 8;
+
   private static final BlockId NOWHERE = new BlockId(Hash.ZERO, 0);
   private static final Status NO_STATUS = new Status(NOWHERE, NOWHERE, Position.ZERO);
 
@@ -53,8 +57,23 @@ public final class Peer {
   /** The member that pays for it, if its address does not. */
   @Nullable Key payingMember;
 
-  /** When it was last heard, or when its pause ends: it cannot be called silent while not read. */
-  public long heardMillis;
+  /** What it wants from this node, and what this node has said that it wants from it (N13). */
+  public Wants wants = Wants.NOTHING;
+
+  public Wants wanted = Wants.NOTHING;
+
+  /** While this is so, it is sent only what cannot wait. */
+  public boolean isCongested;
+
+  /** For how many periods of T this node has listened and heard nothing from it. */
+  public int silentBeats;
+
+  long pausedUntilMillis = Long.MIN_VALUE;
+
+  /** How long its last answer took, and when that came. */
+  long answerMillis;
+
+  long answeredAtMillis = Long.MIN_VALUE;
 
   /** How far its wall clock was ahead of this node's timer, by its last Status that said. */
   public @Nullable Long wallOffsetMillis;
@@ -70,7 +89,7 @@ public final class Peer {
     this.dialled = connection.dialled();
     this.seat = seat;
     this.connectedMillis = nowMillis;
-    this.heardMillis = nowMillis;
+    
     this.account = account;
   }
 
@@ -93,6 +112,11 @@ public final class Peer {
 
   public boolean isActive() {
     return isAdmitted() && hasStatus();
+  }
+
+  /** Whether it has probably gone, or been cut off, though it is too soon to close. */
+  public boolean isQuiet() {
+    return silentBeats >= QUIET_BEATS;
   }
 
   public boolean isMemberOf(ValidatorSet set) {

@@ -1,5 +1,6 @@
 package kestrel.engine.peers;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
@@ -24,8 +25,12 @@ import kestrel.protocol.wire.Status;
 /** Opens, greets and closes connections (N1, N3, N5). */
 public final class PeerConnections {
   private static final long GREETING_MILLIS = 10_000;
-  private static final int SILENT_SLOTS = 5;
-  private static final long SILENT_EXTRA_MILLIS = 10_000;
+  private static final int SILENT_SLOTS = 2;
+  private static final long SILENT_EXTRA_MILLIS = 2000;
+
+  /** While finality lags a silent peer may only be busy, and greeting it again is more work. */
+  private static final int LENIENCE = 3;
+
   private static final long FAREWELL_MILLIS = 1000;
   private static final long OLDER_CONNECTION_MILLIS = 5000;
   private static final long BAN_MILLIS = 60_000;
@@ -41,6 +46,7 @@ public final class PeerConnections {
   private final PeerSlots room;
   private final Dialler dialler;
   private final Timer timer;
+  private final Timer silenceTimer;
   private final Consumer<Peer> whenActive;
   private final Consumer<Peer> whenGone;
   private final BitSet seats = new BitSet();
@@ -52,6 +58,7 @@ public final class PeerConnections {
     this.room = new PeerSlots(context);
     this.dialler = new Dialler(context, book, room);
     this.timer = context.newTimer();
+    this.silenceTimer = context.newTimer();
     this.whenActive = whenActive;
     this.whenGone = whenGone;
   }
@@ -103,10 +110,7 @@ public final class PeerConnections {
   public void greeted(Peer peer, List<Hello.Proof> proofs) {
     peer.provedKeys = proofs.stream().map(Hello.Proof::key).toList();
     choosePayer(peer);
-    Key hint =
-        peer.provedKeys.stream()
-            .min(Comparator.comparing(key -> !context.currentSet().contains(key)))
-            .orElse(null);
+    Key hint = memberKeyOf(peer);
     book.hear(requireNonNull(peer.hello).address(), peer.identity, hint, peer.origin.isPrivate());
     if (peer.dialled != null) {
       book.reached(peer.dialled, peer.identity).validator = hint;
@@ -169,6 +173,10 @@ public final class PeerConnections {
     if (timer.fires()) {
       List.copyOf(context.connections.values()).forEach(this::closeIfDue);
     }
+    if (silenceTimer.fires()) {
+      silenceTimer.after(context.params.gossipMillis());
+      context.peers().forEach(this::countSilence);
+    }
     dialler.advance();
   }
 
@@ -181,6 +189,14 @@ public final class PeerConnections {
       peer.account = context.ledger.open(peer.origin, member);
       context.charge(peer, Prices.CONNECTION);
     }
+  }
+
+  private @Nullable Key memberKeyOf(Peer peer) {
+    return Stream.concat(Stream.of(context.currentSet()), context.consensus.announcedSets().stream())
+        .map(peer::keyIn)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   private void closeOneVisitorIfTooMany() {
@@ -263,16 +279,23 @@ public final class PeerConnections {
     timer.at(peer.closeMillis);
   }
 
-  private void closeIfDue(Peer peer) {
-    long dueMillis = peer.heardMillis + context.slots(SILENT_SLOTS) + SILENT_EXTRA_MILLIS;
-    String reason = "it is silent";
-    if (peer.standing == Peer.Standing.LEAVING) {
-      dueMillis = peer.closeMillis;
-      reason = peer.closeReason;
-    } else if (!peer.isActive()) {
-      dueMillis = peer.connectedMillis + GREETING_MILLIS;
-      reason = "it did not finish its greeting";
+  /** Silence is counted in beats of a timer, so a pause of this node's own is one at most (N3). */
+  private void countSilence(Peer peer) {
+    long allowedMillis = context.slots(SILENT_SLOTS) + SILENT_EXTRA_MILLIS;
+    if (context.now() >= peer.pausedUntilMillis
+        && peer.silentBeats++ * context.params.gossipMillis()
+            >= allowedMillis * (context.pressure.isFinalityLagging() ? LENIENCE : 1)) {
+      close(peer, "it is silent");
     }
+  }
+
+  private void closeIfDue(Peer peer) {
+    if (peer.isActive()) {
+      return;
+    }
+    boolean isLeaving = peer.standing == Peer.Standing.LEAVING;
+    long dueMillis = isLeaving ? peer.closeMillis : peer.connectedMillis + GREETING_MILLIS;
+    String reason = isLeaving ? peer.closeReason : "it did not finish its greeting";
     if (context.now() >= dueMillis) {
       close(peer, reason);
     } else {

@@ -24,10 +24,13 @@ public final class PeerContext {
   /** N5, N7 and N9 each try again after this many slots. */
   public static final int RETRY_SLOTS = 5;
 
+  private static final int WATCHED_SLOTS = 20;
+
   public final Consensus consensus;
   public final NetworkSettings settings;
   public final RandomGenerator random;
   public final ChainParams params;
+  public final Pressure pressure;
 
   /** Every open connection, in the order made. */
   public final SequencedMap<PeerId, Peer> connections = new LinkedHashMap<>();
@@ -42,11 +45,15 @@ public final class PeerContext {
   private @Nullable List<Peer> peers;
   private long nowMillis;
 
+  /** Until then the node follows votes for the sake of its clients. */
+  private long watchedUntilMillis = Long.MIN_VALUE;
+
   public PeerContext(Consensus consensus, NetworkSettings settings, RandomGenerator random) {
     this.consensus = consensus;
     this.settings = settings;
     this.random = random;
     this.params = consensus.genesis().params();
+    this.pressure = new Pressure(this);
   }
 
   public void setTime(long millis) {
@@ -62,6 +69,10 @@ public final class PeerContext {
     return consensus.clock().slot();
   }
 
+  public long millisIntoSlot() {
+    return Math.floorMod(consensus.clock().nowMillis() - params.genesisMillis(), params.slotMillis());
+  }
+
   public long slots(int count) {
     return count * params.slotMillis();
   }
@@ -71,9 +82,23 @@ public final class PeerContext {
     return nowMillis - slots(2);
   }
 
-  /** How long a small answer is waited for, before another peer is asked as well. */
+  /** How long an answer is waited for, when this many peers have been asked before (N6). */
+  public long patienceMillis(int earlierTries) {
+    long firstMillis = pressure.patienceMillis();
+    return Math.min(firstMillis << Math.min(earlierTries, 8), Math.max(firstMillis, slots(2)));
+  }
+
   public long patienceMillis() {
-    return Math.clamp(params.gossipMillis() / 2, 200, 1000);
+    return patienceMillis(0);
+  }
+
+  /** Its clients will want to hear of finality, which votes show sooner than a justification does. */
+  public void clientSubmitted() {
+    watchedUntilMillis = nowMillis + slots(WATCHED_SLOTS);
+  }
+
+  public boolean followsVotes() {
+    return settings.followsVotes() || nowMillis < watchedUntilMillis;
   }
 
   public Timer newTimer() {
@@ -117,7 +142,12 @@ public final class PeerContext {
 
   /** Lets consensus act on what it has been given. */
   public void settle() {
-    effects.addAll(consensus.settle(nowMillis));
+    for (Effect effect : consensus.settle(nowMillis)) {
+      if (effect instanceof Effect.Execute(Header header)) {
+        pressure.importing(header);
+      }
+      emit(effect instanceof Effect.Build build ? pressure.ease(build) : effect);
+    }
   }
 
   public void emit(Effect effect) {
@@ -140,9 +170,9 @@ public final class PeerContext {
       Peer peer = charged.removeFirst();
       long millis = peer.account.debtMillis(Budget.WORK);
       // Its Hello is always read, since that may show that another pays for it.
-      if (peer.hello != null && (millis > 0 || peer.heardMillis > nowMillis)) {
+      if (peer.hello != null && (millis > 0 || peer.pausedUntilMillis > nowMillis)) {
         emit(new Effect.Pause(peer.id, millis));
-        peer.heardMillis = nowMillis + millis;
+        peer.pausedUntilMillis = nowMillis + millis;
       }
     }
   }

@@ -65,6 +65,7 @@ public final class PendingRequests {
   public boolean receive(Peer peer, Answer answer) {
     Pending request = pendingAt(peer).remove(answer.id());
     if (request != null) {
+      context.pressure.answered(peer, request.sentMillis);
       request.whenAnswered.accept(answer);
     }
     return request != null;

@@ -1,5 +1,8 @@
 package kestrel.engine.peers;
 
+import kestrel.protocol.wire.WantEntries;
+import kestrel.protocol.wire.WantVotes;
+import kestrel.protocol.wire.Wants;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.Announce;
@@ -85,7 +88,8 @@ public final class Prices {
   /** A Status sets off a look at every peer, and addresses one at the whole address book. */
   private static long itemsIn(Message message) {
     return switch (message) {
-      case Status _ -> 100;
+      case Status _, Wants _ -> 100;
+      case WantVotes _, WantEntries _ -> 2000;
       case GetPeers _, Peers _ -> 1000;
       case Hello hello -> hello.proofs().size();
       case Announce announce -> announce.entries() == null ? 0 : announce.entries().size();

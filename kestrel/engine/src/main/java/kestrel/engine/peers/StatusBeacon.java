@@ -9,6 +9,8 @@ public final class StatusBeacon {
   /** A node that is catching up would otherwise send one for every block. */
   private static final long CATCHING_UP_PACE_MILLIS = 100;
 
+  
+
   private final PeerContext context;
   private final Timer timer;
   private Status sent;
@@ -18,6 +20,8 @@ public final class StatusBeacon {
     this.timer = context.newTimer();
     this.sent = standing();
   }
+
+  
 
   public Status current() {
     return standing().at(context.consensus.clock().wallMillis());
@@ -29,7 +33,7 @@ public final class StatusBeacon {
     return new Status(
         consensus.head().id(),
         consensus.checkpoint().header().id(),
-        context.settings.followsVotes() ? position : new Position(position.setId(), 0));
+        context.followsVotes() ? position : new Position(position.setId(), 0));
   }
 
   public void advance() {

@@ -38,15 +38,17 @@ final class BlockFetch {
   private final Consensus consensus;
   private final PendingRequests requests;
   private final BlockIntake intake;
+  private final BodyRebuilder rebuilder;
   private final Timer timer;
   private final Map<Hash, BlockLookup> headerSearches = new HashMap<>();
   private final Map<Hash, BlockLookup> bodySearches = new HashMap<>();
 
-  BlockFetch(PeerContext context, PendingRequests requests, BlockIntake intake, Timer timer) {
+  BlockFetch(PeerContext context, PendingRequests requests, BlockIntake intake, BodyRebuilder rebuilder, Timer timer) {
     this.context = context;
     this.consensus = context.consensus;
     this.requests = requests;
     this.intake = intake;
+    this.rebuilder = rebuilder;
     this.timer = timer;
   }
 
@@ -84,7 +86,7 @@ final class BlockFetch {
   private BlockLookup searchForHeader(BlockId block) {
     BlockLookup search = new BlockLookup(context, requests, timer, REQUESTS_KEPT_FOR_BODIES);
     if (block.number() == consensus.head().number() + 1) {
-      search.waitFor(context.params.gossipMillis() / 10);
+      search.waitFor(context.patienceMillis() / 5);
     }
     return search;
   }
@@ -93,7 +95,7 @@ final class BlockFetch {
     boolean isNear = Math.abs(block.number() - intake.tipNumber()) < NEAR_HEADERS;
     long aboveFinalized = block.number() - context.finalizedNumber();
     int count = Math.clamp(aboveFinalized, 1, isNear ? 2 * NEAR_HEADERS : GetBlocks.MAX_COUNT);
-    search.asked(peer, context.patienceMillis());
+    search.asked(peer, 0);
     requests.ask(
         peer,
         id -> new GetBlocks(id, new GetBlocks.DownFrom(block.hash()), count, false),
@@ -126,12 +128,14 @@ final class BlockFetch {
       }
     }
     for (Header header : missing) {
-      Peer peer = searchForBody(header.hash()).next(header.id());
-      if (peer != null) {
+      BlockLookup search = searchForBody(header.hash());
+      Peer peer = search.next(header.id());
+      if (peer != null && !rebuilder.ask(peer, header, search)) {
         askForBodies(peer, runFrom(header, children));
       }
     }
     bodySearches.keySet().removeIf(block -> !intake.wantsBody(block));
+    rebuilder.dropFinished();
   }
 
   /** A second try is for one block alone, or a child that nobody has would hide its parent. */
@@ -139,7 +143,7 @@ final class BlockFetch {
     List<Header> run = new ArrayList<>(List.of(first));
     while (run.size() < BODIES_PER_REQUEST && searchForBody(first.hash()).isNew()) {
       Header child = children.get(run.getLast().hash());
-      if (child == null || !searchForBody(child.hash()).isNew()) {
+      if (child == null || !searchForBody(child.hash()).isNew() || rebuilder.knows(child)) {
         break;
       }
       run.add(child);
@@ -148,8 +152,8 @@ final class BlockFetch {
   }
 
   private void askForBodies(Peer peer, List<Header> run) {
-    long patienceMillis = context.patienceMillis() * (run.size() == 1 ? 1 : 4);
-    run.forEach(header -> searchForBody(header.hash()).asked(peer, patienceMillis));
+    
+    run.forEach(header -> searchForBody(header.hash()).asked(peer, run.size() == 1 ? 1 : 2));
     requests.ask(
         peer,
         id -> new GetBlocks(id, new GetBlocks.DownFrom(run.getLast().hash()), run.size(), true),

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** Gives consensus the headers and bodies that arrive, by whatever way. */
 public final class BlockIntake {
 
+  static final int LATEST_BODIES = PeerContext.RETRY_SLOTS + 3;
+
   private final PeerContext context;
   private final Consensus consensus;
 
@@ -30,7 +32,7 @@ public final class BlockIntake {
   private final SequencedMap<Hash, Block> early = new BoundedMap<>(4);
 
   /** For announcing, which follows at once. */
-  private final Map<Hash, Body> latestBodies = new BoundedMap<>(PeerContext.RETRY_SLOTS + 3);
+  private final Map<Hash, Body> latestBodies = new BoundedMap<>(LATEST_BODIES);
 
   private Header highest;
   private long highestRejected;
@@ -125,6 +127,7 @@ public final class BlockIntake {
     if (!context.isOld(block.header())) {
       latestBodies.put(block.hash(), block.body());
     }
+    context.pressure.stored(block);
     context.emit(new Effect.Store(block));
   }
 

@@ -24,6 +24,7 @@ final class BlockLookup {
   private final SequencedSet<PeerId> tried = BoundedMap.newSet(256);
   private long waitUntilMillis = Long.MIN_VALUE;
   private long forgiveMillis;
+  private int unanswered;
 
   /** It leaves {@code spareRequests} of those that a peer may be sent at a time to others. */
   BlockLookup(PeerContext context, PendingRequests requests, Timer timer, int spareRequests) {
@@ -68,13 +69,15 @@ final class BlockLookup {
     timer.at(waitUntilMillis);
   }
 
-  void asked(Peer peer, long patienceMillis) {
+  /** The wait doubles with each step of {@code size}, and with each peer that has let it run out. */
+  void asked(Peer peer, int size) {
     tried.addLast(peer.id);
-    waitFor(patienceMillis);
+    waitFor(context.patienceMillis(size + unanswered++));
   }
 
   /** The peer has answered without what was wanted. */
   void failed(Peer peer) {
+    unanswered = Math.max(0, unanswered - 1);
     if (!tried.isEmpty() && tried.getLast().equals(peer.id)) {
       waitFor(0);
     }
@@ -95,7 +98,7 @@ final class BlockLookup {
       int score =
           (peer.knownBlocks.contains(block.hash()) ? 4 : 0)
               + (peer.status().head().number() >= block.number() ? 2 : 0)
-              + (requests.isPrompt(peer) ? 1 : 0);
+              + (requests.isPrompt(peer) && !peer.isQuiet() ? 1 : 0);
       if (score > bestScore) {
         bestScore = score;
         best.clear();

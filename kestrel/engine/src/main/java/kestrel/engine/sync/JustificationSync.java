@@ -62,6 +62,7 @@ public final class JustificationSync {
   private long provedNumber;
   private long endedSetId = -1;
   private boolean isChecking;
+  private int unanswered;
   private long waitUntilMillis = Long.MIN_VALUE;
 
   JustificationSync(PeerContext context, PendingRequests requests, Timer timer) {
@@ -201,13 +202,13 @@ public final class JustificationSync {
   /** A follower of votes is probably about to finalize the same block by itself. */
   private long firstAskMillis(Peer peer) {
     boolean expectsVotes =
-        context.settings.followsVotes() && peer.status().position().setId() == currentSetId();
-    return context.now() + (expectsVotes ? context.params.gossipMillis() : 0);
+        context.followsVotes() && peer.status().position().setId() == currentSetId();
+    return context.now() + (expectsVotes ? context.patienceMillis(context.settings.proofs().isEmpty() ? 0 : 1) : 0);
   }
 
   private void ask(Peer peer) {
     long setId = currentSetId();
-    long untilMillis = context.now() + context.patienceMillis();
+    long untilMillis = context.now() + context.patienceMillis(unanswered++);
     waitUntilMillis = untilMillis;
     timer.at(untilMillis);
     askMillis.put(peer.id, context.now() + context.slots(1));
@@ -216,6 +217,7 @@ public final class JustificationSync {
         id -> new GetJustifications(id, setId),
         Justifications.class,
         answer -> {
+          unanswered = 0;
           if (waitUntilMillis == untilMillis) {
             waitUntilMillis = context.now();
           }

@@ -1,5 +1,10 @@
 package kestrel.engine.sync;
 
+import kestrel.protocol.wire.Announce;
+import kestrel.engine.api.BlockStatus;
+import kestrel.engine.peers.Favourites;
+import kestrel.protocol.block.Header;
+import java.util.List;
 import kestrel.engine.gossip.RecentTransactions;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
@@ -17,9 +22,11 @@ public final class Sync {
   private final Timer timer;
   public final PendingRequests requests;
   public final BlockIntake intake;
-  public final CompactBlockRelay relay;
+  public final BlockAnnouncer announcer;
+  public final Favourites entrySources;
   public final JustificationSync justifications;
   private final HeaderSync headers;
+  private final BodyRebuilder rebuilder;
   private final BlockFetch fetch;
 
   public Sync(PeerContext context, RecentTransactions recent) {
@@ -29,8 +36,32 @@ public final class Sync {
     this.intake = new BlockIntake(context);
     this.justifications = new JustificationSync(context, requests, timer);
     this.headers = new HeaderSync(context, requests, intake, justifications, timer);
-    this.fetch = new BlockFetch(context, requests, intake, timer);
-    this.relay = new CompactBlockRelay(context, requests, intake, fetch, headers, recent);
+    this.entrySources = new Favourites(context, Integer.getInteger("EE", 1), 1);
+    this.rebuilder = new BodyRebuilder(context, requests, intake, recent, entrySources);
+    this.fetch = new BlockFetch(context, requests, intake, rebuilder, timer);
+    this.announcer = new BlockAnnouncer(context, intake, recent);
+  }
+
+  public void receive(Peer peer, Announce announce) {
+    Header header = announce.header();
+    boolean isNews = peer.knownBlocks.add(header.hash());
+    if (header.number() <= context.finalizedNumber()) {
+      return;
+    }
+    if (context.consensus.statusOf(header.hash()) == BlockStatus.UNKNOWN) {
+      if (!intake.connects(header)) {
+        headers.announcedOrphan(peer, header.id());
+        return;
+      }
+      intake.headers(peer, List.of(header));
+    }
+    if (intake.wantsBody(header.hash())) {
+      BlockLookup search = fetch.searchForBody(header.hash());
+      if (isNews) {
+        search.forgive(peer);
+      }
+      rebuilder.announced(peer, announce, search);
+    }
   }
 
   /** Something has changed in what the node lacks, or in who may have it. */

@@ -9,6 +9,11 @@ public interface Candidates {
   /** The next to try, in order. Empty when there are no more. */
   List<Transaction> nextBatch();
 
+  /** How many the block may take, if that is fewer than the chain allows (N13). */
+  default int limit() {
+    return Integer.MAX_VALUE;
+  }
+
   /** Hears that the builder tried one and left it out. */
   default void leftOut(Transaction transaction) {}
 

@@ -161,7 +161,7 @@ public final class BlockService {
             order.slot(),
             order.rank(),
             order.author(),
-            pool.candidates(order.parent(), params.maxTransactions()),
+            pool.candidates(order.parent(), order.maxTransactions()),
             () -> clock.timerMillis() > deadlineMillis);
     return switch (build) {
       case BuildResult.Draft draft -> {

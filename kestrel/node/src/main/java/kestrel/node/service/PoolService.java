@@ -1,12 +1,12 @@
 package kestrel.node.service;
 
+import kestrel.protocol.block.RankedTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import kestrel.chain.BlockImporter;
 import kestrel.chain.Blockchain;
@@ -23,12 +23,7 @@ import kestrel.txpool.TransactionValidator;
 
 /** Joins the pool to gossip: peers' transactions go in, and what enters or leaves is reported. */
 public final class PoolService implements TransactionPool.Listener {
-  private static final int MAX_WAITING_BYTES = 8 << 20;
-
-  /** What checking any transaction costs, counted as if it were this much longer. */
-  private static final int OVERHEAD_BYTES = 256;
-
-  private static final int BATCH = 64;
+  
 
   private enum Change {
     SUBMITTED,
@@ -36,12 +31,11 @@ public final class PoolService implements TransactionPool.Listener {
     GONE
   }
 
-  private record Note(Change change, Transaction transaction) {}
+  private record Note(Change change, RankedTransaction transaction) {}
 
   private final TransactionPool pool;
   private final Activity activity;
   private final Executor admitting;
-  private final Semaphore freeBytes = new Semaphore(MAX_WAITING_BYTES);
   private final Queue<Note> notes = new ConcurrentLinkedQueue<>();
   private final Runnable reportSoon;
   private final Consumer<Event> events;
@@ -65,30 +59,22 @@ public final class PoolService implements TransactionPool.Listener {
     return pool;
   }
 
-  /** What there is no room for is dropped. Peers offer it again while it is pooled (N9). */
   public void admit(List<Transaction> transactions) {
-    for (int start = 0; start < transactions.size(); start += BATCH) {
-      List<Transaction> batch =
-          transactions.subList(start, Math.min(start + BATCH, transactions.size()));
-      int bytes = batch.stream().mapToInt(each -> OVERHEAD_BYTES + each.encodedLength()).sum();
-      if (freeBytes.tryAcquire(bytes)) {
-        admitting.execute(() -> {
-          batch.forEach(pool::offer);
-          freeBytes.release(bytes);
-        });
-      }
-    }
+    admitting.execute(() -> {
+      transactions.forEach(pool::offer);
+      events.accept(new Event.Admitted(transactions.size()));
+    });
   }
 
   @Override
-  public void added(Transaction transaction, boolean local) {
+  public void ranked(RankedTransaction transaction, boolean local) {
     notes.add(new Note(local ? Change.SUBMITTED : Change.RELAYED, transaction));
     reportSoon.run();
   }
 
   @Override
   public void gone(Transaction transaction) {
-    notes.add(new Note(Change.GONE, transaction));
+    notes.add(new Note(Change.GONE, RankedTransaction.notReady(transaction)));
     reportSoon.run();
   }
 
@@ -100,13 +86,13 @@ public final class PoolService implements TransactionPool.Listener {
   /** One event for each run of like changes, so that a full block does not become 2,000 events. */
   private void report() {
     for (Note first; (first = notes.peek()) != null; ) {
-      List<Transaction> run = new ArrayList<>();
+      List<RankedTransaction> run = new ArrayList<>();
       for (Note next; (next = notes.peek()) != null && next.change() == first.change(); ) {
         run.add(notes.remove().transaction());
       }
       events.accept(
           first.change() == Change.GONE
-              ? new Event.Unpooled(run)
+              ? new Event.Unpooled(run.stream().map(RankedTransaction::transaction).toList())
               : new Event.Pooled(run, first.change() == Change.SUBMITTED));
     }
   }

@@ -1,5 +1,7 @@
 package kestrel.protocol.wire;
 
+import kestrel.protocol.block.Block;
+import kestrel.crypto.Hash;
 import java.util.List;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
@@ -10,14 +12,42 @@ import org.jspecify.annotations.Nullable;
 
 /** A new block, perhaps with its whole body in short (N6). */
 public record Announce(Header header, @Nullable List<Entry> entries) implements Message {
+  /** More than this would hold up the votes that share the urgent lane. */
+  private static final int MAX_URGENT_BYTES = 96 << 10;
+
   /** One transaction of the body. */
-  public sealed interface Entry {}
+  public sealed interface Entry {
+    int encodedLength();
+  }
 
   /** A transaction that the receiver probably has. */
-  public record ShortId(long value) implements Entry {}
+  public record ShortId(long value, int check) implements Entry {
+    /** The check depends on the block, so nobody can prepare two transactions that share both. */
+    public static ShortId of(Hash block, Transaction transaction) {
+      byte[] both = new ScaleWriter(2 * Hash.BYTES).hash(block).hash(transaction.hash()).toBytes();
+      return new ShortId(transaction.shortId(), (int) Hash.of(both).firstU64() & 0xffff);
+    }
+
+    @Override
+    public int encodedLength() {
+      return 1 + Long.BYTES + Short.BYTES;
+    }
+  }
 
   /** A transaction that it probably lacks. */
-  public record Whole(Transaction transaction) implements Entry {}
+  public record Whole(Transaction transaction) implements Entry {
+    @Override
+    public int encodedLength() {
+      return 1 + transaction.encodedLength();
+    }
+  }
+
+  /** The whole body by short ids. */
+  public static Announce inShort(Block block) {
+    return new Announce(
+        block.header(),
+        block.body().transactions().stream().<Entry>map(each -> ShortId.of(block.hash(), each)).toList());
+  }
 
   static Announce read(ScaleReader in) {
     return new Announce(
@@ -25,12 +55,12 @@ public record Announce(Header header, @Nullable List<Entry> entries) implements 
   }
 
   private static Entry readEntry(ScaleReader in) {
-    return in.bool() ? new Whole(Transaction.read(in)) : new ShortId(in.u64());
+    return in.bool() ? new Whole(Transaction.read(in)) : new ShortId(in.u64(), in.u16());
   }
 
   private static void writeEntry(ScaleWriter out, Entry entry) {
     switch (entry) {
-      case ShortId(long value) -> out.bool(false).u64(value);
+      case ShortId(long value, int check) -> out.bool(false).u64(value).u16(check);
       case Whole(Transaction transaction) -> out.bool(true).put(transaction);
     }
   }
@@ -38,6 +68,12 @@ public record Announce(Header header, @Nullable List<Entry> entries) implements 
   @Override
   public Tag tag() {
     return Tag.ANNOUNCE;
+  }
+
+  @Override
+  public Lane lane() {
+    long bytes = entries == null ? 0 : entries.stream().mapToLong(Entry::encodedLength).sum();
+    return bytes <= MAX_URGENT_BYTES ? Lane.URGENT : Lane.BULK;
   }
 
   @Override

@@ -13,7 +13,7 @@ public sealed interface Message extends Encodable
         Votes,
         Heartbeats,
         AskEcho,
-        Folded,
+        Folded, Wants, WantVotes, WantEntries,
         HaveTransactions,
         WantTransactions,
         Transactions,

@@ -27,7 +27,10 @@ public enum Tag {
   GET_WITNESS(Lane.URGENT, GetWitness::read),
   WITNESS(Lane.BULK, WitnessAnswer::read),
   CHALLENGE(Lane.URGENT, AskEcho::read),
-  FOLDED(Lane.URGENT, Folded::read);
+  FOLDED(Lane.URGENT, Folded::read),
+  WANTS(Lane.URGENT, Wants::read),
+  WANT_VOTES(Lane.URGENT, WantVotes::read),
+  WANT_ENTRIES(Lane.URGENT, WantEntries::read);
 
   private static final Tag[] ALL = values();
 
@@ -51,6 +54,10 @@ public enum Tag {
 
   public Lane lane() {
     return lane;
+  }
+
+  public boolean mayTravelIn(Lane used) {
+    return used == lane || this == ANNOUNCE;
   }
 
   public boolean isAnswer() {

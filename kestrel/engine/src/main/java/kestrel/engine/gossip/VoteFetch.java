@@ -1,0 +1,225 @@
+package kestrel.engine.gossip;
+
+import java.util.ArrayList;
+import kestrel.protocol.vote.Ballot;
+import java.util.BitSet;
+import kestrel.protocol.wire.BoundedMap;
+import java.util.Collections;
+import java.util.Comparator;
+import kestrel.engine.consensus.Consensus;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import kestrel.protocol.wire.MemberMask;
+import kestrel.engine.peers.Misbehaviour;
+import org.jspecify.annotations.Nullable;
+import kestrel.engine.peers.Peer;
+import kestrel.engine.peers.PeerContext;
+import kestrel.protocol.vote.Position;
+import kestrel.engine.peers.Prices;
+import kestrel.engine.api.SignatureCheck;
+import kestrel.engine.peers.Timer;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.WantVotes;
+import static java.util.Objects.requireNonNull;
+/** N7, inward: has the votes that arrive checked, and asks for those that were only shown. */
+public final class VoteFetch {
+  /** Of one peer, round and kind. Past this, the oldest is forgotten. */
+  private static final int MAX_TARGETS = 32;
+
+  private static final int MAX_DOUBLINGS = 3;
+
+  private record Stage(Position position, VoteKind kind) {}
+
+  /** What one peer has shown for one target, and which of that it has sent or been asked for. */
+  private record Claim(BitSet shown, BitSet settled) {}
+
+  /** The hunt for one stage's votes. Its arrays are by member. */
+  private static final class Search {
+    final Map<Peer, Map<Ballot, Claim>> claims = new LinkedHashMap<>();
+    final Map<Peer, BitSet> shownBy = new HashMap<>();
+    final int[] showings;
+    final int[] tries;
+    final long[] sinceMillis;
+    final @Nullable Peer[] asked;
+
+    Search(int members) {
+      showings = new int[members];
+      tries = new int[members];
+      sinceMillis = new long[members];
+      asked = new Peer[members];
+    }
+  }
+
+  private final PeerContext context;
+  private final Consensus consensus;
+  private final VoteSources sources;
+  private final VerificationQueue<Vote> unchecked;
+  private final Timer timer;
+  private final Timer forgetTimer;
+  private final Map<Stage, Search> searches = new LinkedHashMap<>();
+
+  public VoteFetch(PeerContext context, VoteSources sources) {
+    this.context = context;
+    this.consensus = context.consensus;
+    this.sources = sources;
+    this.unchecked = new VerificationQueue<>(context, SignatureCheck.OfVotes::new);
+    this.timer = context.newTimer();
+    this.forgetTimer = context.newTimer();
+  }
+
+  /** Returns whether the message is of a round that this node keeps. */
+  public boolean receive(Peer peer, Votes message) {
+    Position at = message.ballot().position();
+    if (at.setId() != consensus.position().setId()) {
+      return false;
+    }
+    ValidatorSet set = context.currentSet();
+    if (!message.fits(set.size())) {
+      throw new Misbehaviour("its bitmaps do not fit the set");
+    }
+    if (!keeps(at.round())) {
+      return false;
+    }
+    noteClaim(peer, message);
+    List<Vote> votes = message.votes(set);
+    votes.removeIf(vote -> !consensus.wouldHold(vote));
+    context.charge(peer, unchecked.offer(peer.id, votes) * Prices.SIGNATURE);
+    return true;
+  }
+
+  /** Returns the good votes. */
+  public List<Vote> checked(SignatureCheck.OfVotes check, int good) {
+    return unchecked.checked(check.peer(), check.votes(), good);
+  }
+
+  public void dropFarRounds() {
+    consensus.dropRoundsUnless(this::keeps);
+    searches.keySet().removeIf(stage -> !isWorthAsking(stage.position));
+  }
+
+  public void forget(Peer peer) {
+    for (Search search : searches.values()) {
+      search.claims.remove(peer);
+      search.shownBy.remove(peer);
+    }
+  }
+
+  public void advance() {
+    if (forgetTimer.fires()) {
+      // What came may have been dropped since (F10). Peers show it again, and it is asked for again.
+      forgetTimer.after(context.slots(PeerContext.RETRY_SLOTS));
+      searches.values().forEach(search -> search.claims.clear());
+    }
+    if (timer.firesAfterResting(context.params.gossipMillis() / 10)) {
+      searches.keySet().removeIf(stage -> !isWorthAsking(stage.position));
+      searches.forEach(this::askForOverdue);
+    }
+  }
+
+  private void noteClaim(Peer peer, Votes message) {
+    Ballot ballot = message.ballot();
+    if (!isWorthAsking(ballot.position())) {
+      return;
+    }
+    Search search =
+        searches.computeIfAbsent(
+            new Stage(ballot.position(), ballot.kind()), _ -> new Search(context.currentSet().size()));
+    Claim claim =
+        search
+            .claims
+            .computeIfAbsent(peer, _ -> new BoundedMap<>(MAX_TARGETS))
+            .computeIfAbsent(ballot, _ -> new Claim(new BitSet(), new BitSet()));
+    BitSet included = BitSet.valueOf(message.included());
+    BitSet have = BitSet.valueOf(message.have());
+    claim.shown.or(have);
+    claim.settled.or(included);
+    for (int member = included.nextSetBit(0); member >= 0; member = included.nextSetBit(member + 1)) {
+      search.asked[member] = null;
+      search.sinceMillis[member] = context.now();
+    }
+    BitSet shownBefore = search.shownBy.computeIfAbsent(peer, _ -> new BitSet());
+    have.andNot(shownBefore);
+    shownBefore.or(have);
+    for (int member = have.nextSetBit(0); member >= 0; member = have.nextSetBit(member + 1)) {
+      int earlier = search.showings[member]++;
+      if (earlier == 0) {
+        search.sinceMillis[member] = context.now();
+      }
+      if (included.get(member) || !peer.wanted.members().names(member)) {
+        sources.showed(peer, member, earlier);
+      } else if (earlier == 0) {
+        sources.withheld(peer, member);
+      }
+    }
+    timer.after(context.params.gossipMillis() / 10);
+  }
+
+  /** Peers that have failed this node are asked last, so liars cost one wait each, and only once. */
+  private void askForOverdue(Stage stage, Search search) {
+    Map<Ballot, BitSet> held = new HashMap<>();
+    consensus.heldVotes(stage.position.round()).forEach(each -> held.put(each.ballot(), each.members()));
+    List<Peer> peers = new ArrayList<>(search.claims.keySet());
+    Collections.shuffle(peers, context.random);
+    peers.sort(Comparator.comparingLong(sources::failedMillis));
+    // Votes of a round that this node has left are in no hurry, and are relayed in none.
+    boolean isPast = stage.position.round() < consensus.position().round();
+    long waitMillis = context.patienceMillis() / 2 * (isPast ? 6 : 1);
+    for (Peer peer : peers) {
+      BitSet asking = new BitSet();
+      requireNonNull(search.claims.get(peer)).forEach((ballot, claim) -> {
+        BitSet lacking = (BitSet) claim.shown.clone();
+        lacking.andNot(claim.settled);
+        lacking.andNot(held.getOrDefault(ballot, claim.settled));
+        for (int member = lacking.nextSetBit(0); member >= 0; member = lacking.nextSetBit(member + 1)) {
+          if (asking.get(member) || takeTurn(search, member, peer, waitMillis)) {
+            asking.set(member);
+            claim.settled.set(member);
+          }
+        }
+      });
+      if (!asking.isEmpty()) {
+        MemberMask members = MemberMask.of(asking, context.currentSet().size());
+        context.send(peer, new WantVotes(stage.position, stage.kind, members));
+      }
+    }
+  }
+
+  /** Says whether the time has come to ask this peer for the member's vote. */
+  private boolean takeTurn(Search search, int member, Peer peer, long waitMillis) {
+    long dueMillis =
+        search.sinceMillis[member] + (waitMillis << Math.min(search.tries[member], MAX_DOUBLINGS));
+    if (context.now() < dueMillis) {
+      timer.at(dueMillis);
+      return false;
+    }
+    if (search.asked[member] instanceof Peer slow && search.claims.containsKey(slow)) {
+      sources.failed(slow);
+    }
+    search.asked[member] = peer;
+    search.sinceMillis[member] = context.now();
+    search.tries[member]++;
+    return true;
+  }
+
+  private boolean isWorthAsking(Position at) {
+    return at.setId() == consensus.position().setId()
+        && at.round() >= consensus.position().round() - 1
+        && keeps(at.round());
+  }
+
+  private boolean keeps(long round) {
+    return isNear(round, consensus.position())
+        || context.connections.values().stream()
+            .map(Peer::status)
+            .anyMatch(status -> status.followsVotes() && isNear(round, status.position()));
+  }
+
+  private boolean isNear(long round, Position other) {
+    return other.setId() == consensus.position().setId() && Math.abs(round - other.round()) <= 1;
+  }
+}

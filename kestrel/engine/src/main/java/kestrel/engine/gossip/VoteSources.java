@@ -1,0 +1,159 @@
+package kestrel.engine.gossip;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import kestrel.protocol.wire.MemberMask;
+import kestrel.engine.peers.Peer;
+import kestrel.engine.peers.PeerContext;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import kestrel.protocol.block.ValidatorSet;
+/**
+ * N13: chooses the peers that each member's votes and heartbeats are wanted from.
+ *
+ * <p>Every peer shows which votes it has, wanted or not. The two that have usually been first with
+ * a member's get its places, so each member's votes come to flow along the quickest paths from it.
+ * A third place is drawn by lot, and moves every few slots, because being first is easy to fake.
+ */
+public final class VoteSources {
+  private static final int EARNED_PLACES = 2;
+  private static final int SLOTS_IN_A_DRAWN_PLACE = 8;
+  private static final int SLOTS_IN_DOUBT = 10;
+
+  /** For the first peer to show a vote, the second, and so on. */
+  private static final int[] POINTS = {64, 48, 32, 16};
+
+  private static final class Source {
+    final Peer peer;
+    final long lot;
+    final int[] merit = new int[ValidatorSet.MAX_MEMBERS];
+    long failedMillis = Long.MIN_VALUE;
+
+    Source(Peer peer, long lot) {
+      this.peer = peer;
+      this.lot = lot;
+    }
+  }
+
+  private final PeerContext context;
+  private final Map<Peer, Source> sources = new HashMap<>();
+  private long setId;
+  private long rotations;
+
+  public VoteSources(PeerContext context) {
+    this.context = context;
+  }
+
+  /** The peer has shown this member's vote, after so many other peers. */
+  void showed(Peer peer, int member, int earlierPeers) {
+    if (earlierPeers < POINTS.length) {
+      sourceOf(peer).merit[member] += POINTS[earlierPeers];
+    }
+  }
+
+  /** The peer has shown a vote that was wanted from it, and kept it back. */
+  void withheld(Peer peer, int member) {
+    sourceOf(peer).merit[member] = 0;
+  }
+
+  /** The peer was asked for a vote that it had shown, and has not sent it in time. */
+  void failed(Peer peer) {
+    sourceOf(peer).failedMillis = context.now();
+  }
+
+  long failedMillis(Peer peer) {
+    return sourceOf(peer).failedMillis;
+  }
+
+  public void forget(Peer peer) {
+    sources.remove(peer);
+  }
+
+  /** Once a slot: old merit fades, and some drawn places move. */
+  void rotate() {
+    rotations++;
+    for (Peer peer : context.peers()) {
+      int[] merit = sourceOf(peer).merit;
+      Arrays.setAll(merit, member -> merit[member] * 7 / 8);
+    }
+  }
+
+  Map<Peer, MemberMask> choose() {
+    if (setId != context.consensus.position().setId()) {
+      setId = context.consensus.position().setId();
+      sources.clear();
+    }
+    List<Source> candidates = context.followsVotes() ? candidates() : List.of();
+    int members = context.currentSet().size();
+    BitSet[] wanted = Stream.generate(BitSet::new).limit(candidates.size()).toArray(BitSet[]::new);
+    for (int member = 0; member < members; member++) {
+      for (int place = 0; place < Math.min(EARNED_PLACES + 1, candidates.size()); place++) {
+        wanted[best(candidates, wanted, member, place < EARNED_PLACES)].set(member);
+      }
+    }
+    Map<Peer, MemberMask> masks = new HashMap<>();
+    for (int i = 0; i < wanted.length; i++) {
+      if (i == rotations % wanted.length) {
+        wanted[i].or(missingHeartbeats());
+      }
+      masks.put(candidates.get(i).peer, MemberMask.of(wanted[i], members));
+    }
+    return masks;
+  }
+
+  /** Members, which must serve one another (N7), and none in doubt, unless that leaves too few. */
+  private List<Source> candidates() {
+    List<Source> all =
+        context.peers().stream().filter(peer -> peer.status().followsVotes()).map(this::sourceOf).toList();
+    long doubtMillis = context.now() - context.slots(SLOTS_IN_DOUBT);
+    List<Source> heard = preferring(all, source -> !source.peer.isQuiet());
+    List<Source> trusted = preferring(heard, source -> source.failedMillis < doubtMillis);
+    return preferring(trusted, source -> source.peer.isMemberOf(context.currentSet()));
+  }
+
+  private static List<Source> preferring(List<Source> all, Predicate<Source> isBetter) {
+    List<Source> better = all.stream().filter(isBetter).toList();
+    return better.size() > EARNED_PLACES ? better : all;
+  }
+
+  private int best(List<Source> candidates, BitSet[] wanted, int member, boolean byMerit) {
+    long draw = byMerit ? 0 : 1 + (rotations + member) / SLOTS_IN_A_DRAWN_PLACE;
+    int best = 0;
+    long bestScore = -1;
+    for (int i = 0; i < wanted.length; i++) {
+      Source source = candidates.get(i);
+      long luck = mix(source.lot + (draw << 16) + member) >>> 32;
+      long score = (byMerit ? (long) source.merit[member] << 32 : 0) + luck;
+      if (score > bestScore && !wanted[i].get(member)) {
+        best = i;
+        bestScore = score;
+      }
+    }
+    return best;
+  }
+
+  /** N8: while the chain stands and heartbeats are too few, those not heard are asked in turn. */
+  private BitSet missingHeartbeats() {
+    ValidatorSet set = context.currentSet();
+    BitSet missing = new BitSet();
+    missing.set(0, set.size());
+    context.consensus.heldHeartbeats().forEach(held -> missing.clear(set.indexOf(held.member())));
+    int heard = set.size() - missing.cardinality();
+    boolean isShort = heard > 0 && heard < set.threshold() && context.pressure.isFinalityLagging();
+    return isShort ? missing : new BitSet();
+  }
+
+  private Source sourceOf(Peer peer) {
+    return sources.computeIfAbsent(peer, _ -> new Source(peer, context.random.nextLong()));
+  }
+
+  /** SplitMix64's finalizer. */
+  private static long mix(long value) {
+    long once = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
+    long twice = (once ^ (once >>> 27)) * 0x94d049bb133111ebL;
+    return twice ^ (twice >>> 31);
+  }
+}

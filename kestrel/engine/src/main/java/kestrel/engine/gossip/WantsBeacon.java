@@ -1,0 +1,79 @@
+package kestrel.engine.gossip;
+
+import kestrel.engine.peers.Favourites;
+import java.util.Map;
+import kestrel.protocol.wire.MemberMask;
+import kestrel.engine.peers.Peer;
+import kestrel.engine.peers.PeerContext;
+import kestrel.engine.peers.Timer;
+import kestrel.protocol.wire.Wants;
+/** N13: tells each peer what this node wants from it, whenever that changes. */
+public final class WantsBeacon {
+  private final PeerContext context;
+  private final VoteSources voteSources;
+  private final Favourites entrySources;
+  private final Favourites offerSources;
+  private final AdmissionQueue admission;
+  private final Timer rotationTimer;
+  private final Timer choiceTimer;
+  private long leastPriority;
+  private boolean followsVotes;
+
+  public WantsBeacon(
+      PeerContext context,
+      VoteSources voteSources,
+      Favourites entrySources,
+      Favourites offerSources,
+      AdmissionQueue admission) {
+    this.context = context;
+    this.voteSources = voteSources;
+    this.entrySources = entrySources;
+    this.offerSources = offerSources;
+    this.admission = admission;
+    this.rotationTimer = context.newTimer();
+    this.choiceTimer = context.newTimer();
+  }
+
+  /** The peers have changed, or what they can give. */
+  public void reconsider() {
+    choiceTimer.paced(context.params.gossipMillis() / 10);
+  }
+
+  public void advance() {
+    if (rotationTimer.fires()) {
+      // In the middle of a slot, when the last round is over and the next block is not yet near.
+      long slotMillis = context.slots(1);
+      rotationTimer.after(slotMillis - (context.millisIntoSlot() + slotMillis / 2) % slotMillis);
+      voteSources.rotate();
+      entrySources.rotate();
+      offerSources.rotate();
+      choiceTimer.now();
+    }
+    if (leastPriority != admission.leastPriority() || followsVotes != context.followsVotes()) {
+      followsVotes = context.followsVotes();
+      leastPriority = admission.leastPriority();
+      reconsider();
+    }
+    if (choiceTimer.fires()) {
+      tellPeers();
+    }
+  }
+
+  private void tellPeers() {
+    entrySources.fill();
+    offerSources.fill();
+    Map<Peer, MemberMask> members = voteSources.choose();
+    for (Peer peer : context.peers()) {
+      Wants wants =
+          new Wants(
+              entrySources.includes(peer),
+              offerSources.includes(peer),
+              leastPriority,
+              members.getOrDefault(peer, MemberMask.NOBODY));
+      if (!wants.equals(peer.wanted)) {
+        peer.wanted = wants;
+        context.send(peer, wants);
+      }
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package kestrel.engine.peers;
+
+import kestrel.protocol.block.Block;
+import kestrel.engine.api.BlockStatus;
+import kestrel.protocol.wire.BoundedMap;
+import kestrel.engine.api.Effect;
+import kestrel.crypto.Hash;
+import kestrel.protocol.block.Header;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.SequencedMap;
+/**
+ * How far this node and its peers are falling behind (N13). Every part that could answer lateness
+ * with more work asks here first.
+ */
+public final class Pressure {
+  private static final int LEAST_SHARE = 16;
+  private static final int LAGGING_SLOTS = 2;
+
+  private final PeerContext context;
+
+  /** The blocks that have been handed over for execution, and when. */
+  private final SequencedMap<Hash, Long> importing = new LinkedHashMap<>();
+
+  private final Map<Hash, Integer> blockSizes = new BoundedMap<>(256);
+  private long usualAnswerMillis;
+  private long measuredMillis = Long.MIN_VALUE;
+
+  Pressure(PeerContext context) {
+    this.context = context;
+  }
+
+  void importing(Header header) {
+    dropFinishedImports();
+    importing.put(header.hash(), context.now());
+  }
+
+  public void stored(Block block) {
+    blockSizes.put(block.hash(), block.body().size());
+  }
+
+  public void answered(Peer peer, long askedMillis) {
+    peer.answerMillis = context.now() - askedMillis;
+    peer.answeredAtMillis = context.now();
+  }
+
+  public boolean isImporting() {
+    dropFinishedImports();
+    return !importing.isEmpty();
+  }
+
+  /** Whether an import has taken half a slot, or most peers are two blocks further on. */
+  public boolean isBehind() {
+    long head = context.consensus.head().number();
+    return isImporting()
+        && (context.now() - importing.firstEntry().getValue() >= context.slots(1) / 2
+            || shareOfPeers(peer -> peer.status().head().number() >= head + 2) > 50);
+  }
+
+  public boolean isFinalityLagging() {
+    return context.slot() - context.consensus.checkpoint().header().slot() > LAGGING_SLOTS;
+  }
+
+  /** Whether the head is so far from full that whatever its author had must have gone in. */
+  public boolean blocksHaveRoom() {
+    int size = blockSizes.getOrDefault(context.consensus.head().hash(), 0);
+    return size < context.params.maxTransactions() * 9 / 10;
+  }
+
+  /**
+   * Whether voters cannot keep up. In a partition finality lags too, but the peers that can still
+   * be heard have the head, and smaller blocks would help nobody.
+   */
+  public boolean isEasing() {
+    long head = context.consensus.head().number();
+    return head > context.finalizedNumber()
+        && shareOfPeers(peer -> peer.status().head().number() < head) >= 33;
+  }
+
+  Effect.Build ease(Effect.Build build) {
+    if (!isEasing()) {
+      return build;
+    }
+    int most = build.maxTransactions();
+    int half = blockSizes.getOrDefault(build.parent().hash(), most) / 2;
+    return build.limitedTo(Math.max(half, Math.ceilDiv(most, LEAST_SHARE)));
+  }
+
+  /** Twice what answers now take, by the median peer, so that a few slow ones change nothing. */
+  long patienceMillis() {
+    long periodMillis = context.params.gossipMillis();
+    if (context.now() >= measuredMillis + periodMillis / 4) {
+      measuredMillis = context.now();
+      long[] times =
+          context.peers().stream()
+              .filter(peer -> peer.answeredAtMillis >= context.staleMillis())
+              .mapToLong(peer -> peer.answerMillis)
+              .sorted()
+              .toArray();
+      usualAnswerMillis = times.length < 3 ? 0 : times[(times.length - 1) / 2];
+    }
+    long leastMillis = Math.clamp(periodMillis / 2, 200, 1000);
+    return Math.clamp(2 * usualAnswerMillis, leastMillis, 6 * leastMillis);
+  }
+
+  /** In percent of the peers that are being heard, and are not just starting out. */
+  private long shareOfPeers(Predicate<Peer> counts) {
+    List<Peer> heard =
+        context.peers().stream()
+            .filter(peer -> !peer.isQuiet() && peer.status().head().number() > 0)
+            .toList();
+    return 100 * heard.stream().filter(counts).count() / Math.max(1, heard.size());
+  }
+
+  private void dropFinishedImports() {
+    while (!importing.isEmpty()
+        && context.consensus.statusOf(importing.firstEntry().getKey()) != BlockStatus.WHOLE) {
+      importing.pollFirstEntry();
+    }
+  }
+}
