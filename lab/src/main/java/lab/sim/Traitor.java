@@ -50,6 +50,10 @@ final class Traitor {
   private final int echoPercent;
   private final int withholdPercent;
   private final int liePercent;
+  
+  /** Whether it claims every member's vote, to be chosen as their source, and then sends none. */
+  private final boolean boasts;
+
   private final boolean outlastsHealing;
 
   Traitor(World world, SimulatedNode process) {
@@ -60,6 +64,7 @@ final class Traitor {
     this.echoPercent = dice.oneOf(30, 70, 100);
     this.withholdPercent = dice.oneOf(0, 30, 100);
     this.liePercent = dice.oneOf(0, 0, 10);
+    this.boasts = dice.percent(40);
     this.outlastsHealing = dice.percent(30);
     seen.add(process.machine.chain.checkpoint().header());
     process.after(1, this::scheme);
@@ -74,6 +79,9 @@ final class Traitor {
         && echoed.add(List.of(received.peer(), votes.ballot()))
         && dice.percent(echoPercent)) {
       vote(votes.ballot(), List.of(received.peer()));
+      if (boasts) {
+        process.peers().forEach(peer -> process.send(peer, boast(votes.ballot())));
+      }
     }
   }
 
@@ -87,6 +95,7 @@ final class Traitor {
               nonsense(), dice.percent(50) ? nonsense() : status.finalized(), status.position());
       case Status status -> status;
       case Justifications answer when lies -> new Justifications(answer.id(), List.of(forgery()));
+      case Votes votes when boasts && isActive() -> boast(votes.ballot());
       default -> !isActive() || dice.percent(withholdPercent) ? null : message;
     };
   }
@@ -122,6 +131,14 @@ final class Traitor {
       somePeers().forEach(peer -> process.send(peer, beat));
     }
     process.after(dice.between(1, world.slots(1) / 2), this::scheme);
+  }
+
+  private Votes boast(Ballot ballot) {
+    int members = process.engine.consensus().checkpoint().set().size();
+    BitSet all = new BitSet();
+    all.set(0, members);
+    world.count("boasts of votes");
+    return Votes.of(ballot, members, all, new BitSet(), List.of());
   }
 
   private void vote(Ballot ballot, List<PeerId> peers) {

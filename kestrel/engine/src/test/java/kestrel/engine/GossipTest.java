@@ -96,9 +96,9 @@ class GossipTest {
     bench.hear(bob, inShort);
     assertThat(bench.sentTo(bob, Request.class)).isEmpty();
 
-    bench.pass(500);
-    long id = bench.sentTo(bob, GetBlocks.class).getFirst().id();
-    bench.hear(bob, new Blocks(id, List.of(new Blocks.Item(block.header(), block.body(), null))));
+    bench.pass(1000);
+    long id = bench.sentTo(bob, GetMissing.class).getFirst().id();
+    bench.hear(bob, new Missing(id, block.body().transactions()));
 
     assertThat(bench.take(Effect.Store.class)).containsExactly(new Effect.Store(block));
   }
@@ -139,14 +139,16 @@ class GossipTest {
                   .toList()));
     }
 
-    assertThat(bench.take(Effect.Admit.class))
-        .flatExtracting(Effect.Admit::transactions)
+    bench.handle(new Event.Admitted(40_000));
+
+    assertThat(bench.take(Effect.Admit.class)) .flatExtracting(Effect.Admit::transactions)
         .hasSize(16_384);
   }
 
   @Test
   void aBodyThatNobodyHadIsAskedForAgainInTheNextSlot() {
     bench.hear(alice, new Announce(block.header(), null));
+    bench.pass(500);
     for (PeerId peer : List.of(alice, bob)) {
       bench.hear(peer, bench.sentTo(peer, GetBlocks.class).getFirst().emptyAnswer());
     }

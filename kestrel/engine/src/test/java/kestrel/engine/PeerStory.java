@@ -88,6 +88,11 @@ public final class PeerStory {
     nowMillis = endMillis;
   }
 
+  /** Time passes, and the engine hears nothing of it. */
+  void sleep(long millis) {
+    nowMillis += millis;
+  }
+
   public PeerId connect(Key identity, boolean dialled) {
     return connect(identity, Origin.named("host" + connections), dialled);
   }

@@ -88,13 +88,23 @@ class PeersTest {
   }
 
   @Test
-  void aSilentPeerIsDroppedAfterFiveSlotsAndTenSeconds() {
+  void aSilentPeerIsDroppedLaterWhileFinalityLags() {
     PeerId peer = bench.greetedPeer();
 
-    bench.pass(5 * PeerStory.SLOT_MILLIS + 9999);
+    bench.pass(3 * (2 * PeerStory.SLOT_MILLIS + 2000));
     assertThat(bench.dropped()).isEmpty();
-    bench.pass(1);
+    bench.pass(1000);
     assertThat(bench.dropped()).containsExactly(peer);
+  }
+
+  @Test
+  void aNodesOwnPauseMakesNoPeerSilent() {
+    bench.greetedPeer();
+
+    bench.sleep(100 * PeerStory.SLOT_MILLIS);
+    bench.pass(1000);
+
+    assertThat(bench.dropped()).isEmpty();
   }
 
   @Test

@@ -56,7 +56,7 @@ public final class TransactionFetch {
   private final NavigableMap<Long, List<Long>> due = new TreeMap<>();
 
   public TransactionFetch(PeerContext context, RecentTransactions recent, AdmissionQueue admission) {
-    this.offerSources = new Favourites(context, Integer.getInteger("OE", 4), Integer.getInteger("OD", 3));
+    this.offerSources = new Favourites(context, 4, 3);
     this.context = context;
     this.recent = recent;
     this.admission = admission;

@@ -81,12 +81,12 @@ public final class TransactionGossip {
   public void advance() {
     if (pushTimer.fires()) {
       List<Entry> ordered = OfferOrder.of(unpushed);
-      context.peers().forEach(peer -> send(peer, choose(peer, ordered)));
+      context.peers().forEach(peer -> send(peer, choose(peer, ordered, 0)));
       unpushed.clear();
     }
     if (offerTimer.fires()) {
       List<Entry> ordered = OfferOrder.of(unoffered);
-      context.peers().forEach(peer -> offer(peer, choose(peer, ordered)));
+      context.peers().forEach(peer -> offer(peer, choose(peer, ordered, 0)));
       unoffered.clear();
     }
     if (repeatTimer.fires()) {
@@ -105,9 +105,9 @@ public final class TransactionGossip {
    */
   private void pace(Timer timer) {
     long periodMillis = context.params.gossipMillis();
-    long untilHurryMillis = context.slots(1) - periodMillis * Integer.getInteger("HW", 10) / 10 - context.millisIntoSlot();
+    long untilHurryMillis = context.slots(1) - periodMillis - context.millisIntoSlot();
     if (untilHurryMillis <= 0 || context.millisIntoSlot() < periodMillis / 5) {
-      timer.paced(Math.max(periodMillis / Integer.getInteger("HP", 20), 10));
+      timer.paced(Math.max(periodMillis / 30, 10));
     } else {
       timer.paced(periodMillis * 2 / 5);
       timer.after(untilHurryMillis);
@@ -127,7 +127,9 @@ public final class TransactionGossip {
             .filter(entry -> peers.stream().anyMatch(peer -> suits(peer, entry)))
             .toList();
     List<Entry> ordered = OfferOrder.of(lacked);
-    peers.forEach(peer -> offer(peer, choose(peer, ordered)));
+    // Some allowance is left for what comes next, which may outbid all of these.
+    int reserve = context.params.maxTransactions() / 16;
+    peers.forEach(peer -> offer(peer, choose(peer, ordered, reserve)));
     List.copyOf(owed).forEach(this::owe);
   }
 
@@ -153,17 +155,18 @@ public final class TransactionGossip {
   }
 
   /** The first of these that the peer wants and lacks, as far as its allowance goes. */
-  private List<Entry> choose(Peer peer, List<Entry> ordered) {
+  private List<Entry> choose(Peer peer, List<Entry> ordered, int reserve) {
     TokenBucket allowance = allowances.computeIfAbsent(peer, _ -> newAllowance());
     List<Entry> chosen = new ArrayList<>();
     for (Entry entry : ordered) {
       if (!suits(peer, entry)) {
         continue;
       }
-      if (peer.isCongested || !allowance.take(1, context.now())) {
+      if (peer.isCongested || allowance.balance(context.now()) <= reserve) {
         owe(peer);
         break;
       }
+      allowance.spend(1, context.now());
       chosen.add(entry);
     }
     return chosen;

@@ -31,7 +31,7 @@ public final class VoteFetch {
   /** Of one peer, round and kind. Past this, the oldest is forgotten. */
   private static final int MAX_TARGETS = 32;
 
-  private static final int MAX_DOUBLINGS = 3;
+  private static final int MAX_DOUBLINGS = 2;
 
   private record Stage(Position position, VoteKind kind) {}
 

@@ -91,7 +91,7 @@ public final class VoteGossip {
   }
 
   public void sendSoon() {
-    pushTimer.paced(context.params.gossipMillis() / Integer.getInteger("VP", 25));
+    pushTimer.paced(context.params.gossipMillis() / 25);
     summaryTimer.after(context.params.gossipMillis() * 2 / 5);
   }
 

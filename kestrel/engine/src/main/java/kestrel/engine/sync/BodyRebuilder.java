@@ -87,7 +87,7 @@ final class BodyRebuilder {
     }
   }
 
-  /** Asks the peer for something less than the whole body, if that would help, and says so. */
+  /** Asks, if possible of this peer, for something less than the whole body, if that would help, and says so. */
   boolean ask(Peer peer, Header header, BlockLookup search) {
     Progress progress = blocks.get(header.hash());
     if (progress == null || !knows(header)) {
@@ -97,10 +97,7 @@ final class BodyRebuilder {
       askForGaps(peer, header, progress, draft, search);
       return true;
     }
-    if (progress.listers.isEmpty() && search.isNew() && peer.knownBlocks.contains(header.hash())) {
-      return askForEntries(peer, header, progress, search);
-    }
-    return false;
+    return progress.listers.isEmpty() && search.isNew() && askForEntries(header, progress, search);
   }
 
   /** Whether the block was announced, and so can probably be had for less than its size. */
@@ -112,10 +109,16 @@ final class BodyRebuilder {
     blocks.keySet().removeIf(block -> !intake.wantsBody(block));
   }
 
-  private boolean askForEntries(Peer peer, Header header, Progress progress, BlockLookup search) {
-    if (progress.asked.size() == MAX_TRIES || !progress.asked.add(peer.id)) {
+  private boolean askForEntries(Header header, Progress progress, BlockLookup search) {
+    List<Peer> holders =
+        context.peers().stream()
+            .filter(peer -> peer.knownBlocks.contains(header.hash()) && !progress.asked.contains(peer.id))
+            .toList();
+    if (holders.isEmpty() || progress.asked.size() == MAX_TRIES) {
       return false;
     }
+    Peer peer = context.pick(holders);
+    progress.asked.add(peer.id);
     search.waitFor(context.patienceMillis(progress.asked.size() - 1));
     context.send(peer, new WantEntries(header.hash()));
     return true;

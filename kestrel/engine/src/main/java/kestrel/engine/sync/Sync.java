@@ -36,7 +36,7 @@ public final class Sync {
     this.intake = new BlockIntake(context);
     this.justifications = new JustificationSync(context, requests, timer);
     this.headers = new HeaderSync(context, requests, intake, justifications, timer);
-    this.entrySources = new Favourites(context, Integer.getInteger("EE", 1), 1);
+    this.entrySources = new Favourites(context, 1, 1);
     this.rebuilder = new BodyRebuilder(context, requests, intake, recent, entrySources);
     this.fetch = new BlockFetch(context, requests, intake, rebuilder, timer);
     this.announcer = new BlockAnnouncer(context, intake, recent);

@@ -1,0 +1,227 @@
+package kestrel.engine;
+
+import kestrel.protocol.wire.Announce;
+import java.util.BitSet;
+import kestrel.protocol.block.Block;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
+import kestrel.protocol.wire.GetBlocks;
+import kestrel.protocol.wire.GetMissing;
+import kestrel.protocol.wire.HaveTransactions;
+import java.util.stream.IntStream;
+import java.util.List;
+import kestrel.protocol.wire.MemberMask;
+import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.block.RankedTransaction;
+import kestrel.protocol.scale.ScaleWriter;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.Transactions;
+import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.WantEntries;
+import kestrel.protocol.wire.WantVotes;
+import kestrel.protocol.wire.Wants;
+import static org.assertj.core.api.Assertions.assertThat;
+/** N13, and the parts of N6 to N9 that rest on it. */
+class WantsTest {
+  private static final Transaction PAYMENT = Transaction.ofContent(new byte[] {1});
+
+  private final PeerStory story = new PeerStory(40);
+  private final PeerId alice = story.greetedPeer();
+  private final PeerId bob = story.greetedPeer();
+  private final Block block = story.blockOfSlotOne(PAYMENT);
+
+  @Test
+  void aVoteThatIsNotWantedIsOnlyShownUntilItIsAskedFor() {
+    story.hear(bob, new Wants(false, false, null, mask(0)));
+    story.hear(alice, story.prevotes(0, 1));
+    story.verify();
+    story.pass(500);
+    assertThat(story.sentTo(bob, Votes.class)).singleElement().satisfies(votes -> {
+      assertThat(votes.have()).containsExactly(0b11);
+      assertThat(votes.included()).containsExactly(0b01);
+    });
+
+    story.hear(bob, new WantVotes(story.firstRound, VoteKind.PREVOTE, mask(1)));
+
+    assertThat(story.sentTo(bob, Votes.class).getLast().included()).containsExactly(0b10);
+  }
+
+  @Test
+  void peersThatShowAVoteAndKeepItBackCannotHideIt() {
+    List<PeerId> liars = Stream.generate(story::greetedPeer).limit(3).toList();
+    liars.forEach(liar -> story.hear(liar, shown(2)));
+    story.hear(alice, shown(2));
+
+    story.pass(3000);
+
+    for (PeerId peer : Stream.concat(liars.stream(), Stream.of(alice)).toList()) {
+      assertThat(story.sentTo(peer, WantVotes.class))
+          .containsExactly(new WantVotes(story.firstRound, VoteKind.PREVOTE, mask(2)));
+    }
+  }
+
+  @Test
+  void aVoteThatArrivesSoonIsNotAskedFor() {
+    story.hear(alice, shown(2));
+    story.pass(200);
+    story.hear(bob, story.prevotes(2));
+    story.verify();
+    story.pass(3000);
+
+    assertThat(story.sentTo(alice, WantVotes.class)).isEmpty();
+  }
+
+  @Test
+  void eachMemberIsWantedFromThreePeersAndFromTheOneThatWasFirst() {
+    List<PeerId> peers = Stream.generate(story::greetedPeer).limit(12).toList();
+    story.hear(peers.getLast(), story.prevotes(0, 1, 2));
+
+    story.pass(PeerStory.SLOT_MILLIS);
+
+    for (int member : new int[] {0, 1, 2}) {
+      assertThat(Stream.concat(peers.stream(), Stream.of(alice, bob)))
+          .filteredOn(peer -> lastWants(peer).members().names(member))
+          .hasSize(3)
+          .contains(peers.getLast());
+    }
+  }
+
+  @Test
+  void entriesAreSentToThoseWhoWantThemOrAskAndOnlyOnce() {
+    story.hear(bob, Wants.NOTHING);
+    story.hear(alice, whole(block));
+    story.hear(bob, new WantEntries(block.hash()));
+    story.hear(bob, new WantEntries(block.hash()));
+
+    assertThat(story.sentTo(bob, Announce.class))
+        .containsExactly(new Announce(block.header(), null), whole(block));
+  }
+
+  @Test
+  void aBareAnnouncementIsFollowedUpByAskingForEntriesAndNotForTheBody() {
+    story.hear(alice, new Announce(block.header(), null));
+    story.hear(bob, new Announce(block.header(), null));
+    story.pass(1400);
+
+    assertThat(story.sentTo(alice, WantEntries.class)).hasSize(1);
+    assertThat(story.sentTo(bob, WantEntries.class)).hasSize(1);
+    assertThat(story.sentTo(alice, GetBlocks.class)).isEmpty();
+    assertThat(story.sentTo(bob, GetBlocks.class)).isEmpty();
+  }
+
+  @Test
+  void aPooledTransactionWhoseCheckDiffersIsFetched() {
+    pool(RankedTransaction.equally(List.of(PAYMENT)));
+    Announce.ShortId right = Announce.ShortId.of(block.hash(), PAYMENT);
+
+    story.hear(alice, new Announce(block.header(), List.of(new Announce.ShortId(right.value(), right.check() ^ 1))));
+
+    assertThat(story.sentTo(alice, GetMissing.class)).hasSize(1);
+  }
+
+  @Test
+  void aPaymentThatOutbidsAFloodIsOfferedAtOnce() {
+    pool(flood(30_000, 5, 0));
+    story.pass(2000); pool(List.of(new RankedTransaction(PAYMENT, 6, 0)));
+    story.pass(500);
+
+    assertThat(offeredTo(bob)).contains(PAYMENT.shortId()).hasSizeLessThan(4000);
+  }
+
+  @Test
+  void longRunsOfHighTipsDoNotKeepAnUntippedPaymentBack() {
+    pool(flood(30_000, 1000, 1));
+    pool(List.of(new RankedTransaction(PAYMENT, 0, 0)));
+    story.pass(500);
+
+    assertThat(offeredTo(bob)).contains(PAYMENT.shortId());
+  }
+
+  @Test
+  void whatAPeerComesToWantIsOfferedThenAndOnce() {
+    story.hear(bob, new Wants(false, true, 7L, MemberMask.NOBODY));
+    pool(List.of(new RankedTransaction(PAYMENT, 6, 0)));
+    story.pass(2000);
+    assertThat(offeredTo(bob)).isEmpty();
+
+    for (Wants wants : List.of(Wants.EVERYTHING, Wants.NOTHING, Wants.EVERYTHING)) {
+      story.hear(bob, wants);
+      story.pass(2000);
+    }
+
+    assertThat(offeredTo(bob)).containsExactly(PAYMENT.shortId());
+  }
+
+  @Test
+  void aCongestedPeerIsOfferedNothingUntilItHasCaughtUp() {
+    story.handle(new Event.Congested(bob, true));
+    pool(RankedTransaction.equally(List.of(PAYMENT)));
+    story.pass(2000);
+    assertThat(offeredTo(bob)).isEmpty();
+
+    story.handle(new Event.Congested(bob, false));
+    story.pass(1000);
+
+    assertThat(offeredTo(bob)).containsExactly(PAYMENT.shortId());
+  }
+
+  @Test
+  void transactionsWaitForAnImportAndALongImportShutsThemOut() {
+    story.hear(alice, whole(block));
+    story.hear(alice, new Transactions(List.of(Transaction.ofContent(new byte[] {2}))));
+    assertThat(story.take(Effect.Admit.class)).isEmpty();
+    story.pass(4000);
+    assertThat(lastWants(bob).leastPriority()).isEqualTo(Wants.REPORT_PRIORITY);
+
+    story.handle(new Event.Executed(block.hash(), true));
+    story.pass(1000);
+
+    assertThat(story.take(Effect.Admit.class)).hasSize(1);
+    assertThat(lastWants(bob).leastPriority()).isZero();
+  }
+
+  @Test
+  void aNodeThatCannotKeepUpWithTransactionsAsksForHigherPriorities() {
+    pool(List.of(new RankedTransaction(PAYMENT, 5, 0)));
+    story.hear(alice, new Transactions(flood(1000, 0, 0).stream().map(RankedTransaction::transaction).toList()));
+
+    story.pass(3000);
+
+    assertThat(lastWants(bob).leastPriority()).isEqualTo(6);
+  }
+
+  private void pool(List<RankedTransaction> transactions) {
+    story.handle(new Event.Pooled(transactions, false));
+  }
+
+  /** With a step of 1 they are one sender's run, and with 0 each has a sender of its own. */
+  private static List<RankedTransaction> flood(int count, long priority, int step) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> new RankedTransaction(Transaction.ofContent(new ScaleWriter().u32(i).toBytes()), priority, (long) i * step))
+        .toList();
+  }
+
+  private List<Long> offeredTo(PeerId peer) {
+    return story.sentTo(peer, HaveTransactions.class).stream().flatMap(offer -> offer.shortIds().stream()).toList();
+  }
+
+  private Wants lastWants(PeerId peer) {
+    return story.sentTo(peer, Wants.class).getLast();
+  }
+
+  private Votes shown(int member) {
+    Votes votes = story.prevotes(member);
+    return new Votes(votes.ballot(), votes.have(), new byte[1], List.of());
+  }
+
+  private static Announce whole(Block block) {
+    return new Announce(block.header(), List.of(new Announce.Whole(PAYMENT)));
+  }
+
+  private static MemberMask mask(int member) {
+    return MemberMask.of(BitSet.valueOf(new long[] {1L << member}), 4);
+  }
+}
