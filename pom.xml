@@ -452,6 +452,10 @@
                     <ignored>org.junit.*</ignored>
                     <ignored>org.opentest4j</ignored>
                   </ignoredDependencies>
+                  <!-- Maven does not pass on the fixtures that other fixtures need. -->
+                  <ignoredUnusedDeclaredDependencies>
+                    <ignored>org.tessera:*:test-jar</ignored>
+                  </ignoredUnusedDeclaredDependencies>
                 </configuration>
               </execution>
             </executions>

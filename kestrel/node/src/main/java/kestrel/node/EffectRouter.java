@@ -1,13 +1,10 @@
 package kestrel.node;
 
-import kestrel.engine.Engine;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
-import kestrel.node.monitor.StatusCollector;
 import kestrel.node.service.BlockService;
 import kestrel.node.service.DiskService;
 import kestrel.node.service.DivergenceService;
-import kestrel.node.service.HeadPublisher;
 import kestrel.node.service.PeerService;
 import kestrel.node.service.PoolService;
 import kestrel.node.service.ShadowRecord;
@@ -19,8 +16,6 @@ record EffectRouter(
     DiskService disk,
     PoolService transactions,
     DivergenceService divergences,
-    HeadPublisher publisher,
-    StatusCollector collector,
     ShadowRecord shadow) {
 
   void carryOut(Effect effect) {
@@ -42,18 +37,15 @@ record EffectRouter(
         disk.finalize(finalize);
       }
       case Effect.Alarm alarm -> divergences.raise(alarm);
-      case Effect.Diverged diverged -> disk.inTurn(() -> divergences.record(diverged));
-      case Effect.Equivocated proof -> disk.inTurn(() -> divergences.keep(proof.evidence()));
+      case Effect.Diverged diverged -> divergences.record(diverged);
+      case Effect.Equivocated proof -> divergences.keep(proof.evidence());
     }
   }
 
   /** Call once the event's effects have been handed out. */
-  void handled(Event event, Engine engine) {
+  void handled(Event event) {
     if (event instanceof Event.Received received) {
       peers.handled(received);
     }
-    publisher.publish(engine.consensus());
-    collector.count(event, engine.consensus());
-    shadow.follow(event, engine.consensus());
   }
 }

@@ -4,27 +4,24 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import kestrel.chain.Blockchain;
-import kestrel.crypto.Key;
-import kestrel.engine.Engine;
-import kestrel.engine.api.NetworkSettings;
-import kestrel.engine.api.SavedRounds;
-import kestrel.engine.api.StartState;
+import kestrel.engine.api.Event;
 import kestrel.node.config.Config;
 import kestrel.node.keys.ValidatorKeys;
-import kestrel.node.loop.Clock;
-import kestrel.node.loop.NodeThreads;
+import kestrel.node.loop.NodeThread;
+import kestrel.node.loop.ShiftedClock;
+import kestrel.node.loop.SystemThreads;
+import kestrel.node.monitor.MonitorServer;
+import kestrel.node.monitor.StatusCollector;
 import kestrel.protocol.Version;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
-import kestrel.protocol.signing.SigningLog;
+import kestrel.rpc.json.RpcServer;
+import kestrel.rpc.json.Service;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
-import kestrel.store.Store;
-import kestrel.store.api.StoredBlock;
 import kestrel.transport.Identity;
 import kestrel.transport.Traffic;
 import kestrel.transport.Transport;
@@ -40,15 +37,17 @@ public final class KestrelNode {
   private static final Logger log = LoggerFactory.getLogger(KestrelNode.class);
 
   private final Config config;
-  private final Clock clock;
+  private final ShiftedClock clock;
   private final CompletableFuture<@Nullable Throwable> ended = new CompletableFuture<>();
-  private final NodeThreads workers = new NodeThreads(ended::complete);
+  private final SystemThreads threads;
   private final Deque<AutoCloseable> listeners = new ArrayDeque<>();
   private final Deque<AutoCloseable> files = new ArrayDeque<>();
 
   public KestrelNode(Config config) {
     this.config = config;
-    this.clock = new Clock(config.test().clockOffsetMillis(), config.test().clockOffsetFile());
+    this.threads = new SystemThreads(config.threads(), ended::complete);
+    this.clock =
+        new ShiftedClock(config.test().clockOffsetMillis(), config.test().clockOffsetFile());
   }
 
   /** Runs until {@link #stop} or a failure, which is thrown once everything has been closed. */
@@ -76,21 +75,36 @@ public final class KestrelNode {
     Blockchain chain = openChain();
     Header finalized = chain.store().finalized();
     Identity identity = Identity.loadOrCreate(config.data().resolve("identity"));
-    Engine engine = restoreEngine(chain, signer, identity);
-    NodeWiring parts = new NodeWiring(config, clock, workers, chain, signer, engine);
-    listeners.push(parts::stop);
+    NodeWorld world =
+        new NodeWorld(
+            clock, threads, chain, signer, identity.key(), drawChallenge(), new SplittableRandom());
+    NodeWiring node = new NodeWiring(config, world);
+    files.push(node::stopped);
 
     Traffic traffic = new Traffic();
-    if (parts.startedDiverged()) {
-      parts.idle();
+    if (node.startedDiverged()) {
+      node.idle();
     } else {
-      Transport transport = new Transport(identity, config.network().listen(), parts::post);
+      Transport transport = new Transport(identity, config.network().listen(), node::post);
       listeners.push(transport);
       traffic = transport.traffic();
-      parts.run(transport);
+      node.run(transport);
     }
-    listeners.push(parts.serveMonitor(traffic));
-    listeners.push(parts.serveRpc());
+    Service rpc = node.rpc();
+    if (config.test().clockSkips()) {
+      rpc.methods()
+          .addForOperator(
+              "test_skipClock",
+              arguments -> {
+                clock.skip(arguments.number(0, Integer.MAX_VALUE));
+                node.post(new Event.Tick());
+                return null;
+              });
+    }
+    StatusCollector status = node.collector();
+    listeners.push(
+        new MonitorServer(config.http(), rpc.access(), status::take, status.activity(), traffic));
+    listeners.push(new RpcServer(config.rpc().listen(), rpc, threads.executor(NodeThread.RPC)));
     logStart(finalized, signer);
   }
 
@@ -132,52 +146,9 @@ public final class KestrelNode {
         config.http());
   }
 
-  private Engine restoreEngine(Blockchain chain, Signer signer, Identity identity)
-      throws SignerException {
-    Store store = chain.store();
-    byte[] saved = store.consensus();
-    SavedRounds rounds = saved == null ? null : SavedRounds.decode(saved);
-    Config.Network network = config.network();
-    Engine engine =
-        new Engine(
-            new StartState(
-                store.genesis(),
-                chain.checkpoint(),
-                rounds,
-                signer.logs(),
-                clock.startedMillis(),
-                drawChallenge(),
-                isLaunch(store, signer)),
-            new NetworkSettings(
-                identity.key(),
-                Version.CLIENT,
-                network.advertise(),
-                signer.peerProofs(identity.key()),
-                network.bootNodes(),
-                network.maxPeers(),
-                network.validatorPeers(),
-                network.discovery(),
-                config.followsVotes()),
-            new SplittableRandom());
-    for (StoredBlock block : store.unfinalized()) {
-      engine.restore(block.header(), block.whole());
-    }
-    return engine;
-  }
-
   private Challenge drawChallenge() {
     long fixed = config.test().challenge();
     return fixed == 0 ? Challenge.draw(new SecureRandom()) : new Challenge(0, fixed);
-  }
-
-  private boolean isLaunch(Store store, Signer signer) {
-    List<Key> keys = signer.logs().stream().map(SigningLog::key).toList();
-    boolean isLaunch =
-        new Launch(config.genesis()).claim(keys, config.data()) && store.finalized().number() == 0;
-    if (isLaunch) {
-      log.info("This start launches a new network, so every signing log is trusted");
-    }
-    return isLaunch;
   }
 
   /** A database must not be closed under a thread that is using it; leaving it open is safe. */
@@ -185,7 +156,7 @@ public final class KestrelNode {
     for (AutoCloseable listener : listeners) {
       listener.close();
     }
-    if (workers.stop()) {
+    if (threads.stop()) {
       for (AutoCloseable file : files) {
         file.close();
       }

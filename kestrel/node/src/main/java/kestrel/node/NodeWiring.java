@@ -1,18 +1,17 @@
 package kestrel.node;
 
-import java.io.IOException;
 import java.util.List;
-import java.util.function.Consumer;
 import kestrel.chain.Blockchain;
 import kestrel.chain.ChainHead;
 import kestrel.crypto.Key;
 import kestrel.engine.Engine;
 import kestrel.engine.api.Event;
+import kestrel.engine.consensus.Consensus;
 import kestrel.node.config.Config;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.EventLoop;
-import kestrel.node.loop.NodeThreads;
-import kestrel.node.monitor.MonitorServer;
+import kestrel.node.loop.NodeThread;
+import kestrel.node.loop.Threads;
 import kestrel.node.monitor.OperatorMethods;
 import kestrel.node.monitor.StatusCollector;
 import kestrel.node.monitor.Warnings;
@@ -31,60 +30,57 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.rpc.ChainApi;
 import kestrel.rpc.ChainView;
-import kestrel.rpc.json.RpcServer;
 import kestrel.rpc.json.Service;
 import kestrel.signer.Signer;
-import kestrel.transport.Traffic;
-import kestrel.transport.Transport;
-import kestrel.txpool.PoolMaintainer;
+import kestrel.signer.SignerException;
+import kestrel.transport.PeerNetwork;
 import kestrel.txpool.TransactionPool;
 
-/** What surrounds the engine, and how each piece is joined to the others. */
+/**
+ * A whole node in the world that it is handed: the engine, the services around it, and how each is
+ * joined to the others. It makes no thread and opens no port.
+ */
 final class NodeWiring {
   private final Config config;
   private final Clock clock;
-  private final NodeThreads workers;
+  private final Threads threads;
   private final Blockchain chain;
   private final Engine engine;
+  private final EventLoop loop;
+  private final Activity activity = new Activity();
   private final DivergenceService divergences;
   private final boolean startedDiverged;
   private final ShadowRecord shadow;
-  private final EventLoop loop;
+  private final SavedAddresses addresses;
   private final PoolService transactions;
-  private final PoolMaintainer maintainer;
   private final DiskService disk;
   private final ChainView view;
   private final StatusCollector collector;
   private final ChainApi api;
 
-  NodeWiring(
-      Config config,
-      Clock clock,
-      NodeThreads workers,
-      Blockchain chain,
-      Signer signer,
-      Engine engine) {
+  NodeWiring(Config config, NodeWorld world) throws SignerException {
     this.config = config;
-    this.clock = clock;
-    this.workers = workers;
-    this.chain = chain;
-    this.engine = engine;
-    divergences = new DivergenceService(chain, config.data());
+    clock = world.clock();
+    threads = world.threads();
+    chain = world.chain();
+    engine = EngineRecovery.restore(config, world);
+    loop = new EventLoop(engine, clock, threads);
+    divergences = new DivergenceService(chain, config.data(), threads);
     startedDiverged = divergences.stillDiverged();
-    shadow = startShadowing(signer);
-    loop = new EventLoop(engine, clock);
-
-    Activity activity = new Activity();
-    transactions = new PoolService(chain, config, workers, activity, loop::post);
-    TransactionPool pool = transactions.pool();
-    maintainer = new PoolMaintainer(chain, pool);
-    disk = new DiskService(chain, signer, maintainer, clock, workers.pool("disk", 1), loop::post);
+    shadow = startShadowing(world.signer());
+    addresses = new SavedAddresses(config.data(), threads.executor(NodeThread.FILES));
+    engine.restore(addresses.read());
+    transactions = new PoolService(chain, config.pool(), threads, activity, loop::post);
+    Launch launch = new Launch(config.genesis());
+    launch.follow(chain.store().finalized());
+    disk = new DiskService(chain, world.signer(), clock, threads, launch::follow, loop::post);
 
     Header finalized = chain.store().finalized();
     boolean caughtUp = engine.consensus().isCaughtUp() && chain.highest().isReachedBy(finalized);
     view =
         new ChainView(
             chain.store(), new ChainHead(finalized, finalized, caughtUp, startedDiverged));
+    TransactionPool pool = transactions.pool();
     collector =
         new StatusCollector(
             config, chain, loop, pool, divergences, clock, activity, new Warnings(clock));
@@ -94,9 +90,6 @@ final class NodeWiring {
         new ChainApi(
             view, chain.importer(), pool, Version.NUMBER, operator::peers, config.rpc().limits());
     operator.addTo(api.methods());
-    if (config.test().clockSkips()) {
-      operator.addClockSkipping(api.methods(), clock);
-    }
   }
 
   /** D3: the block of an earlier divergence has been executed again, and is still rejected. */
@@ -104,68 +97,61 @@ final class NodeWiring {
     return startedDiverged;
   }
 
-  /** Starts the consensus thread, with these sockets. */
-  void run(Transport transport) {
-    PeerService peers =
-        new PeerService(
-            transport,
-            chain.blocks(),
-            workers.shared("verify", config.threads()),
-            workers.pool("serve", 2),
-            workers.pool("serve-state", Math.clamp(config.threads() / 2, 1, 4)),
-            loop::post);
-    BlockService blocks = new BlockService(chain, transactions.pool(), clock, workers, loop::post);
-    HeadPublisher publisher = HeadPublisher.of(view, chain.highest(), maintainer, api, workers);
+  /** Starts the engine, on a network that reports to {@link #post}. */
+  void run(PeerNetwork network) {
     EffectRouter effects =
         new EffectRouter(
-            peers, blocks, disk, transactions, divergences, publisher, collector, shadow);
-    Launch launch = new Launch(config.genesis());
-    SavedAddresses addresses = new SavedAddresses(config.data(), workers.pool("addresses", 1));
-    engine.restore(addresses.read());
+            new PeerService(network, chain.blocks(), threads, loop::post),
+            new BlockService(chain, transactions.pool(), clock, threads, loop::post),
+            disk,
+            transactions,
+            divergences,
+            shadow);
+    HeadPublisher publisher = HeadPublisher.of(view, chain.highest(), transactions, api, threads);
+
     ConflictWatch conflicts =
         new ConflictWatch(
-            chain.store(), workers.pool("conflicts", 1), loop::post, divergences::keepConflict);
-    Consumer<Event> handled =
+            chain.store(),
+            threads.executor(NodeThread.CONFLICTS),
+            loop::post,
+            divergences::keepConflict);
+
+    loop.start(
+        effects::carryOut,
         event -> {
-          effects.handled(event, engine);
+          Consensus consensus = engine.consensus();
+          effects.handled(event);
+          publisher.publish(consensus);
+          collector.count(event, consensus);
           collector.warnings().look(event, engine);
-          launch.follow(engine.consensus().checkpoint().header());
+          shadow.follow(event, consensus);
           addresses.saveIfDue(engine, clock.timerMillis());
-          conflicts.handled(event, engine.consensus(), clock.timerMillis());
-        };
-    workers
-        .pool("consensus", 1)
-        .execute(() -> {
-          loop.run(effects::carryOut, handled);
-          addresses.saveNow(engine);
+          conflicts.handled(event, consensus, clock.timerMillis());
         });
   }
 
-  /** Starts the consensus thread only to answer questions. */
+  /** Only answers questions. */
   void idle() {
-    workers.pool("consensus", 1).execute(loop::idle);
+    loop.idle();
   }
 
   void post(Event event) {
     loop.post(event);
   }
 
-  void stop() {
-    loop.stop();
+  /** Call once the threads have ended. */
+  void stopped() {
+    addresses.saveNow(engine);
   }
 
-  MonitorServer serveMonitor(Traffic traffic) throws IOException {
-    return new MonitorServer(
-        config.http(), config.rpc().access(), collector::take, collector.activity(), traffic);
+  StatusCollector collector() {
+    return collector;
   }
 
-  RpcServer serveRpc() throws IOException {
+  Service rpc() {
     Config.Rpc rpc = config.rpc();
-    Activity activity = collector.activity();
-    Service service =
-        new Service(
-            api.methods(), rpc.access(), rpc.limits(), activity::refused, activity::readFailed);
-    return new RpcServer(rpc.listen(), service, workers.shared("rpc", config.threads()));
+    return new Service(
+        api.methods(), rpc.access(), rpc.limits(), activity::refused, activity::readFailed);
   }
 
   /** A key that has been switched to this node needs no shadow. */
@@ -173,6 +159,7 @@ final class NodeWiring {
     List<Key> own = signer.logs().stream().map(SigningLog::key).toList();
     List<Key> keys = config.shadowed().stream().filter(key -> !own.contains(key)).toList();
     keys.forEach(engine.consensus()::shadow);
-    return new ShadowRecord(keys, config.data(), chain.blocks()::header, workers.pool("shadow", 1));
+    return new ShadowRecord(
+        keys, config.data(), chain.blocks()::header, threads.executor(NodeThread.FILES));
   }
 }

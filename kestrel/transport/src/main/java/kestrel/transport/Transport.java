@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * events. Each {@code Received} must be given back to {@link #handled}, or reading from that peer
  * stops. Calls that name a connection that has closed do nothing.
  */
-public final class Transport implements AutoCloseable {
+public final class Transport implements PeerNetwork, AutoCloseable {
   private static final int MAX_CONNECTIONS = 512;
   private static final long MAX_BUFFERED_BYTES = 64 << 20;
   private static final int CONNECT_MILLIS = 4000;
@@ -99,6 +99,7 @@ public final class Transport implements AutoCloseable {
     return traffic;
   }
 
+  @Override
   public boolean isConnected(PeerId peer) {
     return connections.containsKey(peer);
   }
@@ -108,7 +109,7 @@ public final class Transport implements AutoCloseable {
     dial(address, true);
   }
 
-  /** The same, but it can refuse a host that turns out to be private or loopback (N5). */
+  @Override
   public void dial(Address address, boolean mayBePrivate) {
     // Looking up a name blocks, which the thread that carries votes must never do.
     Thread.startVirtualThread(() -> {
@@ -117,11 +118,7 @@ public final class Transport implements AutoCloseable {
     });
   }
 
-  public void send(PeerId peer, Message message) {
-    send(peer, message, () -> {});
-  }
-
-  /** Also runs {@code whenGone} once the message has left the queue, sent or not. */
+  @Override
   public void send(PeerId peer, Message message, Runnable whenGone) {
     onLoop(() -> {
       PeerConnection connection = connections.get(peer);
@@ -139,17 +136,17 @@ public final class Transport implements AutoCloseable {
     with(peer, connection -> connection.sendUnframed(bytes));
   }
 
-  /** Lets more be read from the message's sender. */
+  @Override
   public void handled(Event.Received received) {
     with(received.peer(), connection -> connection.handled(received.bytes()));
   }
 
-  /** Reports no message from the peer for so long, in place of any earlier pause. */
+  @Override
   public void pause(PeerId peer, long millis) {
     with(peer, connection -> connection.pause(millis));
   }
 
-  /** Drops what is unsent. A {@code Disconnected} with this reason follows. */
+  @Override
   public void disconnect(PeerId peer, String reason) {
     with(peer, connection -> connection.close(reason));
   }

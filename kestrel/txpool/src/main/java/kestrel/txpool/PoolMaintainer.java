@@ -6,62 +6,82 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import kestrel.chain.Blockchain;
 import kestrel.chain.ChainHead;
+import kestrel.crypto.Hash;
+import kestrel.protocol.LocalFault;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.store.api.PrunedState;
 import kestrel.store.api.UnknownState;
 import org.jspecify.annotations.Nullable;
 
-/** Walks the pool along the chain, so that it sees every block that the head enters or leaves. */
+/**
+ * Walks the pool along the chain, so that it sees every block that the head enters or leaves.
+ *
+ * <p>Finality does not wait for it, and deletes the forks that lose. So it remembers the way that
+ * it came, with as many bodies as the pool could take back.
+ */
 public final class PoolMaintainer {
   private static final byte[] CODE = ":code".getBytes(US_ASCII);
   private static final int BLOCKS_LOADED_AHEAD = 8;
 
-  /** Back from one block to a common ancestor, then forward to another. */
-  private record Route(List<Header> back, Header ancestor, List<Header> forward) {}
+  /** Back to a common ancestor, then forward through these blocks. */
+  private record Route(Header ancestor, List<Header> forward) {}
 
   private final Blockchain chain;
   private final TransactionPool pool;
+  private final long maxKeptBytes;
+  private final Executor loaders;
 
-  /** The block that is final, or about to be. The pool's head never leaves its descendants. */
-  private Header floor;
+  /** The pool's chain by number, from the last block known to be final up to its head. */
+  private final NavigableMap<Long, Header> path = new TreeMap<>();
 
+  /** The newest blocks of the path. */
+  private final Deque<Block> kept = new ArrayDeque<>();
+
+  private long keptBytes;
   private long toldFinalized;
   private byte @Nullable [] code;
 
-  public PoolMaintainer(Blockchain chain, TransactionPool pool) {
+  public PoolMaintainer(
+      Blockchain chain, TransactionPool pool, PoolLimits limits, Executor loaders) {
     this.chain = chain;
     this.pool = pool;
-    this.floor = pool.head();
-    this.toldFinalized = floor.number();
+    this.maxKeptBytes = limits.bytes();
+    this.loaders = loaders;
+    this.toldFinalized = pool.head().number();
+    path.put(toldFinalized, pool.head());
   }
 
   public synchronized void follow(ChainHead standing) {
-    Route route = routeTo(standing.head());
-    if (route != null && route.ancestor().number() >= floor.number()) {
-      travel(route);
-    }
+    reach(standing.finalized());
     while (toldFinalized < standing.finalized().number()) {
       pool.finalized(requireNonNull(chain.blocks().finalizedAt(++toldFinalized)));
+    }
+    Route route = routeTo(standing.head());
+    if (route != null) {
+      travel(route);
     }
     if (standing.diverged()) {
       pool.dismissWatchers();
     }
   }
 
-  /** Finalizing deletes rival forks, so the pool must first take back their transactions. */
-  public synchronized void leaveForksOf(Header finalizing) {
-    Route route = requireNonNull(routeTo(finalizing));
-    if (!route.forward().isEmpty()) {
-      travel(route);
-    }
-    floor = finalizing;
+  /** For whoever finds that the pool's head has no state, because finality has got ahead of it. */
+  public synchronized void overtakeFinality() {
+    reach(chain.store().finalized());
   }
 
   /** The slow part of following, for a thread of its own. */
@@ -78,53 +98,95 @@ public final class PoolMaintainer {
     pool.check();
   }
 
-  /** Null if the way leads over a fork that has been deleted. */
-  private @Nullable Route routeTo(Header target) {
-    List<Header> back = new ArrayList<>();
-    List<Header> forward = new ArrayList<>();
-    Header from = pool.head();
-    Header to = target;
-    while (from != null && to != null && !from.equals(to)) {
-      if (from.number() >= to.number()) {
-        back.add(from);
-        from = chain.blocks().header(from.parentHash());
-      } else {
-        forward.add(to);
-        to = chain.blocks().header(to.parentHash());
-      }
-    }
-    return from == null || to == null ? null : new Route(back, from, forward.reversed());
-  }
-
-  private void travel(Route route) {
-    forEachBlock(
-        route.back(),
-        block ->
-            pool.retract(
-                block, requireNonNull(chain.blocks().header(block.header().parentHash()))));
-    forEachBlock(route.forward(), pool::enact);
-  }
-
-  /**
-   * In order, on this thread. Reading and hashing the bodies is most of the work, and is shared.
-   */
-  private void forEachBlock(List<Header> headers, Consumer<Block> step) {
-    if (headers.size() == 1) {
-      step.accept(block(headers.getFirst()));
+  /** Makes the pool's head this final block, unless it descends from it already. */
+  private void reach(Header finalized) {
+    if (finalized.number() <= path.firstKey()) {
       return;
     }
-    Queue<CompletableFuture<Block>> loading = new ArrayDeque<>();
-    for (Header header : headers) {
-      loading.add(CompletableFuture.supplyAsync(() -> block(header)));
-      if (loading.size() == BLOCKS_LOADED_AHEAD) {
-        step.accept(loading.remove().join());
-      }
+    Route route = requireNonNull(routeTo(finalized));
+    if (!route.forward().isEmpty() && !travel(route)) {
+      throw new LocalFault("a body on the way to " + finalized + " is lost");
     }
-    loading.forEach(block -> step.accept(block.join()));
+    path.headMap(finalized.number()).clear();
+    while (!kept.isEmpty() && kept.getFirst().header().number() <= finalized.number()) {
+      forget(kept.removeFirst());
+    }
   }
 
-  private Block block(Header header) {
-    return requireNonNull(
-        chain.blocks().block(header.hash()), () -> "the body of " + header + " is lost");
+  /** Null if finality has ruled the target out. */
+  private @Nullable Route routeTo(Header target) {
+    List<Header> forward = new ArrayList<>();
+    Header to = target;
+    while (to != null && to.number() >= path.firstKey()) {
+      if (Objects.equals(to, path.get(to.number()))) {
+        return new Route(to, forward.reversed());
+      }
+      forward.add(to);
+      Header onPath = path.get(to.number() - 1);
+      boolean joins = onPath != null && onPath.hash().equals(to.parentHash());
+      to = joins ? onPath : chain.blocks().header(to.parentHash());
+    }
+    return null;
+  }
+
+  /** Says whether it got there: finality may delete the fork that it is entering. */
+  private boolean travel(Route route) {
+    while (path.lastKey() > route.ancestor().number()) {
+      stepBack();
+    }
+    Queue<FutureTask<Optional<Block>>> loading = new ArrayDeque<>();
+    Iterator<Header> unread = route.forward().iterator();
+    while (unread.hasNext() || !loading.isEmpty()) {
+      while (unread.hasNext() && loading.size() < BLOCKS_LOADED_AHEAD) {
+        Hash hash = unread.next().hash();
+        var load = new FutureTask<>(() -> Optional.ofNullable(chain.blocks().block(hash)));
+        if (!loading.isEmpty()) {
+          loaders.execute(load);
+        }
+        loading.add(load);
+      }
+      Optional<Block> block = finish(loading.remove());
+      if (block.isEmpty()) {
+        return false;
+      }
+      stepForward(block.get());
+    }
+    return true;
+  }
+
+  /** Reading and hashing a body is most of the work. It is done here if no loader has begun it. */
+  private static Optional<Block> finish(FutureTask<Optional<Block>> load) {
+    load.run();
+    try {
+      return load.get();
+    } catch (ExecutionException | InterruptedException e) {
+      throw new LocalFault("the pool could not read a block: " + e.getMessage(), e);
+    }
+  }
+
+  private void stepForward(Block block) {
+    pool.enact(block);
+    path.put(block.header().number(), block.header());
+    kept.addLast(block);
+    keptBytes += block.body().encodedLength();
+    while (keptBytes > maxKeptBytes) {
+      forget(kept.removeFirst());
+    }
+  }
+
+  private void stepBack() {
+    Header header = path.pollLastEntry().getValue();
+    Header parent = path.lastEntry().getValue();
+    Block block = kept.isEmpty() ? chain.blocks().block(header.hash()) : forget(kept.removeLast());
+    if (block == null) {
+      pool.retractLost(header, parent);
+    } else {
+      pool.retract(block, parent);
+    }
+  }
+
+  private Block forget(Block block) {
+    keptBytes -= block.body().encodedLength();
+    return block;
   }
 }

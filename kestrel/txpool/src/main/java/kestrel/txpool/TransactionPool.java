@@ -9,6 +9,7 @@ import kestrel.crypto.Key;
 import kestrel.execution.Validity;
 import kestrel.execution.speculation.Candidates;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.store.api.PrunedState;
@@ -31,6 +32,9 @@ public final class TransactionPool {
 
     /** Called outside the lock, with any answer but added or known. */
     void refused(SubmitResult admission);
+
+    /** Called outside the lock when finality has discarded the head's state: move the head on. */
+    void headLost();
   }
 
   private static final int CHECKS_PER_HEAD = 8_192;
@@ -132,6 +136,12 @@ public final class TransactionPool {
     block.body().transactions().reversed().forEach(each -> doubt(each, true));
   }
 
+  /** The same, for a block whose body is gone. Those who watch its transactions are told so. */
+  synchronized void retractLost(Header block, Header parent) {
+    watchers.dropAllIn(block.hash());
+    retract(new Block(block, Body.EMPTY), parent);
+  }
+
   /** Call for each finalized block in order, once it has been enacted. */
   public synchronized void finalized(Header block) {
     finalizedNumber = block.number();
@@ -183,6 +193,9 @@ public final class TransactionPool {
       try {
         answer = ask.apply(at);
       } catch (UnknownState | PrunedState gone) {
+        if (at.equals(head())) {
+          listener.headLost();
+        }
         if (at.equals(head())) {
           throw gone;
         }

@@ -74,6 +74,13 @@ final class Watchers {
     }
   }
 
+  /** Tells those whose transaction is in this block that it is retracted, and will not return. */
+  void dropAllIn(Hash block) {
+    List<Hash> transactions = byBlock.getOrDefault(block, List.of());
+    settle(block, new TransactionStatus.Retracted(block));
+    transactions.forEach(each -> tell(each, new TransactionStatus.Dropped()));
+  }
+
   /** Tells all, and any who come later, that their transactions are dropped. */
   void dismiss() {
     dismissed = true;

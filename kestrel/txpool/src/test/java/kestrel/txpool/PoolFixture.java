@@ -35,6 +35,9 @@ abstract class PoolFixture implements TransactionPool.Listener {
     refusals.add(admission);
   }
 
+  @Override
+  public void headLost() {}
+
   List<Transaction> candidates() {
     return pool.candidates(pool.head(), 999).nextBatch();
   }

@@ -1,103 +1,121 @@
 package kestrel.node.loop;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.Objects.requireNonNull;
 
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import kestrel.engine.Engine;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The one thread that touches the engine. Its queue is bounded at the sources: the transport stops
- * reading from a peer whose messages wait here, and every other event answers an effect.
+ * The only way to the engine, which it touches on the consensus thread alone. Its queue is bounded
+ * at the sources: the transport stops reading from a peer whose messages wait here, and every other
+ * event answers an effect.
  */
 public final class EventLoop {
   /** Nothing announces that the wall clock was set, so the loop looks this often. */
   private static final long MAX_SLEEP_MILLIS = 50;
 
-  private static final long ASK_SECONDS = 10;
-
-  private sealed interface Job {}
-
-  private record Happened(Event event) implements Job {}
-
-  private record Asked(Runnable answer) implements Job {}
+  /** The two clocks are read one after the other, and round apart. */
+  private static final long NOISE_MILLIS = 3;
 
   private final Engine engine;
   private final Clock clock;
-  private final BlockingQueue<Job> jobs = new LinkedBlockingQueue<>();
-  private volatile boolean stopped;
+  private final Threads threads;
+  private final Queue<Event> inbox = new ConcurrentLinkedQueue<>();
 
-  public EventLoop(Engine engine, Clock clock) {
+  /** Null until the loop starts, and events wait until then. */
+  private @Nullable Consumer<Event> handler;
+
+  private long wallOffsetMillis;
+  private long tickMillis = Long.MAX_VALUE;
+
+  public EventLoop(Engine engine, Clock clock, Threads threads) {
     this.engine = engine;
     this.clock = clock;
+    this.threads = threads;
   }
 
+  /** Any thread may call it, and it never waits. */
   public void post(Event event) {
-    jobs.add(new Happened(event));
+    inbox.add(event);
+    threads.after(NodeThread.CONSENSUS, 0, this::takeOne);
   }
 
   /** Reads something from the engine, between two events. The answer must be immutable. */
   public <T> T ask(Function<Engine, T> question) {
-    return CompletableFuture.supplyAsync(
-            () -> question.apply(engine), task -> jobs.add(new Asked(task)))
-        .orTimeout(ASK_SECONDS, SECONDS)
-        .join();
+    return threads.call(NodeThread.CONSENSUS, () -> question.apply(engine));
   }
 
-  /** Drives the engine until {@link #stop}. {@code handled} hears of an event after its effects. */
-  public void run(Consumer<Effect> carryOut, Consumer<Event> handled) {
+  /** Drives the engine from now on. {@code handled} hears of an event after its effects. */
+  public void start(Consumer<Effect> carryOut, Consumer<Event> handled) {
     Consumer<Event> handle =
         event -> {
           engine.handle(event, clock.timerMillis()).forEach(carryOut);
           handled.accept(event);
         };
-    handle.accept(new Event.Tick());
-    long toldOffsetMillis = 0;
-    while (!stopped) {
-      long offsetMillis = clock.wallOffsetMillis();
-      if (offsetMillis != toldOffsetMillis) {
-        toldOffsetMillis = offsetMillis;
-        handle.accept(new Event.WallClockMoved(offsetMillis));
+    begin(event -> {
+      if (hasWallClockMoved()) {
+        handle.accept(new Event.WallClockMoved(wallOffsetMillis));
       }
-      switch (next(engine.wakeMillis() - clock.timerMillis())) {
-        case Happened(Event event) -> handle.accept(event);
-        case Asked(Runnable answer) -> {
-          answer.run();
-          // Questions can keep the queue from ever being empty, and only an event fires timers.
-          if (clock.timerMillis() >= engine.wakeMillis()) {
-            handle.accept(new Event.Tick());
-          }
-        }
-      }
-    }
+      handle.accept(event);
+      scheduleTick();
+    });
   }
 
   /** Only answers questions, for a node that has started diverged (D3). */
   public void idle() {
-    while (!stopped) {
-      if (next(MAX_SLEEP_MILLIS) instanceof Asked(Runnable answer)) {
-        answer.run();
-      }
+    begin(_ -> {});
+  }
+
+  private void begin(Consumer<Event> handle) {
+    threads.after(
+        NodeThread.CONSENSUS,
+        0,
+        () -> {
+          handler = handle;
+          handle.accept(new Event.Tick());
+          for (int waiting = inbox.size(); waiting > 0; waiting--) {
+            takeOne();
+          }
+        });
+  }
+
+  private void takeOne() {
+    if (handler != null && inbox.poll() instanceof Event event) {
+      handler.accept(event);
     }
   }
 
-  public void stop() {
-    stopped = true;
-    post(new Event.Tick());
+  /** A tick that has been overtaken by an earlier one does nothing when its time comes. */
+  private void scheduleTick() {
+    long nowMillis = clock.timerMillis();
+    long dueMillis = Math.clamp(engine.wakeMillis(), nowMillis, nowMillis + MAX_SLEEP_MILLIS);
+    if (dueMillis < tickMillis) {
+      tickMillis = dueMillis;
+      threads.after(NodeThread.CONSENSUS, dueMillis - nowMillis, () -> tick(dueMillis));
+    }
   }
 
-  private Job next(long waitMillis) {
-    try {
-      Job job = jobs.poll(Math.min(waitMillis, MAX_SLEEP_MILLIS), MILLISECONDS);
-      return job != null ? job : new Happened(new Event.Tick());
-    } catch (InterruptedException e) {
-      throw new IllegalStateException("the consensus thread was interrupted", e);
+  private void tick(long dueMillis) {
+    if (tickMillis == dueMillis) {
+      tickMillis = Long.MAX_VALUE;
+      requireNonNull(handler).accept(new Event.Tick());
     }
+  }
+
+  private boolean hasWallClockMoved() {
+    long beforeMillis = clock.timerMillis();
+    long offsetMillis = clock.wallMillis() - beforeMillis;
+    boolean wasInterrupted = clock.timerMillis() - beforeMillis > 1;
+    if (wasInterrupted || Math.abs(offsetMillis - wallOffsetMillis) <= NOISE_MILLIS) {
+      return false;
+    }
+    wallOffsetMillis = offsetMillis;
+    return true;
   }
 }

@@ -5,9 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import kestrel.chain.Blockchain;
 import kestrel.crypto.Hash;
-import kestrel.engine.api.Event;
 import kestrel.engine.consensus.ConsensusStatus;
-import kestrel.node.loop.Clock;
 import kestrel.node.loop.EventLoop;
 import kestrel.node.service.DiskService;
 import kestrel.node.service.Divergence;
@@ -59,16 +57,6 @@ public record OperatorMethods(
         "tessera_signingHistory", _ -> JsonMapper.shared().readTree(disk.history().toJson()));
     methods.add(
         "tessera_blockTimes", arguments -> chain.times().of(arguments.parsed(0, Hash::fromHex)));
-  }
-
-  public void addClockSkipping(Methods methods, Clock clock) {
-    methods.addForOperator(
-        "test_skipClock",
-        arguments -> {
-          clock.skip(arguments.number(0, Integer.MAX_VALUE));
-          loop.post(new Event.Tick());
-          return null;
-        });
   }
 
   public int peers() {

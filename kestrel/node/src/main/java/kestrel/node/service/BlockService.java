@@ -13,7 +13,8 @@ import kestrel.engine.api.Event;
 import kestrel.execution.BuildResult;
 import kestrel.execution.Verdict;
 import kestrel.node.loop.Clock;
-import kestrel.node.loop.NodeThreads;
+import kestrel.node.loop.NodeThread;
+import kestrel.node.loop.Threads;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
@@ -49,7 +50,7 @@ public final class BlockService {
       Blockchain chain,
       TransactionPool pool,
       Clock clock,
-      NodeThreads workers,
+      Threads threads,
       Consumer<Event> events) {
     this.store = chain.store();
     this.importer = chain.importer();
@@ -58,9 +59,9 @@ public final class BlockService {
     this.pool = pool;
     this.clock = clock;
     this.events = events;
-    this.importing = workers.pool("import", 1);
-    this.building = workers.pool("build", 1);
-    workers.pool("rehearse", 1).execute(this::rehearse);
+    this.importing = threads.executor(NodeThread.IMPORT);
+    this.building = threads.executor(NodeThread.BUILD);
+    threads.executor(NodeThread.REHEARSE).execute(this::rehearse);
   }
 
   public void execute(Header header) {

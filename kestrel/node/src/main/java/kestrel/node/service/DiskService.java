@@ -1,37 +1,38 @@
 package kestrel.node.service;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import kestrel.chain.BlockTimes.Moment;
 import kestrel.chain.Blockchain;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.node.loop.Clock;
+import kestrel.node.loop.NodeThread;
+import kestrel.node.loop.Threads;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.signer.SigningHistory;
-import kestrel.txpool.PoolMaintainer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Everything that goes to disk for consensus, on one thread and in the order asked. So the sync
  * that ends a {@link Effect.Persist} also covers every block stored before it (S3).
+ *
+ * @param finalized hears of each new F on the disk thread, before the engine does
  */
 public record DiskService(
     Blockchain chain,
     Signer signer,
-    PoolMaintainer pool,
     Clock clock,
-    Executor disk,
+    Threads threads,
+    Consumer<Header> finalized,
     Consumer<Event> events) {
   private static final Logger log = LoggerFactory.getLogger(DiskService.class);
 
-  public void inTurn(Runnable write) {
-    disk.execute(write);
+  private void inTurn(Runnable write) {
+    threads.executor(NodeThread.DISK).execute(write);
   }
 
   public void store(Block block) {
@@ -60,15 +61,16 @@ public record DiskService(
 
   /** Waits its turn, since only the disk thread may touch the signer. */
   public SigningHistory history() {
-    return CompletableFuture.supplyAsync(signer::history, disk).join();
+    return threads.call(NodeThread.DISK, signer::history);
   }
 
   public void finalize(Effect.Finalize finalize) {
     inTurn(() -> {
       Header last = finalize.checkpoint().header();
-      pool.leaveForksOf(last);
+
       chain.store().finalize(last.hash(), finalize.justification());
       chain.highest().update();
+      finalized.accept(last);
       for (Header header : finalize.chain()) {
         chain.times().note(header.hash(), Moment.FINALIZED, clock.wallMillis());
       }

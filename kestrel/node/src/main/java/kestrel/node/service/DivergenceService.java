@@ -15,6 +15,8 @@ import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.execution.Verdict;
+import kestrel.node.loop.NodeThread;
+import kestrel.node.loop.Threads;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
@@ -33,11 +35,13 @@ public final class DivergenceService {
 
   private final Blockchain chain;
   private final Path evidenceFolder;
+  private final Threads threads;
   private volatile @Nullable Header suspected;
   private volatile Divergence.@Nullable Summary summary;
   private volatile @Nullable String conflict;
 
-  public DivergenceService(Blockchain chain, Path data) {
+  public DivergenceService(Blockchain chain, Path data, Threads threads) {
+    this.threads = threads;
     this.chain = chain;
     this.evidenceFolder = data.resolve("evidence");
     if (Files.exists(conflictFile())) {
@@ -69,7 +73,12 @@ public final class DivergenceService {
         alarm.rejected());
   }
 
+  /** It runs the program, so it is not for the thread that signs. */
   public void record(Effect.Diverged diverged) {
+    threads.executor(NodeThread.IMPORT).execute(() -> confirm(diverged));
+  }
+
+  private void confirm(Effect.Diverged diverged) {
     Verdict.Rejected verdict = rejectionOf(diverged.rejected());
     if (verdict == null) {
       throw new IllegalStateException(diverged.rejected() + " was rejected, but is valid now");
@@ -103,6 +112,10 @@ public final class DivergenceService {
 
   /** One file for each offender, so that a validator cannot fill the disk by offending again. */
   public void keep(Equivocation evidence) {
+    threads.executor(NodeThread.FILES).execute(() -> write(evidence));
+  }
+
+  private void write(Equivocation evidence) {
     Path file = evidenceFolder.resolve(evidence.offender() + ".json");
     if (Files.exists(file)) {
       return;

@@ -4,10 +4,10 @@ import java.util.List;
 import kestrel.chain.ChainHead;
 import kestrel.chain.HighestFinalized;
 import kestrel.engine.consensus.Consensus;
-import kestrel.node.loop.NodeThreads;
+import kestrel.node.loop.NodeThread;
+import kestrel.node.loop.Threads;
 import kestrel.rpc.ChainApi;
 import kestrel.rpc.ChainView;
-import kestrel.txpool.PoolMaintainer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,23 +19,13 @@ public record HeadPublisher(ChainView view, HighestFinalized highest, List<Runna
   private static final Logger log = LoggerFactory.getLogger(HeadPublisher.class);
 
   public static HeadPublisher of(
-      ChainView view,
-      HighestFinalized highest,
-      PoolMaintainer maintainer,
-      ChainApi api,
-      NodeThreads workers) {
-    Runnable checkSoon = workers.coalescing("pool-check", maintainer::check);
-    Runnable follow =
-        () -> {
-          maintainer.follow(view.standing());
-          checkSoon.run();
-        };
+      ChainView view, HighestFinalized highest, PoolService pool, ChainApi api, Threads threads) {
     return new HeadPublisher(
         view,
         highest,
         List.of(
-            workers.coalescing("pool-follow", follow),
-            workers.coalescing("subscribers", api::tellSubscribers)));
+            threads.coalescing(NodeThread.POOL_FOLLOW, () -> pool.follow(view.standing())),
+            threads.coalescing(NodeThread.SUBSCRIBERS, api::tellSubscribers)));
   }
 
   private ChainHead standingOf(Consensus consensus) {

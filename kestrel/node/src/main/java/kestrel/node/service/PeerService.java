@@ -1,29 +1,25 @@
 package kestrel.node.service;
 
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.PeerQuery;
 import kestrel.engine.api.StoredChain;
+import kestrel.node.loop.NodeThread;
+import kestrel.node.loop.Threads;
 import kestrel.protocol.wire.GetState;
 import kestrel.protocol.wire.GetWitness;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Request;
 import kestrel.store.api.PrunedState;
 import kestrel.store.api.UnknownState;
-import kestrel.transport.Transport;
+import kestrel.transport.PeerNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The effects that concern peers: reaching them, checking what they sign, and answering them. */
 public record PeerService(
-    Transport transport,
-    StoredChain chain,
-    Executor verifiers,
-    Executor servers,
-    Executor stateServers,
-    Consumer<Event> events) {
+    PeerNetwork transport, StoredChain chain, Threads threads, Consumer<Event> events) {
   private static final Logger log = LoggerFactory.getLogger(PeerService.class);
 
   public void dial(Effect.Dial dial) {
@@ -52,7 +48,7 @@ public record PeerService(
   }
 
   public void verify(Effect.Verify verify) {
-    verifiers.execute(() -> events.accept(verify.check().run()));
+    threads.executor(NodeThread.VERIFY).execute(() -> events.accept(verify.check().run()));
   }
 
   public void serve(Effect.Serve serve) {
@@ -60,13 +56,17 @@ public record PeerService(
     // A validator that lacks part of a block must not queue behind those who are joining or
     // checking.
     Request request = serve.query().request();
-    Executor threads =
-        request instanceof GetState || request instanceof GetWitness ? stateServers : servers;
-    threads.execute(() -> {
-      Message answer = answer(serve);
-      Event served = new Event.Served(serve.peer(), answer.encode().length);
-      transport.send(serve.peer(), answer, () -> events.accept(served));
-    });
+    NodeThread thread =
+        request instanceof GetState || request instanceof GetWitness
+            ? NodeThread.SERVE_STATE
+            : NodeThread.SERVE;
+    threads
+        .executor(thread)
+        .execute(() -> {
+          Message answer = answer(serve);
+          Event served = new Event.Served(serve.peer(), answer.encode().length);
+          transport.send(serve.peer(), answer, () -> events.accept(served));
+        });
   }
 
   /**

@@ -10,13 +10,16 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import kestrel.chain.BlockImporter;
 import kestrel.chain.Blockchain;
+import kestrel.chain.ChainHead;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Event;
 import kestrel.execution.Validity;
-import kestrel.node.config.Config;
-import kestrel.node.loop.NodeThreads;
+import kestrel.node.loop.NodeThread;
+import kestrel.node.loop.Threads;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
+import kestrel.txpool.PoolLimits;
+import kestrel.txpool.PoolMaintainer;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.TransactionPool;
 import kestrel.txpool.TransactionValidator;
@@ -39,6 +42,8 @@ public final class PoolService implements TransactionPool.Listener {
   private record Note(Change change, Transaction transaction) {}
 
   private final TransactionPool pool;
+  private final PoolMaintainer maintainer;
+  private final Runnable checkSoon;
   private final Activity activity;
   private final Executor admitting;
   private final Semaphore freeBytes = new Semaphore(MAX_WAITING_BYTES);
@@ -48,17 +53,25 @@ public final class PoolService implements TransactionPool.Listener {
 
   public PoolService(
       Blockchain chain,
-      Config config,
-      NodeThreads workers,
+      PoolLimits limits,
+      Threads threads,
       Activity activity,
       Consumer<Event> events) {
     this.activity = activity;
     this.events = events;
-    this.admitting = workers.pool("admit", Math.clamp(config.threads() / 2, 1, 8));
-    this.reportSoon = workers.coalescing("pool-news", this::report);
+    this.admitting = threads.executor(NodeThread.ADMIT);
+    this.reportSoon = threads.coalescing(NodeThread.POOL_NEWS, this::report);
     this.pool =
-        new TransactionPool(
-            new Program(chain.importer()), config.pool(), chain.store().finalized(), this);
+        new TransactionPool(new Program(chain.importer()), limits, chain.store().finalized(), this);
+    this.maintainer =
+        new PoolMaintainer(chain, pool, limits, threads.executor(NodeThread.POOL_LOAD));
+    this.checkSoon = threads.coalescing(NodeThread.POOL_CHECK, maintainer::check);
+  }
+
+  /** Moves the pool to this head, which is slow after a reorg. */
+  public void follow(ChainHead head) {
+    maintainer.follow(head);
+    checkSoon.run();
   }
 
   public TransactionPool pool() {
@@ -95,6 +108,11 @@ public final class PoolService implements TransactionPool.Listener {
   @Override
   public void refused(SubmitResult admission) {
     activity.refused(admission);
+  }
+
+  @Override
+  public void headLost() {
+    maintainer.overtakeFinality();
   }
 
   /** One event for each run of like changes, so that a full block does not become 2,000 events. */

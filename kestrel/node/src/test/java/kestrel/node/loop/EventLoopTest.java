@@ -11,7 +11,8 @@ import kestrel.node.Engines;
 import org.junit.jupiter.api.Test;
 
 class EventLoopTest {
-  private final EventLoop loop = new EventLoop(Engines.alone(), new Clock(0, null));
+  private final SystemThreads threads = new SystemThreads(1, _ -> {});
+  private final EventLoop loop = new EventLoop(Engines.alone(), new SystemClock(), threads);
   private final CountDownLatch ticks = new CountDownLatch(20);
   private volatile boolean asking = true;
 
@@ -19,14 +20,14 @@ class EventLoopTest {
   void timersFireThoughClientsNeverStopAsking() throws InterruptedException {
     List<Thread> clients =
         Stream.generate(() -> Thread.startVirtualThread(this::keepAsking)).limit(8).toList();
-    Thread.ofPlatform().daemon().start(() -> loop.run(_ -> {}, _ -> ticks.countDown()));
+    loop.start(_ -> {}, _ -> ticks.countDown());
 
     boolean fired = ticks.await(60, SECONDS);
     asking = false;
     for (Thread client : clients) {
       client.join();
     }
-    loop.stop();
+    threads.stop();
 
     assertThat(fired).isTrue();
   }

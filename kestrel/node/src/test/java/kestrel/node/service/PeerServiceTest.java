@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.PeerQuery;
 import kestrel.engine.api.StoredChain;
 import kestrel.node.Engines;
+import kestrel.node.loop.NodeThread;
+import kestrel.node.loop.SteppedThreads;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.GetWitness;
 import kestrel.protocol.wire.PeerId;
@@ -31,19 +31,18 @@ class PeerServiceTest {
 
   @Test
   void aWitnessWaitsApartFromOtherAnswersAndIsNotMadeForAPeerThatHasGone() throws IOException {
-    List<Runnable> witnesses = new ArrayList<>();
-    Executor others = Runnable::run;
+    SteppedThreads threads = new SteppedThreads();
     PeerQuery query =
         new PeerQuery(
             new GetWitness(1, Hash.ZERO), Engines.alone().consensus().checkpoint(), List.of());
 
     try (Transport transport =
         new Transport(Identity.random(), new Address("127.0.0.1", 0), _ -> {})) {
-      new PeerService(transport, UNTOUCHABLE, others, others, witnesses::add, _ -> {})
+      new PeerService(transport, UNTOUCHABLE, threads, _ -> {})
           .serve(new Effect.Serve(new PeerId(1), query));
 
-      assertThat(witnesses).hasSize(1);
-      witnesses.getFirst().run();
+      assertThat(threads.step(NodeThread.SERVE)).isFalse();
+      assertThat(threads.step(NodeThread.SERVE_STATE)).isTrue();
     }
   }
 }

@@ -1,0 +1,119 @@
+package kestrel.node.loop;
+
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * Every thread, or group of like threads, that a node's services run on: how urgent it is, how many
+ * there are, and what it may wait for. A group of one runs its tasks in the order given.
+ *
+ * <p>"Waiting" does not include a lock that is only held while memory is updated.
+ */
+public enum NodeThread {
+  /** Feeds events to the engine, and hands out its effects. */
+  CONSENSUS(Priority.DUTY, 1),
+  /** Stores blocks, saves rounds, signs and finalizes, in the order asked (S3). */
+  DISK(Priority.DUTY, 1, Wait.DISK),
+  /** Checks the signatures of peers' headers, votes and justifications. */
+  VERIFY(Priority.DUTY, Size.perCore(2, 8)),
+  /** Executes blocks, and writes the report of a divergence. */
+  IMPORT(Priority.DUTY, 1, Wait.DISK, Wait.PROGRAM),
+  /** Builds this node's blocks, apart from IMPORT so that a backlog never costs a slot. */
+  BUILD(Priority.DUTY, 1, Wait.DISK, Wait.PROGRAM, Wait.POOL),
+
+  /** Answers peers' requests for blocks and justifications. */
+  SERVE(Priority.SERVICE, 2, Wait.DISK),
+  /** Moves the pool along with the head. */
+  POOL_FOLLOW(Priority.SERVICE, 1, Wait.DISK, Wait.POOL),
+  /** Tells the engine what has entered and left the pool. */
+  POOL_NEWS(Priority.SERVICE, 1),
+  /** Validates peers' transactions. */
+  ADMIT(Priority.SERVICE, Size.perTwoCores(1, 8), Wait.DISK, Wait.PROGRAM, Wait.POOL),
+  /** Tells RPC subscribers of new heads and changed values. */
+  SUBSCRIBERS(Priority.SERVICE, 1, Wait.DISK, Wait.PROGRAM),
+  /** Answers RPC requests. */
+  RPC(Priority.SERVICE, Size.perCore(2, 8), Wait.DISK, Wait.PROGRAM, Wait.POOL, Wait.THREAD),
+
+  /** Validates pooled transactions again after each head. */
+  POOL_CHECK(Priority.BACKGROUND, 1, Wait.DISK, Wait.PROGRAM, Wait.POOL),
+  /** Reads bodies ahead of POOL_FOLLOW when the head has moved by many blocks. */
+  POOL_LOAD(Priority.BACKGROUND, Size.perCore(1, 8), Wait.DISK),
+  /** Answers peers' requests for state and witnesses, which are slow. */
+  SERVE_STATE(Priority.BACKGROUND, Size.perTwoCores(1, 4), Wait.DISK, Wait.PROGRAM),
+  /** Executes the last blocks again at start, to warm the JIT. */
+  REHEARSE(Priority.BACKGROUND, 1, Wait.DISK, Wait.PROGRAM),
+  /** Looks for finality that conflicts with this node's (D4). */
+  CONFLICTS(Priority.BACKGROUND, 1, Wait.DISK),
+  /** Writes the shadow's record, evidence and addresses, on which no signature depends. */
+  FILES(Priority.BACKGROUND, 1, Wait.DISK);
+
+  /**
+   * Becomes the JVM's thread priority, which Linux heeds only under {@code
+   * -XX:ThreadPriorityPolicy=1}. What protects a duty everywhere is that it has its own thread.
+   */
+  public enum Priority {
+    /** A vote or a block is late if this is. */
+    DUTY(Thread.NORM_PRIORITY),
+    /** A peer or a client is waiting. */
+    SERVICE(Thread.NORM_PRIORITY - 1),
+    BACKGROUND(Thread.MIN_PRIORITY);
+
+    final int ofJvm;
+
+    Priority(int ofJvm) {
+      this.ofJvm = ofJvm;
+    }
+  }
+
+  public enum Wait {
+    /** Files, and the store's own writers. */
+    DISK,
+    /** The on-chain program, or its compiler. */
+    PROGRAM,
+    /** The transaction pool's locks, which a reorg or a flood can hold for long. */
+    POOL,
+    /** Another thread of this table, through {@link Threads#call}, which enforces it. */
+    THREAD
+  }
+
+  private record Size(int coresEach, int least, int most) {
+    static Size perCore(int least, int most) {
+      return new Size(1, least, most);
+    }
+
+    static Size perTwoCores(int least, int most) {
+      return new Size(2, least, most);
+    }
+  }
+
+  private final Priority priority;
+  private final Size size;
+  private final List<Wait> waits;
+
+  NodeThread(Priority priority, int count, Wait... waits) {
+    this(priority, Size.perCore(count, count), waits);
+  }
+
+  NodeThread(Priority priority, Size size, Wait... waits) {
+    this.priority = priority;
+    this.size = size;
+    this.waits = List.of(waits);
+  }
+
+  public Priority priority() {
+    return priority;
+  }
+
+  public int count(int cores) {
+    return Math.clamp(cores / size.coresEach(), size.least(), size.most());
+  }
+
+  public List<Wait> waits() {
+    return waits;
+  }
+
+  /** As it appears in logs and thread dumps. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}
