@@ -18,6 +18,10 @@
       <groupId>org.tessera</groupId>
       <artifactId>kestrel-crypto</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

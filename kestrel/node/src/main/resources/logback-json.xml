@@ -12,8 +12,10 @@
       <withSequenceNumber>false</withSequenceNumber>
     </encoder>
   </appender>
+  <appender name="counter" class="kestrel.node.service.LogCounter"/>
   <logger name="io.netty" level="WARN"/>
   <root level="${KESTREL_LOG:-INFO}">
     <appender-ref ref="console"/>
+    <appender-ref ref="counter"/>
   </root>
 </configuration>

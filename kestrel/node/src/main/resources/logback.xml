@@ -6,10 +6,12 @@
       <pattern>%date{yyyy-MM-dd HH:mm:ss.SSS} %-5level %message%n</pattern>
     </encoder>
   </appender>
+  <appender name="counter" class="kestrel.node.service.LogCounter"/>
   <logger name="io.netty" level="WARN"/>
   <!-- It warns of every peer that is dropped for not reading. -->
   <logger name="io.netty.handler.ssl.SslHandler" level="ERROR"/>
   <root level="${KESTREL_LOG:-INFO}">
     <appender-ref ref="console"/>
+    <appender-ref ref="counter"/>
   </root>
 </configuration>

@@ -82,7 +82,7 @@ final class BlockMaker implements AutoCloseable {
   /** Imports a block that was made earlier, unless the store has it. */
   void take(Block block) {
     if (!store.hasState(block.hash())) {
-      importer.importBlock(block, committee.author(block.header().slot()));
+      importer.importBlock(block);
     }
   }
 

@@ -57,7 +57,7 @@ final class MeasuredSmoldot {
           throw new IllegalStateException("smoldot's writes do not give the root of " + header);
         }
         unseen.add(answer.get("millis").doubleValue());
-        importer.importBlock(block, author);
+        importer.importBlock(block);
         store.finalize(header.hash(), null);
         bar.step();
       }

@@ -13,7 +13,6 @@ import kestrel.execution.ExecutionOptions;
 import kestrel.execution.ExecutionTrace;
 import kestrel.execution.RuntimeVersion;
 import kestrel.execution.Validity;
-import kestrel.execution.Verdict;
 import kestrel.execution.host.BlockContext;
 import kestrel.execution.host.CallTrace.Detail;
 import kestrel.execution.host.ProgramCache;
@@ -27,18 +26,19 @@ import kestrel.protocol.scale.ScaleReader;
 import kestrel.sandbox.Entry;
 import kestrel.sandbox.Program;
 import kestrel.store.Store;
+import kestrel.store.api.StateGone;
 import kestrel.store.api.UnknownState;
 import kestrel.trie.ProofBuilder;
 import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Imports, builds and queries blocks on a store.
+ * The one door for blocks: it checks, executes and stores them, whether they come from a peer, a
+ * file or a test. It also builds blocks, and asks the program about them.
  *
  * <p>Every method blocks, and any thread may call it; a {@link kestrel.sandbox.SandboxThread} saves
- * a change of thread. A parent whose state the store lacks gets the store's exception, and a
- * failure of this node a {@link kestrel.protocol.LocalFault}. Headers are the caller's to check
- * (B3, E6).
+ * a change of thread. A failure of this node is thrown as a {@link kestrel.protocol.LocalFault}.
+ * Except in {@link #importBlock}, so is a missing state, as a {@link StateGone}.
  */
 public final class BlockImporter {
 
@@ -58,13 +58,19 @@ public final class BlockImporter {
     program(store.finalized());
   }
 
-  /** Executes a block (X3). If it is valid, the store has it and its state on return. */
-  public Verdict importBlock(Block block, Key author) {
-    BlockExecutor.Executed executed = executor.execute(contextOf(block), block, author);
-    if (executed.state() != null) {
-      keep(block, executed.state());
+  /** Checks a block (B3, E6), executes it (X3), and stores it if it is valid. */
+  public ImportResult importBlock(Block block) {
+    try {
+      BlockContext context = contextOf(block);
+      return VerifiedBlock.check(
+          store,
+          context.parent(),
+          block,
+          verified -> execute(context, verified),
+          ImportResult.Refused::new);
+    } catch (StateGone _) {
+      return new ImportResult.Orphaned();
     }
-    return executed.verdict();
   }
 
   /** Executes a block only to warm the JIT and the caches, and keeps nothing. */
@@ -89,8 +95,14 @@ public final class BlockImporter {
       throw new IllegalArgumentException(sealed + " is not the header of this draft");
     }
     Block block = new Block(sealed, draft.body());
-    keep(block, draft.state());
-    return block;
+    return VerifiedBlock.check(
+        store,
+        contextOf(block).parent(),
+        block,
+        verified -> keep(verified, draft.state()),
+        fault -> {
+          throw new IllegalArgumentException(sealed + " is refused: " + fault.explanation());
+        });
   }
 
   /** Executes a block for each call's fuel and writes, and stores nothing. */
@@ -147,10 +159,21 @@ public final class BlockImporter {
     return guarded(() -> executor.program(contextAfter(at).state()));
   }
 
-  private void keep(Block block, State state) {
+  private ImportResult execute(BlockContext context, VerifiedBlock verified) {
+    BlockExecutor.Executed executed =
+        executor.execute(context, verified.block(), verified.author());
+    if (executed.state() != null) {
+      keep(verified, executed.state());
+    }
+    return new ImportResult.Executed(executed.verdict(), verified.author());
+  }
+
+  private Block keep(VerifiedBlock verified, State state) {
+    Block block = verified.block();
     executor.compileAhead(state);
     store.blocks().put(block);
     store.putState(block.header(), state);
+    return block;
   }
 
   private BlockContext contextOf(Block block) {

@@ -30,6 +30,8 @@ import kestrel.execution.host.ProgramCache;
 import kestrel.execution.speculation.Candidates;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.BlockFault;
+import kestrel.protocol.block.Body;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
@@ -50,8 +52,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BlockImporterTest {
-  private static final Key AUTHOR = Key.fromBytes(new byte[32]);
-  private static final Signature SEAL = Signature.fromBytes(new byte[64]);
+  private static final Key AUTHOR = SmallChain.MEMBER.key();
 
   private final BlockExecutor executor = new BlockExecutor(new ExecutionOptions(4, true));
   private Store store;
@@ -85,7 +86,7 @@ class BlockImporterTest {
             new ExecutionOptions(1, false),
             new ExecutionOptions(1, true),
             new ExecutionOptions(8, true))) {
-      assertThat(new BlockImporter(store, options).importBlock(sealed(draft), AUTHOR))
+      assertThat(verdictOf(new BlockImporter(store, options).importBlock(sealed(draft))))
           .usingRecursiveComparison()
           .isEqualTo(draft.verdict());
     }
@@ -97,7 +98,7 @@ class BlockImporterTest {
     importer.validate(genesis, Scribe.transaction(9));
     importer.rehearse(sealed(draft), AUTHOR);
     assertThat(store.hasState(sealed(draft).hash())).isFalse();
-    assertThat(importer.importBlock(sealed(draft), AUTHOR))
+    assertThat(verdictOf(importer.importBlock(sealed(draft))))
         .usingRecursiveComparison()
         .isEqualTo(draft.verdict());
   }
@@ -171,11 +172,52 @@ class BlockImporterTest {
     BuildResult.Draft draft = draft(transactions(2));
     UnsealedHeader wrong =
         new UnsealedHeader(genesis.hash(), 1, Hash.ZERO, draft.body().root(), 1, 0, null);
-    Block block = new Block(wrong.seal(SEAL), draft.body());
-    assertThat((Verdict.Rejected) importer.importBlock(block, AUTHOR))
+    Block block = new Block(seal(wrong), draft.body());
+    assertThat((Verdict.Rejected) verdictOf(importer.importBlock(block)))
         .returns(Rule.STATE_ROOT, Verdict.Rejected::rule)
         .returns(draft.verdict().root(), Verdict.Rejected::root);
     assertThat(store.hasState(block.hash())).isFalse();
+  }
+
+  @Test
+  void eachCheckRefusesUnderItsOwnNameAndStoresNothing() {
+    BuildResult.Draft draft = draft(transactions(2));
+    Hash root = draft.header().stateRoot();
+    Hash body = draft.body().root();
+    Header forged = draft.header().seal(Signature.fromBytes(new byte[Signature.BYTES]));
+    assertRefused(
+        seal(new UnsealedHeader(genesis.hash(), 2, root, body, 1, 0, null)),
+        draft.body(),
+        BlockFault.NUMBER);
+    assertRefused(
+        seal(new UnsealedHeader(genesis.hash(), 1, root, body, 0, 0, null)),
+        draft.body(),
+        BlockFault.SLOT);
+    assertRefused(
+        seal(new UnsealedHeader(genesis.hash(), 1, root, body, 1, 1, null)),
+        draft.body(),
+        BlockFault.RANK);
+    assertRefused(forged, draft.body(), BlockFault.SEAL);
+    assertRefused(seal(draft.header()), Body.EMPTY, BlockFault.BODY);
+    assertThatThrownBy(() -> importer.adopt(draft, forged)).hasMessageContaining("not sealed");
+  }
+
+  private void assertRefused(Header header, Body body, BlockFault fault) {
+    assertThat(importer.importBlock(new Block(header, body)))
+        .isEqualTo(new ImportResult.Refused(fault));
+    assertThat(store.blocks().header(header.hash())).isNull();
+  }
+
+  @Test
+  void aBlockWhoseParentLostToFinalityIsOrphanedAndNoFault() {
+    Block loser = sealed(draft(transactions(1)));
+    Block winner = sealed(draft(transactions(2)));
+    importer.importBlock(loser);
+    importer.importBlock(winner);
+    Block child =
+        sealed((BuildResult.Draft) importer.build(loser.header(), 2, 0, AUTHOR, List.of()));
+    store.finalize(winner.hash(), null);
+    assertThat(importer.importBlock(child)).isEqualTo(new ImportResult.Orphaned());
   }
 
   @Test
@@ -230,7 +272,15 @@ class BlockImporterTest {
   }
 
   private static Block sealed(BuildResult.Draft draft) {
-    return new Block(draft.header().seal(SEAL), draft.body());
+    return new Block(seal(draft.header()), draft.body());
+  }
+
+  private static Header seal(UnsealedHeader header) {
+    return header.seal(SmallChain.MEMBER.sign(header.sealMessage()));
+  }
+
+  private static Verdict verdictOf(ImportResult result) {
+    return ((ImportResult.Executed) result).verdict();
   }
 
   private static List<Transaction> transactions(int count) {

@@ -3,12 +3,12 @@ package kestrel.cli;
 import static java.util.Objects.requireNonNull;
 
 import kestrel.chain.Blockchain;
+import kestrel.chain.ImportResult;
 import kestrel.crypto.Hash;
-import kestrel.crypto.Key;
 import kestrel.execution.Verdict;
 import kestrel.protocol.OperatorError;
-import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.BlockFault;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.vote.Justification;
@@ -43,22 +43,19 @@ record BlockFileImport(Blockchain chain) {
   }
 
   private void execute(Block block) {
-    Store store = chain.store();
     Header header = block.header();
-    Header parent = store.blocks().header(header.parentHash());
-    if (parent == null || !store.hasState(parent.hash())) {
-      throw failure(header, "does not follow on from this node's chain");
+    if (chain.store().hasState(header.hash())) {
+      return;
     }
-    ValidatorSet authors = store.authorsAfter(parent.hash());
-    require(
-        AuthorSchedule.passes(store.genesis(), authors, parent, header),
-        header,
-        "does not pass (B3)");
-    require(block.bodyMatches(), header, "has another block's body (E6)");
-    Key author = AuthorSchedule.authors(store.genesis(), authors, header.slot()).get(header.rank());
-    if (!store.hasState(header.hash())
-        && chain.importer().importBlock(block, author) instanceof Verdict.Rejected rejected) {
-      throw failure(header, "is rejected by rule " + rejected.rule() + ": " + rejected.detail());
+    switch (chain.importer().importBlock(block)) {
+      case ImportResult.Orphaned _ ->
+          throw failure(header, "does not follow on from this node's chain");
+      case ImportResult.Refused(BlockFault fault) ->
+          throw failure(header, "does not pass: " + fault.explanation());
+      case ImportResult.Executed(Verdict.Rejected rejected, _) ->
+          throw failure(
+              header, "is rejected by rule " + rejected.rule() + ": " + rejected.detail());
+      case ImportResult.Executed(Verdict.Valid _, _) -> {}
     }
   }
 

@@ -11,6 +11,7 @@ import kestrel.node.NodeFailure;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.OperatorError;
 import kestrel.signer.SignerException;
+import kestrel.store.api.StateGone;
 import kestrel.store.api.StoreRefused;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -30,7 +31,7 @@ public final class PlainErrors implements CommandLine.IExecutionExceptionHandler
 
   private static @Nullable String adviceFor(Throwable failure) {
     return switch (failure) {
-      case OperatorError _, StoreRefused _, SignerException _ -> failure.getMessage();
+      case OperatorError _, StoreRefused _, StateGone _, SignerException _ -> failure.getMessage();
       case LocalFault _ ->
           "stopped by a fault of this machine, which is no verdict on any block: "
               + failure.getMessage()

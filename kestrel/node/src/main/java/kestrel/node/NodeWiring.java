@@ -64,6 +64,7 @@ final class NodeWiring {
     threads = world.threads();
     chain = world.chain();
     engine = EngineRecovery.restore(config, world);
+    engine.consensus().explainTo(activity);
     loop = new EventLoop(engine, clock, threads);
     divergences = new DivergenceService(chain, config.data(), threads);
     startedDiverged = divergences.stillDiverged();
@@ -101,8 +102,8 @@ final class NodeWiring {
   void run(PeerNetwork network) {
     EffectRouter effects =
         new EffectRouter(
-            new PeerService(network, chain.blocks(), threads, loop::post),
-            new BlockService(chain, transactions.pool(), clock, threads, loop::post),
+            new PeerService(network, chain.blocks(), threads, activity, loop::post),
+            new BlockService(chain, transactions.pool(), clock, threads, activity, loop::post),
             disk,
             transactions,
             divergences,

@@ -6,7 +6,7 @@ import kestrel.crypto.Hash;
 import kestrel.protocol.block.Header;
 import kestrel.store.Store;
 import kestrel.store.api.PrunedState;
-import kestrel.store.api.UnknownState;
+import kestrel.store.api.StateGone;
 import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +97,7 @@ public final class ChainView {
       }
       try {
         return question.apply(header);
-      } catch (PrunedState | UnknownState lost) {
+      } catch (StateGone lost) {
         boolean headMoved = at == null && !standing.head().equals(header);
         if (!headMoved) {
           throw lost instanceof PrunedState ? Errors.pruned() : Errors.unknownBlock(header.hash());

@@ -15,6 +15,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import kestrel.engine.api.Event;
+import kestrel.protocol.Setback;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.wire.AwaitedAnswers;
 import kestrel.protocol.wire.Message;
@@ -222,6 +223,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    Setback.PEER_CONNECTION.note(error);
     isGarbled |= error instanceof DecodeException || error.getCause() instanceof DecodeException;
     close(Transport.describe(error));
   }

@@ -31,6 +31,7 @@ import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Event;
+import kestrel.protocol.Setback;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Origin;
@@ -243,6 +244,7 @@ public final class Transport implements PeerNetwork, AutoCloseable {
   }
 
   private void refuse(Channel channel, @Nullable Address dialled, Throwable why) {
+    Setback.HANDSHAKE.note(why);
     channel.close();
     if (dialled != null) {
       events.accept(new Event.DialFailed(dialled, describe(why)));

@@ -21,10 +21,10 @@ import kestrel.chain.Blockchain;
 import kestrel.chain.ChainHead;
 import kestrel.crypto.Hash;
 import kestrel.protocol.LocalFault;
+import kestrel.protocol.Setback;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
-import kestrel.store.api.PrunedState;
-import kestrel.store.api.UnknownState;
+import kestrel.store.api.StateGone;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,7 +92,8 @@ public final class PoolMaintainer {
         code = current;
         pool.suspectAll();
       }
-    } catch (UnknownState | PrunedState headMoved) {
+    } catch (StateGone headMoved) {
+      Setback.STATE_GONE.note(headMoved);
       return;
     }
     pool.check();

@@ -12,8 +12,7 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
-import kestrel.store.api.PrunedState;
-import kestrel.store.api.UnknownState;
+import kestrel.store.api.StateGone;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -192,7 +191,7 @@ public final class TransactionPool {
       A answer;
       try {
         answer = ask.apply(at);
-      } catch (UnknownState | PrunedState gone) {
+      } catch (StateGone gone) {
         if (at.equals(head())) {
           listener.headLost();
         }

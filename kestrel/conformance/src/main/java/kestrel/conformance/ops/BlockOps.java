@@ -1,6 +1,7 @@
 package kestrel.conformance.ops;
 
 import java.util.List;
+import kestrel.chain.ImportResult;
 import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
@@ -10,6 +11,7 @@ import kestrel.execution.BuildResult;
 import kestrel.execution.Verdict;
 import kestrel.execution.host.CallTrace.Detail;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.BlockFault;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
@@ -58,20 +60,18 @@ record BlockOps(TargetChain chain, OpRequest request) {
     } catch (DecodeException e) {
       return unexecuted("decode", String.valueOf(e.getMessage()));
     }
-    Header header = block.header();
-    Header parent = chain.extensible(header.parentHash());
-    if (parent == null) {
-      return unexecuted("parent", "it is not known, or is below the last finalized block");
-    }
-    if (!chain.passes(parent, header)) {
-      return unexecuted("header", "the number, slot, rank or seal is wrong");
-    }
-    if (!block.bodyMatches()) {
-      return unexecuted("body", "it does not give the header's body root");
-    }
-    Key author = chain.author(parent, header.slot(), header.rank());
-    Verdict verdict = chain.importer().importBlock(block, author);
-    return traced(Results.result(block.hash(), verdict), block, author);
+    ImportResult result =
+        chain.extensible(block.header().parentHash()) == null
+            ? new ImportResult.Orphaned()
+            : chain.importer().importBlock(block);
+    return switch (result) {
+      case ImportResult.Orphaned _ ->
+          unexecuted("parent", "it is not known, or is below the last finalized block");
+      case ImportResult.Refused(BlockFault fault) ->
+          unexecuted(fault == BlockFault.BODY ? "body" : "header", fault.explanation());
+      case ImportResult.Executed(Verdict verdict, Key author) ->
+          traced(Results.result(block.hash(), verdict), block, author);
+    };
   }
 
   ObjectNode witness() {

@@ -78,12 +78,6 @@ final class TargetChain implements AutoCloseable {
     return header == null || header.number() < store().finalized().number() ? null : header;
   }
 
-  /** B3. */
-  boolean passes(Header parent, Header header) {
-    return AuthorSchedule.passes(
-        store().genesis(), store().authorsAfter(parent.hash()), parent, header);
-  }
-
   Key author(Header parent, long slot, long rank) {
     List<Key> authors =
         AuthorSchedule.authors(store().genesis(), store().authorsAfter(parent.hash()), slot);

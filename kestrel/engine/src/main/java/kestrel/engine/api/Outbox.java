@@ -8,6 +8,16 @@ public final class Outbox {
   private final List<Effect> effects = new ArrayList<>();
   private final List<News> news = new ArrayList<>();
 
+  private Reasons reasons = Reasons.IGNORED;
+
+  public Reasons reasons() {
+    return reasons;
+  }
+
+  public void explainTo(Reasons listener) {
+    reasons = listener;
+  }
+
   public void ask(Effect effect) {
     effects.add(effect);
   }

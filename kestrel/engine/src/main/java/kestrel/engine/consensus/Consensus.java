@@ -6,10 +6,12 @@ import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.BlockStatus;
+import kestrel.engine.api.Drop;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.engine.api.News;
 import kestrel.engine.api.Outbox;
+import kestrel.engine.api.Reasons;
 import kestrel.engine.api.SavedRounds;
 import kestrel.engine.api.ShadowVote;
 import kestrel.engine.api.StartState;
@@ -92,7 +94,7 @@ public final class Consensus {
     shadow = new ShadowVoter(votes);
     authoring = new BlockAuthor(genesis, tree, keys, heartbeats, outbox);
     finalizing = new Finalizer(checkpoint, tree, votes, outbox);
-    voting = new Voter(genesis.params(), tree, votes, keys, shadow);
+    voting = new Voter(genesis.params(), tree, votes, keys, shadow, outbox);
     votes(saved.votes());
     keys.repeatLoggedVotes();
   }
@@ -170,6 +172,16 @@ public final class Consensus {
     shadow.follow(key);
   }
 
+  /** Has the reason for each vote and each thing dropped told to this listener. */
+  public void explainTo(Reasons listener) {
+    outbox.explainTo(listener);
+  }
+
+  /** For the parts of the engine around consensus, which drop things too. */
+  public void dropped(Drop reason, Object what) {
+    outbox.reasons().dropped(reason, what);
+  }
+
   // Answers to effects.
 
   /** A local fault is no verdict, and is not reported here. */
@@ -220,7 +232,7 @@ public final class Consensus {
     if (block.announcement() != null) {
       votes.enterSet(checkpoint());
       heartbeats.clear();
-      voting = new Voter(genesis.params(), tree, votes, keys, shadow);
+      voting = new Voter(genesis.params(), tree, votes, keys, shadow, outbox);
       keys.repeatLoggedVotes();
     }
   }

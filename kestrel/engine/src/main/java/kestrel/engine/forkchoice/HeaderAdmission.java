@@ -9,14 +9,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.BlockStatus;
+import kestrel.engine.api.Drop;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.engine.api.News;
 import kestrel.engine.api.Outbox;
 import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.BlockFault;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
@@ -113,7 +116,11 @@ public final class HeaderAdmission {
   }
 
   public void receive(Header header) {
-    if (header.number() <= tree.finalized().number() || findHeader(header.hash()) != null) {
+    if (findHeader(header.hash()) != null) {
+      return;
+    }
+    if (header.number() <= tree.finalized().number()) {
+      outbox.reasons().dropped(Drop.HEADER_TOO_OLD, header);
       return;
     }
     waiting.add(header);
@@ -169,17 +176,18 @@ public final class HeaderAdmission {
   private void place(Header header, long nowMillis) {
     LiveBlock parent = tree.find(header.parentHash());
     if (header.number() <= tree.finalized().number()) {
-      leave(header);
+      drop(header, Drop.HEADER_TOO_OLD);
     } else if (isOnDeadFork(header)) {
-      leave(header);
+      drop(header, Drop.HEADER_ON_DEAD_FORK);
       dead.add(header);
       deadVersion++;
       waiting.lookAgain(waiting.childrenOf(header.hash()));
     } else if (parent == null) {
       noteMissingParent(header);
       admitWithParent(header, nowMillis);
-    } else if (!AuthorSchedule.passes(genesis, parent.nextAuthors, parent.header, header)) {
-      leave(header);
+    } else if (AuthorSchedule.faultOf(genesis, parent.nextAuthors, parent.header, header)
+        instanceof BlockFault fault) {
+      drop(header, Drop.of(fault));
     } else if (mustWaitForWindow(header, nowMillis)) {
       waiting.lookAgainAtWindow(header);
     } else {
@@ -287,6 +295,11 @@ public final class HeaderAdmission {
     return AuthorSchedule.authors(genesis, authors, header.slot()).get(header.rank());
   }
 
+  private void drop(Header header, Drop reason) {
+    leave(header);
+    outbox.reasons().dropped(reason, header);
+  }
+
   private void leave(Header header) {
     waiting.remove(header);
     if (waiting.childrenOf(header.parentHash()).isEmpty()) {
@@ -314,8 +327,8 @@ public final class HeaderAdmission {
   }
 
   private void trim() {
-    waiting.trim(needed);
-    dead.trim(needed);
+    Stream.concat(waiting.trim(needed).stream(), dead.trim(needed).stream())
+        .forEach(header -> outbox.reasons().dropped(Drop.HEADER_NO_ROOM, header));
     deadVersion++;
     needOnly(List.copyOf(named));
     missingParents.clear();

@@ -47,16 +47,15 @@ final class UncheckedHeaders {
 
   /**
    * Frees a quarter of the budget, oldest first. Needed headers go last, but they do go: one faulty
-   * member's vote can name a made-up chain of any length.
+   * member's vote can name a made-up chain of any length. Returns those that went.
    */
-  void trim(Set<Hash> needed) {
+  List<Header> trim(Set<Hash> needed) {
     List<Header> victims = new ArrayList<>(headers.values());
     victims.sort(Comparator.comparing(header -> needed.contains(header.hash())));
-    for (Header victim : victims) {
-      if (bytes <= maxBytes - maxBytes / 4) {
-        return;
-      }
-      remove(victim);
+    int gone = 0;
+    while (bytes > maxBytes - maxBytes / 4) {
+      remove(victims.get(gone++));
     }
+    return victims.subList(0, gone);
   }
 }

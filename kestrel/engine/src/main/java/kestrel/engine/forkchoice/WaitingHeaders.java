@@ -103,9 +103,10 @@ final class WaitingHeaders {
     return all.isOverfull();
   }
 
-  void trim(Set<Hash> needed) {
-    List<Header> before = all.headers();
-    all.trim(needed);
-    before.stream().filter(header -> all.find(header.hash()) == null).forEach(this::remove);
+  /** Returns those that went. */
+  List<Header> trim(Set<Hash> needed) {
+    List<Header> gone = all.trim(needed);
+    gone.forEach(this::remove);
+    return gone;
   }
 }

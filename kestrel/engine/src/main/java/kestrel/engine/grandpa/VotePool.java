@@ -1,5 +1,7 @@
 package kestrel.engine.grandpa;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -10,6 +12,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import kestrel.crypto.Key;
+import kestrel.engine.api.Drop;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.engine.api.News;
@@ -81,20 +84,36 @@ public final class VotePool {
     return set.member((int) (round % set.size()));
   }
 
-  /** F2, but for the signature. */
+  /** F2, but for the signature. Whoever is told no drops the vote, so the reason is noted here. */
   public boolean wouldHold(Vote vote) {
+    Drop reason = reasonToDrop(vote);
+    if (reason != null) {
+      outbox.reasons().dropped(reason, vote);
+    }
+    return reason == null;
+  }
+
+  private @Nullable Drop reasonToDrop(Vote vote) {
     Ballot ballot = vote.ballot();
     long number = ballot.position().round();
     int member = set.indexOf(vote.voter());
-    if (member < 0
-        || ballot.position().setId() != position.setId()
-        || number < position.round() - 1) {
-      return false;
+    if (ballot.position().setId() != position.setId()) {
+      return Drop.VOTE_OTHER_SET;
+    }
+    if (member < 0) {
+      return Drop.VOTE_NOT_A_MEMBER;
+    }
+    if (number < position.round() - 1) {
+      return Drop.VOTE_OLD_ROUND;
     }
     Tally tally = tally(number, ballot.kind());
-    return ballot.kind() == VoteKind.PROPOSAL
-        ? vote.voter().equals(primary(number)) && !tally.hasVoted(member)
-        : tally.hasRoomFor(member, ballot.target());
+    if (ballot.kind() != VoteKind.PROPOSAL) {
+      return tally.hasRoomFor(member, ballot.target()) ? null : Drop.VOTE_SURPLUS;
+    }
+    if (!vote.voter().equals(primary(number))) {
+      return Drop.VOTE_NOT_PRIMARY;
+    }
+    return tally.hasVoted(member) ? Drop.VOTE_SURPLUS : null;
   }
 
   /** Says whether the vote is newly held. */
@@ -188,22 +207,28 @@ public final class VotePool {
 
   /** F10. */
   public void dropFutureRoundsUnless(LongPredicate wanted) {
-    if (futureRounds()
-        .entrySet()
-        .removeIf(round -> !round.getValue().hasOwnVote && !wanted.test(round.getKey()))) {
-      needOnlyWhatIsNamed();
+    for (long number : List.copyOf(futureRounds().keySet())) {
+      if (!requireNonNull(rounds.get(number)).hasOwnVote && !wanted.test(number)) {
+        dropRound(number);
+      }
     }
   }
 
   private void makeRoomForRound() {
     Map<Long, Round> future = futureRounds();
     if (rounds.size() >= limits.futureRounds() && future.size() >= limits.futureRounds()) {
-      future.values().stream()
-          .filter(round -> !round.hasOwnVote)
-          .min(Comparator.comparingInt(Round::size))
-          .ifPresent(future.values()::remove);
-      needOnlyWhatIsNamed();
+      future.entrySet().stream()
+          .filter(round -> !round.getValue().hasOwnVote)
+          .min(Comparator.comparingInt(round -> round.getValue().size()))
+          .map(Map.Entry::getKey)
+          .ifPresent(this::dropRound);
     }
+  }
+
+  private void dropRound(long number) {
+    rounds.remove(number);
+    outbox.reasons().dropped(Drop.ROUND_NO_ROOM, number);
+    needOnlyWhatIsNamed();
   }
 
   private Map<Long, Round> futureRounds() {

@@ -2,12 +2,15 @@ package kestrel.engine.validator;
 
 import java.util.function.Predicate;
 import kestrel.crypto.Key;
+import kestrel.engine.api.Outbox;
+import kestrel.engine.api.VoteCause;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.grandpa.RoundState;
 import kestrel.engine.grandpa.VotePool;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,7 @@ public final class Voter {
   private final VotePool votes;
   private final LocalValidators keys;
   private final ShadowVoter shadow;
+  private final Outbox outbox;
 
   /** F's number on entering this round, the one before, and the one before that. */
   private long h0;
@@ -36,18 +40,20 @@ public final class Voter {
       BlockTree tree,
       VotePool votes,
       LocalValidators keys,
-      ShadowVoter shadow) {
+      ShadowVoter shadow,
+      Outbox outbox) {
     this.gossipMillis = params.gossipMillis();
     this.tree = tree;
     this.votes = votes;
     this.keys = keys;
     this.shadow = shadow;
+    this.outbox = outbox;
     this.h0 = tree.finalized().number();
     this.h1 = -1;
     this.h2 = -1;
   }
 
-  /** Rule 5. */
+  /** Catches up: if a later round is already completable, enters the one after it (F9, Jump). */
   public boolean jump() {
     for (long later : votes.rounds().tailSet(round(), false).descendingSet()) {
       if (votes.view(later).completable()) {
@@ -58,7 +64,7 @@ public final class Voter {
     return false;
   }
 
-  /** Rule 10. */
+  /** Starts the round's timers, once there is a block above F to vote for (F9, Wake). */
   public boolean wake(long nowMillis) {
     LiveBlock candidate = wokeMillis == ASLEEP ? candidate() : null;
     if (candidate == null || candidate.isFinalized()) {
@@ -68,46 +74,65 @@ public final class Voter {
     return true;
   }
 
-  /** Rule 11. */
+  /** As the round's primary, names the last round's estimate if that is not final (F9, Propose). */
   public boolean propose() {
     LiveBlock estimate = lastRound().estimate();
     Key primary = votes.primary(round());
     return wokeMillis != ASLEEP
         && !estimate.isFinalized()
         && estimate.isValid()
-        && keys.cast(
-            VoteKind.PROPOSAL, estimate, log -> log.key().equals(primary) && !hasPrevoted(log));
+        && castByOwnKeys(
+            VoteKind.PROPOSAL,
+            estimate,
+            VoteCause.PRIMARY,
+            log -> log.key().equals(primary) && !hasPrevoted(log));
   }
 
-  /** Rule 12: at once while finality is advancing, otherwise when the timer fires. */
+  /** Prevotes at once while finality is advancing, and otherwise on the timer (F9, Prevote). */
   public boolean prevote(long nowMillis) {
     LiveBlock candidate = candidate();
     if (candidate == null) {
       return false;
     }
-    boolean due =
-        thisRound().completable()
-            || nowMillis >= prevoteMillis()
-            || (candidate != lastRound().estimate() && tree.finalized().number() > h2);
-    return due && cast(VoteKind.PREVOTE, candidate, _ -> true);
+    VoteCause cause = whyPrevote(candidate, nowMillis);
+    return cause != null && cast(VoteKind.PREVOTE, candidate, cause, _ -> true);
   }
 
-  /** Rule 13. */
+  private @Nullable VoteCause whyPrevote(LiveBlock candidate, long nowMillis) {
+    if (thisRound().completable()) {
+      return VoteCause.COMPLETABLE;
+    }
+    if (candidate != lastRound().estimate() && tree.finalized().number() > h2) {
+      return VoteCause.NEW_BLOCK;
+    }
+    return nowMillis >= prevoteMillis() ? VoteCause.TIMER : null;
+  }
+
+  /** Precommits the block that a quorum prevoted, once waiting is no use (F9, Precommit). */
   public boolean precommit(long nowMillis) {
     RoundState round = thisRound();
     LiveBlock ghost = round.ghost();
     if (ghost == null || !ghost.isValid() || !ghost.isAtOrAbove(lastRound().estimate())) {
       return false;
     }
-    boolean due =
-        round.completable()
-            || round.prevotesSettled()
-            || nowMillis >= precommitMillis()
-            || (tree.finalized().number() > h1 && round.splitIsEvident());
-    return due && cast(VoteKind.PRECOMMIT, ghost, this::hasPrevoted);
+    VoteCause cause = whyPrecommit(round, nowMillis);
+    return cause != null && cast(VoteKind.PRECOMMIT, ghost, cause, this::hasPrevoted);
   }
 
-  /** Rule 14. */
+  private @Nullable VoteCause whyPrecommit(RoundState round, long nowMillis) {
+    if (round.completable()) {
+      return VoteCause.COMPLETABLE;
+    }
+    if (round.prevotesSettled()) {
+      return VoteCause.PREVOTES_SETTLED;
+    }
+    if (tree.finalized().number() > h1 && round.splitIsEvident()) {
+      return VoteCause.SPLIT;
+    }
+    return nowMillis >= precommitMillis() ? VoteCause.TIMER : null;
+  }
+
+  /** Enters the next round, once this one's estimate can rise no further (F9, Leave). */
   public boolean leave() {
     if (!thisRound().completable()) {
       return false;
@@ -124,9 +149,19 @@ public final class Voter {
     return nowMillis < precommitMillis() ? precommitMillis() : Long.MAX_VALUE;
   }
 
-  private boolean cast(VoteKind kind, LiveBlock target, Predicate<SigningLog> applies) {
+  private boolean cast(
+      VoteKind kind, LiveBlock target, VoteCause cause, Predicate<SigningLog> applies) {
     shadow.cast(kind, target, applies);
-    return keys.cast(kind, target, applies);
+    return castByOwnKeys(kind, target, cause, applies);
+  }
+
+  private boolean castByOwnKeys(
+      VoteKind kind, LiveBlock target, VoteCause cause, Predicate<SigningLog> applies) {
+    boolean any = keys.cast(kind, target, applies);
+    if (any) {
+      outbox.reasons().voting(new Ballot(votes.position(), kind, target.header.id()), cause);
+    }
+    return any;
   }
 
   /** F5. */

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import kestrel.protocol.Setback;
 import kestrel.protocol.block.Transaction;
 
 /**
@@ -88,8 +89,9 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
     int until = Math.min(from + groupSize, transactions.size());
     try {
       groups.get(group).complete(explore.apply(transactions.subList(from, until)));
-    } catch (RuntimeException _) {
+    } catch (RuntimeException e) {
       // A trial may go where the block does not. If the fault is real, the real run meets it.
+      Setback.SPECULATION.note(e);
     } finally {
       groups.get(group).complete(List.of());
     }

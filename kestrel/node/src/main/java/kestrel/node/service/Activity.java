@@ -1,27 +1,40 @@
 package kestrel.node.service;
 
+import static java.util.Objects.requireNonNull;
+
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import kestrel.engine.api.Drop;
+import kestrel.engine.api.Reasons;
+import kestrel.engine.api.VoteCause;
 import kestrel.protocol.LocalFault;
+import kestrel.protocol.Setback;
 import kestrel.protocol.signing.SigningResult;
+import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
 import kestrel.rpc.json.Refusal;
-import kestrel.store.api.PrunedState;
-import kestrel.store.api.UnknownState;
 import kestrel.txpool.SubmitResult;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Counts what the node has done since it started. */
-public final class Activity {
+/** Counts what the node has done since it started, and at DEBUG logs why. */
+public final class Activity implements Reasons {
   /** A finalized block: from its arrival to its root, and from its slot's start to finality. */
   public record Timing(long number, @Nullable Long importMillis, long finalityMillis) {}
 
+  private static final Logger log = LoggerFactory.getLogger(Activity.class);
   private static final int RECENT_BLOCKS = 60;
 
   private final PrometheusRegistry registry = new PrometheusRegistry();
@@ -41,6 +54,9 @@ public final class Activity {
   private final Counter rpcRefusals =
       counter("rpc_refusals", "RPC clients and requests that were refused.", "reason");
 
+  private final Counter voteCauses =
+      counter("vote_causes", "Ballots, by the clause that made each due.", "kind", "cause");
+  private final Map<Drop, CounterDataPoint> drops = new EnumMap<>(Drop.class);
   private volatile boolean metLocalFault;
 
   public Activity() {
@@ -54,9 +70,50 @@ public final class Activity {
     for (Refusal refusal : Refusal.values()) {
       rpcRefusals.initLabelValues(label(refusal));
     }
+    Counter dropped = counter("dropped", "Things that the node was given and let go.", "reason");
+    for (Drop reason : Drop.values()) {
+      drops.put(reason, dropped.labelValues(label(reason)));
+    }
+    CounterWithCallback.builder()
+        .name("kestrel_setbacks_total")
+        .help("Exceptions that the node carried on after without a warning.")
+        .labelNames("kind")
+        .callback(series ->
+            Stream.of(Setback.values())
+                .forEach(kind -> series.call((double) kind.count(), label(kind))))
+        .register(registry);
+    CounterWithCallback.builder()
+        .name("kestrel_log_lines_total")
+        .help("Warnings and errors logged.")
+        .labelNames("level")
+        .callback(series -> {
+          series.call((double) LogCounter.WARNINGS.sum(), "warn");
+          series.call((double) LogCounter.ERRORS.sum(), "error");
+        })
+        .register(registry);
+  }
+
+  @Override
+  public void voting(Ballot ballot, VoteCause cause) {
+    voteCauses.labelValues(label(ballot.kind()), label(cause)).inc();
+    log.debug(
+        "Voting: {} for {} in round {}, because: {}",
+        label(ballot.kind()),
+        ballot.target(),
+        ballot.position().round(),
+        label(cause));
+  }
+
+  @Override
+  public void dropped(Drop reason, Object what) {
+    requireNonNull(drops.get(reason)).inc();
+    if (log.isDebugEnabled()) {
+      log.debug("Dropped, because {}: {}", label(reason), what);
+    }
   }
 
   public void refused(SubmitResult admission) {
+    log.debug("The pool refused a transaction: {}", admission);
     switch (admission) {
       case SubmitResult.Refused _ -> poolRefusals.labelValues("refused").inc();
       case SubmitResult.Outbid _ -> poolRefusals.labelValues("outbid").inc();
@@ -66,6 +123,7 @@ public final class Activity {
   }
 
   public void refused(Refusal refusal) {
+    log.debug("RPC refused a client or a request: {}", label(refusal));
     rpcRefusals.labelValues(label(refusal)).inc();
   }
 
@@ -75,8 +133,7 @@ public final class Activity {
    */
   public void readFailed(RuntimeException failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      boolean merelyGone = cause instanceof PrunedState || cause instanceof UnknownState;
-      if (cause instanceof LocalFault && !merelyGone) {
+      if (cause instanceof LocalFault) {
         metLocalFault = true;
       }
     }

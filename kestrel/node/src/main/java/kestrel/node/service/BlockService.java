@@ -6,21 +6,26 @@ import kestrel.chain.BlockImporter;
 import kestrel.chain.BlockTimes;
 import kestrel.chain.BlockTimes.Moment;
 import kestrel.chain.Blockchain;
+import kestrel.chain.ImportResult;
 import kestrel.chain.RecentBlockCache;
 import kestrel.crypto.Hash;
+import kestrel.engine.api.Drop;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
+import kestrel.engine.api.Reasons;
 import kestrel.execution.BuildResult;
 import kestrel.execution.Verdict;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
+import kestrel.protocol.LocalFault;
+import kestrel.protocol.Setback;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.BlockFault;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.store.Store;
-import kestrel.store.api.PrunedState;
-import kestrel.store.api.UnknownState;
+import kestrel.store.api.StateGone;
 import kestrel.txpool.TransactionPool;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +42,7 @@ public final class BlockService {
   private final TransactionPool pool;
   private final BlockTimes times;
   private final Clock clock;
+  private final Reasons reasons;
   private final Consumer<Event> events;
   private final Executor importing;
   private final Executor building;
@@ -51,6 +57,7 @@ public final class BlockService {
       TransactionPool pool,
       Clock clock,
       Threads threads,
+      Reasons reasons,
       Consumer<Event> events) {
     this.store = chain.store();
     this.importer = chain.importer();
@@ -58,6 +65,7 @@ public final class BlockService {
     this.times = chain.times();
     this.pool = pool;
     this.clock = clock;
+    this.reasons = reasons;
     this.events = events;
     this.importing = threads.executor(NodeThread.IMPORT);
     this.building = threads.executor(NodeThread.BUILD);
@@ -67,13 +75,11 @@ public final class BlockService {
   public void execute(Header header) {
     working = true;
     importing.execute(() -> {
-      try {
-        Block block = blocks.block(header.hash());
-        if (block != null) {
-          events.accept(new Event.Executed(header.hash(), judge(block)));
-        }
-      } catch (UnknownState | PrunedState gone) {
-        log.debug("Finality passed {} by before it was executed", header);
+      Block block = blocks.block(header.hash());
+      if (block == null) {
+        reasons.dropped(Drop.BLOCK_ORPHANED, header);
+      } else {
+        judge(block);
       }
     });
   }
@@ -83,7 +89,8 @@ public final class BlockService {
     building.execute(() -> {
       try {
         events.accept(draft(order));
-      } catch (UnknownState | PrunedState gone) {
+      } catch (StateGone gone) {
+        reasons.dropped(Drop.BUILD_ORPHANED, order);
         events.accept(new Event.BuildFailed());
       }
     });
@@ -101,40 +108,54 @@ public final class BlockService {
       }
       try {
         importer.rehearse(block, blocks.authorOf(block.header()));
-      } catch (UnknownState | PrunedState gone) {
+      } catch (StateGone gone) {
+        Setback.STATE_GONE.note(gone);
         return;
       }
       block = blocks.block(parent);
     }
   }
 
-  private boolean judge(Block block) {
+  private void judge(Block block) {
     Header header = block.header();
-    if (store.hasState(header.hash())) {
-      return true;
+    if (store.hasState(header.hash()) || adoptIfOwn(header)) {
+      events.accept(new Event.Executed(header.hash(), true));
+      return;
     }
-    Drafted own = drafted;
-    if (own != null && own.draft().header().echoing(header.echo()).equals(header.unsealed())) {
-      adopt(own, header);
-      return true;
-    }
-
     long startedMillis = clock.timerMillis();
-    Verdict verdict = importer.importBlock(block, blocks.authorOf(header));
-    if (verdict instanceof Verdict.Rejected rejected) {
-      log.warn("Rejected {} by rule {}: {}", header, rejected.rule(), rejected.detail());
-      return false;
+    switch (importer.importBlock(block)) {
+      case ImportResult.Executed(Verdict.Valid _, _) -> {
+        announce("Imported", block, clock.timerMillis() - startedMillis);
+        events.accept(new Event.Executed(header.hash(), true));
+      }
+      case ImportResult.Executed(Verdict.Rejected rejected, _) -> {
+        log.warn("Rejected {} by rule {}: {}", header, rejected.rule(), rejected.detail());
+        events.accept(new Event.Executed(header.hash(), false));
+      }
+      case ImportResult.Orphaned _ -> reasons.dropped(Drop.BLOCK_ORPHANED, header);
+      case ImportResult.Refused(BlockFault fault) ->
+          throw new LocalFault(
+              header + " passed its checks on arrival, but now " + fault.explanation());
     }
-    announce("Imported", block, clock.timerMillis() - startedMillis);
-    return true;
   }
 
-  private void adopt(Drafted own, Header sealed) {
+  /** A block that this node has just built need not be executed again. */
+  private boolean adoptIfOwn(Header sealed) {
+    Drafted own = drafted;
+    if (own == null || !own.draft().header().echoing(sealed.echo()).equals(sealed.unsealed())) {
+      return false;
+    }
     drafted = null;
     times.note(sealed.hash(), Moment.BUILD_STARTED, own.startedMillis());
     times.note(sealed.hash(), Moment.BUILT, own.builtMillis());
-    announce(
-        "Authored", importer.adopt(own.draft(), sealed), own.builtMillis() - own.startedMillis());
+    try {
+      announce(
+          "Authored", importer.adopt(own.draft(), sealed), own.builtMillis() - own.startedMillis());
+      return true;
+    } catch (StateGone gone) {
+      Setback.STATE_GONE.note(gone);
+      return false;
+    }
   }
 
   private void announce(String verb, Block block, long tookMillis) {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import kestrel.chain.Blockchain;
+import kestrel.chain.ImportResult;
 import kestrel.conformance.Json;
 import kestrel.conformance.explain.DivergenceReport;
 import kestrel.crypto.Hash;
@@ -17,6 +18,7 @@ import kestrel.engine.api.Effect;
 import kestrel.execution.Verdict;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
+import kestrel.protocol.LocalFault;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
@@ -90,6 +92,8 @@ public final class DivergenceService {
             verdict.root(),
             diverged.justification(),
             diverged.signedBySetId());
+    // The next start needs the block, which may still be in the disk thread's queue.
+    chain.store().blocks().put(requireNonNull(chain.blocks().block(diverged.rejected().hash())));
     chain.store().saveDivergence(found.encode());
     report(found);
   }
@@ -181,8 +185,10 @@ public final class DivergenceService {
       hash = blocks.getFirst().header().parentHash();
     }
     for (Block block : blocks) {
-      Verdict verdict =
-          chain.importer().importBlock(block, chain.blocks().authorOf(block.header()));
+      ImportResult result = chain.importer().importBlock(block);
+      if (!(result instanceof ImportResult.Executed(Verdict verdict, _))) {
+        throw new LocalFault(block.header() + " cannot be executed again: " + result);
+      }
       if (verdict instanceof Verdict.Rejected rejected) {
         return rejected;
       }

@@ -1,9 +1,11 @@
 package kestrel.node.service;
 
 import java.util.function.Consumer;
+import kestrel.engine.api.Drop;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.PeerQuery;
+import kestrel.engine.api.Reasons;
 import kestrel.engine.api.StoredChain;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
@@ -11,15 +13,18 @@ import kestrel.protocol.wire.GetState;
 import kestrel.protocol.wire.GetWitness;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Request;
-import kestrel.store.api.PrunedState;
-import kestrel.store.api.UnknownState;
+import kestrel.store.api.StateGone;
 import kestrel.transport.PeerNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The effects that concern peers: reaching them, checking what they sign, and answering them. */
 public record PeerService(
-    PeerNetwork transport, StoredChain chain, Threads threads, Consumer<Event> events) {
+    PeerNetwork transport,
+    StoredChain chain,
+    Threads threads,
+    Reasons reasons,
+    Consumer<Event> events) {
   private static final Logger log = LoggerFactory.getLogger(PeerService.class);
 
   public void dial(Effect.Dial dial) {
@@ -36,6 +41,7 @@ public record PeerService(
 
   public void disconnect(Effect.Disconnect disconnect) {
     if (disconnect.misbehaved()) {
+      reasons.dropped(Drop.PEER_MISBEHAVED, disconnect.peer());
       log.info("Dropping {}: {}", disconnect.peer(), disconnect.reason());
     } else {
       log.debug("Closing {}: {}", disconnect.peer(), disconnect.reason());
@@ -74,11 +80,14 @@ public record PeerService(
    */
   private Message answer(Effect.Serve serve) {
     PeerQuery query = serve.query();
+    if (!transport.isConnected(serve.peer())) {
+      reasons.dropped(Drop.REQUEST_PEER_GONE, query.request());
+      return query.request().emptyAnswer();
+    }
     try {
-      return transport.isConnected(serve.peer())
-          ? query.answerFrom(chain)
-          : query.request().emptyAnswer();
-    } catch (PrunedState | UnknownState notKept) {
+      return query.answerFrom(chain);
+    } catch (StateGone _) {
+      reasons.dropped(Drop.REQUEST_STATE_GONE, query.request());
       return query.request().emptyAnswer();
     }
   }

@@ -12,6 +12,7 @@ import kestrel.chain.BlockImporter;
 import kestrel.chain.Blockchain;
 import kestrel.chain.ChainHead;
 import kestrel.crypto.Key;
+import kestrel.engine.api.Drop;
 import kestrel.engine.api.Event;
 import kestrel.execution.Validity;
 import kestrel.node.loop.NodeThread;
@@ -89,6 +90,8 @@ public final class PoolService implements TransactionPool.Listener {
           batch.forEach(pool::offer);
           freeBytes.release(bytes);
         });
+      } else {
+        activity.dropped(Drop.TRANSACTIONS_NO_ROOM, batch.size());
       }
     }
   }

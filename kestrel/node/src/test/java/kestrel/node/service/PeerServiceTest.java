@@ -8,6 +8,7 @@ import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.PeerQuery;
+import kestrel.engine.api.Reasons;
 import kestrel.engine.api.StoredChain;
 import kestrel.node.Engines;
 import kestrel.node.loop.NodeThread;
@@ -38,7 +39,7 @@ class PeerServiceTest {
 
     try (Transport transport =
         new Transport(Identity.random(), new Address("127.0.0.1", 0), _ -> {})) {
-      new PeerService(transport, UNTOUCHABLE, threads, _ -> {})
+      new PeerService(transport, UNTOUCHABLE, threads, Reasons.IGNORED, _ -> {})
           .serve(new Effect.Serve(new PeerId(1), query));
 
       assertThat(threads.step(NodeThread.SERVE)).isFalse();

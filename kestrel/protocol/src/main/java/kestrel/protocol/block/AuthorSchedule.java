@@ -5,6 +5,7 @@ import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.scale.ScaleWriter;
+import org.jspecify.annotations.Nullable;
 
 /** Who may author in a slot (B2), and so whose seal a header must carry (B3). */
 public final class AuthorSchedule {
@@ -22,12 +23,23 @@ public final class AuthorSchedule {
     return authors;
   }
 
-  /** B3, given the set that authors the parent's children. */
-  public static boolean passes(Header genesis, ValidatorSet set, Header parent, Header header) {
-    if (header.number() != parent.number() + 1 || header.slot() <= parent.slot()) {
-      return false;
+  /** B3, given the set that authors the parent's children. Null if the header passes. */
+  public static @Nullable BlockFault faultOf(
+      Header genesis, ValidatorSet set, Header parent, Header header) {
+    if (header.number() != parent.number() + 1) {
+      return BlockFault.NUMBER;
+    }
+    if (header.slot() <= parent.slot()) {
+      return BlockFault.SLOT;
     }
     List<Key> authors = authors(genesis, set, header.slot());
-    return header.rank() < authors.size() && header.isSealedBy(authors.get(header.rank()));
+    if (header.rank() >= authors.size()) {
+      return BlockFault.RANK;
+    }
+    return header.isSealedBy(authors.get(header.rank())) ? null : BlockFault.SEAL;
+  }
+
+  public static boolean passes(Header genesis, ValidatorSet set, Header parent, Header header) {
+    return faultOf(genesis, set, parent, header) == null;
   }
 }

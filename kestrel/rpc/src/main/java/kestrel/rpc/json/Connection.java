@@ -30,6 +30,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import kestrel.protocol.Setback;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -137,6 +138,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    Setback.RPC_CONNECTION.note(cause);
     if (cause instanceof TooLongFrameException
         || (cause instanceof CorruptedWebSocketFrameException frame
             && frame.closeStatus().equals(WebSocketCloseStatus.MESSAGE_TOO_BIG))) {

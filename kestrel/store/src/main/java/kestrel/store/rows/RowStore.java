@@ -48,14 +48,14 @@ public final class RowStore implements AutoCloseable {
   }
 
   /** A state on stored rows. {@code whyMissing} explains a row that is not there. */
-  public RowState state(long topRow, Hash root, Supplier<LocalFault> whyMissing) {
+  public RowState state(long topRow, Hash root, Supplier<RuntimeException> whyMissing) {
     return new RowState(this, new RowReader(new Stored(whyMissing), false), topRow, root, null);
   }
 
   private final class Stored implements RowSource {
-    private final Supplier<LocalFault> whyMissing;
+    private final Supplier<RuntimeException> whyMissing;
 
-    Stored(Supplier<LocalFault> whyMissing) {
+    Stored(Supplier<RuntimeException> whyMissing) {
       this.whyMissing = whyMissing;
     }
 

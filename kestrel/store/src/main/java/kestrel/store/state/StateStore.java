@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import kestrel.crypto.Hash;
-import kestrel.protocol.LocalFault;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.store.api.PrunedState;
@@ -126,7 +125,7 @@ public final class StateStore implements AutoCloseable {
     return topRow < 0 || header.number() < history.oldest() ? null : Layer.stored(header, topRow);
   }
 
-  private LocalFault whyMissing(Hash hash) {
+  private RuntimeException whyMissing(Hash hash) {
     return has(hash)
         ? database.corrupt("part of the state of block " + hash + " is missing")
         : new PrunedState(hash);
