@@ -3,7 +3,15 @@ import { createConnection } from "node:net";
 import { connect, type TLSSocket } from "node:tls";
 import { X509CertificateGenerator } from "@peculiar/x509";
 import type { Hex } from "../../history/scale.js";
-import { type BlockId, FrameReader, hello, Tag, toFrames, wantsAllVotes, withHead } from "../protocol/wire.js";
+import {
+  type BlockId,
+  FrameReader,
+  hello,
+  Tag,
+  toFrames,
+  wantsAllVotes,
+  withHead,
+} from "../protocol/wire.js";
 
 const GREETING_TIMEOUT_MILLIS = 10_000;
 const BACKLOG_BYTES = 4096;

@@ -1,7 +1,5 @@
 package lab.bench;
 
-import kestrel.protocol.wire.MemberMask;
-import kestrel.protocol.wire.Wants;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -21,6 +19,7 @@ import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.GetPeers;
 import kestrel.protocol.wire.Hello;
+import kestrel.protocol.wire.MemberMask;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Peers;
@@ -28,6 +27,7 @@ import kestrel.protocol.wire.Request;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Transactions;
 import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.Wants;
 import kestrel.transport.Identity;
 import kestrel.transport.Transport;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package lab.run;
 
-import kestrel.protocol.wire.MemberMask;
-import kestrel.protocol.wire.Wants;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -29,11 +27,13 @@ import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.GetJustifications;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Justifications;
+import kestrel.protocol.wire.MemberMask;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Request;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.Wants;
 import kestrel.transport.Identity;
 import kestrel.transport.Transport;
 import lab.record.Recorder;

@@ -1,6 +1,5 @@
 package lab.sim;
 
-import kestrel.protocol.block.RankedTransaction;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
 
@@ -77,8 +77,8 @@ final class Executor {
           }
           process.handle(new Event.Pooled(RankedTransaction.equally(added), local));
           if (!local) {
- process.handle(new Event.Admitted(transactions.size()));
-}
+            process.handle(new Event.Admitted(transactions.size()));
+          }
         });
   }
 

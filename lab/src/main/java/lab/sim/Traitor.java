@@ -50,7 +50,7 @@ final class Traitor {
   private final int echoPercent;
   private final int withholdPercent;
   private final int liePercent;
-  
+
   /** Whether it claims every member's vote, to be chosen as their source, and then sends none. */
   private final boolean boasts;
 

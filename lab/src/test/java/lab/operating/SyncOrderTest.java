@@ -1,6 +1,5 @@
 package lab.operating;
 
-import kestrel.protocol.wire.Wants;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -26,6 +25,7 @@ import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.Wants;
 import kestrel.store.GenesisFile;
 import kestrel.transport.Identity;
 import kestrel.transport.Transport;

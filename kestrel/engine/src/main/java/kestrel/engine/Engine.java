@@ -75,7 +75,7 @@ public final class Engine {
       case Event.Doubted doubt -> protocol.doubted(doubt);
       case Event.Served served -> protocol.served(served);
       case Event.Admitted admitted -> protocol.admitted(admitted.count());
-      
+
       case Event.Congested congested -> protocol.congested(congested);
       case Event.Pooled pooled -> protocol.pooled(pooled.transactions(), pooled.local());
       case Event.Unpooled unpooled -> protocol.unpooled(unpooled.transactions());

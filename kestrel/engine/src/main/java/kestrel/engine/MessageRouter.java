@@ -1,13 +1,5 @@
 package kestrel.engine;
 
-import kestrel.engine.gossip.AdmissionQueue;
-import kestrel.protocol.block.RankedTransaction;
-import kestrel.engine.gossip.VoteFetch;
-import kestrel.engine.gossip.VoteSources;
-import kestrel.protocol.wire.WantEntries;
-import kestrel.protocol.wire.WantVotes;
-import kestrel.protocol.wire.Wants;
-import kestrel.engine.gossip.WantsBeacon;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -21,12 +13,16 @@ import kestrel.engine.api.News;
 import kestrel.engine.api.PeerSummary;
 import kestrel.engine.api.SignatureCheck;
 import kestrel.engine.consensus.Consensus;
+import kestrel.engine.gossip.AdmissionQueue;
 import kestrel.engine.gossip.ChallengeFolding;
 import kestrel.engine.gossip.HeartbeatGossip;
 import kestrel.engine.gossip.RecentTransactions;
 import kestrel.engine.gossip.TransactionFetch;
 import kestrel.engine.gossip.TransactionGossip;
+import kestrel.engine.gossip.VoteFetch;
 import kestrel.engine.gossip.VoteGossip;
+import kestrel.engine.gossip.VoteSources;
+import kestrel.engine.gossip.WantsBeacon;
 import kestrel.engine.peers.Misbehaviour;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerConnections;
@@ -37,6 +33,7 @@ import kestrel.engine.sync.RequestServer;
 import kestrel.engine.sync.Sync;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.Position;
@@ -59,7 +56,10 @@ import kestrel.protocol.wire.Request;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Transactions;
 import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.WantEntries;
 import kestrel.protocol.wire.WantTransactions;
+import kestrel.protocol.wire.WantVotes;
+import kestrel.protocol.wire.Wants;
 
 /** The wire protocol as one state machine: it hands each event to the part that it concerns. */
 public final class MessageRouter {
@@ -228,8 +228,6 @@ public final class MessageRouter {
     admission.admitted(count);
   }
 
-  
-
   public void congested(Event.Congested event) {
     withPeer(event.peer(), peer -> peer.isCongested = event.isCongested());
     votes.sendSoon();
@@ -238,8 +236,8 @@ public final class MessageRouter {
 
   public void pooled(List<RankedTransaction> transactions, boolean local) {
     if (local) {
- context.clientSubmitted();
- }
+      context.clientSubmitted();
+    }
     for (RankedTransaction transaction : transactions) {
       RecentTransactions.Entry entry = recent.pool(transaction, context.now());
       transactionFetch.pooled(entry);
@@ -357,7 +355,7 @@ public final class MessageRouter {
     votes.sendSoon();
     heartbeats.sendSoon();
     folding.welcome(peer);
-    
+
     sync.lookAgain();
   }
 

@@ -1,9 +1,5 @@
 package kestrel.engine;
 
-import kestrel.protocol.wire.MemberMask;
-import kestrel.protocol.wire.WantEntries;
-import kestrel.protocol.wire.WantVotes;
-import kestrel.protocol.wire.Wants;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -33,13 +29,17 @@ import kestrel.protocol.wire.GetMissing;
 import kestrel.protocol.wire.GetPeers;
 import kestrel.protocol.wire.GetWitness;
 import kestrel.protocol.wire.HaveTransactions;
+import kestrel.protocol.wire.MemberMask;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Peers;
 import kestrel.protocol.wire.Request;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Transactions;
 import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.WantEntries;
 import kestrel.protocol.wire.WantTransactions;
+import kestrel.protocol.wire.WantVotes;
+import kestrel.protocol.wire.Wants;
 
 /** Makes up costly messages, which build on the node's state and on each other. It has one key. */
 final class Adversary {

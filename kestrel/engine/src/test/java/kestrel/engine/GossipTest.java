@@ -1,6 +1,5 @@
 package kestrel.engine;
 
-import kestrel.protocol.block.RankedTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -11,11 +10,11 @@ import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.PeerSummary;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.wire.Announce;
-import kestrel.protocol.wire.Blocks;
 import kestrel.protocol.wire.GetBlocks;
 import kestrel.protocol.wire.GetMissing;
 import kestrel.protocol.wire.HaveTransactions;
@@ -36,8 +35,7 @@ class GossipTest {
   private final PeerId alice = bench.greetedPeer();
   private final PeerId bob = bench.greetedPeer();
   private final Block block = bench.blockOfSlotOne(FIRST, SECOND);
-  private final Announce inShort =
-      Announce.inShort(block);
+  private final Announce inShort = Announce.inShort(block);
 
   @Test
   void aVoteIsCheckedOnceAndSentOnlyToThoseWhoLackIt() {
@@ -141,7 +139,8 @@ class GossipTest {
 
     bench.handle(new Event.Admitted(40_000));
 
-    assertThat(bench.take(Effect.Admit.class)) .flatExtracting(Effect.Admit::transactions)
+    assertThat(bench.take(Effect.Admit.class))
+        .flatExtracting(Effect.Admit::transactions)
         .hasSize(16_384);
   }
 

@@ -1,6 +1,5 @@
 package kestrel.engine;
 
-import kestrel.protocol.wire.Wants;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -35,6 +34,7 @@ import kestrel.protocol.wire.Origin;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.Wants;
 
 /** One keyless engine that follows votes, whose peers are played by the test. */
 public final class PeerStory {

@@ -1,6 +1,5 @@
 package kestrel.engine;
 
-import kestrel.protocol.block.RankedTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.PeerSummary;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.GetJustifications;
@@ -116,7 +116,8 @@ class PricesTest {
     bench.handle(new Event.Pooled(RankedTransaction.equally(List.of(large)), false));
     bench.hear(
         author,
-        new Announce(bomb.header(), Collections.nCopies(9, Announce.ShortId.of(bomb.hash(), large))));
+        new Announce(
+            bomb.header(), Collections.nCopies(9, Announce.ShortId.of(bomb.hash(), large))));
 
     assertThat(bench.take(Effect.Store.class)).isEmpty();
     assertThat(bench.sentTo(other, Announce.class)).isEmpty();

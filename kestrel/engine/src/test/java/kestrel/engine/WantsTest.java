@@ -1,29 +1,31 @@
 package kestrel.engine;
 
-import kestrel.protocol.wire.Announce;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.BitSet;
-import kestrel.protocol.block.Block;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.RankedTransaction;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.GetBlocks;
 import kestrel.protocol.wire.GetMissing;
 import kestrel.protocol.wire.HaveTransactions;
-import java.util.stream.IntStream;
-import java.util.List;
 import kestrel.protocol.wire.MemberMask;
 import kestrel.protocol.wire.PeerId;
-import kestrel.protocol.block.RankedTransaction;
-import kestrel.protocol.scale.ScaleWriter;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.Transactions;
-import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.Votes;
 import kestrel.protocol.wire.WantEntries;
 import kestrel.protocol.wire.WantVotes;
 import kestrel.protocol.wire.Wants;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+
 /** N13, and the parts of N6 to N9 that rest on it. */
 class WantsTest {
   private static final Transaction PAYMENT = Transaction.ofContent(new byte[] {1});
@@ -39,10 +41,12 @@ class WantsTest {
     story.hear(alice, story.prevotes(0, 1));
     story.verify();
     story.pass(500);
-    assertThat(story.sentTo(bob, Votes.class)).singleElement().satisfies(votes -> {
-      assertThat(votes.have()).containsExactly(0b11);
-      assertThat(votes.included()).containsExactly(0b01);
-    });
+    assertThat(story.sentTo(bob, Votes.class))
+        .singleElement()
+        .satisfies(votes -> {
+          assertThat(votes.have()).containsExactly(0b11);
+          assertThat(votes.included()).containsExactly(0b01);
+        });
 
     story.hear(bob, new WantVotes(story.firstRound, VoteKind.PREVOTE, mask(1)));
 
@@ -117,7 +121,10 @@ class WantsTest {
     pool(RankedTransaction.equally(List.of(PAYMENT)));
     Announce.ShortId right = Announce.ShortId.of(block.hash(), PAYMENT);
 
-    story.hear(alice, new Announce(block.header(), List.of(new Announce.ShortId(right.value(), right.check() ^ 1))));
+    story.hear(
+        alice,
+        new Announce(
+            block.header(), List.of(new Announce.ShortId(right.value(), right.check() ^ 1))));
 
     assertThat(story.sentTo(alice, GetMissing.class)).hasSize(1);
   }
@@ -125,7 +132,8 @@ class WantsTest {
   @Test
   void aPaymentThatOutbidsAFloodIsOfferedAtOnce() {
     pool(flood(30_000, 5, 0));
-    story.pass(2000); pool(List.of(new RankedTransaction(PAYMENT, 6, 0)));
+    story.pass(2000);
+    pool(List.of(new RankedTransaction(PAYMENT, 6, 0)));
     story.pass(500);
 
     assertThat(offeredTo(bob)).contains(PAYMENT.shortId()).hasSizeLessThan(4000);
@@ -186,7 +194,9 @@ class WantsTest {
   @Test
   void aNodeThatCannotKeepUpWithTransactionsAsksForHigherPriorities() {
     pool(List.of(new RankedTransaction(PAYMENT, 5, 0)));
-    story.hear(alice, new Transactions(flood(1000, 0, 0).stream().map(RankedTransaction::transaction).toList()));
+    story.hear(
+        alice,
+        new Transactions(flood(1000, 0, 0).stream().map(RankedTransaction::transaction).toList()));
 
     story.pass(3000);
 
@@ -200,12 +210,18 @@ class WantsTest {
   /** With a step of 1 they are one sender's run, and with 0 each has a sender of its own. */
   private static List<RankedTransaction> flood(int count, long priority, int step) {
     return IntStream.range(0, count)
-        .mapToObj(i -> new RankedTransaction(Transaction.ofContent(new ScaleWriter().u32(i).toBytes()), priority, (long) i * step))
+        .mapToObj(i ->
+            new RankedTransaction(
+                Transaction.ofContent(new ScaleWriter().u32(i).toBytes()),
+                priority,
+                (long) i * step))
         .toList();
   }
 
   private List<Long> offeredTo(PeerId peer) {
-    return story.sentTo(peer, HaveTransactions.class).stream().flatMap(offer -> offer.shortIds().stream()).toList();
+    return story.sentTo(peer, HaveTransactions.class).stream()
+        .flatMap(offer -> offer.shortIds().stream())
+        .toList();
   }
 
   private Wants lastWants(PeerId peer) {

@@ -1,9 +1,9 @@
 package kestrel.txpool;
 
-import kestrel.protocol.block.RankedTransaction;
 import java.math.BigInteger;
 import kestrel.crypto.Key;
 import kestrel.execution.Validity;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 
 /** A pooled transaction, with what the program said of it. */

@@ -1,6 +1,5 @@
 package kestrel.txpool;
 
-import kestrel.protocol.block.RankedTransaction;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import org.jspecify.annotations.Nullable;
 
@@ -303,7 +303,8 @@ final class SenderQueues {
     queue.setReady(entry, ready);
     entry.rank =
         ready
-            ? new RankedTransaction(entry.transaction, queue.worth(), entry.nonce - queue.accountNonce)
+            ? new RankedTransaction(
+                entry.transaction, queue.worth(), entry.nonce - queue.accountNonce)
             : RankedTransaction.notReady(entry.transaction);
     tell.accept(
         entry.transaction, ready ? new TransactionStatus.Ready() : new TransactionStatus.Future());

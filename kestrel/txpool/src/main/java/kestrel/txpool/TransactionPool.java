@@ -1,6 +1,5 @@
 package kestrel.txpool;
 
-import kestrel.protocol.block.RankedTransaction;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,6 +11,7 @@ import kestrel.execution.speculation.Candidates;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.store.api.StateGone;
 import org.jspecify.annotations.Nullable;
@@ -92,8 +92,6 @@ public final class TransactionPool {
     return new Selection(
         queues.firsts(), count, this::readyAfter, sender -> nonceAt(parent, sender));
   }
-
-  
 
   public synchronized int size() {
     return queues.size();
@@ -267,7 +265,6 @@ public final class TransactionPool {
           doubts.pooled(transaction);
           endings.remove(transaction);
           watchers.noteClaim(entry);
-          
         }
         yield admission;
       }

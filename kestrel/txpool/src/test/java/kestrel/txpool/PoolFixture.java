@@ -1,6 +1,5 @@
 package kestrel.txpool;
 
-import kestrel.protocol.block.RankedTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 
 /** A pool on a {@link ToyChain}, and the moves that tests make with it. */

@@ -1,6 +1,5 @@
 package lab.sim.scale;
 
-import kestrel.protocol.block.RankedTransaction;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -25,6 +24,7 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.signing.SigningRequest;
@@ -206,9 +206,9 @@ final class TimedNode {
               transactions.stream().filter(each -> !included.get(Cluster.serialOf(each))).toList();
           pool.addAll(fresh);
           handle(new Event.Pooled(RankedTransaction.equally(fresh), local));
- if (!local) {
- handle(new Event.Admitted(transactions.size()));
-}
+          if (!local) {
+            handle(new Event.Admitted(transactions.size()));
+          }
         });
   }
 

@@ -1,10 +1,10 @@
 package kestrel.engine.api;
 
-import kestrel.protocol.block.RankedTransaction;
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Body;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.signing.SigningResult;
@@ -84,13 +84,14 @@ public sealed interface Event {
   /** Answers {@link Effect.Admit}: the pool has judged this many. */
   record Admitted(int count) implements Event {}
 
-  
-
-  /** Whether the peer takes what it is sent more slowly than that comes. At the start it does not. */
+  /**
+   * Whether the peer takes what it is sent more slowly than that comes. At the start it does not.
+   */
   record Congested(PeerId peer, boolean isCongested) implements Event {}
 
   /**
-   * These have entered the pool, come back to it, or changed rank. {@code local} if from this node's clients.
+   * These have entered the pool, come back to it, or changed rank. {@code local} if from this
+   * node's clients.
    */
   record Pooled(List<RankedTransaction> transactions, boolean local) implements Event {}
 

@@ -3,16 +3,18 @@ package kestrel.engine.gossip;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import kestrel.engine.api.Effect;
-import java.util.function.Function;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import kestrel.engine.api.Drop;
+import kestrel.engine.api.Effect;
 import kestrel.engine.peers.PeerContext;
 import kestrel.engine.peers.Timer;
 import kestrel.protocol.block.Transaction;
-import java.util.TreeMap;
 import kestrel.protocol.wire.Wants;
+
 /**
  * Peers' transactions on their way to the pool, and the least priority that the node wants (N13).
  *
@@ -61,7 +63,8 @@ public final class AdmissionQueue {
         .add(new Waiting(transaction, context.now()));
     waitingBytes += OVERHEAD_BYTES + transaction.encodedLength();
     while (waitingBytes > MAX_WAITING_BYTES) {
-      take(waiting.firstEntry(), Deque::removeLast);
+      context.consensus.dropped(
+          Drop.TRANSACTIONS_NO_ROOM, take(waiting.firstEntry(), Deque::removeLast));
     }
   }
 
@@ -115,7 +118,8 @@ public final class AdmissionQueue {
         .toArray();
   }
 
-  private Transaction take(Map.Entry<Long, Deque<Waiting>> queue, Function<Deque<Waiting>, Waiting> end) {
+  private Transaction take(
+      Map.Entry<Long, Deque<Waiting>> queue, Function<Deque<Waiting>, Waiting> end) {
     Transaction transaction = end.apply(queue.getValue()).transaction;
     waitingBytes -= OVERHEAD_BYTES + transaction.encodedLength();
     if (queue.getValue().isEmpty()) {

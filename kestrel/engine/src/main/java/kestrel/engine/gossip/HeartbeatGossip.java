@@ -1,8 +1,7 @@
 package kestrel.engine.gossip;
 
-import java.util.BitSet;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +74,8 @@ public final class HeartbeatGossip {
       return;
     }
     List<Heartbeat> held = context.consensus.heldHeartbeats();
-    int[] members = held.stream().mapToInt(each -> context.currentSet().indexOf(each.member())).toArray();
+    int[] members =
+        held.stream().mapToInt(each -> context.currentSet().indexOf(each.member())).toArray();
     BitSet own = new BitSet();
     context.settings.proofs().stream()
         .mapToInt(proof -> context.currentSet().indexOf(proof.key()))

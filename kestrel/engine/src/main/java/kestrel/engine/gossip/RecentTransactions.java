@@ -1,10 +1,10 @@
 package kestrel.engine.gossip;
 
-import kestrel.protocol.block.RankedTransaction;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.PeerId;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,10 @@ public final class RecentTransactions {
     /** The seats that it has been offered to. */
     final BitSet offered = new BitSet();
 
-    /** Whether it goes to every peer that wants its priority, and not only to those that want offers. */
+    /**
+     * Whether it goes to every peer that wants its priority, and not only to those that want
+     * offers.
+     */
     boolean isForAll;
 
     int repeats;

@@ -1,18 +1,17 @@
 package kestrel.engine.gossip;
 
-import kestrel.engine.peers.Favourites;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SequencedMap;
-import kestrel.engine.api.Effect;
+import java.util.TreeMap;
 import kestrel.engine.peers.Batches;
 import kestrel.engine.peers.Budget;
+import kestrel.engine.peers.Favourites;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
 import kestrel.engine.peers.Prices;
@@ -55,7 +54,8 @@ public final class TransactionFetch {
   /** The short ids to look at again, by when. Most will have come by then. */
   private final NavigableMap<Long, List<Long>> due = new TreeMap<>();
 
-  public TransactionFetch(PeerContext context, RecentTransactions recent, AdmissionQueue admission) {
+  public TransactionFetch(
+      PeerContext context, RecentTransactions recent, AdmissionQueue admission) {
     this.offerSources = new Favourites(context, 4, 3);
     this.context = context;
     this.recent = recent;
@@ -85,13 +85,14 @@ public final class TransactionFetch {
   public void receive(Peer peer, Transactions message) {
 
     recent.forgetUnpooledBefore(context.staleMillis());
-    
+
     for (Transaction transaction : message.transactions()) {
       RecentTransactions.Entry entry = recent.find(transaction.shortId());
       if (entry == null && peer.account.afford(Budget.REFUSALS, Prices.ofValidating(transaction))) {
         entry = recent.arrive(transaction, context.now());
         entry.source = peer.id;
-        if (wanted.get(transaction.shortId()) instanceof Wanted was && was.asked.peer.equals(peer)) {
+        if (wanted.get(transaction.shortId()) instanceof Wanted was
+            && was.asked.peer.equals(peer)) {
           context.pressure.answered(peer, was.askedMillis);
         }
         entry.holders.or(unwant(transaction.shortId()));
@@ -101,7 +102,6 @@ public final class TransactionFetch {
         entry.holders.set(peer.seat);
       }
     }
-    
   }
 
   /** A transaction is paid for on arrival, and the price comes back if the pool takes it. */

@@ -1,24 +1,24 @@
 package kestrel.engine.gossip;
 
 import java.util.ArrayList;
-import kestrel.engine.peers.Batches;
-import kestrel.engine.peers.Budget;
 import java.util.HashMap;
-import kestrel.protocol.wire.HaveTransactions;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
+import kestrel.engine.gossip.RecentTransactions.Entry;
+import kestrel.engine.peers.Batches;
+import kestrel.engine.peers.Budget;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
-import java.util.SequencedSet;
 import kestrel.engine.peers.Timer;
-import kestrel.protocol.wire.TokenBucket;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.HaveTransactions;
+import kestrel.protocol.wire.TokenBucket;
 import kestrel.protocol.wire.Transactions;
 import kestrel.protocol.wire.WantTransactions;
 import kestrel.protocol.wire.Wants;
-import kestrel.engine.gossip.RecentTransactions.Entry;
 
 /**
  * N9, outward: offers the pool's transactions, and sends those of the node's own clients whole.
@@ -190,7 +190,8 @@ public final class TransactionGossip {
     for (List<Entry> batch : Batches.of(entries, Transactions.MAX_COUNT)) {
       batch.forEach(entry -> entry.offered.set(peer.seat));
       context.send(
-          peer, new HaveTransactions(batch.stream().map(entry -> entry.transaction.shortId()).toList()));
+          peer,
+          new HaveTransactions(batch.stream().map(entry -> entry.transaction.shortId()).toList()));
     }
   }
 

@@ -1,31 +1,33 @@
 package kestrel.engine.gossip;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import kestrel.protocol.vote.Ballot;
 import java.util.BitSet;
-import kestrel.protocol.wire.BoundedMap;
 import java.util.Collections;
 import java.util.Comparator;
-import kestrel.engine.consensus.Consensus;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import kestrel.protocol.wire.MemberMask;
+import kestrel.engine.api.SignatureCheck;
+import kestrel.engine.consensus.Consensus;
 import kestrel.engine.peers.Misbehaviour;
-import org.jspecify.annotations.Nullable;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
-import kestrel.protocol.vote.Position;
 import kestrel.engine.peers.Prices;
-import kestrel.engine.api.SignatureCheck;
 import kestrel.engine.peers.Timer;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.BoundedMap;
+import kestrel.protocol.wire.MemberMask;
 import kestrel.protocol.wire.Votes;
 import kestrel.protocol.wire.WantVotes;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+
 /** N7, inward: has the votes that arrive checked, and asks for those that were only shown. */
 public final class VoteFetch {
   /** Of one peer, round and kind. Past this, the oldest is forgotten. */
@@ -111,7 +113,8 @@ public final class VoteFetch {
 
   public void advance() {
     if (forgetTimer.fires()) {
-      // What came may have been dropped since (F10). Peers show it again, and it is asked for again.
+      // What came may have been dropped since (F10). Peers show it again, and it is asked for
+      // again.
       forgetTimer.after(context.slots(PeerContext.RETRY_SLOTS));
       searches.values().forEach(search -> search.claims.clear());
     }
@@ -128,7 +131,8 @@ public final class VoteFetch {
     }
     Search search =
         searches.computeIfAbsent(
-            new Stage(ballot.position(), ballot.kind()), _ -> new Search(context.currentSet().size()));
+            new Stage(ballot.position(), ballot.kind()),
+            _ -> new Search(context.currentSet().size()));
     Claim claim =
         search
             .claims
@@ -138,7 +142,9 @@ public final class VoteFetch {
     BitSet have = BitSet.valueOf(message.have());
     claim.shown.or(have);
     claim.settled.or(included);
-    for (int member = included.nextSetBit(0); member >= 0; member = included.nextSetBit(member + 1)) {
+    for (int member = included.nextSetBit(0);
+        member >= 0;
+        member = included.nextSetBit(member + 1)) {
       search.asked[member] = null;
       search.sinceMillis[member] = context.now();
     }
@@ -159,10 +165,14 @@ public final class VoteFetch {
     timer.after(context.params.gossipMillis() / 10);
   }
 
-  /** Peers that have failed this node are asked last, so liars cost one wait each, and only once. */
+  /**
+   * Peers that have failed this node are asked last, so liars cost one wait each, and only once.
+   */
   private void askForOverdue(Stage stage, Search search) {
     Map<Ballot, BitSet> held = new HashMap<>();
-    consensus.heldVotes(stage.position.round()).forEach(each -> held.put(each.ballot(), each.members()));
+    consensus
+        .heldVotes(stage.position.round())
+        .forEach(each -> held.put(each.ballot(), each.members()));
     List<Peer> peers = new ArrayList<>(search.claims.keySet());
     Collections.shuffle(peers, context.random);
     peers.sort(Comparator.comparingLong(sources::failedMillis));
@@ -171,17 +181,20 @@ public final class VoteFetch {
     long waitMillis = context.patienceMillis() / 2 * (isPast ? 6 : 1);
     for (Peer peer : peers) {
       BitSet asking = new BitSet();
-      requireNonNull(search.claims.get(peer)).forEach((ballot, claim) -> {
-        BitSet lacking = (BitSet) claim.shown.clone();
-        lacking.andNot(claim.settled);
-        lacking.andNot(held.getOrDefault(ballot, claim.settled));
-        for (int member = lacking.nextSetBit(0); member >= 0; member = lacking.nextSetBit(member + 1)) {
-          if (asking.get(member) || takeTurn(search, member, peer, waitMillis)) {
-            asking.set(member);
-            claim.settled.set(member);
-          }
-        }
-      });
+      requireNonNull(search.claims.get(peer))
+          .forEach((ballot, claim) -> {
+            BitSet lacking = (BitSet) claim.shown.clone();
+            lacking.andNot(claim.settled);
+            lacking.andNot(held.getOrDefault(ballot, claim.settled));
+            for (int member = lacking.nextSetBit(0);
+                member >= 0;
+                member = lacking.nextSetBit(member + 1)) {
+              if (asking.get(member) || takeTurn(search, member, peer, waitMillis)) {
+                asking.set(member);
+                claim.settled.set(member);
+              }
+            }
+          });
       if (!asking.isEmpty()) {
         MemberMask members = MemberMask.of(asking, context.currentSet().size());
         context.send(peer, new WantVotes(stage.position, stage.kind, members));

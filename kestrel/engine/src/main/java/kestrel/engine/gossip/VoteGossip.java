@@ -1,30 +1,33 @@
 package kestrel.engine.gossip;
 
 import java.util.ArrayList;
-import kestrel.protocol.vote.Ballot;
 import java.util.BitSet;
-import kestrel.engine.peers.Budget;
-import kestrel.engine.consensus.Consensus;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import kestrel.engine.peers.Peer;
-import kestrel.engine.peers.PeerContext;
-import kestrel.protocol.vote.Position;
 import java.util.function.Predicate;
 import kestrel.crypto.Signature;
+import kestrel.engine.consensus.Consensus;
 import kestrel.engine.grandpa.TargetVotes;
+import kestrel.engine.peers.Budget;
+import kestrel.engine.peers.Peer;
+import kestrel.engine.peers.PeerContext;
 import kestrel.engine.peers.Timer;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.wire.Votes;
 import kestrel.protocol.wire.WantVotes;
+
 /** N7, outward: sends each follower the votes that it wants, and shows it the rest. */
 public final class VoteGossip {
   /** Beyond this, a peer's word that it has votes for yet another ballot is not noted. */
   private static final int MAX_BALLOTS_PER_PEER = 128;
 
-  /** For one peer and ballot: the votes that it has or has been sent, and those that it was shown. */
+  /**
+   * For one peer and ballot: the votes that it has or has been sent, and those that it was shown.
+   */
   private record Known(BitSet has, BitSet shown) {}
 
   private enum Occasion {
@@ -178,7 +181,8 @@ public final class VoteGossip {
     Known theirs = knownTo(peer, held.ballot());
     theirs.has.or(included);
     theirs.shown.or(have);
-    List<Signature> signatures = included.stream().mapToObj(each -> held.vote(each).signature()).toList();
+    List<Signature> signatures =
+        included.stream().mapToObj(each -> held.vote(each).signature()).toList();
     int members = context.currentSet().size();
     context.send(peer, Votes.of(held.ballot(), members, have, included, signatures));
   }

@@ -5,12 +5,13 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import kestrel.protocol.wire.MemberMask;
-import kestrel.engine.peers.Peer;
-import kestrel.engine.peers.PeerContext;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import kestrel.engine.peers.Peer;
+import kestrel.engine.peers.PeerContext;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.wire.MemberMask;
+
 /**
  * N13: chooses the peers that each member's votes and heartbeats are wanted from.
  *
@@ -107,7 +108,10 @@ public final class VoteSources {
   /** Members, which must serve one another (N7), and none in doubt, unless that leaves too few. */
   private List<Source> candidates() {
     List<Source> all =
-        context.peers().stream().filter(peer -> peer.status().followsVotes()).map(this::sourceOf).toList();
+        context.peers().stream()
+            .filter(peer -> peer.status().followsVotes())
+            .map(this::sourceOf)
+            .toList();
     long doubtMillis = context.now() - context.slots(SLOTS_IN_DOUBT);
     List<Source> heard = preferring(all, source -> !source.peer.isQuiet());
     List<Source> trusted = preferring(heard, source -> source.failedMillis < doubtMillis);

@@ -1,12 +1,13 @@
 package kestrel.engine.gossip;
 
-import kestrel.engine.peers.Favourites;
 import java.util.Map;
-import kestrel.protocol.wire.MemberMask;
+import kestrel.engine.peers.Favourites;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
 import kestrel.engine.peers.Timer;
+import kestrel.protocol.wire.MemberMask;
 import kestrel.protocol.wire.Wants;
+
 /** N13: tells each peer what this node wants from it, whenever that changes. */
 public final class WantsBeacon {
   private final PeerContext context;

@@ -14,7 +14,10 @@ public enum Budget {
   /** Transactions, and their KiB, that did not enter the pool. Those beyond it are dropped. */
   REFUSALS(500, 16_384, 400, 1600),
 
-  /** KiB of transactions, and of votes that it asked for, sent to the peer. What is beyond it is not sent. */
+  /**
+   * KiB of transactions, and of votes that it asked for, sent to the peer. What is beyond it is not
+   * sent.
+   */
   GOSSIP(2000, 8000, 800, 3200);
 
   /** For one connection. */

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+
 /**
  * The few peers that a node wants something from (N13): those that have lately been first with it,
  * and some that are drawn at random, so that peers who are only quick cannot take every place.
@@ -36,7 +37,9 @@ public final class Favourites {
   /** Once a slot: old merit fades, and the longest held of the drawn places is given up. */
   public void rotate() {
     merit.replaceAll((_, points) -> points * 3 / 4);
-    merit.entrySet().removeIf(each -> each.getValue() == 0 || !context.peers().contains(each.getKey()));
+    merit
+        .entrySet()
+        .removeIf(each -> each.getValue() == 0 || !context.peers().contains(each.getKey()));
     earned =
         merit.keySet().stream()
             .sorted(Comparator.<Peer, Long>comparing(merit::get).reversed())

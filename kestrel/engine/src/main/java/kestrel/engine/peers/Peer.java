@@ -1,6 +1,5 @@
 package kestrel.engine.peers;
 
-import kestrel.protocol.wire.Wants;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -18,6 +17,7 @@ import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Origin;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Status;
+import kestrel.protocol.wire.Wants;
 import org.jspecify.annotations.Nullable;
 
 /** One connection, and what is known of the node at its other end. */
@@ -89,7 +89,7 @@ public final class Peer {
     this.dialled = connection.dialled();
     this.seat = seat;
     this.connectedMillis = nowMillis;
-    
+
     this.account = account;
   }
 

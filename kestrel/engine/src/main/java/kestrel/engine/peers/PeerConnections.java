@@ -1,10 +1,8 @@
 package kestrel.engine.peers;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +19,7 @@ import kestrel.protocol.wire.BoundedMap;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Peers;
 import kestrel.protocol.wire.Status;
+import org.jspecify.annotations.Nullable;
 
 /** Opens, greets and closes connections (N1, N3, N5). */
 public final class PeerConnections {
@@ -192,7 +191,8 @@ public final class PeerConnections {
   }
 
   private @Nullable Key memberKeyOf(Peer peer) {
-    return Stream.concat(Stream.of(context.currentSet()), context.consensus.announcedSets().stream())
+    return Stream.concat(
+            Stream.of(context.currentSet()), context.consensus.announcedSets().stream())
         .map(peer::keyIn)
         .filter(Objects::nonNull)
         .findFirst()

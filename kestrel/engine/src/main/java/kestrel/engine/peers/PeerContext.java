@@ -70,7 +70,8 @@ public final class PeerContext {
   }
 
   public long millisIntoSlot() {
-    return Math.floorMod(consensus.clock().nowMillis() - params.genesisMillis(), params.slotMillis());
+    return Math.floorMod(
+        consensus.clock().nowMillis() - params.genesisMillis(), params.slotMillis());
   }
 
   public long slots(int count) {
@@ -92,7 +93,9 @@ public final class PeerContext {
     return patienceMillis(0);
   }
 
-  /** Its clients will want to hear of finality, which votes show sooner than a justification does. */
+  /**
+   * Its clients will want to hear of finality, which votes show sooner than a justification does.
+   */
   public void clientSubmitted() {
     watchedUntilMillis = nowMillis + slots(WATCHED_SLOTS);
   }

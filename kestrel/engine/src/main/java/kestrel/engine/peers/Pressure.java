@@ -1,16 +1,17 @@
 package kestrel.engine.peers;
 
-import kestrel.protocol.block.Block;
-import kestrel.engine.api.BlockStatus;
-import kestrel.protocol.wire.BoundedMap;
-import kestrel.engine.api.Effect;
-import kestrel.crypto.Hash;
-import kestrel.protocol.block.Header;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
+import kestrel.crypto.Hash;
+import kestrel.engine.api.BlockStatus;
+import kestrel.engine.api.Effect;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.wire.BoundedMap;
+
 /**
  * How far this node and its peers are falling behind (N13). Every part that could answer lateness
  * with more work asks here first.

@@ -1,8 +1,5 @@
 package kestrel.engine.peers;
 
-import kestrel.protocol.wire.WantEntries;
-import kestrel.protocol.wire.WantVotes;
-import kestrel.protocol.wire.Wants;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.Announce;
@@ -27,7 +24,10 @@ import kestrel.protocol.wire.StateNodes;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Transactions;
 import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.WantEntries;
 import kestrel.protocol.wire.WantTransactions;
+import kestrel.protocol.wire.WantVotes;
+import kestrel.protocol.wire.Wants;
 import kestrel.protocol.wire.WitnessAnswer;
 
 /**

@@ -9,8 +9,6 @@ public final class StatusBeacon {
   /** A node that is catching up would otherwise send one for every block. */
   private static final long CATCHING_UP_PACE_MILLIS = 100;
 
-  
-
   private final PeerContext context;
   private final Timer timer;
   private Status sent;
@@ -20,8 +18,6 @@ public final class StatusBeacon {
     this.timer = context.newTimer();
     this.sent = standing();
   }
-
-  
 
   public Status current() {
     return standing().at(context.consensus.clock().wallMillis());

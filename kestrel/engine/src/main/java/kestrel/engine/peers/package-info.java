@@ -3,8 +3,8 @@
  *
  * <p>What is new is pushed, but only to those who have asked. {@code WantsBeacon} tells each peer
  * what to send: about three copies of each vote and block, from the peers that have been quickest.
- * {@code VoteGossip} shows the other votes in a bitmap, and {@code BlockAnnouncer} announces a block
- * before it has been executed, as short ids that the receiver fills in from its own pool.
+ * {@code VoteGossip} shows the other votes in a bitmap, and {@code BlockAnnouncer} announces a
+ * block before it has been executed, as short ids that the receiver fills in from its own pool.
  *
  * <p>What was missed is pulled, and no part remembers what it missed. Each looks at what consensus
  * lacks <em>now</em> and asks for that: {@code HeaderSync} for peers' chains, {@code BlockFetch}

@@ -1,23 +1,24 @@
 package kestrel.engine.sync;
 
-import kestrel.protocol.wire.Announce;
 import java.util.ArrayList;
 import java.util.BitSet;
-import kestrel.protocol.block.Body;
-import kestrel.protocol.wire.BoundedMap;
 import java.util.Collections;
-import kestrel.crypto.Hash;
-import kestrel.protocol.block.Header;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import kestrel.crypto.Hash;
+import kestrel.engine.gossip.RecentTransactions;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
-import kestrel.protocol.wire.PeerId;
-import kestrel.engine.gossip.RecentTransactions;
-import java.util.Set;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.Announce;
+import kestrel.protocol.wire.BoundedMap;
+import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.WantEntries;
+import org.jspecify.annotations.Nullable;
+
 /** N6, outward: tells every peer of a new block, and lists its body for those who want that. */
 public final class BlockAnnouncer {
   /** Pooled here for this long, a transaction has probably reached every neighbour. */
@@ -59,19 +60,22 @@ public final class BlockAnnouncer {
       boolean reads =
           !peer.isCongested
               && (peer.wants.entries() || (peer.isMemberOf(context.currentSet()) && unasked-- > 0));
-      context.send(peer, reads && listing != null ? withEntries(peer, listing) : new Announce(header, null));
+      context.send(
+          peer, reads && listing != null ? withEntries(peer, listing) : new Announce(header, null));
     }
   }
 
   /** A peer that has been sent the entries has them, or will in a moment. */
   public void receive(Peer peer, WantEntries want) {
-    if (listings.get(want.block()) instanceof Listing listing && !listing.readers.contains(peer.id)) {
+    if (listings.get(want.block()) instanceof Listing listing
+        && !listing.readers.contains(peer.id)) {
       context.send(peer, withEntries(peer, listing));
     }
   }
 
   private Listing list(Header header, Body body) {
-    List<Choice> choices = body.transactions().stream().map(each -> choiceFor(header, each)).toList();
+    List<Choice> choices =
+        body.transactions().stream().map(each -> choiceFor(header, each)).toList();
     Listing listing = new Listing(header, choices, BoundedMap.newSet(256));
     listings.put(header.hash(), listing);
     return listing;

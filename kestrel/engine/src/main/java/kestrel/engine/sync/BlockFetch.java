@@ -43,7 +43,12 @@ final class BlockFetch {
   private final Map<Hash, BlockLookup> headerSearches = new HashMap<>();
   private final Map<Hash, BlockLookup> bodySearches = new HashMap<>();
 
-  BlockFetch(PeerContext context, PendingRequests requests, BlockIntake intake, BodyRebuilder rebuilder, Timer timer) {
+  BlockFetch(
+      PeerContext context,
+      PendingRequests requests,
+      BlockIntake intake,
+      BodyRebuilder rebuilder,
+      Timer timer) {
     this.context = context;
     this.consensus = context.consensus;
     this.requests = requests;
@@ -152,7 +157,7 @@ final class BlockFetch {
   }
 
   private void askForBodies(Peer peer, List<Header> run) {
-    
+
     run.forEach(header -> searchForBody(header.hash()).asked(peer, run.size() == 1 ? 1 : 2));
     requests.ask(
         peer,

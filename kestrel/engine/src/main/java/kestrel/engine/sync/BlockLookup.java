@@ -69,7 +69,9 @@ final class BlockLookup {
     timer.at(waitUntilMillis);
   }
 
-  /** The wait doubles with each step of {@code size}, and with each peer that has let it run out. */
+  /**
+   * The wait doubles with each step of {@code size}, and with each peer that has let it run out.
+   */
   void asked(Peer peer, int size) {
     tried.addLast(peer.id);
     waitFor(context.patienceMillis(size + unanswered++));

@@ -1,27 +1,28 @@
 package kestrel.engine.sync;
 
-import kestrel.protocol.wire.Announce;
 import java.util.ArrayList;
-import kestrel.protocol.block.Block;
-import kestrel.protocol.block.Body;
-import kestrel.protocol.wire.BoundedMap;
-import kestrel.engine.peers.Favourites;
-import kestrel.protocol.wire.GetMissing;
-import kestrel.crypto.Hash;
 import java.util.HashSet;
-import kestrel.protocol.block.Header;
 import java.util.List;
 import java.util.Map;
-import kestrel.protocol.wire.Missing;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import kestrel.crypto.Hash;
+import kestrel.engine.gossip.RecentTransactions;
+import kestrel.engine.peers.Favourites;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
-import kestrel.protocol.wire.PeerId;
 import kestrel.engine.peers.PendingRequests;
-import kestrel.engine.gossip.RecentTransactions;
-import java.util.Set;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.Announce;
+import kestrel.protocol.wire.BoundedMap;
+import kestrel.protocol.wire.GetMissing;
+import kestrel.protocol.wire.Missing;
+import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.WantEntries;
+import org.jspecify.annotations.Nullable;
+
 /**
  * N6, inward: puts a new block's body together from its entries, the pool, and as little else as
  * will do. A peer that is slow is replaced at the same step, so lateness never costs a whole block.
@@ -39,7 +40,7 @@ final class BodyRebuilder {
     final Set<PeerId> asked = new HashSet<>();
     final Set<PeerId> listers = BoundedMap.newSet(256);
     @Nullable Draft draft;
-    
+
     int gapRequests;
   }
 
@@ -87,7 +88,10 @@ final class BodyRebuilder {
     }
   }
 
-  /** Asks, if possible of this peer, for something less than the whole body, if that would help, and says so. */
+  /**
+   * Asks, if possible of this peer, for something less than the whole body, if that would help, and
+   * says so.
+   */
   boolean ask(Peer peer, Header header, BlockLookup search) {
     Progress progress = blocks.get(header.hash());
     if (progress == null || !knows(header)) {
@@ -112,7 +116,8 @@ final class BodyRebuilder {
   private boolean askForEntries(Header header, Progress progress, BlockLookup search) {
     List<Peer> holders =
         context.peers().stream()
-            .filter(peer -> peer.knownBlocks.contains(header.hash()) && !progress.asked.contains(peer.id))
+            .filter(peer ->
+                peer.knownBlocks.contains(header.hash()) && !progress.asked.contains(peer.id))
             .toList();
     if (holders.isEmpty() || progress.asked.size() == MAX_TRIES) {
       return false;
@@ -124,7 +129,8 @@ final class BodyRebuilder {
     return true;
   }
 
-  private void askForGaps(Peer peer, Header header, Progress progress, Draft draft, BlockLookup search) {
+  private void askForGaps(
+      Peer peer, Header header, Progress progress, Draft draft, BlockLookup search) {
     progress.gapRequests++;
     search.asked(peer, draft.gaps.size() > context.params.maxTransactions() / 4 ? 1 : 0);
     requests.ask(

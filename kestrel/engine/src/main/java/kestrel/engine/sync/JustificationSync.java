@@ -203,7 +203,8 @@ public final class JustificationSync {
   private long firstAskMillis(Peer peer) {
     boolean expectsVotes =
         context.followsVotes() && peer.status().position().setId() == currentSetId();
-    return context.now() + (expectsVotes ? context.patienceMillis(context.settings.proofs().isEmpty() ? 0 : 1) : 0);
+    return context.now()
+        + (expectsVotes ? context.patienceMillis(context.settings.proofs().isEmpty() ? 0 : 1) : 0);
   }
 
   private void ask(Peer peer) {

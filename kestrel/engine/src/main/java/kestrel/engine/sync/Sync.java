@@ -1,15 +1,15 @@
 package kestrel.engine.sync;
 
-import kestrel.protocol.wire.Announce;
-import kestrel.engine.api.BlockStatus;
-import kestrel.engine.peers.Favourites;
-import kestrel.protocol.block.Header;
 import java.util.List;
+import kestrel.engine.api.BlockStatus;
 import kestrel.engine.gossip.RecentTransactions;
+import kestrel.engine.peers.Favourites;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
 import kestrel.engine.peers.PendingRequests;
 import kestrel.engine.peers.Timer;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.wire.Announce;
 
 /** All that concerns getting blocks and justifications, and the one timer that drives it. */
 public final class Sync {

@@ -99,7 +99,9 @@ public final class BlockAuthor {
     for (int rank = 0; rank < authors.size(); rank++) {
       if (genesis.params().windowMillis(slot, rank) <= nowMillis
           && keys.mayAuthor(authors.get(rank), slot)) {
-        Effect.Build build = new Effect.Build(head.header, slot, rank, authors.get(rank), genesis.params().maxTransactions());
+        Effect.Build build =
+            new Effect.Build(
+                head.header, slot, rank, authors.get(rank), genesis.params().maxTransactions());
         if (build.equals(failed) || !isOpen(slot)) {
           return false;
         }

@@ -1,6 +1,5 @@
 package kestrel.node.service;
 
-import kestrel.protocol.block.RankedTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -12,12 +11,12 @@ import kestrel.chain.BlockImporter;
 import kestrel.chain.Blockchain;
 import kestrel.chain.ChainHead;
 import kestrel.crypto.Key;
-import kestrel.engine.api.Drop;
 import kestrel.engine.api.Event;
 import kestrel.execution.Validity;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.txpool.PoolLimits;
 import kestrel.txpool.PoolMaintainer;
@@ -27,7 +26,6 @@ import kestrel.txpool.TransactionValidator;
 
 /** Joins the pool to gossip: peers' transactions go in, and what enters or leaves is reported. */
 public final class PoolService implements TransactionPool.Listener {
-  
 
   private enum Change {
     SUBMITTED,

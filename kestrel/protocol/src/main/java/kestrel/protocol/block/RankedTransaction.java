@@ -1,6 +1,7 @@
 package kestrel.protocol.block;
 
 import java.util.List;
+
 /**
  * A pooled transaction, with what decides how soon peers hear of it (N9).
  *

@@ -1,8 +1,8 @@
 package kestrel.protocol.wire;
 
-import kestrel.protocol.block.Block;
-import kestrel.crypto.Hash;
 import java.util.List;
+import kestrel.crypto.Hash;
+import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
@@ -46,7 +46,9 @@ public record Announce(Header header, @Nullable List<Entry> entries) implements 
   public static Announce inShort(Block block) {
     return new Announce(
         block.header(),
-        block.body().transactions().stream().<Entry>map(each -> ShortId.of(block.hash(), each)).toList());
+        block.body().transactions().stream()
+            .<Entry>map(each -> ShortId.of(block.hash(), each))
+            .toList());
   }
 
   static Announce read(ScaleReader in) {

@@ -2,10 +2,11 @@ package kestrel.protocol.wire;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
-import kestrel.protocol.block.ValidatorSet;
+
 /** Some members of a set, as a bitmap that repeats, so that it fits a set of any size (N13). */
 public final class MemberMask implements Encodable {
   public static final MemberMask NOBODY = new MemberMask(new byte[0]);

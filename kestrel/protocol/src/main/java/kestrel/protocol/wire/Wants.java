@@ -1,8 +1,9 @@
 package kestrel.protocol.wire;
 
-import org.jspecify.annotations.Nullable;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a node wants a peer to send without being asked (N13).
  *
