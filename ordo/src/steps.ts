@@ -37,6 +37,8 @@ export class Share {
   private readonly queues = new Map<string, (() => void)[]>();
   /** When the jobs so far will have been paid for by resting. */
   private paidMillis = 0;
+  /** While a block is executed, which comes first (N13). */
+  isYielding = false;
 
   constructor(private readonly fraction: number) {}
 
@@ -48,7 +50,8 @@ export class Share {
 
   /** For work that could not be a job. */
   charge(millis: number): void {
-    const restMillis = Math.min(millis / this.fraction - millis, MAX_REST_MILLIS);
+    const fraction = this.isYielding ? this.fraction / 4 : this.fraction;
+    const restMillis = Math.min(millis / fraction - millis, MAX_REST_MILLIS);
     this.paidMillis = Math.max(this.paidMillis + millis, performance.now()) + restMillis;
   }
 

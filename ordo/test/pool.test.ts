@@ -111,7 +111,7 @@ test("a full pool gives up what is not ready, then the cheapest, from the end of
   assert.match(reason("g 1 99")!, /lower nonce is missing/);
   assert.match(reason("g 0 0")!, /need priority 2$/);
   assert.deepEqual([submit("g 0 2"), statusOf("a 1 9")], [[undefined], "dropped"]);
-  assert.match(reason("d 2 5")!, /a quarter of the pool/);
+  assert.match(reason("d 2 5")!, /more than its share/);
   assert.deepEqual(ready().slice(0, 5), ["d 0 5", "e 0 5", "d 1 5", "e 1 5", "g 0 2"]);
 });
 
@@ -128,6 +128,31 @@ test("a wallet's nonces get through out of order, past large and small spam behi
   const wallet = run("wallet", 0, 4000);
   assert.deepEqual(submit(...wallet.toReversed()).filter(Boolean), []);
   assert.deepEqual(ready(), wallet);
+});
+
+test("a gap that has lasted gives way to a new one, however much waits behind the new", async () => {
+  const { submit, ready, move } = newPool(400);
+  for (const spammer of "abcdefghij") submit(...run(spammer, 9, 40, 1e15));
+  await move({}, [], []);
+  const wallet = run("wallet", 0, 100);
+  assert.deepEqual(submit(...wallet.toReversed()).filter(Boolean), []);
+  assert.deepEqual(ready(), wallet);
+});
+
+test("tips that may never be paid buy no more than a share of the pool", () => {
+  const { pool, submit, ready } = newPool(8000);
+  for (const spammer of "abcdefg") submit(...run(spammer, 0, 1200, 1e15));
+  assert.deepEqual(submit(...run("wallet", 0, 900)).filter(Boolean), []);
+  assert.equal(ready().filter((text) => text.startsWith("wallet")).length, 900);
+  assert.equal(pool.leastPriority("peer"), 0);
+});
+
+test("a pool full of small senders wants only what outbids them, and takes a run that does", () => {
+  const { pool, submit, ready } = newPool();
+  submit(...Array.from({ length: 101 }, (_, bot) => `bot${bot} 0 7`));
+  assert.equal(pool.leastPriority("peer"), 8);
+  submit(...run("payer", 0, 5, 8));
+  assert.deepEqual(ready().slice(0, 5), run("payer", 0, 5, 8));
 });
 
 test("an author passes over the rest of a sender's run once one is left out", () => {

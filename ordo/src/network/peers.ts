@@ -64,6 +64,7 @@ export class Peers {
     private readonly listener: Pick<Network, "status" | "joined" | "receive">,
   ) {
     const { config, consensus } = node;
+    node.peers = this.connected;
     const options = { ...identity.tls, requestCert: true, handshakeTimeout: HANDSHAKE_MILLIS };
     const tls = createServer(options, (socket) => this.open(socket));
     tls.on("secureConnection", () => SHARES.strangers.charge(HANDSHAKE_COST_MILLIS));
@@ -132,7 +133,6 @@ export class Peers {
       peer.allowance = this.allowances.get(peer.origin) ?? { ...ALLOWANCE };
       this.allowances.set(peer.origin, peer.allowance);
     }
-    this.node.peerCount = this.connected.size;
   }
 
   private noteChanges(headers: Header[]): void {

@@ -4,10 +4,12 @@ import type { Draft } from "../chain/execution.js";
 import type { Header } from "../codec/block.js";
 import type { Duty } from "../consensus/consensus.js";
 import type { TreeBlock } from "../consensus/tree.js";
-import { inSlices } from "../steps.js";
+import { inSlices, SHARES } from "../steps.js";
 import type { Node } from "./node.js";
 import type { Divergence } from "./records.js";
 import { describe, report } from "../report.js";
+
+const LAGGING_BLOCKS = 2;
 
 export class Executor {
   /** Why each rejected block was, in case it is later justified (D3). */
@@ -32,7 +34,9 @@ export class Executor {
   }
 
   private run(job: Promise<void>): void {
+    SHARES.clients.isYielding = true;
     this.job = job.then(() => {
+      SHARES.clients.isYielding = false;
       this.job = undefined;
       this.node.wake();
     });
@@ -69,7 +73,8 @@ export class Executor {
     const startMillis = this.node.now();
     // A late block loses to a backup, and delays finality, so a slow author takes fewer.
     const endMillis = performance.now() + consensus.slots.T;
-    const candidates = pool.candidates(() => performance.now() > endMillis);
+    const most = this.mostTransactions();
+    const candidates = pool.candidates((taken) => taken >= most || performance.now() > endMillis);
     const { parent, slot, rank, signer } = duty;
     const draft = await inSlices(chain.building(parent.header, slot, rank, signer.key, candidates));
     if (draft.verdict !== "valid") {
@@ -79,6 +84,16 @@ export class Executor {
     }
     this.built = { draft, startMillis, endMillis: this.node.now() };
     duty.built = draft.header;
+  }
+
+  /** N13 */
+  private mostTransactions(): number {
+    const { tree, store, peers } = this.node;
+    const { number, hash } = tree.head.header;
+    const behind = [...peers].filter(({ status }) => status.headNumber < number);
+    const isLagging = number >= tree.finalized.header.number + LAGGING_BLOCKS;
+    if (!isLagging || 3 * behind.length < peers.size) return Infinity;
+    return Math.max(store.body(hash)!.length / 2, store.params.maxTransactions / 16);
   }
 
   /** Stores the block that was built last, now that it is sealed. */
@@ -95,13 +110,13 @@ export class Executor {
   }
 
   private imported(verb: string, header: Header, millis: number): void {
-    const { blocks, store, tree, pool, peerCount } = this.node;
+    const { blocks, store, tree, pool, peers } = this.node;
     blocks.note(header.hash, "imported");
     const transactions = store.body(header.hash)!.length;
     report(
       `${verb} ${describe(header)}, slot ${header.slot} rank ${header.rank}, ` +
         `${transactions} transactions in ${millis} ms; ` +
-        `final #${tree.finalized.header.number}, ${peerCount} peers, ${pool.entries.size} pooled`,
+        `final #${tree.finalized.header.number}, ${peers.size} peers, ${pool.entries.size} pooled`,
     );
   }
 }

@@ -51,7 +51,8 @@ export class Node extends EventEmitter<Events> {
   readonly blocks = new Blocks(this);
   readonly executor = new Executor(this);
   divergence?: Divergence;
-  peerCount = 0;
+  /** The network keeps this. */
+  peers: ReadonlySet<{ status: { headNumber: number } }> = new Set();
 
   /** What listeners were last told. */
   readonly told: { head: Header; finalized: Header; voting: number; alarm: boolean };

@@ -14,6 +14,8 @@ import { Arrivals, weightOf } from "./arrivals.js";
 const CAPACITY = 2 ** 25;
 const RECHECKS_PER_HEAD = 256;
 const NOT_READY = -1;
+/** Up to this, a sender is trusted to pay its tips even if it holds more than the mean. */
+const MODEST_WEIGHT = 2 ** 17;
 
 interface Entry {
   readonly hash: Hash;
@@ -36,6 +38,8 @@ interface Account {
   /** The next nonce in the head's state, as far as is known. */
   nonce: number;
   weight: number;
+  /** The first nonce that is missing, and how many heads the pool had seen when it came to be. */
+  gap?: { nonce: number; since: number };
 }
 
 export type Refusal = { why: "invalid" | "pooled" | "full"; reason: string };
@@ -124,16 +128,34 @@ export class Pool extends EventEmitter<{
   /** Returns false if the newcomer is itself the next to go. */
   private makeRoom(newcomer: Entry): boolean {
     while (this.isGreedy(newcomer.account) || this.weight > this.capacity) {
-      let victim = newcomer.account;
-      for (const other of this.isGreedy(victim) ? [] : this.accounts.values()) {
-        const order = other.run.at(-1)!.rank - victim.run.at(-1)!.rank;
-        if ((order || victim.weight - other.weight) < 0) victim = other;
-      }
-      if (!this.isGreedy(victim)) this.floor = victim.run.at(-1)!.rank + 1;
+      const isGreedy = this.isGreedy(newcomer.account);
+      const victim = isGreedy ? newcomer.account : this.weakest(newcomer.account);
+      if (!this.isHeavy(victim)) this.floor = Math.max(this.standing(victim) + 1, 0);
       if (victim.run.at(-1) === newcomer) return false;
       this.drop(victim.run.at(-1)!);
     }
     return true;
+  }
+
+  private weakest(first: Account, except?: Account): Account {
+    let [victim, lowest] = [first, first === except ? Infinity : this.standing(first)];
+    for (const other of this.accounts.values()) {
+      const standing = other === except ? Infinity : this.standing(other);
+      if ((standing - lowest || victim.weight - other.weight) < 0)
+        [victim, lowest] = [other, standing];
+    }
+    return victim;
+  }
+
+  /** How firmly a sender's last holds its place. An old gap is less likely to close than a new one. */
+  private standing(account: Account): number {
+    const { rank } = account.run.at(-1)!;
+    if (rank === NOT_READY) return NOT_READY - (this.heads - account.gap!.since);
+    return this.isHeavy(account) ? 0 : rank;
+  }
+
+  private isHeavy({ weight, run }: Account): boolean {
+    return run.length > 1 && weight >= Math.max(this.weight / this.accounts.size, MODEST_WEIGHT);
   }
 
   /** Each transaction of a run is validated alone, so all but the first may be unable to pay. */
@@ -142,16 +164,12 @@ export class Pool extends EventEmitter<{
   }
 
   private whyFull({ account, rank }: Entry): string {
-    if (this.isGreedy(account))
-      return "the sender holds a quarter of the pool: no priority will do";
     if (rank === NOT_READY) return "a lower nonce is missing: no priority will do until it is sent";
-    const weights = new Map<number, number>();
-    for (const { rank, transaction, account: owner } of this.entries.values()) {
-      if (owner !== account) weights.set(rank, (weights.get(rank) ?? 0) + weightOf(transaction));
+    if (this.isGreedy(account) || this.isHeavy(account)) {
+      return "the sender holds more than its share of the pool: no priority will do";
     }
-    let excess = this.weight - this.capacity;
-    const [last] = [...weights].sort(([a], [b]) => a - b).find(([, it]) => (excess -= it) <= 0)!;
-    return `this and the sender's lower nonces need priority ${last + 1}`;
+    const least = this.standing(this.weakest(account, account)) + 1;
+    return `this and the sender's lower nonces need priority ${least}`;
   }
 
   private insert(entry: Entry): void {
@@ -183,11 +201,13 @@ export class Pool extends EventEmitter<{
     while (account.run[0]?.nonce < nonce) this.drop(account.run[0]);
     let rank = Infinity;
     for (const entry of account.run) {
-      rank = entry.nonce === nonce++ ? Math.min(rank, entry.priority) : NOT_READY;
+      rank = entry.nonce === nonce ? Math.min(rank, entry.priority) : NOT_READY;
+      if (rank !== NOT_READY) nonce++;
       const hasChanged = (rank === NOT_READY) !== (entry.rank === NOT_READY);
       entry.rank = rank;
       if (hasChanged) this.emit("status", entry.hash, this.status(entry.hash)!);
     }
+    if (account.gap?.nonce !== nonce) account.gap = { nonce, since: this.heads };
   }
 
   /** Validates later what this node has held before. */
@@ -239,7 +259,9 @@ export class Pool extends EventEmitter<{
   }
 
   /** For a block: by rank, and senders in turn among equals. It is told why one was left out. */
-  *candidates(isLate: () => boolean): Generator<Transaction, void, Rule | undefined> {
+  *candidates(
+    isEnough: (taken: number) => boolean,
+  ): Generator<Transaction, void, Rule | undefined> {
     const ready = [];
     for (const { run } of this.accounts.values()) {
       let turn = 0;
@@ -250,12 +272,14 @@ export class Pool extends EventEmitter<{
     }
     ready.sort((a, b) => b.entry.rank - a.entry.rank || a.turn - b.turn);
     const passedOver = new Set<Account>();
+    let taken = 0;
     for (const { entry } of ready) {
       if (passedOver.has(entry.account)) continue;
       const broken = yield entry.transaction;
       if (broken) passedOver.add(entry.account);
+      else taken++;
       if (broken === "admit") this.reconsider(entry);
-      if (isLate()) return;
+      if (isEnough(taken)) return;
     }
   }
 }

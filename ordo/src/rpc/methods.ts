@@ -165,7 +165,7 @@ export function methods(node: Node): Methods {
     system_version: () => CLIENT.version,
     system_properties: () => ({ ss58Format: 42, tokenDecimals: 12, tokenSymbol: "TSR" }),
     system_health: () => ({
-      peers: node.peerCount,
+      peers: node.peers.size,
       isSyncing: !consensus.caughtUp,
       shouldHavePeers: node.config.bootNodes.length > 0,
     }),
@@ -183,7 +183,7 @@ export function methods(node: Node): Methods {
   };
 }
 
-function status({ consensus, tree, signing, peerCount, divergence, records }: Node) {
+function status({ consensus, tree, signing, peers, divergence, records }: Node) {
   const summary = ({ hash, number, stateRoot }: Header) => ({ hash, number, stateRoot });
   return {
     client: CLIENT.name,
@@ -192,7 +192,7 @@ function status({ consensus, tree, signing, peerCount, divergence, records }: No
     finalized: summary(tree.finalized.header),
     set: consensus.set.id,
     round: consensus.rounds.current,
-    peers: peerCount,
+    peers: peers.size,
     alarm: consensus.rounds.alarm || !!records.conflict,
     divergence: divergence ?? null,
     keys: (signing?.own ?? []).map(({ key, trusted }) => {

@@ -14,7 +14,7 @@ export class Abort {}
 const OptionalBytes = option(bytes());
 
 /** A transaction's signature is checked by the pool, again after each block, and in its block. */
-const verdicts = new Recent<boolean>(20_000);
+const verdicts = new Recent<boolean>(40_000);
 
 function hash(machine: Machine, span: bigint, length: number): number {
   const input = machine.span(span);
