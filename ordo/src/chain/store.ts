@@ -5,7 +5,7 @@
  */
 
 import { Body, Hash, Header, type Block, type Params } from "../codec/block.js";
-import { decode, encode, struct, toHex, type Codec } from "../codec/scale.js";
+import { byteLength, decode, encode, struct, toHex, type Codec } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import { DiskFault, ifIntact, withChecksum } from "../disk.js";
 import { Recent } from "../recent.js";
@@ -29,6 +29,12 @@ export class ChainStore {
   readonly params: Params;
   private readonly nodes: Nodes;
   private readonly headers = new Recent<Header>(500_000, ({ bytes }) => 1000 + 4 * bytes.length);
+  /** What a pool has just read, and a block written, the next block reads again. */
+  private readonly entries = new Recent<Buffer>(2 ** 23, ({ length }) => 250 + length);
+  private readonly bodies = new Recent<Body>(
+    2 ** 22,
+    (body) => 100 * body.length + byteLength(body) + 500,
+  );
   private readonly states = new Recent<Trie>(16);
   private lastFinalized: Header;
 
@@ -38,7 +44,7 @@ export class ChainStore {
     private readonly executedBy: Hash,
   ) {
     this.params = genesis.params!;
-    this.nodes = new Nodes((hash) => this.entry(hash));
+    this.nodes = new Nodes((hash) => this.entries.obtain(hash, () => this.entry(hash)));
     this.lastFinalized = this.read(Header, "finalized") ?? genesis;
   }
 
@@ -83,7 +89,7 @@ export class ChainStore {
   }
 
   body(hash: Hash): Body | undefined {
-    return this.partOf(hash, Body, "body");
+    return this.bodies.obtain(hash, () => this.partOf(hash, Body, "body"));
   }
 
   /** Damage can also hide a key, and "there is none" would then be a wrong answer. */
@@ -97,6 +103,7 @@ export class ChainStore {
   }
 
   finalizedHash(number: number): Hash | undefined {
+    if (number === this.finalized.number) return this.finalized.hash;
     return number > this.finalized.number ? undefined : this.require(Hash, `number/${number}`);
   }
 
@@ -127,7 +134,12 @@ export class ChainStore {
 
   putValid({ header, body }: Block, entries: Update["entries"]): void {
     const { hash: change } = header.announcement ? header : this.lastChange(header.parentHash);
-    entries.forEach((entry, hash) => this.database.put(hash, entry));
+    entries.forEach((entry, hash) =>
+      this.database.put(
+        hash,
+        this.entries.obtain(hash, () => entry),
+      ),
+    );
     this.putHeader(header);
     this.putBody(header.hash, body);
     this.write(Verdict, `valid/${header.hash}`, { change, executedBy: this.executedBy });

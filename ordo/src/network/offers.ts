@@ -22,29 +22,25 @@ const byRank = (a: Offer, b: Offer) => b.rank - a.rank || a.order - b.order;
 
 /** What one peer has yet to be offered, and how many it was in this slot. */
 class Queue {
-  /** For a peer that wants offers, and for any. */
-  private readonly heaps = [new Heap<Offer>([], byRank), new Heap<Offer>([], byRank)];
+  private readonly relayed = new Heap<Offer>([], byRank);
+  /** These go even to a peer that wants no offers. */
+  private readonly direct = new Heap<Offer>([], byRank);
   offered = 0;
 
-  constructor(offers: Iterable<Offer>) {
-    for (const offer of offers) this.push(offer);
-  }
-
-  get all(): Set<Offer> {
-    return new Set(this.heaps.flatMap(({ data }) => data));
+  get length(): number {
+    return this.relayed.length + this.direct.length;
   }
 
   push(offer: Offer): void {
-    this.heaps[Number(offer.isLocal || offer.waited >= STALL_SLOTS)].push(offer);
+    (offer.isLocal || offer.waited >= STALL_SLOTS ? this.direct : this.relayed).push(offer);
   }
 
   /** The best that the peer wants. */
   pop({ offers, leastPriority }: Peer["wants"]): Offer | undefined {
-    const [heap] = this.heaps
-      .filter(({ length }, isForAny) => length > 0 && (offers || isForAny))
-      .sort((a, b) => byRank(a.peek()!, b.peek()!));
-    const isWanted = heap && Math.max(heap.peek()!.rank, 0) >= (leastPriority ?? Infinity);
-    return isWanted ? heap.pop() : undefined;
+    const [relayed, direct] = [offers ? this.relayed.peek() : undefined, this.direct.peek()];
+    const best = relayed && (!direct || byRank(relayed, direct) < 0) ? relayed : direct;
+    if (!best || Math.max(best.rank, 0) < (leastPriority ?? Infinity)) return undefined;
+    return (best === direct ? this.direct : this.relayed).pop();
   }
 }
 
@@ -81,7 +77,9 @@ export class Offers {
   }
 
   joined(peer: Peer): void {
-    this.queues.set(peer, new Queue(this.pooled.values()));
+    const queue = new Queue();
+    for (const offer of this.pooled.values()) queue.push(offer);
+    this.queues.set(peer, queue);
   }
 
   onSlot(): void {
@@ -94,8 +92,10 @@ export class Offers {
         this.enqueue(offer);
     }
     for (const peer of this.peers) {
-      const live = [...this.queues.get(peer)!.all].filter(({ id }) => this.pooled.has(id));
-      this.queues.set(peer, new Queue(live));
+      const queue = this.queues.get(peer)!;
+      queue.offered = 0;
+      // Most of it has left the pool unwanted, so the peer starts afresh.
+      if (queue.length > 2 * this.pooled.size + store.params.maxTransactions) this.joined(peer);
     }
     this.slotMillis = performance.now();
   }
