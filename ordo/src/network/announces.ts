@@ -10,6 +10,7 @@ import { Recent } from "../recent.js";
 import { frame, type Frames } from "./link.js";
 import type { Message } from "./messages.js";
 import type { Peer } from "./peer.js";
+import type { Peers } from "./peers.js";
 import type { Sync } from "./sync.js";
 import type { TransactionGossip } from "./transactions.js";
 
@@ -28,10 +29,12 @@ export class Announces {
 
   constructor(
     private readonly node: Node,
-    private readonly peers: Set<Peer>,
+    private readonly peers: Peers,
     private readonly transactions: TransactionGossip,
     private readonly sync: Sync,
   ) {
+    peers.on("announce", (peer, message) => void this.take(peer, message));
+    peers.on("wantEntries", this.takeWant.bind(this));
     node.on("whole", (header, body) => this.announce(header, body));
   }
 
@@ -39,7 +42,7 @@ export class Announces {
     if (header.slot < this.node.consensus.slot - STALL_SLOTS) return;
     const full = this.announced.obtain(header.hash, () => this.compact(header, body));
     const bare = body.length > 0 ? frame({ type: "announce", header, entries: null }) : full;
-    for (const peer of this.peers) {
+    for (const peer of this.peers.connected) {
       if (peer.status.head === header.hash || peer.announced.includes(header.hash)) continue;
       peer.send(peer.wants.entries ? full : bare);
     }

@@ -11,6 +11,7 @@ import { frame } from "./link.js";
 import { answerType, MAX_JUSTIFICATIONS, MAX_MESSAGE_BYTES, Message } from "./messages.js";
 import type { Answers } from "./messages.js";
 import { MAX_OUTSTANDING, type Peer } from "./peer.js";
+import type { Peers } from "./peers.js";
 
 const MAX_ANSWER_BYTES = 2 ** 22;
 const MAX_STATE_BYTES = 2 ** 20;
@@ -18,6 +19,14 @@ const MAX_BACKLOG_BYTES = 2 ** 24;
 /** For each origin and type of request. */
 const BYTES_PER_SECOND = 2 ** 23;
 const NOTHING = { blocks: [], transactions: [], justified: [], nodes: [], witness: null };
+
+const REQUESTS = [
+  "getBlocks",
+  "getMissing",
+  "getJustifications",
+  "getState",
+  "getWitness",
+] as const;
 
 type Request = Message<keyof Answers>;
 
@@ -42,7 +51,12 @@ export class Answerer {
   /** By type and origin, so that none delays another, and reconnecting renews nothing (N4). */
   private readonly queues = new Map<string, Promise<void>>();
 
-  constructor(private readonly node: Node) {}
+  constructor(
+    private readonly node: Node,
+    peers: Peers,
+  ) {
+    for (const type of REQUESTS) peers.on(type, (peer: Peer, it: Request) => this.take(peer, it));
+  }
 
   take(peer: Peer, request: Request): void {
     if (peer.unanswered >= MAX_OUTSTANDING) return void this.reply(peer, request, {});

@@ -7,6 +7,7 @@ import type { Node } from "../node/node.js";
 import { sample } from "./addresses.js";
 import { FoldedList, MAX_FOLDED, MAX_HOPS, type Message } from "./messages.js";
 import type { Peer } from "./peer.js";
+import type { Peers } from "./peers.js";
 
 const ASKED_PEERS = 3;
 const ROUTE_SLOTS = 2;
@@ -36,11 +37,14 @@ export class Folding {
 
   constructor(
     private readonly node: Node,
-    private readonly peers: Set<Peer>,
-  ) {}
-
-  joined(peer: Peer): void {
-    if (this.peers.size <= ASKED_PEERS || !peer.isStranger) this.ask([peer]);
+    private readonly peers: Peers,
+  ) {
+    peers.on("challenge", this.takeChallenge.bind(this));
+    peers.on("folded", this.takeFolded.bind(this));
+    peers.on("slot", () => this.onSlot());
+    peers.on("joined", (peer) => {
+      if (peers.connected.size <= ASKED_PEERS || !peer.isStranger) this.ask([peer]);
+    });
   }
 
   onSlot(): void {
@@ -83,7 +87,7 @@ export class Folding {
   }
 
   private choosePeers(): Peer[] {
-    const shuffled = sample(this.peers, this.peers.size);
+    const shuffled = sample(this.peers.connected, this.peers.connected.size);
     return shuffled.sort((a, b) => +a.isStranger - +b.isStranger).slice(0, ASKED_PEERS);
   }
 

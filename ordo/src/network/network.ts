@@ -1,4 +1,4 @@
-/** Hands each message to the part that deals with it, and runs those parts' timers. */
+/** Puts the parts of the protocol together, sends the node's Status, and keeps their time. */
 
 import { isDeepStrictEqual } from "node:util";
 import type { Node } from "../node/node.js";
@@ -16,54 +16,46 @@ import { TransactionGossip } from "./transactions.js";
 import { VoteGossip } from "./votes.js";
 import { Wants } from "./wants.js";
 
-const MAINTAIN_MILLIS = 250;
 /** All that can wait goes to a peer in one write, on one tick in this many. A tick is T/10. */
 const TICKS_PER_TURN = 4;
 
 export class Network {
-  readonly peers: Peers;
+  private readonly peers: Peers;
   private readonly votes: VoteGossip;
-  private readonly transactions: TransactionGossip;
-  private readonly offers: Offers;
-  private readonly wants: Wants;
-  private readonly folding: Folding;
   private readonly sync: Sync;
-  private readonly announces: Announces;
   private readonly answerer: Answerer;
-  private readonly timers: NodeJS.Timeout[] = [];
+  private timer?: NodeJS.Timeout;
   private batch?: NodeJS.Timeout;
-  private ticks = 0;
   private sentStatus?: Message<"status">;
+  private ticks = 0;
   private slot = -Infinity;
 
   constructor(
-    readonly node: Node,
+    private readonly node: Node,
     identity: Identity,
   ) {
-    this.peers = new Peers(node, identity, this);
-    const { connected } = this.peers;
-    this.votes = new VoteGossip(node, connected);
-    this.transactions = new TransactionGossip(node);
-    this.offers = new Offers(node, connected, this.transactions);
-    this.wants = new Wants(node, connected);
-    this.folding = new Folding(node, connected);
-    this.sync = new Sync(node, connected);
-    this.announces = new Announces(node, connected, this.transactions, this.sync);
-    this.answerer = new Answerer(node);
-    node.on("voted", () => this.flushVotes());
+    const peers = (this.peers = new Peers(node, identity, () => this.status()));
+    const transactions = new TransactionGossip(node, peers);
+    this.sync = new Sync(node, peers.connected);
+    this.votes = new VoteGossip(node, peers);
+    this.answerer = new Answerer(node, peers);
+    new Wants(node, peers);
+    new Offers(node, peers, transactions);
+    new Announces(node, peers, transactions, this.sync);
+    new Folding(node, peers);
+    peers.on("status", () => this.onChange());
     node.on("changed", () => this.onChange());
+    node.on("voted", () => this.flushVotes());
   }
 
   async start(): Promise<void> {
     await this.peers.listen();
     const tickMillis = Math.min(Math.max(this.node.consensus.slots.T / 10, 10), 100);
-    this.timers.push(setInterval(() => this.tick(), tickMillis));
-    this.timers.push(setInterval(() => this.peers.maintain(), MAINTAIN_MILLIS));
-    this.peers.maintain();
+    this.timer = setInterval(() => this.tick(), tickMillis);
   }
 
   async stop(): Promise<void> {
-    this.timers.forEach(clearInterval);
+    clearInterval(this.timer);
     this.peers.stop();
     await this.answerer.drain();
   }
@@ -73,65 +65,8 @@ export class Network {
     const { hash: head, number: headNumber } = tree.head.header;
     const { hash: finalized, number: finalizedNumber } = tree.finalized.header;
     const blocks = { head, headNumber, finalized, finalizedNumber };
-    const round = diverged ? 0 : position.round;
-    return {
-      type: "status",
-      ...blocks,
-      ...position,
-      round,
-      wallMillis: Math.max(this.node.now(), 0),
-    };
-  }
-
-  joined(peer: Peer): void {
-    peer.send(this.status());
-    this.wants.tell(peer);
-    peer.leadMillis = peer.status.wallMillis - this.node.now();
-    this.folding.joined(peer);
-    this.votes.onStatus(peer);
-    this.offers.joined(peer);
-    this.onChange();
-  }
-
-  receive(peer: Peer, message: Message): void {
-    const wallMillis = this.node.now();
-    switch (message.type) {
-      case "status":
-        const earlier = peer.status;
-        peer.status = message;
-        peer.leadMillis = message.wallMillis - wallMillis;
-        this.votes.onStatus(peer, earlier);
-        return this.onChange();
-      case "announce":
-        return void this.announces.take(peer, message);
-      case "wantEntries":
-        return this.announces.takeWant(peer, message);
-      case "wants":
-        this.votes.takeWants(peer, message);
-        return this.onChange();
-      case "wantVotes":
-        return this.votes.takeWantVotes(peer, message);
-      case "votes":
-        return this.votes.takeVotes(peer, message);
-      case "heartbeats":
-        return this.votes.takeHeartbeats(peer, message);
-      case "challenge":
-        return this.folding.takeChallenge(peer, message);
-      case "folded":
-        return this.folding.takeFolded(peer, message);
-      case "haveTransactions":
-        return this.transactions.takeOffer(peer, message);
-      case "wantTransactions":
-        return this.transactions.sendTransactions(peer, message.ids);
-      case "transactions":
-        return this.transactions.takeTransactions(peer, message);
-      case "getBlocks":
-      case "getMissing":
-      case "getJustifications":
-      case "getState":
-      case "getWitness":
-        return this.answerer.take(peer, message);
-    }
+    const [round, wallMillis] = [diverged ? 0 : position.round, Math.max(this.node.now(), 0)];
+    return { type: "status", ...blocks, ...position, round, wallMillis };
   }
 
   /** Others' votes are batched for T/40, half of what N7 allows. */
@@ -154,29 +89,21 @@ export class Network {
   }
 
   private tick(): void {
-    this.node.now();
-    const slot = this.node.consensus.clock.timerSlot;
-    if (slot !== this.slot) {
-      this.slot = slot;
+    const { node, peers } = this;
+    const connected = [...peers.connected];
+    node.now();
+    if (node.consensus.clock.timerSlot !== this.slot) {
+      this.slot = node.consensus.clock.timerSlot;
       this.sentStatus = undefined;
-      this.peers.onSlot();
-      this.votes.onSlot();
-      this.folding.onSlot();
-      this.node.time.compare([...this.peers.connected].map(({ leadMillis }) => leadMillis));
-      this.transactions.onSlot(slot);
-      this.offers.onSlot();
-      this.wants.onSlot();
+      node.time.compare(connected.map(({ leadMillis }) => leadMillis));
+      peers.emit("slot", this.slot);
     }
-    const peers = [...this.peers.connected];
     const turn = this.ticks++ % TICKS_PER_TURN;
-    const served = peers.filter((_, index) => index % TICKS_PER_TURN === turn);
+    const served = connected.filter((_, index) => index % TICKS_PER_TURN === turn);
     this.flushVotes(served);
     this.votes.askForLacking();
-    if (turn === 0) this.transactions.askOthers();
-    for (const peer of served) {
-      this.wants.tell(peer);
-      this.offers.flush(peer);
-    }
+    if (turn === 0) peers.emit("lap");
+    for (const peer of served) peers.emit("turn", peer);
     this.onChange();
   }
 }

@@ -5,6 +5,7 @@ import { shortId, type Hash } from "../codec/block.js";
 import { STALL_SLOTS } from "../consensus/slots.js";
 import type { Node } from "../node/node.js";
 import type { Peer } from "./peer.js";
+import type { Peers } from "./peers.js";
 import type { TransactionGossip } from "./transactions.js";
 
 interface Offer {
@@ -52,9 +53,12 @@ export class Offers {
 
   constructor(
     private readonly node: Node,
-    private readonly peers: Set<Peer>,
+    private readonly peers: Peers,
     private readonly gossip: TransactionGossip,
   ) {
+    peers.on("joined", this.joined.bind(this));
+    peers.on("turn", this.flush.bind(this));
+    peers.on("slot", () => this.onSlot());
     node.pool.on("added", (hash, isLocal) => this.add(hash, isLocal));
     // It ranked below every priority while it waited for a lower nonce.
     node.pool.on("status", (hash, status) => {
@@ -73,7 +77,7 @@ export class Offers {
   }
 
   private enqueue(offer: Offer): void {
-    for (const peer of this.peers) this.queues.get(peer)!.push(offer);
+    for (const peer of this.peers.connected) this.queues.get(peer)!.push(offer);
   }
 
   joined(peer: Peer): void {
@@ -91,7 +95,7 @@ export class Offers {
       else if (hasRoom && Math.log2(++offer.waited / STALL_SLOTS + 1) % 1 === 0)
         this.enqueue(offer);
     }
-    for (const peer of this.peers) {
+    for (const peer of this.peers.connected) {
       const queue = this.queues.get(peer)!;
       queue.offered = 0;
       // Most of it has left the pool unwanted, so the peer starts afresh.

@@ -1,6 +1,6 @@
 /** Making connections (N1, N3), and choosing which to keep (N5). */
 
-import { once } from "node:events";
+import { EventEmitter, once } from "node:events";
 import { createServer as createTcpServer, type Socket } from "node:net";
 import { connect, createSecureContext, createServer, type TLSSocket } from "node:tls";
 import { largestCrowd, overBudget } from "../budget.js";
@@ -13,18 +13,10 @@ import { verify } from "../crypto.js";
 import { CLIENT, type Node } from "../node/node.js";
 import { report } from "../report.js";
 import { attentiveMillis, SHARES } from "../steps.js";
-import {
-  AddressBook,
-  formatAddress,
-  GROUPINGS,
-  isPrivate,
-  originOf,
-  parseAddress,
-} from "./addresses.js";
-import { sample, type Contact } from "./addresses.js";
+import { AddressBook, formatAddress, GROUPINGS, isPrivate, originOf } from "./addresses.js";
+import { parseAddress, sample, type Contact } from "./addresses.js";
 import { remoteIdentity, type Identity } from "./identity.js";
-import { MAX_ADDRESSES, VERSION, type Message } from "./messages.js";
-import type { Network } from "./network.js";
+import { MAX_ADDRESSES, VERSION, type Message, type MessageType } from "./messages.js";
 import { ALLOWANCE, Peer } from "./peer.js";
 
 const HANDSHAKE_MILLIS = 5000;
@@ -42,7 +34,18 @@ const REFUSAL_MILLIS = 1000;
 const LONGEST_REFUSAL_MILLIS = 3000;
 const DUPLICATE_MILLIS = 5000;
 
-export class Peers {
+/** Each message from a connected peer, and the times that the parts of the protocol act at. */
+type Events = { [T in Exclude<MessageType, "status">]: [Peer, Message<T>] } & {
+  /** With the Status before it, unless the peer has just joined. */
+  status: [Peer, earlier?: Message<"status">];
+  joined: [Peer];
+  slot: [number];
+  /** Each peer has one turn in a lap, which is under T/2. */
+  turn: [Peer];
+  lap: [];
+};
+
+export class Peers extends EventEmitter<Events> {
   /** Those that finished the handshake, and were given room. */
   readonly connected = new Set<Peer>();
   private readonly all = new Set<Peer>();
@@ -61,8 +64,9 @@ export class Peers {
   constructor(
     private readonly node: Node,
     private readonly identity: Identity,
-    private readonly listener: Pick<Network, "status" | "joined" | "receive">,
+    private readonly status: () => Message<"status">,
   ) {
+    super();
     const { config, consensus } = node;
     node.peers = this.connected;
     const options = { ...identity.tls, requestCert: true, handshakeTimeout: HANDSHAKE_MILLIS };
@@ -90,6 +94,9 @@ export class Peers {
       if (!contact) throw new Error(`the boot node ${address} is not host:port`);
       contact.isBoot = contact.mayBePrivate = true;
     }
+    this.on("slot", () => this.onSlot());
+    this.on("lap", () => this.maintain());
+    this.on("getPeers", (peer) => this.sendPeers(peer));
     node.on("finalized", (headers) => this.noteChanges(headers));
     node.on("head", ({ enacted }) => this.noteChanges(enacted));
   }
@@ -158,8 +165,7 @@ export class Peers {
     peer.origin = member ?? originOf(peer.remote.host);
   }
 
-  /** Runs several times a second. */
-  maintain(): void {
+  private maintain(): void {
     const { config, consensus } = this.node;
     const now = performance.now();
     for (const peer of this.all) {
@@ -201,7 +207,7 @@ export class Peers {
   }
 
   /** Both sides of a partition may be full of their own peers, so a stalled node looks further. */
-  onSlot(): void {
+  private onSlot(): void {
     this.allowances.clear();
     this.classify();
     const { position, clock } = this.node.consensus;
@@ -275,7 +281,7 @@ export class Peers {
       address: Buffer.from(address),
       proofs: this.proofs,
     });
-    peer.send(this.listener.status());
+    peer.send(this.status());
   }
 
   private noteBootNode({ identity, greeting }: Peer, isLost: boolean): void {
@@ -290,10 +296,13 @@ export class Peers {
     if (!peer.greeting) {
       ensure(message.type === "hello", "Hello must come first");
       this.takeHello(peer, message);
-    } else if (!peer.status) {
+    } else if (!peer.status || message.type === "status") {
       ensure(message.type === "status", "Status must follow Hello");
+      const earlier = peer.status;
       peer.status = message;
-      this.admit(peer);
+      peer.leadMillis = message.wallMillis - this.node.now();
+      if (!earlier) this.admit(peer);
+      if (this.connected.has(peer)) this.emit("status", peer, earlier);
     } else if (message.type === "peers") {
       if (peer.peersDue === 0) return;
       peer.peersDue--;
@@ -301,8 +310,8 @@ export class Peers {
         this.book.hear(address.toString(), validator, peer.remote.isPrivate);
       }
     } else if (this.connected.has(peer)) {
-      if (message.type === "getPeers") this.sendPeers(peer);
-      else this.listener.receive(peer, message);
+      this.node.now();
+      (this as EventEmitter).emit(message.type, peer, message);
     }
   }
 
@@ -334,7 +343,8 @@ export class Peers {
     this.connected.add(peer);
     this.classify();
     if (peer.dialled && this.node.config.discovery) peer.askForPeers();
-    this.listener.joined(peer);
+    peer.send(this.status());
+    this.emit("joined", peer);
   }
 
   /** N1, for two connections with the same node. */

@@ -7,6 +7,7 @@ import type { Node } from "../node/node.js";
 import { attentiveMillis } from "../steps.js";
 import { MAX_TRANSACTIONS, type Message } from "./messages.js";
 import type { Peer } from "./peer.js";
+import type { Peers } from "./peers.js";
 
 const MAX_SIGHTINGS = 131_072;
 const SIGHTING_SLOTS = 4;
@@ -27,7 +28,16 @@ export class TransactionGossip {
   private readonly sightings = new Map<string, Sighting>();
   private readonly awaited = new Map<string, Sighting>();
 
-  constructor(private readonly node: Node) {}
+  constructor(
+    private readonly node: Node,
+    peers: Peers,
+  ) {
+    peers.on("haveTransactions", this.takeOffer.bind(this));
+    peers.on("wantTransactions", (peer, { ids }) => this.sendTransactions(peer, ids));
+    peers.on("transactions", this.takeTransactions.bind(this));
+    peers.on("lap", () => this.askOthers());
+    peers.on("slot", (slot) => this.onSlot(slot));
+  }
 
   private sight(id: string, holder?: Peer): Sighting | undefined {
     let sighting = this.sightings.get(id);

@@ -10,6 +10,7 @@ import { frame, type Frames } from "./link.js";
 import { fromBitmap, fromPattern, indices, toBitmap } from "./members.js";
 import type { Message } from "./messages.js";
 import type { Peer } from "./peer.js";
+import type { Peers } from "./peers.js";
 
 /** A `have` is not signed, so a peer can make up any number of targets. */
 const MAX_UNHELD_TARGETS = 256;
@@ -43,12 +44,17 @@ export class VoteGossip {
 
   constructor(
     private readonly node: Node,
-    private readonly peers: Set<Peer>,
+    private readonly peers: Peers,
   ) {
     node.on("beat", (heartbeat) => this.newHeartbeats.push({ heartbeat }));
+    peers.on("status", this.onStatus.bind(this));
+    peers.on("wants", this.takeWants.bind(this));
+    peers.on("votes", this.takeVotes.bind(this));
+    peers.on("wantVotes", this.takeWantVotes.bind(this));
+    peers.on("heartbeats", this.takeHeartbeats.bind(this));
+    peers.on("slot", () => this.onSlot());
   }
 
-  /** `earlier` is the peer's Status before its last, if it had one. */
   onStatus(peer: Peer, earlier?: Message<"status">): void {
     if (earlier && earlier.round > 0 && earlier.setId === peer.status.setId) return;
     peer.knownVotes.clear();
@@ -69,7 +75,7 @@ export class VoteGossip {
     }
     if (clock.timerSlot < this.since.slot + STALL_SLOTS) return;
     this.since.slot = clock.timerSlot;
-    for (const peer of this.peers) peer.knownVotes.forEach((known) => (known.shown = 0n));
+    for (const peer of this.peers.connected) peer.knownVotes.forEach((known) => (known.shown = 0n));
   }
 
   /** F10: no peer may have a vote that is in the node's own log, and it cannot be cast again. */
@@ -85,7 +91,7 @@ export class VoteGossip {
     const isNear = ({ status }: Peer) => {
       return status.setId === setId && Math.abs(status.round - round) <= 1;
     };
-    return round >= own - 1 && (round <= own + 1 || [...this.peers].some(isNear));
+    return round >= own - 1 && (round <= own + 1 || [...this.peers.connected].some(isNear));
   }
 
   private held({ round, kind, targetHash, targetNumber }: Message<"votes">): Target | undefined {
@@ -135,7 +141,7 @@ export class VoteGossip {
   private askFor(key: string, gap: Gap): void {
     const { set, slots } = this.node.consensus;
     const held = this.held(gap.message)?.members ?? 0n;
-    const showers = [...this.peers].filter(({ knownVotes }) => knownVotes.has(key));
+    const showers = [...this.peers.connected].filter(({ knownVotes }) => knownVotes.has(key));
     const overdue = gap.lacked & ~held;
     const isRetry = showers.some((peer) => knownOf(peer, key).asked & overdue);
     let unasked = overdue;
@@ -189,7 +195,7 @@ export class VoteGossip {
       }
     }
     const beats = this.newHeartbeats.splice(0);
-    for (const peer of beats.length > 0 ? this.peers : []) {
+    for (const peer of beats.length > 0 ? this.peers.connected : []) {
       const others = beats.filter(({ from }) => from !== peer).map(({ heartbeat }) => heartbeat);
       this.sendHeartbeats(peer, others);
     }
@@ -199,7 +205,7 @@ export class VoteGossip {
     const { position, clock, set, signers } = this.node.consensus;
     const isOld = (key: string) =>
       set.id !== this.since.setId || parseInt(key) < position.round - 1;
-    for (const { knownVotes } of this.peers) {
+    for (const { knownVotes } of this.peers.connected) {
       for (const key of knownVotes.keys()) if (isOld(key)) knownVotes.delete(key);
     }
     this.since = { ...position, slot: clock.timerSlot };
@@ -211,7 +217,7 @@ export class VoteGossip {
     const key = keyOf(round, kind, target.hash, target.number);
     // Most peers lack the same votes, so each message is encoded once.
     const messages = new Map<bigint, Frames>();
-    for (const peer of this.peers) {
+    for (const peer of this.peers.connected) {
       const { status, wants } = peer;
       if (status.setId !== setId || status.round === 0 || round < status.round - 1) continue;
       const known = knownOf(peer, key);

@@ -6,6 +6,7 @@ import type { Node } from "../node/node.js";
 import { sample } from "./addresses.js";
 import { EVERYONE, toBitmap } from "./members.js";
 import type { Peer } from "./peer.js";
+import type { Peers } from "./peers.js";
 
 /** These have been first most often. The others are drawn each slot, and may take their places. */
 const KEPT_SOURCES = 3;
@@ -19,14 +20,20 @@ export class Wants {
 
   constructor(
     private readonly node: Node,
-    private readonly peers: Set<Peer>,
-  ) {}
+    private readonly peers: Peers,
+  ) {
+    peers.on("joined", this.tell.bind(this));
+    peers.on("turn", this.tell.bind(this));
+    peers.on("slot", () => this.onSlot());
+  }
 
   onSlot(): void {
-    const ranked = sample(this.peers, this.peers.size).sort((a, b) => b.firsts - a.firsts);
+    const ranked = sample(this.peers.connected, this.peers.connected.size).sort(
+      (a, b) => b.firsts - a.firsts,
+    );
     this.sources = ranked.splice(0, KEPT_SOURCES);
     this.sources.push(...sample(ranked, OFFER_SOURCES - KEPT_SOURCES));
-    for (const peer of this.peers) peer.firsts /= 2;
+    for (const peer of this.peers.connected) peer.firsts /= 2;
   }
 
   /** Sends a Wants, unless the last one still holds. */
@@ -61,7 +68,11 @@ export class Wants {
   private unheard(peer: Peer): Buffer {
     const { isStalled, heartbeats, set, clock, slots } = this.node.consensus;
     if (!isStalled || heartbeats.byMember.size >= set.t) return EMPTY;
-    if ([...this.peers][Math.floor(clock.timer / slots.T) % this.peers.size] !== peer) return EMPTY;
+    if (
+      [...this.peers.connected][Math.floor(clock.timer / slots.T) % this.peers.connected.size] !==
+      peer
+    )
+      return EMPTY;
     const unheard = set.keys.filter((key) => !heartbeats.byMember.has(key));
     return toBitmap(set.bitsOf(unheard), set.keys.length);
   }

@@ -1,0 +1,99 @@
+/** A running node sends what its peers want, and asks for what it lacks (N6 to N9, N13). */
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { bodyRoot, sealHeader, shortId, ZERO_HASH } from "../src/codec/block.js";
+import { EMPTY, fromHex } from "../src/codec/scale.js";
+import { PREVOTE, voteMessage } from "../src/codec/votes.js";
+import { hashOf } from "../src/crypto.js";
+import { entryOf } from "../src/network/announces.js";
+import type { Message, MessageType } from "../src/network/messages.js";
+import { transfer } from "./program.js";
+import { dialler } from "./stranger.js";
+import { member, Testnet, until } from "./testnet.js";
+
+const NOTHING = { entries: false, offers: false, leastPriority: null, members: EMPTY };
+
+/** A node with no keys, and two peers that want nothing yet. The test has all the members' keys. */
+async function start(context: TestContext, members: number, slotMillis: number) {
+  const net = new Testnet(members, { slotMillis, ageMillis: slotMillis, users: 4 });
+  context.after(() => net.close());
+  const node = net.add([]).start();
+  await node.reaches("it answers", () => true);
+  async function dial() {
+    const { peer, heard, status } = await dialler(net.genesis)(node);
+    const all = <T extends MessageType>(type: T) =>
+      heard.filter((it) => it.type === type) as unknown as Message<T>[];
+    async function want(wants: Partial<Message<"wants">>) {
+      peer.send({ type: "wants", ...NOTHING, ...wants });
+      assert.ok(await peer.request({ type: "getJustifications", setId: 0 }), "it has read that");
+    }
+    await want({});
+    const hears = <T extends MessageType>(type: T, index = 0) =>
+      until(`it sends ${type}`, () => all(type)[index]);
+    return { peer, status, all, want, hears };
+  }
+  const [a, b] = [await dial(), await dial()];
+  const ballot = { setId: a.status.setId, round: 1, kind: PREVOTE };
+  const target = { ...ballot, targetHash: net.genesis.hash, targetNumber: 0 };
+  function votes(have: number, ...included: number[]): Message<"votes"> {
+    const signatures = included.map((index) => member(index).sign(voteMessage(target)));
+    const bits = Buffer.of(included.reduce((sum, index) => sum | (1 << index), 0));
+    return { type: "votes", ...target, have: Buffer.of(have), included: bits, signatures };
+  }
+  const payment = (user: number, tip: number) =>
+    fromHex(transfer(net.genesis, net.users[user], ZERO_HASH, 0, tip));
+  return { net, a, b, ballot, votes, payment };
+}
+
+test("a peer is shown votes, and sent those that it wants or asks for", async (context) => {
+  const { a, b, ballot, votes } = await start(context, 7, 3000);
+  a.peer.send(votes(0b111, 0, 1, 2));
+  assert.deepEqual(await b.hears("votes"), votes(0b111));
+  await b.want({ members: Buffer.of(0b010) });
+  assert.deepEqual(await b.hears("votes", 1), votes(0b111, 1));
+  b.peer.send({ type: "wantVotes", ...ballot, members: Buffer.of(0b1110) });
+  assert.deepEqual(await b.hears("votes", 2), votes(0b111, 1, 2));
+});
+
+test("a vote that was shown is asked of each peer that showed it, in turn", async (context) => {
+  const { a, b, votes } = await start(context, 7, 3000);
+  a.peer.send(votes(0b11, 0));
+  assert.deepEqual((await a.hears("wantVotes")).members, Buffer.of(0b10));
+  b.peer.send(votes(0b11));
+  assert.deepEqual((await b.hears("wantVotes")).members, Buffer.of(0b10));
+});
+
+test("offers wait until their priority is wanted, and the highest go first", async (context) => {
+  const { a, b, payment } = await start(context, 1, 60_000);
+  const transactions = [payment(0, 1), payment(1, 5), payment(2, 9), payment(3, 2)];
+  const ids = transactions.map((it) => shortId(hashOf(it)));
+  await b.want({ offers: true, leastPriority: 9 });
+  a.peer.send({ type: "transactions", transactions });
+  assert.deepEqual((await b.hears("haveTransactions")).ids, [ids[2]]);
+  await b.want({ offers: true, leastPriority: 2 });
+  assert.deepEqual((await b.hears("haveTransactions", 1)).ids, [ids[1], ids[3]]);
+});
+
+test("entries go to those who ask, and one whose check is wrong is fetched", async (context) => {
+  const { net, a, b, payment } = await start(context, 1, 60_000);
+  const body = [payment(0, 0), payment(1, 0)];
+  const place = { parentHash: net.genesis.hash, number: 1, slot: 1, announcement: null };
+  const header = sealHeader({ ...net.genesis, ...place, bodyRoot: bodyRoot(body) }, member(0));
+  await b.want({ offers: true, leastPriority: 0 });
+  a.peer.send({ type: "transactions", transactions: body });
+  await b.hears("haveTransactions");
+
+  a.peer.send({ type: "announce", header, entries: null });
+  assert.equal((await a.hears("wantEntries")).block, header.hash);
+  const entries = [entryOf(header.hash, hashOf(body[0])), entryOf(ZERO_HASH, hashOf(body[1]))];
+  a.peer.send({ type: "announce", header, entries });
+  const { id, indices } = await a.hears("getMissing");
+  assert.deepEqual(indices, [1]);
+  a.peer.send({ type: "missing", id, transactions: [body[1]] });
+
+  assert.equal((await b.hears("announce")).entries, null);
+  b.peer.send({ type: "wantEntries", block: header.hash });
+  assert.equal((await b.hears("announce", 1)).entries?.length, 2);
+  assert.deepEqual(a.all("announce"), []);
+});
