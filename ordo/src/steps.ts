@@ -37,7 +37,7 @@ export class Share {
   private readonly queues = new Map<string, (() => void)[]>();
   /** When the jobs so far will have been paid for by resting. */
   private paidMillis = 0;
-  /** While a block is executed, which comes first (N13). */
+  /** While more urgent work waits, it takes a quarter as much. */
   isYielding = false;
 
   constructor(private readonly fraction: number) {}

@@ -4,7 +4,7 @@ import type { Draft } from "../chain/execution.js";
 import type { Header } from "../codec/block.js";
 import type { Duty } from "../consensus/consensus.js";
 import type { TreeBlock } from "../consensus/tree.js";
-import { inSlices, SHARES } from "../steps.js";
+import { inSlices } from "../steps.js";
 import type { Node } from "./node.js";
 import type { Divergence } from "./records.js";
 import { describe, report } from "../report.js";
@@ -33,10 +33,18 @@ export class Executor {
     else if (ready.length > 0) this.run(this.import(next ?? ready[0]));
   }
 
+  /** N13: clients give way to a block in hand, and to finality that lags but has not stalled. */
+  get isPressed(): boolean {
+    return !!this.job || (this.isLagging && !this.node.consensus.isStalled);
+  }
+
+  private get isLagging(): boolean {
+    const { head, finalized } = this.node.tree;
+    return head.header.number >= finalized.header.number + LAGGING_BLOCKS;
+  }
+
   private run(job: Promise<void>): void {
-    SHARES.clients.isYielding = true;
     this.job = job.then(() => {
-      SHARES.clients.isYielding = false;
       this.job = undefined;
       this.node.wake();
     });
@@ -91,8 +99,7 @@ export class Executor {
     const { tree, store, peers } = this.node;
     const { number, hash } = tree.head.header;
     const behind = [...peers].filter(({ status }) => status.headNumber < number);
-    const isLagging = number >= tree.finalized.header.number + LAGGING_BLOCKS;
-    if (!isLagging || 3 * behind.length < peers.size) return Infinity;
+    if (!this.isLagging || 3 * behind.length < peers.size) return Infinity;
     return Math.max(store.body(hash)!.length / 2, store.params.maxTransactions / 16);
   }
 

@@ -17,6 +17,7 @@ import type { BlockTree } from "../consensus/tree.js";
 import { Pool } from "../pool/pool.js";
 import type { SigningFolder } from "../signing/folder.js";
 import { Signer } from "../signing/signer.js";
+import { SHARES } from "../steps.js";
 import { Blocks } from "./blocks.js";
 import type { Config } from "./config.js";
 import { Executor } from "./executor.js";
@@ -144,6 +145,7 @@ export class Node extends EventEmitter<Events> {
       this.timer = setTimeout(() => this.wake(), sleepMillis);
       this.publish();
       this.executor.startNext();
+      SHARES.clients.isYielding = this.executor.isPressed;
     } while (this.hasInput);
     this.firing = undefined;
   }

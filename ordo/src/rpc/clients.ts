@@ -29,6 +29,8 @@ export class Client {
   readonly origin: string;
   /** Of its subscriptions and jobs. */
   keptBytes = 0;
+  /** Of HTTP answers that wait behind an unread one, where the socket cannot count them. */
+  queuedBytes = 0;
   /** Set while it is behind with its reading. */
   readByMillis?: number;
   /** How much had been read when its last whole request came. */
@@ -43,16 +45,22 @@ export class Client {
     private readonly clients: Clients,
   ) {
     this.origin = originOf(socket.remoteAddress ?? "");
-    socket.on("drain", () => {
-      this.readByMillis = undefined;
-      clients.schedule(this);
-    });
+    socket.on("drain", () => this.noteReading());
+  }
+
+  noteReading(): void {
+    this.readByMillis = undefined;
+    this.clients.schedule(this);
   }
 
   /** With an unfinished request, and the answers that it has not read. */
   get heldBytes(): number {
-    const { bytesRead, writableLength, destroyed } = this.socket;
-    return destroyed ? 0 : bytesRead - this.wholeBytes + this.keptBytes + writableLength;
+    const { bytesRead, destroyed } = this.socket;
+    return destroyed ? 0 : bytesRead - this.wholeBytes + this.keptBytes + this.unreadBytes;
+  }
+
+  private get unreadBytes(): number {
+    return this.socket.writableLength + this.queuedBytes;
   }
 
   get jobs(): number {
@@ -90,9 +98,8 @@ export class Client {
   private finish(job: Job): void {
     this.current = undefined;
     this.keptBytes -= job.bytes;
-    const unread = this.socket.writableLength;
-    if (unread < MAX_UNREAD_BYTES) return;
-    this.readByMillis = performance.now() + READ_MILLIS + unread / 500;
+    if (this.unreadBytes < MAX_UNREAD_BYTES) return;
+    this.readByMillis = performance.now() + READ_MILLIS + this.unreadBytes / 500;
   }
 
   private charge(job: Job, bytes: number): void {

@@ -41,11 +41,13 @@ function isAllowed({ headers: { origin, host = "localhost" } }: IncomingMessage,
 }
 
 function respond(client: Client, response: ServerResponse, answer = ""): void {
-  // Behind an earlier answer that is still unread, this one waits where the socket cannot count it.
   if (!response.socket) {
     const { length } = answer;
-    client.keptBytes += length;
-    response.once("socket", () => (client.keptBytes -= length));
+    client.queuedBytes += length;
+    response.once("socket", () => {
+      client.queuedBytes -= length;
+      client.noteReading();
+    });
   }
   response.writeHead(answer ? 200 : 204, { "content-type": "application/json" }).end(answer);
 }
