@@ -233,6 +233,7 @@ test("a higher tip waits behind no flood, even one from its own origin", async (
     return arrivals.add(hashOf(bytes), bytes, "peer") && hashOf(bytes);
   }
   for (let nonce = 0; add(nonce, 63);) nonce++;
+  assert.deepEqual([arrivals.leastPriority("peer"), arrivals.leastPriority("other")], [64, 0]);
   const tipped = add(0, 64);
   await until("two are checked", () => checked.length >= 2);
   arrivals.stop();

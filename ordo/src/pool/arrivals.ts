@@ -12,16 +12,16 @@ export function weightOf({ length }: Transaction): number {
 
 /**
  * Only `validate` knows a priority, and a flood can outrun it. This reads where today's program
- * keeps the tip, as a number that grows with it. It decides no more than which queue to wait in, so it may be wrong.
+ * keeps the tip. It decides only which queue to wait in, and what a busy peer should hold back.
  */
 function likelyTip(transaction: Transaction): number {
   const lengthAt = (at: number) => [1, 2, 4, 5 + (transaction[at] >> 2)][transaction[at] & 3];
   const era = lengthAt(0) + 99;
   const nonce = era + (transaction[era] === 0 ? 1 : 2);
   const tip = nonce + lengthAt(nonce);
-  return transaction
-    .subarray(tip, tip + lengthAt(tip))
-    .reduceRight((sum, byte) => 256 * sum + byte, 0);
+  const bytes = transaction.subarray(tip, tip + lengthAt(tip));
+  const whole = bytes.reduceRight((sum, byte) => 256 * sum + byte, 0);
+  return Math.floor(whole / (bytes.length > 4 ? 256 : 4));
 }
 
 type Item = { hash: Hash; transaction: Transaction; tip: number };
