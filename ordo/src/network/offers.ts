@@ -5,6 +5,7 @@ import { shortId, type Hash } from "../codec/block.js";
 import { STALL_SLOTS } from "../consensus/slots.js";
 import type { Node } from "../node/node.js";
 import type { Peer } from "./peer.js";
+import type { Peers } from "./peers.js";
 import type { TransactionGossip } from "./transactions.js";
 
 interface Offer {
@@ -22,29 +23,25 @@ const byRank = (a: Offer, b: Offer) => b.rank - a.rank || a.order - b.order;
 
 /** What one peer has yet to be offered, and how many it was in this slot. */
 class Queue {
-  /** For a peer that wants offers, and for any. */
-  private readonly heaps = [new Heap<Offer>([], byRank), new Heap<Offer>([], byRank)];
+  private readonly relayed = new Heap<Offer>([], byRank);
+  /** These go even to a peer that wants no offers. */
+  private readonly direct = new Heap<Offer>([], byRank);
   offered = 0;
 
-  constructor(offers: Iterable<Offer>) {
-    for (const offer of offers) this.push(offer);
-  }
-
-  get all(): Set<Offer> {
-    return new Set(this.heaps.flatMap(({ data }) => data));
+  get length(): number {
+    return this.relayed.length + this.direct.length;
   }
 
   push(offer: Offer): void {
-    this.heaps[Number(offer.isLocal || offer.waited >= STALL_SLOTS)].push(offer);
+    (offer.isLocal || offer.waited >= STALL_SLOTS ? this.direct : this.relayed).push(offer);
   }
 
   /** The best that the peer wants. */
   pop({ offers, leastPriority }: Peer["wants"]): Offer | undefined {
-    const [heap] = this.heaps
-      .filter(({ length }, isForAny) => length > 0 && (offers || isForAny))
-      .sort((a, b) => byRank(a.peek()!, b.peek()!));
-    const isWanted = heap && Math.max(heap.peek()!.rank, 0) >= (leastPriority ?? Infinity);
-    return isWanted ? heap.pop() : undefined;
+    const [relayed, direct] = [offers ? this.relayed.peek() : undefined, this.direct.peek()];
+    const best = relayed && (!direct || byRank(relayed, direct) < 0) ? relayed : direct;
+    if (!best || Math.max(best.rank, 0) < (leastPriority ?? Infinity)) return undefined;
+    return (best === direct ? this.direct : this.relayed).pop();
   }
 }
 
@@ -56,9 +53,12 @@ export class Offers {
 
   constructor(
     private readonly node: Node,
-    private readonly peers: Set<Peer>,
+    private readonly peers: Peers,
     private readonly gossip: TransactionGossip,
   ) {
+    peers.on("joined", this.joined.bind(this));
+    peers.on("turn", this.flush.bind(this));
+    peers.on("slot", () => this.onSlot());
     node.pool.on("added", (hash, isLocal) => this.add(hash, isLocal));
     // It ranked below every priority while it waited for a lower nonce.
     node.pool.on("status", (hash, status) => {
@@ -77,11 +77,13 @@ export class Offers {
   }
 
   private enqueue(offer: Offer): void {
-    for (const peer of this.peers) this.queues.get(peer)!.push(offer);
+    for (const peer of this.peers.connected) this.queues.get(peer)!.push(offer);
   }
 
   joined(peer: Peer): void {
-    this.queues.set(peer, new Queue(this.pooled.values()));
+    const queue = new Queue();
+    for (const offer of this.pooled.values()) queue.push(offer);
+    this.queues.set(peer, queue);
   }
 
   onSlot(): void {
@@ -93,9 +95,11 @@ export class Offers {
       else if (hasRoom && Math.log2(++offer.waited / STALL_SLOTS + 1) % 1 === 0)
         this.enqueue(offer);
     }
-    for (const peer of this.peers) {
-      const live = [...this.queues.get(peer)!.all].filter(({ id }) => this.pooled.has(id));
-      this.queues.set(peer, new Queue(live));
+    for (const peer of this.peers.connected) {
+      const queue = this.queues.get(peer)!;
+      queue.offered = 0;
+      // Most of it has left the pool unwanted, so the peer starts afresh.
+      if (queue.length > 2 * this.pooled.size + store.params.maxTransactions) this.joined(peer);
     }
     this.slotMillis = performance.now();
   }
