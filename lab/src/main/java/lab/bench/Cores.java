@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.util.List;
 
 /** The lab's cores, shared out. Each part is a list for {@code taskset}. */
-record Cores(String measured, String rest, String all) {
+public record Cores(String measured, String rest, String all) {
   /** The first so many are the measured process's. If that leaves none, the lab shares them. */
   static Cores setAside(int count) throws IOException {
     List<Integer> all = Proc.self().cores();
@@ -15,6 +15,11 @@ record Cores(String measured, String rest, String all) {
     }
     List<Integer> rest = count == all.size() ? all : all.subList(count, all.size());
     return new Cores(list(all.subList(0, count)), list(rest), list(all));
+  }
+
+  /** The first so many of the lab's cores, or all that it has. */
+  public static String first(int count) throws IOException {
+    return list(Proc.self().cores().stream().limit(count).toList());
   }
 
   /**

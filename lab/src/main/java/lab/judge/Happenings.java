@@ -52,6 +52,16 @@ final class Happenings {
             lag(history).values().stream().mapToLong(lag -> lag).max().orElse(0));
   }
 
+  /** How many transactions a second were finalized in the period, whenever they were sent. */
+  static double throughput(History history, Period period) {
+    long finalized =
+        history.lines("transaction").stream()
+            .filter(line -> line.get("outcome").asString().equals("finalized"))
+            .filter(line -> period.holds(History.time(line)))
+            .count();
+    return 1e3 * finalized / Math.max(1, period.untilMillis() - period.fromMillis());
+  }
+
   static ObjectNode transactions(History history) {
     Map<String, Long> counts =
         new TreeMap<>(

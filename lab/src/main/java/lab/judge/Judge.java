@@ -144,7 +144,12 @@ public final class Judge {
               window.name(),
               genesisMillis + window.fromMillis(),
               Math.min(loadEnd, genesisMillis + window.untilMillis()));
-      windows.set(window.name(), latency.during(List.of(period)));
+      ObjectNode during = latency.during(List.of(period));
+      during.put("throughput_per_s", Happenings.throughput(history, period));
+      for (Client client : Client.values()) {
+        during.set(client.toString(), Resources.ofClient(Resources.byNode(history, period), client));
+      }
+      windows.set(window.name(), during);
     }
     Map<String, List<Period>> turns =
         Period.ofSteps(history).stream().collect(groupingBy(Period::name));

@@ -15,7 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class Resources {
   private static final List<String> FIGURES =
       List.of(
-          "cores", "peak_resident_mb", "peak_anonymous_mb", "sent_kb_per_s", "received_kb_per_s");
+          "cores", "peak_resident_mb", "peak_anonymous_mb", "sent_kb_per_s", "received_kb_per_s", "sent_packets_per_s");
 
   private Resources() {}
 
@@ -59,6 +59,7 @@ final class Resources {
     double cpuMillis = 0;
     double sent = 0;
     double received = 0;
+    double packets = 0;
     for (int i = 1; i < samples.size(); i++) {
       JsonNode before = samples.get(i - 1);
       JsonNode sample = samples.get(i);
@@ -66,6 +67,7 @@ final class Resources {
         millis += History.time(sample) - History.time(before);
         cpuMillis += sample.get("cpu_millis").asLong() - before.get("cpu_millis").asLong();
         sent += sample.path("sent_bytes").asLong(0);
+        packets += sample.path("sent_packets").asLong(0);
         received += sample.path("received_bytes").asLong(0);
       }
     }
@@ -76,7 +78,7 @@ final class Resources {
           .put("peak_anonymous_mb", peakMb(samples, "anonymous_kb"));
     }
     return sent > 0
-        ? json.put("sent_kb_per_s", sent / millis).put("received_kb_per_s", received / millis)
+        ? json.put("sent_kb_per_s", sent / millis).put("received_kb_per_s", received / millis).put("sent_packets_per_s", 1000 * packets / millis)
         : json;
   }
 

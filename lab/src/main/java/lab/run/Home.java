@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import kestrel.protocol.OperatorError;
+import lab.bench.Cores;
 import lab.network.Client;
 import lab.network.NodePlan;
 import lab.network.NodeProcess;
@@ -112,7 +113,10 @@ public final class Home {
 
   NodeProcess launch(String... command) throws IOException {
     plan().writeTo(folder(), site.genesisFile());
-    return NodeProcess.start(client, folder(), environment, command);
+    int cores = site.scenario().periods().cores();
+    return cores == 0
+        ? NodeProcess.start(client, folder(), environment, command)
+        : NodeProcess.startOn(Cores.first(cores), client, folder(), environment, command);
   }
 
   NodePlan plan() {

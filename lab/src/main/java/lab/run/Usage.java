@@ -24,12 +24,13 @@ final class Usage {
       Pattern.compile("(\\S+) +(\\S+) +users:\\(\\(\".*?\",pid=([0-9]+)(.*)");
   private static final Pattern SENT = Pattern.compile("bytes_sent:([0-9]+)");
   private static final Pattern RECEIVED = Pattern.compile("bytes_received:([0-9]+)");
+  private static final Pattern PACKETS = Pattern.compile(" segs_out:([0-9]+)");
   private static final Pattern RESIDENT = Pattern.compile("VmRSS:\\s+([0-9]+)");
   private static final Pattern ANONYMOUS = Pattern.compile("RssAnon:\\s+([0-9]+)");
 
   private record Connection(long pid, String local, String remote) {}
 
-  private record Bytes(long sent, long received) {}
+  private record Bytes(long sent, long received, long sentPackets) {}
 
   private final List<LiveNode> nodes;
   private final Venue venue;
@@ -74,16 +75,16 @@ final class Usage {
     String rpcPort = ":" + venue.rpc(node.member()).port();
     now.forEach((connection, bytes) -> {
       if (connection.pid() == pid && !connection.local().endsWith(rpcPort)) {
-        Bytes before = last.getOrDefault(connection, new Bytes(0, 0));
-        line.put(
-            "sent_bytes",
-            line.path("sent_bytes").asLong(0) + Math.max(0, bytes.sent() - before.sent()));
-        line.put(
-            "received_bytes",
-            line.path("received_bytes").asLong(0)
-                + Math.max(0, bytes.received() - before.received()));
+        Bytes before = last.getOrDefault(connection, new Bytes(0, 0, 0));
+        add(line, "sent_bytes", bytes.sent() - before.sent());
+        add(line, "received_bytes", bytes.received() - before.received());
+        add(line, "sent_packets", bytes.sentPackets() - before.sentPackets());
       }
     });
+  }
+
+  private static void add(ObjectNode line, String field, long amount) {
+    line.put(field, line.path(field).asLong(0) + Math.max(0, amount));
   }
 
   private static Map<Connection, Bytes> connections() {
@@ -102,7 +103,7 @@ final class Usage {
                 all.put(
                     new Connection(
                         Long.parseLong(socket.group(3)), socket.group(1), socket.group(2)),
-                    new Bytes(figure(SENT, socket.group(4)), figure(RECEIVED, socket.group(4)))));
+                    new Bytes(figure(SENT, socket.group(4)), figure(RECEIVED, socket.group(4)), figure(PACKETS, socket.group(4)))));
       }
     } catch (IOException notInstalled) {
       // The report then has no bandwidth.

@@ -35,7 +35,7 @@ public record Scenario(
    * @param resumes how often a host can lose power and still have unused senders
    */
   public record Periods(
-      long warmup, long duration, long settle, long limit, long drain, int resumes) {
+      long warmup, long duration, long settle, long limit, long drain, int resumes, int cores) {
     static Periods read(Section in) {
       long duration = in.millis("duration", "60 slots");
       return new Periods(
@@ -44,7 +44,7 @@ public record Scenario(
           in.millis("settle", "10 slots"),
           in.millis("limit", 3 * duration + " ms"),
           in.millis("drain", "20 slots + 20 s"),
-          in.count("resumes", 0));
+          in.count("resumes", 0), in.count("cores", 0));
     }
   }
 

@@ -25,6 +25,7 @@ public record Traffic(
     Map<Op, Integer> ops,
     int valueBytes,
     int loops,
+    long tip,
     Noise noise) {
 
   /** {@code MIX} is the lab's everyday mix, a quarter of which is not transfers. */
@@ -72,6 +73,7 @@ public record Traffic(
         ops,
         in.count("value_bytes", 1_024),
         in.count("loops", 10_000),
+        (long) in.number("tip", 0),
         new Noise(
             noise.number("invalid", 0),
             noise.number("duplicate", 0),

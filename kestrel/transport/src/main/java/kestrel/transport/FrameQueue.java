@@ -1,5 +1,8 @@
 package kestrel.transport;
 
+import kestrel.protocol.wire.HaveTransactions;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.Transactions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
@@ -7,7 +10,10 @@ import java.util.List;
 import java.util.Queue;
 import kestrel.protocol.wire.Lane;
 
-/** A connection's unsent messages, handed out frame by frame, the urgent lane first (N2). */
+/**
+ * A connection's unsent messages, handed out frame by frame, the urgent lane first (N2). In the
+ * other lane, blocks and answers go ahead of transaction gossip that has not begun.
+ */
 final class FrameQueue {
   static final int HEADER_BYTES = 3;
   static final int LANE_FLAG = 1;
@@ -29,15 +35,17 @@ final class FrameQueue {
 
   private final Queue<Unsent> urgent = new ArrayDeque<>();
   private final Queue<Unsent> bulk = new ArrayDeque<>();
+  private final Queue<Unsent> gossip = new ArrayDeque<>();
   private long bytes;
 
-  void add(Lane lane, byte[] message, Runnable whenGone) {
-    (lane == Lane.URGENT ? urgent : bulk).add(new Unsent(message, whenGone));
-    bytes += message.length;
+  void add(Message message, byte[] encoded, Runnable whenGone) {
+    boolean isGossip = message instanceof HaveTransactions || message instanceof Transactions;
+    (message.lane() == Lane.URGENT ? urgent : isGossip ? gossip : bulk).add(new Unsent(encoded, whenGone));
+    bytes += encoded.length;
   }
 
   boolean isEmpty() {
-    return urgent.isEmpty() && bulk.isEmpty();
+    return urgent.isEmpty() && bulk.isEmpty() && gossip.isEmpty();
   }
 
   long bytes() {
@@ -46,6 +54,9 @@ final class FrameQueue {
 
   ByteBuf nextFrame(ByteBufAllocator allocator) {
     boolean isBulk = urgent.isEmpty();
+    if (isBulk && bulk.isEmpty()) {
+ bulk.add(gossip.remove());
+}
     Queue<Unsent> lane = isBulk ? bulk : urgent;
     Unsent message = lane.element();
     int length = Math.min(FRAME_BYTES, message.bytes.length - message.offset);
@@ -62,7 +73,7 @@ final class FrameQueue {
   }
 
   void discard() {
-    for (Queue<Unsent> lane : List.of(urgent, bulk)) {
+    for (Queue<Unsent> lane : List.of(urgent, bulk, gossip)) {
       while (!lane.isEmpty()) {
         lane.remove().whenGone.run();
       }

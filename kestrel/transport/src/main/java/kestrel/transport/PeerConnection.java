@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.EnumSet;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +46,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
   private static final long MAX_UNSENT_BYTES = 40 << 20;
   private static final long MAX_BLOCKED_SECONDS = 20;
 
+  /** A queue that has not emptied for this long is more than a burst. */
+  private static final long CONGESTED_MILLIS = 500;
+
   private final PeerId id;
   private final Channel channel;
   private final Consumer<Event> events;
@@ -54,6 +58,13 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
   private final FrameQueue outbox = new FrameQueue();
   private final AwaitedAnswers awaited = new AwaitedAnswers();
   private final Queue<byte[]> undecoded = new ArrayDeque<>();
+  
+  /** The lengths of the messages that the engine has handled since the last turn. */
+  private final Queue<Integer> handled = new ConcurrentLinkedQueue<>();
+
+  /** Whether anything waits for the engine to make room, so that this thread must be woken. */
+  private volatile boolean isWaitingForRoom;
+
   private long unhandledBytes;
   private long turnBytes;
 
@@ -65,6 +76,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
   private boolean hasGreeted;
   private boolean isGarbled;
   private boolean isPumpDue;
+  private boolean isCongested;
+  private @Nullable Future<?> congestionTimer;
   private @Nullable Future<?> blockedTimer;
 
   /** Null while it is open. The worker reads it too. */
@@ -99,7 +112,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
     awaited.sent(message);
     byte[] bytes = message.encode();
     traffic.countSent(message.tag(), bytes.length);
-    outbox.add(message.lane(), bytes, whenGone);
+    outbox.add(message, bytes, whenGone);
     if (outbox.bytes() > MAX_UNSENT_BYTES) {
       close("it does not read what it is sent");
     } else if (!isPumpDue) {
@@ -113,12 +126,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
     channel.writeAndFlush(Unpooled.wrappedBuffer(bytes));
   }
 
-  void handled(int bytes) {
-    unhandledBytes -= bytes + MESSAGE_OVERHEAD_BYTES;
-    turnBytes -= bytes;
-    messagesInTurn--;
-    turnMessages = Math.min(TURN_MESSAGES, turnMessages + 1);
-    takeTurn();
+  /** From any thread. Says whether {@link #takeTurn} must follow; mostly the next arrival will do. */
+  boolean noteHandled(int bytes) {
+    handled.add(bytes);
+    return isWaitingForRoom;
   }
 
   void pause(long millis) {
@@ -143,6 +154,25 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
       channel.write(outbox.nextFrame(channel.alloc()));
     }
     channel.flush();
+    watchForCongestion();
+  }
+
+  private void watchForCongestion() {
+    if (outbox.isEmpty() && congestionTimer != null) {
+      congestionTimer.cancel(false);
+      congestionTimer = null;
+      setCongested(false);
+    } else if (!outbox.isEmpty() && congestionTimer == null) {
+      congestionTimer =
+          channel.eventLoop().schedule(() -> setCongested(true), CONGESTED_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void setCongested(boolean isSo) {
+    if (isSo != isCongested && closeReason == null) {
+      isCongested = isSo;
+      events.accept(new Event.Congested(id, isSo));
+    }
   }
 
   @Override
@@ -175,7 +205,15 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
     takeTurn();
   }
 
-  private void takeTurn() {
+  void takeTurn() {
+    // Set first, or a message that is handled just after the count would wake nobody.
+    isWaitingForRoom = true;
+    for (Integer bytes; (bytes = handled.poll()) != null; ) {
+      unhandledBytes -= bytes + MESSAGE_OVERHEAD_BYTES;
+      turnBytes -= bytes;
+      messagesInTurn--;
+      turnMessages = Math.min(TURN_MESSAGES, turnMessages + 1);
+    }
     try {
       while (!undecoded.isEmpty()
           && pauseTimer == null
@@ -186,7 +224,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
     } catch (DecodeException e) {
       channel.pipeline().fireExceptionCaught(e);
     }
-    channel.config().setAutoRead(unhandledBytes < MAX_UNHANDLED_BYTES);
+    boolean mayRead = unhandledBytes < MAX_UNHANDLED_BYTES;
+    isWaitingForRoom = !mayRead || !undecoded.isEmpty();
+    channel.config().setAutoRead(mayRead);
   }
 
   private void startDecoding(byte[] arrived) {

@@ -53,7 +53,7 @@ public final class Transport implements PeerNetwork, AutoCloseable {
 
   private final EventLoopGroup group =
       new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("network", true), NioIoHandler.newFactory());
+          1, new DefaultThreadFactory("network", true), SocketKind.BEST.handlers());
   private final EventLoop loop = group.next();
   private final ExecutorService worker =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("network-worker", true));
@@ -79,7 +79,7 @@ public final class Transport implements PeerNetwork, AutoCloseable {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(group)
-            .channel(NioServerSocketChannel.class)
+            .channel(SocketKind.BEST.listener())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(onOpen(this::accept))
             .bind(listen.host(), listen.port())
@@ -139,7 +139,10 @@ public final class Transport implements PeerNetwork, AutoCloseable {
 
   @Override
   public void handled(Event.Received received) {
-    with(received.peer(), connection -> connection.handled(received.bytes()));
+    if (connections.get(received.peer()) instanceof PeerConnection connection
+        && connection.noteHandled(received.bytes())) {
+      onLoop(connection::takeTurn);
+    }
   }
 
   @Override
@@ -186,7 +189,7 @@ public final class Transport implements PeerNetwork, AutoCloseable {
     Bootstrap dialler =
         new Bootstrap()
             .group(group)
-            .channel(NioSocketChannel.class)
+            .channel(SocketKind.BEST.connection())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             // Or the source port, lingering after a close, could keep a node from listening on it.
             .option(ChannelOption.SO_REUSEADDR, true)
@@ -205,7 +208,7 @@ public final class Transport implements PeerNetwork, AutoCloseable {
   }
 
   private void shakeHands(SocketChannel channel, @Nullable Address dialled) {
-    channel.config().setTcpNoDelay(true);
+    SocketKind.tune(channel);
     SslHandler tls =
         (dialled == null ? listenerTls : diallerTls).newHandler(channel.alloc(), worker);
     tls.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS);
