@@ -36,6 +36,7 @@
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <test.heap>2g</test.heap>
+    <coverage.agent/>
   </properties>
 
   <dependencyManagement>
@@ -291,7 +292,7 @@
           <configuration>
             <argLine>
               --enable-native-access=ALL-UNNAMED -XX:-DontCompileHugeMethods
-              -Xmx${test.heap}
+              -Xmx${test.heap} @{coverage.agent}
             </argLine>
             <systemPropertyVariables>
               <repository.root>${maven.multiModuleProjectDirectory}</repository.root>
@@ -440,6 +441,7 @@
                 </goals>
                 <configuration>
                   <failOnWarning>true</failOnWarning>
+                  <ignoreAllNonTestScoped>true</ignoreAllNonTestScoped>
                   <ignoredDependencies>
                     <ignored>com.*</ignored>
                     <ignored>ch.*</ignored>
@@ -456,6 +458,50 @@
                   <ignoredUnusedDeclaredDependencies>
                     <ignored>org.tessera:*:test-jar</ignored>
                   </ignoredUnusedDeclaredDependencies>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+
+    <!-- -Dcoverage: `verify` reports the lines that tests run inside the JVM, for each module and
+         those it uses, in its target/site/jacoco-aggregate. -->
+    <profile>
+      <id>coverage</id>
+      <activation>
+        <property>
+          <name>coverage</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.jacoco</groupId>
+            <artifactId>jacoco-maven-plugin</artifactId>
+            <version>0.8.14</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>prepare-agent</goal>
+                </goals>
+                <configuration>
+                  <propertyName>coverage.agent</propertyName>
+                  <append>false</append>
+                  <includes>
+                    <include>kestrel/**</include>
+                  </includes>
+                </configuration>
+              </execution>
+              <execution>
+                <id>report</id>
+                <phase>verify</phase>
+                <goals>
+                  <goal>report-aggregate</goal>
+                </goals>
+                <configuration>
+                  <includeCurrentProject>true</includeCurrentProject>
                 </configuration>
               </execution>
             </executions>

@@ -134,7 +134,8 @@ exec_java() {
   [[ -r $builds/current ]] || fail "$1 has not been built. Run again without TESSERA_NO_BUILD."
   shift
   find_jdk
-  exec "$JAVA_HOME/bin/java" "@$ROOT/kestrel/jvm.options" -cp "$builds/$(<"$builds/current")/*" "$@"
+  exec "$JAVA_HOME/bin/java" "@$ROOT/kestrel/jvm.options" \
+    -cp "$builds/$(<"$builds/current")/*${MORE_CLASSES:+:$MORE_CLASSES}" "$@"
 }
 
 # Where bin/rehearse leaves the cache for the current build of Kestrel.

@@ -86,6 +86,10 @@
       <groupId>cafe.cryptography</groupId>
       <artifactId>curve25519-elisabeth</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
+      <artifactId>kestrel-rpc</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,21 +1,13 @@
 import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
-import {
-  closeSync,
-  mkdirSync,
-  mkdtempSync,
-  openSync,
-  readFileSync,
-  rmSync,
-  writeFileSync,
-} from "node:fs";
-import { tmpdir } from "node:os";
+import { closeSync, mkdirSync, openSync, readFileSync, writeFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { hexToU8a } from "@polkadot/util";
 import { makeGenesis } from "./genesis.js";
 import { claimPorts } from "./ports.js";
 import { type Client, type Hex, launcher } from "./repository.js";
 import { type Person, person } from "./wallet.js";
+import { temporaryFolder } from "./folders.js";
 
 const SLOT_MILLIS = 1000;
 /** Nodes with new logs vote only if they were up before slot 0 (spec S2), even on a busy machine. */
@@ -89,13 +81,10 @@ export class Node {
 
 /** Validators on loopback, from a genesis and configuration written here by the spec and the docs. */
 export class Network {
-  private constructor(
-    private readonly folder: string,
-    readonly nodes: Node[],
-  ) {}
+  private constructor(readonly nodes: Node[]) {}
 
   static async start(clients: Client[], pairs: [Hex, Hex][]): Promise<Network> {
-    const folder = mkdtempSync(`${tmpdir()}/tessera-checks-`);
+    const folder = temporaryFolder("tessera-checks-");
     const validators = clients.map((_, index) => person(`validator ${index}`));
     const clock = { genesisMillis: Date.now() + LEAD_MILLIS, slotMillis: SLOT_MILLIS };
     const genesis = await makeGenesis(validators, pairs, clock);
@@ -109,7 +98,7 @@ export class Network {
       configure(home, validators[index], ports[index], ports.toSpliced(index, 1));
       return new Node(client, home, ports[index].rpc);
     });
-    return new Network(folder, nodes);
+    return new Network(nodes);
   }
 
   /** The different hashes that the nodes finalize at this height. */
@@ -119,7 +108,6 @@ export class Network {
 
   async stop(): Promise<void> {
     await Promise.all(this.nodes.map((node) => node.kill()));
-    rmSync(this.folder, { recursive: true });
   }
 }
 

@@ -3,8 +3,7 @@
 import assert from "node:assert/strict";
 import { type ChildProcess, execFileSync, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { after, before, describe, test } from "node:test";
 import { hexToU8a, u8aToBigInt, u8aToHex } from "@polkadot/util";
@@ -14,11 +13,12 @@ import { ROOT } from "./repository.js";
 import { post, request } from "./probes.js";
 import { eventually, Shell } from "./shell.js";
 import { account } from "./wallet.js";
+import { temporaryFolder } from "./folders.js";
 
 const DEADLINE_MILLIS = 300_000;
 const PORT = await claimPorts();
 
-const folder = mkdtempSync(`${tmpdir()}/tessera-operator-`);
+const folder = temporaryFolder("tessera-operator-");
 let lab: ChildProcess;
 let nodes: { client: string; rpc: string; http: string; pid: number }[];
 
@@ -79,7 +79,6 @@ describe("a network from bin/lab up", () => {
 
   after(() => {
     lab.kill("SIGKILL");
-    rmSync(folder, { recursive: true, force: true, maxRetries: 5 });
   });
 
   test("every node has the accounts of network.json", async () => {

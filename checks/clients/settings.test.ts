@@ -84,14 +84,8 @@ describe("a wrong setting is refused", SIDE_BY_SIDE, () => {
   }
 });
 
-test("Kestrel lets nobody else move its clock", async () => {
-  for (const host of ["0.0.0.0", "[::]"]) {
-    const settings = {
-      "test.clock_skips": "true",
-      "rpc.listen": `"${host}:${portOf("kestrel") + 1}"`,
-    };
-    await refuses("kestrel", ["public-clock", settings, /clock_skips/]);
-  }
+test("Kestrel has no setting that lets a client move its clock", async () => {
+  await refuses("kestrel", ["clock", { "test.clock_skips": "true" }, /test is not a setting/]);
 });
 
 test("a folder serves one chain and one client", async () => {

@@ -3,11 +3,11 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
-import { availableParallelism, tmpdir } from "node:os";
-import { after } from "node:test";
+import { mkdirSync, writeFileSync } from "node:fs";
+import { availableParallelism } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 import { ROOT } from "./repository.js";
+import { temporaryFolder } from "./folders.js";
 
 export const STACK_TRACE = /^\s+at [\w.$<>/: ]+.*\d+\)?$/m;
 /** For a suite whose tests each run a command. */
@@ -30,8 +30,7 @@ export class Shell {
 
   /** In a folder that lasts as long as this file's tests, and has a space in its name. */
   static temporary(): Shell {
-    const folder = mkdtempSync(`${tmpdir()}/tessera shell-`);
-    after(() => rmSync(folder, { recursive: true, force: true }));
+    const folder = temporaryFolder("tessera shell-");
     return new Shell(folder);
   }
 

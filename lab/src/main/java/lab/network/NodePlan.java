@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import kestrel.crypto.Hex;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.wire.Address;
+import lab.hooks.HookedKestrel;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -56,6 +57,9 @@ public record NodePlan(
       Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
     }
     all.putAll(settings);
+    if (client == Client.KESTREL) {
+      writeHooks(folder, all);
+    }
     // Strings, numbers, flags and lists of them are written the same way in JSON and TOML.
     String toml =
         all.entrySet().stream()
@@ -66,6 +70,23 @@ public record NodePlan(
                     + "\n")
             .collect(joining());
     Files.writeString(folder.resolve("node.toml"), toml);
+  }
+
+  /** Takes the {@code test.} settings out, since Kestrel itself has none. */
+  private void writeHooks(Path folder, Map<String, Object> all) throws IOException {
+    all.remove("test.plant", "");
+    Map<String, Object> hooks = new TreeMap<>();
+    for (String hook : HookedKestrel.SETTINGS) {
+      if (all.remove("test." + hook) instanceof Object value) {
+        hooks.put(hook, value);
+      }
+    }
+    Path file = folder.resolve(HookedKestrel.FILE);
+    if (hooks.isEmpty()) {
+      Files.deleteIfExists(file);
+    } else {
+      JsonMapper.shared().writeValue(file, hooks);
+    }
   }
 
   public void requireFreePorts() {

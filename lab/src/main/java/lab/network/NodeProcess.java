@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import lab.Repository;
+import lab.hooks.HookedKestrel;
 
 /** One run of a node's program. None outlives the lab, however the lab ends. */
 public final class NodeProcess {
@@ -80,6 +81,10 @@ public final class NodeProcess {
         Repository.command(line).redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
 
     builder.environment().putAll(environment);
+    if (List.of(command).equals(List.of("run"))
+        && Files.exists(folder.resolve(HookedKestrel.FILE))) {
+      builder.environment().put("KESTREL_HOOKS", "1");
+    }
     NodeProcess node =
         new NodeProcess(CompletableFuture.supplyAsync(() -> launch(builder), PARENT).join(), log);
     RUNNING.add(node);

@@ -9,7 +9,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "run", description = "Runs the node until Ctrl-C or SIGTERM.")
-final class RunCommand implements Callable<Integer> {
+public final class RunCommand implements Callable<Integer> {
   @Mixin private ConfigOptions config;
 
   @Option(names = "--json-logs", description = "Logs one JSON object a line.")
@@ -21,13 +21,17 @@ final class RunCommand implements Callable<Integer> {
       // Logback reads this once, when the first logger is made.
       System.setProperty("logback.configurationFile", "logback-json.xml");
     }
-    KestrelNode node = new KestrelNode(config.read());
+    runUntilStopped(new KestrelNode(config.read()));
+    return 0;
+  }
+
+  /** Returns or throws only once the node has closed its files. */
+  public static void runUntilStopped(KestrelNode node) throws Exception {
     Semaphore closed = new Semaphore(0);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopOnSignal(node, closed)));
     try {
       node.run();
       LoggerFactory.getLogger(RunCommand.class).info("Stopped");
-      return 0;
     } finally {
       closed.release();
     }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import kestrel.crypto.Key;
 import kestrel.node.config.Config;
 import kestrel.node.keys.Keystore;
@@ -44,7 +43,7 @@ public final class SwitchCommand {
     private String program = System.getProperty("ordo.program", "ordo");
 
     SwitchEndpoint side() {
-      return new SwitchEndpoint.Ordo(Config.read(file, Map.of("test.plant", "''")), file, program);
+      return new SwitchEndpoint.Ordo(Config.readOrdos(file), file, program);
     }
   }
 

@@ -11,8 +11,8 @@
  * the node, so it is confirmed by a second run that trusts no cache.
  *
  * <p>One thread executes a block, in order. Other threads run ahead of it, and leave a {@code
- * Recording} of each call. That one thread takes a recording in place of a run only after asking
- * its own storage every question that the call asked, and getting the same answers. So no race, and
- * no guess, can reach a root.
+ * CallRecording} of each call. That one thread takes a recording in place of a run only after
+ * asking its own storage every question that the call asked, and getting the same answers. So no
+ * race, and no guess, can reach a root.
  */
 package kestrel.execution;

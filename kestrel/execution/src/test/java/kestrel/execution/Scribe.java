@@ -38,15 +38,27 @@ public final class Scribe {
   }
 
   public static byte[] program() {
-    return new Scribe().assemble();
+    return program(VALIDITY);
   }
 
-  private byte[] assemble() {
+  /** One that finds this of every short transaction. */
+  public static byte[] program(Validity.Valid valid) {
+    return new Scribe().assemble(valid);
+  }
+
+  private byte[] assemble(Validity.Valid valid) {
     long zero = constant(new byte[1]);
     Code refusal = code().i64(constant(new ScaleWriter().u8(1).compact(4).ascii("long").toBytes()));
     long admission = constant(new ScaleWriter().u8(0).u64(FUEL_LIMIT).compact(0).toBytes());
     long validity =
-        constant(new ScaleWriter().u8(0).key(VALIDITY.sender()).u64(7).u64(5).u64(9).toBytes());
+        constant(
+            new ScaleWriter()
+                .u8(0)
+                .key(valid.sender())
+                .u64(valid.nonce())
+                .u64(valid.accountNonce())
+                .u64(valid.priority())
+                .toBytes());
     Code admit = code().input().i64(zero).call(SET).returnIfInputOver(LONGEST_INPUT, refusal);
     Code copy = code().i64(constant(COPY)).i64(constant(SOURCE)).call(GET).call(SET);
     ScaleWriter version =

@@ -1,22 +1,18 @@
 package kestrel.node;
 
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import kestrel.chain.Blockchain;
-import kestrel.engine.api.Event;
 import kestrel.node.config.Config;
 import kestrel.node.keys.ValidatorKeys;
 import kestrel.node.loop.NodeThread;
-import kestrel.node.loop.ShiftedClock;
 import kestrel.node.loop.SystemThreads;
 import kestrel.node.monitor.MonitorServer;
 import kestrel.node.monitor.StatusCollector;
 import kestrel.protocol.Version;
-import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.rpc.json.RpcServer;
 import kestrel.rpc.json.Service;
@@ -37,17 +33,20 @@ public final class KestrelNode {
   private static final Logger log = LoggerFactory.getLogger(KestrelNode.class);
 
   private final Config config;
-  private final ShiftedClock clock;
+  private final Surroundings surroundings;
   private final CompletableFuture<@Nullable Throwable> ended = new CompletableFuture<>();
   private final SystemThreads threads;
   private final Deque<AutoCloseable> listeners = new ArrayDeque<>();
   private final Deque<AutoCloseable> files = new ArrayDeque<>();
 
   public KestrelNode(Config config) {
+    this(config, Surroundings.real(config));
+  }
+
+  public KestrelNode(Config config, Surroundings surroundings) {
     this.config = config;
     this.threads = new SystemThreads(config.threads(), ended::complete);
-    this.clock =
-        new ShiftedClock(config.test().clockOffsetMillis(), config.test().clockOffsetFile());
+    this.surroundings = surroundings;
   }
 
   /** Runs until {@link #stop} or a failure, which is thrown once everything has been closed. */
@@ -77,7 +76,13 @@ public final class KestrelNode {
     Identity identity = Identity.loadOrCreate(config.data().resolve("identity"));
     NodeWorld world =
         new NodeWorld(
-            clock, threads, chain, signer, identity.key(), drawChallenge(), new SplittableRandom());
+            surroundings.clock(),
+            threads,
+            chain,
+            signer,
+            identity.key(),
+            surroundings.challenge(),
+            new SplittableRandom());
     NodeWiring node = new NodeWiring(config, world);
     files.push(node::stopped);
 
@@ -91,16 +96,7 @@ public final class KestrelNode {
       node.run(transport);
     }
     Service rpc = node.rpc();
-    if (config.test().clockSkips()) {
-      rpc.methods()
-          .addForOperator(
-              "test_skipClock",
-              arguments -> {
-                clock.skip(arguments.number(0, Integer.MAX_VALUE));
-                node.post(new Event.Tick());
-                return null;
-              });
-    }
+    surroundings.moreMethods().accept(rpc.methods(), node::post);
     StatusCollector status = node.collector();
     listeners.push(
         new MonitorServer(config.http(), rpc.access(), status::take, status.activity(), traffic));
@@ -116,7 +112,7 @@ public final class KestrelNode {
   }
 
   private Blockchain openChain() {
-    Blockchain chain = config.openChain();
+    Blockchain chain = config.openChain(surroundings.storage());
     files.push(chain);
     chain.store().warnings().forEach(log::warn);
     chain.highest().loss().ifPresent(KestrelNode::logLoss);
@@ -144,11 +140,6 @@ public final class KestrelNode {
         config.network().listen(),
         config.rpc().listen(),
         config.http());
-  }
-
-  private Challenge drawChallenge() {
-    long fixed = config.test().challenge();
-    return fixed == 0 ? Challenge.draw(new SecureRandom()) : new Challenge(0, fixed);
   }
 
   /** A database must not be closed under a thread that is using it; leaving it open is safe. */

@@ -14,7 +14,7 @@ public record BlockContext(Header genesis, Header parent, State state) {
     return genesis.params();
   }
 
-  /** Starts a call's input with X1's {@code Context}. */
+  /** Starts a call's input with X1's {@code BlockContext}. */
   public ScaleWriter input(int moreBytes) {
     ScaleWriter out = new ScaleWriter(BYTES + moreBytes);
     return out.hash(genesis.hash()).hash(parent.hash()).u32(parent.number() + 1);

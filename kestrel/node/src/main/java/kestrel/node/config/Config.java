@@ -32,8 +32,7 @@ public record Config(
     List<Key> shadowed,
     Storage storage,
     PoolLimits pool,
-    int threads,
-    Test test) {
+    int threads) {
 
   private static final TomlMapper TOML = new TomlMapper();
 
@@ -122,42 +121,21 @@ public record Config(
     }
   }
 
-  /** For fault tests and benchmarks only. */
-  public record Test(
-      long clockOffsetMillis,
-      @Nullable Path clockOffsetFile,
-      long challenge,
-      boolean clockSkips,
-      int rowBytes) {
-    static Test from(TomlTable table, Address rpc) {
-      if (!table.text("plant", "").isEmpty()) {
-        throw table.wrong("plant", "is for Ordo only: Kestrel ships with no planted bugs");
-      }
-      boolean clockSkips = table.flag("clock_skips", false);
-      if (clockSkips && !rpc.host().equals("127.0.0.1")) {
-        throw table.wrong(
-            "clock_skips", "lets any client move the clock, so RPC must be on 127.0.0.1");
-      }
-      long challenge = table.wideNumber("challenge", 0);
-      if (challenge != 0 && !clockSkips) {
-        throw table.wrong(
-            "challenge", "lets old blocks pass for new, so it needs test.clock_skips");
-      }
-      return new Test(
-          table.wideNumber("clock_offset_millis", 0),
-          table.optionalPath("clock_offset_file"),
-          challenge,
-          clockSkips,
-          table.number("row_bytes", StoreOptions.defaults().rowBytes(), 0, 1 << 20));
-    }
-  }
-
   /**
    * @param overrides values from the command line, by dotted name, such as {@code rpc.listen}
    */
   public static Config read(Path file, Map<String, String> overrides) {
     ObjectNode tree = parse(file);
     overrides.forEach((name, value) -> override(tree, name, value));
+    return from(file, tree);
+  }
+
+  /** Ordo's settings are a part of Kestrel's, but for its {@code [test]} table. */
+  public static Config readOrdos(Path file) {
+    return from(file, parse(file).without("test"));
+  }
+
+  private static Config from(Path file, ObjectNode tree) {
     TomlTable root = new TomlTable(file, "", tree);
     Config config = from(root);
     root.refuseUnknown();
@@ -175,14 +153,17 @@ public record Config(
 
   /** Loads the genesis state if the folder is new. */
   public Blockchain openChain() {
-    return Blockchain.of(Store.open(chainFolder(), genesis, storeOptions()), data, threads);
+    return openChain(storeOptions());
+  }
+
+  public Blockchain openChain(StoreOptions options) {
+    return Blockchain.of(Store.open(chainFolder(), genesis, options), data, threads);
   }
 
   public StoreOptions storeOptions() {
     return StoreOptions.defaults()
         .withCacheBytes(storage.cacheBytes())
         .withDirectReads(storage.directReads())
-        .withRowBytes(test().rowBytes())
         .withThreads(threads())
         .withHistoryBlocks(storage.archive() ? StoreOptions.ARCHIVE : storage.keptBlocks());
   }
@@ -193,20 +174,19 @@ public record Config(
 
   private static Config from(TomlTable root) {
     Path data = root.path("data");
-    Rpc rpc = Rpc.from(root.table("rpc"));
+
     return new Config(
         root.text("name", "node"),
         root.path("genesis"),
         data,
         Network.from(root.table("network")),
-        rpc,
+        Rpc.from(root.table("rpc")),
         root.table("http").address("listen", "127.0.0.1:9615"),
         Validator.from(root.table("validator"), data),
         root.table("shadow").keys("keys"),
         Storage.from(root.table("storage")),
         poolLimits(root.table("pool")),
-        root.number("threads", Runtime.getRuntime().availableProcessors(), 1, 1_024),
-        Test.from(root.table("test"), rpc.listen()));
+        root.number("threads", Runtime.getRuntime().availableProcessors(), 1, 1_024));
   }
 
   private static PoolLimits poolLimits(TomlTable table) {

@@ -46,11 +46,6 @@ final class TomlTable {
     return get(name, inRange, "a whole number from " + least + " to " + most).intValue(fallback);
   }
 
-  long wideNumber(String name, long fallback) {
-    return get(name, value -> value.isInt() || value.isLong(), "a whole number")
-        .longValue(fallback);
-  }
-
   Path path(String name) {
     Path path = optionalPath(name);
     if (path == null) {

@@ -14,7 +14,7 @@ public enum NodeThread {
   CONSENSUS(Priority.DUTY, 1),
   /** Stores blocks, saves rounds, signs and finalizes, in the order asked (S3). */
   DISK(Priority.DUTY, 1, Wait.DISK),
-  /** Checks the signatures of peers' headers, votes and justifications. */
+  /** Checks the signatures of peers' votes, heartbeats and justifications. */
   VERIFY(Priority.DUTY, Size.perCore(2, 8)),
   /** Executes blocks, and writes the report of a divergence. */
   IMPORT(Priority.DUTY, 1, Wait.DISK, Wait.PROGRAM),

@@ -47,7 +47,7 @@ class ConfigTest {
     refuses("[validator]\nmirror = \"data/mirror\"", "must be outside the data folder");
     refuses("[network]\nboot_nodes = [\"somewhere\"]", "network.boot_nodes must be \"host:port\"");
     refuses("[storage]\nkept_blocks = 5", "storage.kept_blocks must be a whole number from 256");
-    refuses("rpc.listen = \"0.0.0.0:1\"\ntest.clock_skips = true", "RPC must be on 127.0.0.1");
+    refuses("test.clock_skips = true", "test is not a setting");
     refuses("= 1", "line 3");
   }
 

@@ -1,13 +1,15 @@
-package kestrel.node.loop;
+package lab.hooks;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
+import kestrel.node.loop.Clock;
+import kestrel.node.loop.SystemClock;
 import org.jspecify.annotations.Nullable;
 
 /** The system's clocks, made wrong on purpose. */
-public final class ShiftedClock implements Clock {
+final class ShiftedClock implements Clock {
   private static final long REREAD_MILLIS = 50;
 
   private final Clock system = new SystemClock();
@@ -19,7 +21,7 @@ public final class ShiftedClock implements Clock {
   private long nextReadMillis;
 
   /** Adds to the wall clock a fixed offset, and whatever the file says at the time. */
-  public ShiftedClock(long fixedOffsetMillis, @Nullable Path offsetFile) {
+  ShiftedClock(long fixedOffsetMillis, @Nullable Path offsetFile) {
     this.fixedOffsetMillis = fixedOffsetMillis;
     this.offsetFile = offsetFile;
     this.firstOffsetMillis = offsetMillis();
@@ -36,7 +38,7 @@ public final class ShiftedClock implements Clock {
   }
 
   /** Lets a benchmark leave out the idle part of each slot. */
-  public void skip(long millis) {
+  void skip(long millis) {
     skippedMillis.addAndGet(millis);
   }
 

@@ -1,0 +1,122 @@
+package kestrel.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import kestrel.chain.Blockchain;
+import kestrel.node.config.Config;
+import kestrel.node.keys.Keystore;
+import kestrel.protocol.block.Header;
+import kestrel.store.disk.DurableFiles;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The node on this machine's own threads, files and ports. */
+class KestrelNodeTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private final HttpClient http = HttpClient.newHttpClient();
+  @TempDir Path folder;
+
+  @Test
+  void aValidatorWithAnEncryptedKeyFinalizesServesItsMonitorAndStopsCleanly() throws Exception {
+    TestNetwork.writeGenesis(folder, 1, System.currentTimeMillis());
+    Config config = configure();
+    new Keystore(config).add(List.of(TestNetwork.seed(0)));
+    KestrelNode node = new KestrelNode(config);
+    FutureTask<Boolean> running =
+        new FutureTask<>(() -> {
+          node.run();
+          return true;
+        });
+    Thread.ofPlatform().daemon().start(running);
+    try {
+      awaitHealth(config, running);
+      assertThat(get(config, "/status.json").body()).contains(TestNetwork.key(0).toString());
+      assertThat(get(config, "/metrics").body())
+          .containsPattern("kestrel_finalized_number [1-9]")
+          .contains("kestrel_dropped_total", "kestrel_setbacks_total", "kestrel_log_lines_total");
+      assertThat(get(config, "/").body()).contains("status.js");
+      assertThat(get(config, "/nothing").statusCode()).isEqualTo(404);
+    } finally {
+      node.stop();
+      assertThat(running).succeedsWithin(PATIENCE);
+    }
+    try (Blockchain reopened = config.openChain()) {
+      assertThat(reopened.store().finalized().number()).isPositive();
+    }
+  }
+
+  @Test
+  void aPortThatIsTakenIsNamedAndTheFilesAreLetGo() throws Exception {
+    Header genesis = TestNetwork.writeGenesis(folder, 1, 0);
+    Config config = configure();
+    try (ServerSocket _ =
+        new ServerSocket(config.http().port(), 1, InetAddress.getLoopbackAddress())) {
+      assertThatThrownBy(new KestrelNode(config)::run)
+          .hasMessageContaining("status page on " + config.http());
+    }
+    try (Blockchain reopened = config.openChain()) {
+      assertThat(reopened.store().finalized()).isEqualTo(genesis);
+    }
+  }
+
+  private Config configure() throws IOException {
+    DurableFiles.writePrivate(folder.resolve("password"), "secret\n");
+    try (ServerSocket peers = new ServerSocket(0);
+        ServerSocket rpc = new ServerSocket(0);
+        ServerSocket status = new ServerSocket(0)) {
+      String text =
+          """
+          genesis = "genesis.bin"
+          data = "data"
+          threads = 2
+          network.listen = "127.0.0.1:%d"
+          rpc.listen = "127.0.0.1:%d"
+          http.listen = "127.0.0.1:%d"
+          validator = { keys = "keys", password_file = "password", mirror = "mirror" }
+          """
+              .formatted(peers.getLocalPort(), rpc.getLocalPort(), status.getLocalPort());
+      return Config.read(Files.writeString(folder.resolve("node.toml"), text), Map.of());
+    }
+  }
+
+  private void awaitHealth(Config config, Future<?> running) throws Exception {
+    Instant deadline = Instant.now().plus(PATIENCE);
+    while (!isHealthy(config)) {
+      assertThat(running).isNotDone();
+      assertThat(Instant.now()).isBefore(deadline);
+      Thread.sleep(100);
+    }
+  }
+
+  private boolean isHealthy(Config config) throws Exception {
+    try {
+      return get(config, "/health").statusCode() == 200;
+    } catch (ConnectException notListeningYet) {
+      return false;
+    }
+  }
+
+  private HttpResponse<String> get(Config config, String path) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://" + config.http() + path)).build();
+    return http.send(request, HttpResponse.BodyHandlers.ofString());
+  }
+}

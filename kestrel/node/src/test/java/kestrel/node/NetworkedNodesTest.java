@@ -1,0 +1,198 @@
+package kestrel.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import kestrel.chain.Blockchain;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
+import kestrel.crypto.SigningKey;
+import kestrel.execution.Scribe;
+import kestrel.node.config.Config;
+import kestrel.node.loop.NodeThread;
+import kestrel.node.monitor.Condition;
+import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Justification;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.VoteKind;
+import kestrel.store.Store;
+import kestrel.trie.Changes;
+import kestrel.trie.State;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** What whole nodes do about one another: forks, gossip, wrong clocks and disagreements. */
+class NetworkedNodesTest {
+  private static final String TRANSACTION = Hex.encode(Scribe.transaction(1).encode());
+
+  private TestNetwork network;
+
+  @BeforeEach
+  void open(@TempDir Path folder) throws IOException {
+    network = new TestNetwork(folder, 4);
+  }
+
+  @AfterEach
+  void stop() {
+    network.close();
+  }
+
+  @Test
+  void aTransactionSentToAFullNodeIsFinalizedByValidators() {
+    network.start(0, 1);
+    network.start(2, 3);
+    TestNode full = network.start();
+    network.runUntil(() -> full.durable().number() == 2);
+    var fates = full.rpc().subscribe("author_submitAndWatchExtrinsic", TRANSACTION);
+    network.runUntil(() -> fates.get().getLast().has("finalized"));
+    assertThat(full.rpc().call("state_getStorage", Hex.encode(Scribe.COPY)).isNull()).isFalse();
+    assertThat(full.overview().peersByClient()).containsEntry("kestrel", 2L);
+  }
+
+  @Test
+  void aPoolThatFinalityLeftOnADeletedForkStillTakesItsTransactionsBack() {
+    TestNode minority = network.start(3);
+    TestNode majority = network.start(0, 1, 2);
+    network.runUntil(() -> minority.durable().number() == 2);
+    minority.wires().cut();
+    var fates = minority.rpc().subscribe("author_submitAndWatchExtrinsic", TRANSACTION);
+    network.runUntil(() -> fates.get().getLast().has("inBlock"));
+    Hash lost = Hash.fromHex(fates.get().getLast().get("inBlock").asString());
+    network.runSlots(5);
+
+    minority.threads().stick(NodeThread.POOL_FOLLOW);
+    minority.wires().heal();
+    network.runUntil(() -> minority.chain().store().blocks().header(lost) == null);
+    assertThat(fates.get()).hasSize(2);
+    assertThat(minority.rpc().call("system_accountNextIndex", Hash.ZERO.toString()).asInt())
+        .isEqualTo(5);
+    assertThat(fates.get().getLast().get("retracted").asString()).isEqualTo(lost.toString());
+
+    minority.threads().stick();
+    network.runUntil(() -> fates.get().getLast().has("finalized"));
+    assertThat(majority.rpc().call("state_getStorage", Hex.encode(Scribe.COPY)).isNull()).isFalse();
+  }
+
+  @Test
+  void aNodeSaysWhyItVotesAndWhatItDrops() {
+    TestNode node = network.start(0, 1, 2);
+    TestNode other = network.start(3);
+    network.runUntil(() -> node.durable().number() == 3);
+    assertThat(node.count("kestrel_vote_causes", "prevote", "new_block")).isEqualTo(3);
+    assertThat(node.count("kestrel_vote_causes", "precommit", "prevotes_settled")).isEqualTo(3);
+
+    Header head = node.durable();
+    UnsealedHeader next =
+        new UnsealedHeader(
+            head.hash(), 4, head.stateRoot(), Body.EMPTY.root(), head.slot() + 1, 0, null);
+    other.engineHears(next.seal(Signature.fromBytes(new byte[Signature.BYTES])));
+    assertThat(other.count("kestrel_dropped", "header_bad_seal")).isEqualTo(1);
+  }
+
+  @Test
+  void aShadowAgreesWithTheValidatorThatItFollowsAndRemembersSo() throws IOException {
+    TestNode shadow = network.start(Map.of("shadow.keys", "['" + TestNetwork.key(0) + "']"));
+    network.start(0, 1);
+    network.start(2, 3);
+    network.runUntil(() -> shadow.durable().number() == 8);
+    JsonNode totals = shadow.rpc().call("tessera_shadow").get("totals");
+    assertThat(totals.get("roots_matched").asInt()).isEqualTo(8);
+    assertThat(totals.path("votes_same").asInt(0)).as(totals.toString()).isPositive();
+    assertThat(totals.has("votes_other_fork")).isFalse();
+    assertThat(Files.readString(shadow.config.data().resolve("shadow.jsonl")))
+        .contains("votes_same");
+
+    shadow.kill();
+    shadow.start();
+    assertThat(shadow.rpc().call("tessera_shadow").get("totals")).isEqualTo(totals);
+  }
+
+  @Test
+  void aClockThatIsSetWrongIsReported() {
+    network.start(0, 1, 2, 3);
+    TestNode node = network.start();
+    network.runUntil(() -> node.durable().number() == 2);
+    node.threads().setWallClockBy(60_000);
+    network.runUntil(() -> node.overview().condition() == Condition.WRONG_CLOCK);
+    assertThat(node.overview().clock().jumps()).isEqualTo(1);
+    assertThat(node.overview().clock().offsetMillis()).isEqualTo(60_000);
+  }
+
+  @Test
+  void aKeyThatIsAlreadyAtWorkElsewhereIsNotUsed() {
+    TestNode first = network.start(0, 1, 2, 3);
+    network.runUntil(() -> first.durable().number() == 2);
+    TestNode second = network.start(0);
+    network.runUntil(() -> second.overview().condition() == Condition.CONTESTED);
+    assertThat(second.count("kestrel_votes_cast")).isZero();
+  }
+
+  @Test
+  void aNodeThatRejectsAFinalizedBlockStopsAndReportsItEvenAfterARestart() {
+    TestNode liar = network.add(Map.of());
+    Header wrong = finalizeAWrongRoot(liar.config);
+    liar.start();
+    TestNode node = network.start();
+    network.runUntil(() -> node.overview().divergence() != null);
+
+    for (int life = 0; life < 2; life++) {
+      assertThat(node.overview().condition()).isEqualTo(Condition.DIVERGED);
+      assertThat(node.durable()).isEqualTo(network.genesis);
+      assertThat(node.rpc().errorOf("author_submitExtrinsic", TRANSACTION)).isEqualTo(4004);
+      assertThat(node.rpc().call("tessera_status").get("divergence").toString())
+          .contains(wrong.hash().toString(), "state_root");
+      assertThat(node.config.data().resolve("evidence")).isNotEmptyDirectory();
+      node.kill();
+      node.start();
+      network.runSlots(2);
+    }
+  }
+
+  /** Writes into a node's store what a quorum with a bug would have finalized. */
+  private Header finalizeAWrongRoot(Config config) {
+    Header genesis = network.genesis;
+    List<SigningKey> keys =
+        IntStream.range(0, 4)
+            .mapToObj(TestNetwork::seed)
+            .map(SigningKey::fromSeed)
+            .sorted(Comparator.comparing(SigningKey::key))
+            .toList();
+    try (Blockchain chain = config.openChain()) {
+      Store store = chain.store();
+      Key author = AuthorSchedule.authors(genesis, chain.checkpoint().set(), 1).getFirst();
+      State state =
+          store.state(genesis.hash()).apply(Changes.builder().clear(Scribe.SOURCE).build());
+      UnsealedHeader fields =
+          new UnsealedHeader(genesis.hash(), 1, state.root(), Body.EMPTY.root(), 1, 0, null);
+      Header header =
+          fields.seal(
+              keys.get(chain.checkpoint().set().indexOf(author)).sign(fields.sealMessage()));
+      byte[] ballot =
+          new Ballot(Position.first(genesis.hash()), VoteKind.PRECOMMIT, header.id()).encode();
+      var precommits =
+          keys.stream()
+              .map(key -> new Justification.Precommit(header.id(), key.sign(ballot), key.key()))
+              .toList();
+      store.blocks().put(new Block(header, Body.EMPTY));
+      store.putState(header, state);
+      store.finalize(header.hash(), new Justification(1, header.id(), precommits, List.of()));
+      return header;
+    }
+  }
+}

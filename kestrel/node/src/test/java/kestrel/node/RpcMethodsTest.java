@@ -1,0 +1,175 @@
+package kestrel.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import kestrel.execution.Scribe;
+import kestrel.node.loop.NodeThread;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.vote.Justification;
+import kestrel.rpc.json.DirectClient;
+import kestrel.trie.State;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** What a wallet sees of a running node (R1 to R3). */
+class RpcMethodsTest {
+  private static final String SOURCE = Hex.encode(Scribe.SOURCE);
+  private static final String COPY = Hex.encode(Scribe.COPY);
+  private static final String VALUE = Hex.encode(TestNetwork.SOURCE_VALUE);
+  private static final String TRANSACTION = Hex.encode(Scribe.transaction(1).encode());
+  private static final int BAD_PARAMETERS = -32602;
+
+  private TestNetwork network;
+  private TestNode node;
+  private DirectClient rpc;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    network = new TestNetwork(folder, 1);
+    node = network.start(0);
+    rpc = node.rpc();
+    network.runUntil(() -> node.durable().number() == 2);
+  }
+
+  @AfterEach
+  void stop() {
+    network.close();
+  }
+
+  @Test
+  void blocksAreFoundByNumberAndHash() {
+    Header last = node.durable();
+    String hash = last.hash().toString();
+    assertThat(rpc.call("chain_getBlockHash").asString()).isEqualTo(hash);
+    assertThat(rpc.call("chain_getBlockHash", 1).asString())
+        .isEqualTo(last.parentHash().toString());
+    assertThat(rpc.call("chain_getBlockHash", 3).isNull()).isTrue();
+    assertThat(rpc.call("chain_getHeader", hash).get("number").asString()).isEqualTo("0x2");
+    assertThat(rpc.call("chain_getBlock").at("/block/header"))
+        .isEqualTo(rpc.call("chain_getHeader"));
+    assertThat(rpc.call("chain_getBlock", Hash.ZERO.toString()).isNull()).isTrue();
+    byte[] proof = Hex.decode(rpc.call("tessera_justification", hash).asString());
+    assertThat(ScaleReader.decode(proof, Justification::read).target()).isEqualTo(last.id());
+  }
+
+  @Test
+  void stateIsReadListedAndProved() {
+    assertThat(rpc.call("state_getStorage", SOURCE).asString()).isEqualTo(VALUE);
+    assertThat(rpc.call("state_getStorage", COPY).isNull()).isTrue();
+    assertThat(rpc.call("state_getKeysPaged", "0x73", 10))
+        .map(JsonNode::asString)
+        .containsExactly(SOURCE);
+    assertThat(rpc.call("state_getKeysPaged", "0x73", 10, SOURCE)).isEmpty();
+    assertThat(rpc.call("state_queryStorageAt", List.of(SOURCE)).at("/0/changes/0/1").asString())
+        .isEqualTo(VALUE);
+    List<byte[]> proof =
+        rpc.call("state_getReadProof", List.of(SOURCE))
+            .get("proof")
+            .valueStream()
+            .map(each -> Hex.decode(each.asString()))
+            .toList();
+    assertThat(State.ofProof(node.durable().stateRoot(), proof).get(Scribe.SOURCE))
+        .isEqualTo(TestNetwork.SOURCE_VALUE);
+    assertThat(rpc.errorOf("state_getStorage", SOURCE, Hash.ZERO.toString())).isEqualTo(4003);
+    assertThat(rpc.errorOf("state_getStorage", "no hex")).isEqualTo(BAD_PARAMETERS);
+  }
+
+  @Test
+  void theProgramAndTheNodeDescribeThemselves() {
+    assertThat(rpc.call("state_getRuntimeVersion").get("specName").asString()).isEqualTo("scribe");
+    assertThat(Hex.decode(rpc.call("state_getMetadata").asString())).asString().isEqualTo("meta1");
+    assertThat(rpc.call("system_properties").get("ss58Format").asInt()).isEqualTo(42);
+    assertThat(rpc.call("system_health").get("isSyncing").asBoolean()).isFalse();
+    assertThat(rpc.call("rpc_methods").get("methods"))
+        .map(JsonNode::asString)
+        .contains("tessera_status")
+        .noneMatch(name -> name.startsWith("test_"));
+  }
+
+  @Test
+  void aWatchedTransactionIsReadyThenInABlockThenFinalAndChangesState() {
+    var values = rpc.subscribe("state_subscribeStorage", List.of(COPY));
+    var fates = rpc.subscribe("author_submitAndWatchExtrinsic", TRANSACTION);
+    network.runUntil(() -> node.durable().number() == 3);
+
+    String block = node.durable().hash().toString();
+    assertThat(fates.get())
+        .map(JsonNode::toString)
+        .containsExactly(
+            "\"ready\"", "{\"inBlock\":\"" + block + "\"}", "{\"finalized\":\"" + block + "\"}");
+    assertThat(rpc.call("chain_getBlock", block).at("/block/extrinsics/0").asString())
+        .isEqualTo(TRANSACTION);
+    assertThat(values.get())
+        .map(each -> each.at("/changes/0/1").isNull())
+        .containsExactly(true, false);
+    assertThat(rpc.call("state_getStorage", COPY, node.durable().parentHash().toString()).isNull())
+        .isTrue();
+  }
+
+  @Test
+  void thePoolCountsNoncesAndRefusesWithR3sCodes() {
+    String sender = TestNetwork.VALIDITY.sender().toString();
+    assertThat(rpc.call("system_accountNextIndex", sender).asInt()).isEqualTo(5);
+    assertThat(rpc.call("author_submitExtrinsic", TRANSACTION).asString())
+        .isEqualTo(Scribe.transaction(1).hash().toString());
+    assertThat(rpc.call("system_accountNextIndex", sender).asInt()).isEqualTo(6);
+    assertThat(rpc.errorOf("author_submitExtrinsic", Hex.encode(Scribe.transaction(2).encode())))
+        .isEqualTo(1014);
+    assertThat(rpc.errorOf("author_submitExtrinsic", Hex.encode(Scribe.REFUSED.encode())))
+        .isEqualTo(1010);
+    assertThat(node.count("kestrel_pool_refusals")).isEqualTo(2);
+  }
+
+  @Test
+  void anAddressMustHaveItsChecksum() {
+    String address = "5GrwvaEF5zXb26Fz9rcQpDWS57CtERHpNehXCPcNoHGKutQY";
+    assertThat(rpc.call("system_accountNextIndex", address).asInt()).isEqualTo(5);
+    assertThat(rpc.errorOf("system_accountNextIndex", address.replace("QY", "QZ")))
+        .isEqualTo(BAD_PARAMETERS);
+    assertThat(rpc.errorOf("system_accountNextIndex", "0OIl")).isEqualTo(BAD_PARAMETERS);
+  }
+
+  @Test
+  void aSlowFeedSkipsHeadsButNoFinalizedBlock() {
+    var heads = rpc.subscribe("chain_subscribeNewHeads");
+    var finalized = rpc.subscribe("chain_subscribeFinalizedHeads");
+    var justifications = rpc.subscribe("grandpa_subscribeJustifications");
+    var versions = rpc.subscribe("state_subscribeRuntimeVersion");
+    node.threads().stick(NodeThread.SUBSCRIBERS);
+    network.runUntil(() -> node.durable().number() == 5);
+    node.threads().step(NodeThread.SUBSCRIBERS);
+
+    assertThat(heads.get())
+        .map(each -> each.get("number").asString())
+        .containsExactly("0x2", "0x5");
+    assertThat(finalized.get())
+        .map(each -> each.get("number").asString())
+        .containsExactly("0x2", "0x3", "0x4", "0x5");
+    assertThat(justifications.get().getLast())
+        .isEqualTo(rpc.call("tessera_justification", node.durable().hash().toString()));
+    assertThat(versions.get()).hasSize(1);
+    assertThat(rpc.isDisconnected()).isFalse();
+  }
+
+  @Test
+  void anOperatorSeesTheNodesKeysHistoryAndTimes() {
+    String key = TestNetwork.key(0).toString();
+    JsonNode status = rpc.call("tessera_status");
+    assertThat(status.at("/keys/0/key").asString()).isEqualTo(key);
+    assertThat(status.at("/keys/0/voting").asBoolean()).isTrue();
+    assertThat(status.get("checkpoint").asString()).endsWith(network.genesis.hash().toString());
+    assertThat(rpc.call("tessera_finality").at("/finalized/number").asLong()).isEqualTo(2);
+    assertThat(rpc.call("tessera_signingHistory").toString()).contains(key);
+    JsonNode times = rpc.call("tessera_blockTimes", node.durable().hash().toString());
+    assertThat(times.get("finalized").asLong()).isEqualTo(network.nowMillis());
+  }
+}

@@ -1,0 +1,164 @@
+package kestrel.node;
+
+import static java.util.Objects.requireNonNull;
+
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.Label;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import kestrel.chain.Blockchain;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.node.config.Config;
+import kestrel.node.loop.SteppedThreads;
+import kestrel.node.monitor.Overview;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.wire.Address;
+import kestrel.rpc.json.DirectClient;
+import kestrel.signer.MemoryDisk;
+import kestrel.signer.Signer;
+import kestrel.signer.SignerException;
+import kestrel.txpool.TransactionPool;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A real node's wiring, services, signer and store, on threads that the test steps. Its disks
+ * outlast {@link #kill}, so it can be started again.
+ */
+final class TestNode {
+  /** What lasts from a start to a kill. */
+  private record Life(
+      SteppedThreads threads,
+      Blockchain chain,
+      NodeWiring wiring,
+      TestWires wires,
+      DirectClient rpc) {}
+
+  final Config config;
+  final MemoryDisk signingLog = new MemoryDisk();
+  final MemoryDisk mirror = new MemoryDisk();
+
+  private final TestNetwork network;
+  private final int index;
+  private final List<byte[]> seeds;
+  private final SplittableRandom random;
+  private @Nullable Life life;
+
+  TestNode(TestNetwork network, int index, Map<String, String> settings, List<byte[]> seeds) {
+    this.network = network;
+    this.index = index;
+    this.seeds = seeds;
+    this.random = new SplittableRandom(index);
+    String text = "genesis = 'genesis.bin'\ndata = 'node-%d'\nthreads = 2".formatted(index);
+    try {
+      config =
+          Config.read(Files.writeString(network.folder.resolve(index + ".toml"), text), settings);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void start() {
+    SteppedThreads threads = new SteppedThreads(network.nowMillis());
+    Blockchain chain = config.openChain(config.storeOptions().unsynced());
+    try {
+      Signer signer = Signer.open(network.genesis.hash(), seeds, signingLog, mirror, true);
+      Challenge challenge = Challenge.draw(random);
+      NodeWiring wiring =
+          new NodeWiring(
+              config,
+              new NodeWorld(threads, threads, chain, signer, identity(), challenge, random));
+      TestWires wires = new TestWires(network, this, wiring::post);
+      life = new Life(threads, chain, wiring, wires, new DirectClient(wiring.rpc()));
+      if (wiring.startedDiverged()) {
+        wires.cut();
+        wiring.idle();
+      } else {
+        wiring.run(wires);
+      }
+    } catch (SignerException e) {
+      throw new AssertionError("a node starts after any crash", e);
+    }
+  }
+
+  /** Tasks that have not run never will, and the signer loses whatever it had not synced. */
+  void kill() {
+    wires().cut();
+    chain().close();
+    signingLog.cutPower(0);
+    mirror.cutPower(0);
+    life = null;
+  }
+
+  boolean isRunning() {
+    return life != null;
+  }
+
+  Address address() {
+    return new Address("10.0." + index + ".1", 30333);
+  }
+
+  Key identity() {
+    return Key.fromBytes(Hash.of(new byte[] {(byte) index}).toBytes());
+  }
+
+  SteppedThreads threads() {
+    return life().threads();
+  }
+
+  Blockchain chain() {
+    return life().chain();
+  }
+
+  TestWires wires() {
+    return life().wires();
+  }
+
+  DirectClient rpc() {
+    return life().rpc();
+  }
+
+  Overview overview() {
+    return life().wiring().collector().take();
+  }
+
+  TransactionPool pool() {
+    return life().wiring().collector().pool();
+  }
+
+  /** Gives consensus a header, past the checks that gossip would make first. */
+  void engineHears(Header header) {
+    life()
+        .wiring()
+        .collector()
+        .loop()
+        .ask(engine -> {
+          engine.consensus().header(header);
+          return engine.consensus().settle(threads().timerMillis());
+        });
+  }
+
+  /** F as the store has it, whoever has heard. */
+  Header durable() {
+    return chain().store().finalized();
+  }
+
+  /** The sum of a counter's series that have all these label values. */
+  double count(String metric, String... labels) {
+    return life().wiring().collector().activity().registry().scrape(metric::equals).stream()
+        .flatMap(snapshot -> ((CounterSnapshot) snapshot).getDataPoints().stream())
+        .filter(point ->
+            point.getLabels().stream().map(Label::getValue).toList().containsAll(List.of(labels)))
+        .mapToDouble(point -> point.getValue())
+        .sum();
+  }
+
+  private Life life() {
+    return requireNonNull(life, "the node is not running");
+  }
+}

@@ -1,0 +1,101 @@
+package kestrel.node;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import kestrel.engine.api.Event;
+import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.Origin;
+import kestrel.protocol.wire.PeerId;
+import kestrel.transport.PeerNetwork;
+import org.jspecify.annotations.Nullable;
+
+/** One life of a {@link TestNode}'s connections, which deliver at once. */
+final class TestWires implements PeerNetwork {
+  private record FarEnd(TestWires wires, PeerId id) {}
+
+  private final TestNetwork network;
+  private final TestNode node;
+  private final Consumer<Event> events;
+  private final Map<PeerId, FarEnd> connections = new LinkedHashMap<>();
+  private final List<Message> sent = new ArrayList<>();
+  private long connectionsMade;
+  private boolean isCut;
+
+  TestWires(TestNetwork network, TestNode node, Consumer<Event> events) {
+    this.network = network;
+    this.node = node;
+    this.events = events;
+  }
+
+  /** Every message that has left the node. */
+  <T> List<T> sent(Class<T> kind) {
+    return sent.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  /** Ends every connection, and allows no new one. */
+  void cut() {
+    isCut = true;
+    List.copyOf(connections.keySet()).forEach(peer -> disconnect(peer, "it was cut off"));
+  }
+
+  void heal() {
+    isCut = false;
+  }
+
+  boolean isCut() {
+    return isCut;
+  }
+
+  @Override
+  public void dial(Address address, boolean mayBePrivate) {
+    TestWires far = network.reachableAt(address).map(TestNode::wires).orElse(null);
+    if (far == null || isCut) {
+      events.accept(new Event.DialFailed(address, "it cannot be reached"));
+      return;
+    }
+    FarEnd here = new FarEnd(this, new PeerId(++connectionsMade));
+    FarEnd there = new FarEnd(far, new PeerId(++far.connectionsMade));
+    open(here.id(), there, address);
+    far.open(there.id(), here, null);
+  }
+
+  @Override
+  public boolean isConnected(PeerId peer) {
+    return connections.containsKey(peer);
+  }
+
+  @Override
+  public void send(PeerId peer, Message message, Runnable whenGone) {
+    if (connections.get(peer) instanceof FarEnd(TestWires far, PeerId id)) {
+      byte[] bytes = message.encode();
+      sent.add(message);
+      far.events.accept(new Event.Received(id, Message.decode(bytes), bytes.length));
+    }
+    whenGone.run();
+  }
+
+  @Override
+  public void handled(Event.Received received) {}
+
+  @Override
+  public void pause(PeerId peer, long millis) {}
+
+  @Override
+  public void disconnect(PeerId peer, String reason) {
+    if (connections.remove(peer) instanceof FarEnd(TestWires far, PeerId id)) {
+      events.accept(new Event.Disconnected(peer, reason, false));
+      far.disconnect(id, "it closed the connection");
+    }
+  }
+
+  private void open(PeerId id, FarEnd far, @Nullable Address dialled) {
+    connections.put(id, far);
+    TestNode other = far.wires().node;
+    Origin origin = Origin.named(other.address().host());
+    events.accept(new Event.Connected(id, other.identity(), origin, dialled, node.address()));
+  }
+}

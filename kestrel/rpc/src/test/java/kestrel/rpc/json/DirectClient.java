@@ -1,0 +1,64 @@
+package kestrel.rpc.json;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * An operator's WebSocket client with no socket: each request is answered on the calling thread.
+ */
+public final class DirectClient {
+  private final List<JsonNode> notifications = new ArrayList<>();
+  private final Session session;
+  private boolean disconnected;
+
+  public DirectClient(Service service) {
+    session =
+        new Session(
+            service,
+            message -> notifications.add(Session.JSON.readTree(message).get("params")),
+            () -> disconnected = true,
+            new Semaphore(service.limits().subscriptions()));
+  }
+
+  /** The result of a call that must succeed. */
+  public JsonNode call(String method, Object... params) {
+    JsonNode answer = send(method, params);
+    assertThat(answer.get("error")).as(method).isNull();
+    return answer.get("result");
+  }
+
+  /** The code of a call that must fail. */
+  public int errorOf(String method, Object... params) {
+    JsonNode answer = send(method, params);
+    assertThat(answer.get("result")).as(method).isNull();
+    return answer.get("error").get("code").intValue();
+  }
+
+  /** Returns what gives all that the subscription has been told so far. */
+  public Supplier<List<JsonNode>> subscribe(String method, Object... params) {
+    JsonNode id = call(method, params);
+    return () ->
+        notifications.stream()
+            .filter(each -> each.get("subscription").equals(id))
+            .map(each -> each.get("result"))
+            .toList();
+  }
+
+  public boolean isDisconnected() {
+    return disconnected;
+  }
+
+  private JsonNode send(String method, Object... params) {
+    Map<String, Object> request =
+        Map.of("jsonrpc", "2.0", "id", 1, "method", method, "params", params);
+    List<byte[]> replies = new ArrayList<>();
+    session.handle(Session.JSON.writeValueAsBytes(request), true, replies::add);
+    return Session.JSON.readTree(replies.getFirst());
+  }
+}
