@@ -6,22 +6,24 @@ import java.nio.file.Path;
 import kestrel.node.config.Config;
 import kestrel.node.keys.ValidatorKeys;
 import kestrel.protocol.signing.SigningLog;
+import kestrel.signer.KeyLogs;
 import kestrel.signer.SignerException;
 import kestrel.signer.SigningHistory;
-import kestrel.signer.SlashingProtection;
 import kestrel.store.disk.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "history", description = "Moves or trusts the signing history of a stopped node.")
+@Command(
+    name = "history",
+    description = "Moves or trusts the signing history of a stopped node or signer.")
 final class HistoryCommand {
   @Command(name = "export", description = "Retires this node's keys and writes their history.")
   void export(
       @Mixin ConfigOptions config,
       @Option(names = "--file", required = true, paramLabel = "FILE") Path file)
       throws IOException, SignerException {
-    try (SlashingProtection logs = ValidatorKeys.openLogs(config.read())) {
+    try (KeyLogs logs = ValidatorKeys.openLogs(config.read())) {
       SigningHistory history = logs.export();
       DurableFiles.write(file, history.toJson());
       System.out.printf(
@@ -35,7 +37,7 @@ final class HistoryCommand {
       @Option(names = "--file", required = true, paramLabel = "FILE") Path file)
       throws IOException, SignerException {
     SigningHistory history = SigningHistory.fromJson(Files.readString(file));
-    try (SlashingProtection logs = ValidatorKeys.openLogs(config.read())) {
+    try (KeyLogs logs = ValidatorKeys.openLogs(config.read())) {
       logs.importHistory(history);
       describe(logs);
     }
@@ -46,13 +48,13 @@ final class HistoryCommand {
       description = "Marks the logs trusted. If they lack any vote, this can cause double signing.")
   void trust(@Mixin ConfigOptions options) throws SignerException {
     Config config = options.read();
-    try (SlashingProtection logs = ValidatorKeys.openLogs(config)) {
+    try (KeyLogs logs = ValidatorKeys.openLogs(config)) {
       logs.trust(ValidatorKeys.keys(config));
       describe(logs);
     }
   }
 
-  private static void describe(SlashingProtection logs) {
+  private static void describe(KeyLogs logs) {
     for (SigningLog log : logs.active()) {
       System.out.println(log.key() + (log.trusted() ? " is trusted" : " is not trusted"));
     }

@@ -19,6 +19,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       ConformCommand.class,
       RunCommand.class,
+      SignerCommand.class,
+      IdentityCommand.class,
       InitCommand.class,
       JoinCommand.class,
       CheckpointCommand.class,

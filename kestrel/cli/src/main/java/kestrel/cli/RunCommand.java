@@ -1,7 +1,6 @@
 package kestrel.cli;
 
 import java.util.concurrent.Callable;
-import java.util.concurrent.Semaphore;
 import kestrel.node.KestrelNode;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -27,22 +26,9 @@ public final class RunCommand implements Callable<Integer> {
 
   /** Returns or throws only once the node has closed its files. */
   public static void runUntilStopped(KestrelNode node) throws Exception {
-    Semaphore closed = new Semaphore(0);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopOnSignal(node, closed)));
-    try {
+    try (var _ = new StopOnSignal(node::stop)) {
       node.run();
       LoggerFactory.getLogger(RunCommand.class).info("Stopped");
-    } finally {
-      closed.release();
-    }
-  }
-
-  /** Being asked to stop is a success, but the JVM's own exit code for a signal says otherwise. */
-  private static void stopOnSignal(KestrelNode node, Semaphore closed) {
-    if (!closed.tryAcquire()) {
-      node.stop();
-      closed.acquireUninterruptibly();
-      Runtime.getRuntime().halt(0);
     }
   }
 }

@@ -73,7 +73,7 @@ public final class KestrelNode {
 
     Blockchain chain = openChain();
     Header finalized = chain.store().finalized();
-    Identity identity = Identity.loadOrCreate(config.data().resolve("identity"));
+    Identity identity = config.identity();
     NodeWorld world =
         new NodeWorld(
             surroundings.clock(),

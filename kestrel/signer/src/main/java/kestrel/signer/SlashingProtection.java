@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * That is safe because a lost vote or seal shows in the mirror, and a change that takes trust away
  * is always written as a snapshot.
  */
-public final class SlashingProtection implements AutoCloseable {
+public final class SlashingProtection implements KeyLogs {
   static final String FILE = "signing.log";
 
   private final Hash genesisHash;
@@ -77,7 +77,7 @@ public final class SlashingProtection implements AutoCloseable {
     }
   }
 
-  /** The logs of the keys that may sign: those that are not retired. */
+  @Override
   public List<SigningLog> active() {
     return own().filter(entry -> !entry.retired()).map(SigningHistory.Entry::log).toList();
   }
@@ -87,7 +87,7 @@ public final class SlashingProtection implements AutoCloseable {
     return List.copyOf(warnings);
   }
 
-  /** S11: durably retires the keys, and then gives their history. */
+  @Override
   public SigningHistory export() throws SignerException {
     replace(own().map(entry -> new SigningHistory.Entry(entry.log(), true)).toList());
     return history();
@@ -99,6 +99,7 @@ public final class SlashingProtection implements AutoCloseable {
   }
 
   /** S11. Every key in the file must be one of this node's, or its mirror could not be checked. */
+  @Override
   public void importHistory(SigningHistory history) throws SignerException {
     if (!history.genesisHash().equals(genesisHash)) {
       throw new SignerException("the history is of another chain, " + history.genesisHash());
@@ -119,6 +120,7 @@ public final class SlashingProtection implements AutoCloseable {
    * S10's explicit command, which can cause double signing; it is also how a key that was just
    * generated gets its trusted log (S1). The floor rises over whatever only the mirror remembers.
    */
+  @Override
   public void trust(Collection<Key> trusted) throws SignerException {
     List<SigningHistory.Entry> changed = new ArrayList<>();
     for (Key key : trusted) {

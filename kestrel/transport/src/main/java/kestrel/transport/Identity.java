@@ -1,12 +1,14 @@
 package kestrel.transport;
 
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -21,6 +23,7 @@ import java.security.spec.EdECPrivateKeySpec;
 import java.security.spec.NamedParameterSpec;
 import java.time.Instant;
 import java.util.Date;
+import javax.net.ssl.SSLSocket;
 import kestrel.crypto.Key;
 import org.bouncycastle.asn1.edec.EdECObjectIdentifiers;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -73,6 +76,16 @@ public final class Identity {
 
   public Key key() {
     return key;
+  }
+
+  /** For a blocking socket. The handshake is still to come. */
+  SSLSocket secure(Socket socket, boolean dialled) throws IOException {
+    JdkSslContext tls = (JdkSslContext) (dialled ? diallerTls() : listenerTls());
+    SSLSocket secured =
+        (SSLSocket) tls.context().getSocketFactory().createSocket(socket, null, -1, true);
+    secured.setUseClientMode(dialled);
+    secured.setNeedClientAuth(!dialled);
+    return secured;
   }
 
   SslContext listenerTls() throws IOException {

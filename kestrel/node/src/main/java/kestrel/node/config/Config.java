@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import kestrel.chain.Blockchain;
 import kestrel.crypto.Key;
 import kestrel.protocol.OperatorError;
@@ -13,6 +14,7 @@ import kestrel.rpc.json.RpcAccess;
 import kestrel.rpc.json.RpcLimits;
 import kestrel.store.Store;
 import kestrel.store.api.StoreOptions;
+import kestrel.transport.Identity;
 import kestrel.txpool.PoolLimits;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -29,6 +31,7 @@ public record Config(
     Rpc rpc,
     Address http,
     Validator validator,
+    Serving serving,
     List<Key> shadowed,
     Storage storage,
     PoolLimits pool,
@@ -78,13 +81,14 @@ public record Config(
     }
   }
 
-  /** With neither a folder of keys nor a seed file, the node is a full node. */
+  /** With no folder of keys, seed file or signer, the node is a full node. */
   public record Validator(
       @Nullable Path keys,
       @Nullable Path passwordFile,
       @Nullable Path seedFile,
       Path mirror,
-      boolean autoResume) {
+      boolean autoResume,
+      @Nullable SignerContact signer) {
     static Validator from(TomlTable table, Path data) {
       Path chosen = table.optionalPath("mirror");
       Path mirror = chosen != null ? chosen : defaultMirror();
@@ -97,7 +101,8 @@ public record Config(
           table.optionalPath("password_file"),
           table.optionalPath("seed_file"),
           mirror,
-          table.flag("auto_resume", true));
+          table.flag("auto_resume", true),
+          SignerContact.from(table));
     }
 
     private static Path defaultMirror() {
@@ -105,6 +110,40 @@ public record Config(
       return state == null || state.isEmpty()
           ? Path.of(System.getProperty("user.home"), ".local/state/kestrel/mirror")
           : Path.of(state, "kestrel/mirror");
+    }
+  }
+
+  /** G1: the signer that holds a node's keys. */
+  public record SignerContact(Address address, Key identity) {
+    static @Nullable SignerContact from(TomlTable table) {
+      Address address = table.optionalAddress("signer");
+      Key identity = table.optionalKey("signer_identity");
+      if (address == null && identity == null) {
+        return null;
+      }
+      if (address == null || identity == null) {
+        throw table.wrong("signer", "and validator.signer_identity go together");
+      }
+      if (table.optionalPath("keys") != null || table.optionalPath("seed_file") != null) {
+        throw table.wrong("signer", "takes the place of keys and seed_file: remove those");
+      }
+      return new SignerContact(address, identity);
+    }
+  }
+
+  /** For {@code kestrel signer}: whom it serves. A node's own file lists none. */
+  public record Serving(
+      Address listen, List<Key> nodes, boolean failOver, @Nullable Path identityFile) {
+    static Serving from(TomlTable table) {
+      List<Key> nodes = table.keys("nodes");
+      if (nodes.size() > 2 || nodes.stream().distinct().count() < nodes.size()) {
+        throw table.wrong("nodes", "must be one identity, or two different ones");
+      }
+      return new Serving(
+          table.address("listen", "127.0.0.1:30444"),
+          nodes,
+          table.flag("fail_over", false),
+          table.optionalPath("identity_file"));
     }
   }
 
@@ -147,6 +186,17 @@ public record Config(
     return network.followVotes() || !shadowed.isEmpty();
   }
 
+  public boolean isSigner() {
+    return !serving.nodes().isEmpty();
+  }
+
+  /** N1. It is made if there is none. */
+  public Identity identity() throws IOException {
+    Path file = Objects.requireNonNullElse(serving.identityFile(), data.resolve("identity"));
+    Files.createDirectories(file.getParent());
+    return Identity.loadOrCreate(file);
+  }
+
   public Path chainFolder() {
     return data.resolve("chain");
   }
@@ -183,6 +233,7 @@ public record Config(
         Rpc.from(root.table("rpc")),
         root.table("http").address("listen", "127.0.0.1:9615"),
         Validator.from(root.table("validator"), data),
+        Serving.from(root.table("signer")),
         root.table("shadow").keys("keys"),
         Storage.from(root.table("storage")),
         poolLimits(root.table("pool")),

@@ -90,11 +90,15 @@ final class TomlTable {
         .toList();
   }
 
+  @Nullable Key optionalKey(String name) {
+    String text = get(name, TomlTable::isKey, "a 0x public key").stringValue("");
+    return text.isEmpty() ? null : Key.fromHex(text);
+  }
+
   List<Key> keys(String name) {
-    Predicate<JsonNode> isKey = item -> item.stringValue("").matches("0x\\p{XDigit}{64}");
     return get(
             name,
-            list -> list.isArray() && list.valueStream().allMatch(isKey),
+            list -> list.isArray() && list.valueStream().allMatch(TomlTable::isKey),
             "a list of 0x public keys")
         .valueStream()
         .map(item -> Key.fromHex(item.stringValue()))
@@ -129,5 +133,9 @@ final class TomlTable {
       throw wrong(name, "must be " + expected + ", not " + value);
     }
     return value;
+  }
+
+  private static boolean isKey(JsonNode value) {
+    return value.stringValue("").matches("0x\\p{XDigit}{64}");
   }
 }

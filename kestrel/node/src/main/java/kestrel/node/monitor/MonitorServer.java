@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import java.io.IOException;
@@ -52,15 +53,21 @@ public final class MonitorServer implements AutoCloseable {
     this.activity = activity;
     this.overview = overview;
     this.metrics = new Metrics(activity, traffic);
+    this.server = listen(address, this::serve);
+  }
+
+  public static HttpServer listen(Address address, HttpHandler handler) throws IOException {
+    HttpServer server;
     try {
       server = HttpServer.create(new InetSocketAddress(address.host(), address.port()), 0);
     } catch (IOException e) {
       throw new IOException(
           "cannot serve the status page on " + address + ": " + e.getMessage(), e);
     }
-    server.createContext("/", this::serve);
+    server.createContext("/", handler);
     server.setExecutor(Thread::startVirtualThread);
     server.start();
+    return server;
   }
 
   @Override

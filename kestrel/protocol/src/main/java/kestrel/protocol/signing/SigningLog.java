@@ -32,6 +32,11 @@ public record SigningLog(
     return new SigningLog(key, trusted, 0, List.of(), Position.ZERO, List.of());
   }
 
+  /** S3: the highest floor that leaves this round and the last open. */
+  public static Position floorUnder(Position position) {
+    return new Position(position.setId(), Math.max(position.round() - 2, 0));
+  }
+
   /** S3. */
   public boolean maySign(Position position, VoteKind kind) {
     for (Ballot vote : votes) {
@@ -100,6 +105,6 @@ public record SigningLog(
     List<Ballot> more = new ArrayList<>(votes);
     more.add(vote);
     return new SigningLog(key, trusted, slotFloor, slots, floor, more)
-        .withFloor(new Position(position.setId(), Math.max(position.round() - 2, 0)));
+        .withFloor(floorUnder(position));
   }
 }
