@@ -46,11 +46,6 @@ final class TomlTable {
     return get(name, inRange, "a whole number from " + least + " to " + most).intValue(fallback);
   }
 
-  long wideNumber(String name, long fallback) {
-    return get(name, value -> value.isInt() || value.isLong(), "a whole number")
-        .longValue(fallback);
-  }
-
   Path path(String name) {
     Path path = optionalPath(name);
     if (path == null) {
@@ -95,11 +90,15 @@ final class TomlTable {
         .toList();
   }
 
+  @Nullable Key optionalKey(String name) {
+    String text = get(name, TomlTable::isKey, "a 0x public key").stringValue("");
+    return text.isEmpty() ? null : Key.fromHex(text);
+  }
+
   List<Key> keys(String name) {
-    Predicate<JsonNode> isKey = item -> item.stringValue("").matches("0x\\p{XDigit}{64}");
     return get(
             name,
-            list -> list.isArray() && list.valueStream().allMatch(isKey),
+            list -> list.isArray() && list.valueStream().allMatch(TomlTable::isKey),
             "a list of 0x public keys")
         .valueStream()
         .map(item -> Key.fromHex(item.stringValue()))
@@ -134,5 +133,9 @@ final class TomlTable {
       throw wrong(name, "must be " + expected + ", not " + value);
     }
     return value;
+  }
+
+  private static boolean isKey(JsonNode value) {
+    return value.stringValue("").matches("0x\\p{XDigit}{64}");
   }
 }
