@@ -55,7 +55,7 @@ class SimulatorTest {
   @Test
   void gossipChecksEachVoteOnceAndFetchesNoBodyWhole() {
     Supplier<Map<String, Object>> cluster =
-        CheapSignatures.create(Cluster.class, 1L, 40, 20, 0, 20, 3, 100L, 1);
+        CheapSignatures.create(Cluster.class, 1L, 40, 20, 0, 20, 3, 100L, 1, 4.0);
     Map<String, Object> report = cluster.get();
 
     Map<?, ?> validators = (Map<?, ?>) requireNonNull(report.get("validators"));

@@ -118,6 +118,7 @@ public final class MessageRouter {
     folding.advance();
     consensus.takeNews().forEach(this::spread);
     beacon.advance();
+    context.throttle.advance();
     admission.advance();
     wants.advance();
     votes.advance();
@@ -246,7 +247,10 @@ public final class MessageRouter {
   }
 
   public void unpooled(List<Transaction> transactions) {
-    transactions.forEach(transaction -> recent.unpool(transaction, context.now()));
+    for (Transaction transaction : transactions) {
+      recent.unpool(transaction, context.now());
+      transactionFetch.unpooled(transaction);
+    }
   }
 
   private void receive(Peer peer, Message message, int bytes) {
@@ -341,6 +345,7 @@ public final class MessageRouter {
       case News.HeartbeatHeld _ -> heartbeats.sendSoon();
       case News.BlockWhole(Header header) -> sync.announcer.announce(header);
       case News.Finalized(Checkpoint checkpoint, _) -> {
+        context.throttle.finalized(checkpoint.header());
         if (checkpoint.header().announcement() != null) {
           heartbeats.setChanged();
           roster.setChanged();

@@ -200,7 +200,7 @@ class WantsTest {
 
     story.pass(3000);
 
-    assertThat(lastWants(bob).leastPriority()).isEqualTo(6);
+    assertThat(lastWants(bob).leastPriority()).isEqualTo(1);
   }
 
   private void pool(List<RankedTransaction> transactions) {

@@ -20,6 +20,9 @@ import lab.Dice;
 
 /** A network that starts from three boot nodes, warms up for a slot, and is then measured. */
 public final class Cluster implements Supplier<Map<String, Object>> {
+  /** Of finality behind the head, at the end of each slot. */
+  public static final String LAG = "blocks of lag";
+
   static final List<Address> BOOT_NODES = List.of(addressOf(0), addressOf(1), addressOf(2));
 
   private static final long GENESIS_MILLIS = 24_000;
@@ -30,6 +33,7 @@ public final class Cluster implements Supplier<Map<String, Object>> {
   final Header genesis;
   final long megabits;
   final int slowness;
+  final double cores;
   private final Dice dice;
   private final int validators;
   private final int offline;
@@ -47,7 +51,7 @@ public final class Cluster implements Supplier<Map<String, Object>> {
       int rate,
       int slots,
       long megabits,
-      int slowness)
+      int slowness, double cores)
       throws SignerException {
     this.dice = new Dice(seed, 0);
     this.validators = validators;
@@ -56,6 +60,7 @@ public final class Cluster implements Supplier<Map<String, Object>> {
     this.slots = slots;
     this.megabits = megabits;
     this.slowness = slowness;
+    this.cores = cores;
     List<byte[]> seeds = Stream.generate(() -> dice.hash().toBytes()).limit(validators).toList();
     this.genesis =
         Header.genesis(
@@ -120,6 +125,9 @@ public final class Cluster implements Supplier<Map<String, Object>> {
       nodes.parallelStream().forEach(node -> node.timeline.runBefore(endMicros));
       nowMicros = endMicros;
       if (endMicros % (params.slotMillis() * 1000) == 0) {
+        nodes.stream()
+            .filter(node -> node.meter.isOn && !node.isOffline())
+            .forEach(node -> node.meter.sample(LAG, node.lagBlocks()));
         System.err.printf("%d s simulated%n", endMicros / 1_000_000);
       }
     }

@@ -2,17 +2,17 @@ package lab.sim.scale;
 
 /** What things take, in microseconds. docs/simulation.md says where each figure comes from. */
 final class Costs {
-  static final int WORKERS = 3;
+  
   static final long SIGNATURE = 50;
 
-  /** Each way: TLS, the socket, decoding, and the engine's handling. */
-  static final long MESSAGE = 20;
+  /** The engine's handling of any event, and of each KiB of a message. */
+  static final long EVENT = 40;
 
-  static final long PER_KIB = 10;
-  static final long VALIDATE_TRANSACTION = 150;
+  static final long HANDLE_KIB = 30;
+  static final long VALIDATE_TRANSACTION = 100;
   static final long EXECUTE_BLOCK = 10_000;
-  static final long EXECUTE_TRANSACTION = 120;
-  static final long BUILD_TRANSACTION = 150;
+  static final long EXECUTE_TRANSACTION = 40;
+  static final long BUILD_TRANSACTION = 40;
   static final long SYNC = 3000;
   static final long FINALIZE = 50_000;
 
@@ -27,6 +27,11 @@ final class Costs {
   private static final long[][] ROUND_TRIP_MILLIS = {{4, 80, 200}, {80, 4, 140}, {200, 140, 4}};
 
   private Costs() {}
+
+  /** At each end: TLS, the socket and the kernel, and encoding or decoding. */
+  static long ofCarrying(int bytes) {
+    return 70 + bytes * 10L / 1024;
+  }
 
   static long oneWay(int fromNode, int toNode) {
     return ROUND_TRIP_MILLIS[fromNode % 3][toNode % 3] * 500;

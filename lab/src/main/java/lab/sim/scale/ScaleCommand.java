@@ -46,6 +46,12 @@ public final class ScaleCommand implements Callable<Integer> {
   @Option(names = "--slowness", description = "Multiplies all costs of CPU and disk.")
   private int slowness = 1;
 
+  @Option(names = "--cores", description = "Each node's, which may be a fraction.")
+  private double cores = 4;
+
+  @Option(names = "--most-lag", description = "Fail if a validator's finality lags by more blocks.")
+  private long mostLag = 1000;
+
   @Option(names = "--report", paramLabel = "FILE", description = "Write the result as JSON.")
   private @Nullable Path reportFile;
 
@@ -53,7 +59,7 @@ public final class ScaleCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     if (validators < 3
         || validators > ValidatorSet.MAX_MEMBERS
-        || offline >= validators
+        || offline >= validators || cores <= 0
         || Math.min(fullNodes, Math.min(offline, rate)) < 0
         || Math.min(slots, Math.min(megabits, slowness)) < 1) {
       System.err.println("lab sim scale: a number is out of range. See --help.");
@@ -61,12 +67,19 @@ public final class ScaleCommand implements Callable<Integer> {
     }
     Supplier<Map<String, Object>> cluster =
         CheapSignatures.create(
-            Cluster.class, seed, validators, fullNodes, offline, rate, slots, megabits, slowness);
+            Cluster.class, seed, validators, fullNodes, offline, rate, slots, megabits, slowness, cores);
     Map<String, Object> report = cluster.get();
     if (reportFile != null) {
       Json.write(reportFile, report);
     }
     report.forEach(ScaleCommand::print);
+    if (report.get("validators") instanceof Map<?, ?> figures
+        && figures.get(Cluster.LAG) instanceof Map<?, ?> lags
+        && lags.get("max") instanceof Long lag
+        && lag > mostLag) {
+      System.out.printf("Run 0 broke \"finality keeps up\": it lagged by %d blocks%n", lag);
+      return 1;
+    }
     return 0;
   }
 

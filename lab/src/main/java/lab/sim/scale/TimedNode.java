@@ -39,6 +39,7 @@ import kestrel.protocol.wire.Votes;
 import kestrel.signer.MemoryDisk;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
+import lab.sim.scale.Processor.Worker;
 import lab.Dice;
 import lab.sim.ChainDisk;
 
@@ -48,13 +49,14 @@ final class TimedNode {
   final Address address;
   final Key identity;
   final Timeline timeline;
+  final Processor processor;
   final Uplink uplink;
   final Meter meter = new Meter();
   private final Cluster cluster;
   private final Signer signer;
   private final Engine engine;
   private final ChainDisk chain;
-  private final long[] workerFreeMicros = new long[Costs.WORKERS];
+  
   private final SequencedSet<Transaction> pool = new LinkedHashSet<>();
   private final BitSet included = new BitSet();
   private final Map<Transaction, Long> submittedMicros = new HashMap<>();
@@ -68,7 +70,8 @@ final class TimedNode {
     this.index = index;
     this.address = Cluster.addressOf(index);
     this.identity = Key.fromBytes(dice.hash().toBytes());
-    this.timeline = new Timeline(index, cluster.slowness);
+    this.timeline = new Timeline(index);
+    this.processor = new Processor(timeline, meter, cluster.cores, cluster.slowness);
     this.uplink = new Uplink(this, timeline, cluster.megabits);
     this.chain = new ChainDisk(cluster.genesis);
     this.signer =
@@ -100,6 +103,10 @@ final class TimedNode {
 
   int peerCount() {
     return engine.peers().size();
+  }
+
+  long lagBlocks() {
+    return engine.consensus().head().number() - engine.consensus().checkpoint().header().number();
   }
 
   int hopsOf(Header block) {
@@ -141,11 +148,15 @@ final class TimedNode {
               blocks.items().stream().filter(item -> item.body() != null).count());
       default -> {}
     }
-    timeline.spend(Costs.MESSAGE + received.bytes() * Costs.PER_KIB / 1024);
-    handle(received);
+    processor.run(Worker.NETWORK, Costs.ofCarrying(received.bytes()), () -> handle(received));
   }
 
   void handle(Event event) {
+    long micros = Costs.EVENT + (event instanceof Event.Received received ? received.bytes() * Costs.HANDLE_KIB / 1024 : 0);
+    processor.run(Worker.CONSENSUS, micros, () -> drive(event));
+  }
+
+  private void drive(Event event) {
     if (isOffline) {
       return;
     }
@@ -174,7 +185,7 @@ final class TimedNode {
         uplink.close(peer);
       }
       case Effect.Verify(SignatureCheck check) -> verify(check);
-      case Effect.Serve serve -> work(Costs.MESSAGE, () -> serve(serve));
+      case Effect.Serve serve -> processor.run(Worker.VERIFY, Costs.EVENT, () -> serve(serve));
       case Effect.Admit(List<Transaction> transactions) -> admit(transactions, false);
       case Effect.Store(Block block) -> store(block);
       case Effect.Execute(Header header) -> execute(header);
@@ -190,7 +201,7 @@ final class TimedNode {
   private void verify(SignatureCheck check) {
     Event.Checked result = check.run();
     meter.count("signature checks", result.good());
-    work(result.good() * Costs.SIGNATURE, () -> handle(result));
+    processor.run(Worker.VERIFY, result.good() * Costs.SIGNATURE, () -> handle(result));
   }
 
   private void serve(Effect.Serve serve) {
@@ -199,8 +210,7 @@ final class TimedNode {
   }
 
   private void admit(List<Transaction> transactions, boolean local) {
-    work(
-        transactions.size() * Costs.VALIDATE_TRANSACTION,
+    processor.run(Worker.ADMIT, transactions.size() * Costs.VALIDATE_TRANSACTION,
         () -> {
           List<Transaction> fresh =
               transactions.stream().filter(each -> !included.get(Cluster.serialOf(each))).toList();
@@ -221,7 +231,19 @@ final class TimedNode {
   }
 
   private void build(Effect.Build build) {
-    Body body = new Body(pool.stream().limit(build.maxTransactions()).toList());
+    List<Transaction> candidates = pool.stream().limit(build.maxTransactions()).toList();
+    long deadlineMicros = timeline.now() + cluster.params.gossipMillis() * 1000;
+    processor.run(Worker.BUILD, Costs.EXECUTE_BLOCK, () -> include(build, candidates, 0, deadlineMicros));
+  }
+
+  /** A real author stops taking transactions after T. */
+  private void include(Effect.Build build, List<Transaction> candidates, int taken, long deadlineMicros) {
+    int more = Math.min(50, candidates.size() - taken);
+    if (more > 0 && timeline.now() < deadlineMicros) {
+      processor.run(Worker.BUILD, more * Costs.BUILD_TRANSACTION, () -> include(build, candidates, taken + more, deadlineMicros));
+      return;
+    }
+    Body body = new Body(candidates.subList(0, taken));
     Header parent = build.parent();
     UnsealedHeader header =
         new UnsealedHeader(
@@ -233,15 +255,14 @@ final class TimedNode {
             build.rank(),
             null);
     built.add(header.bodyRoot());
-    after(
-        Costs.EXECUTE_BLOCK + body.size() * Costs.BUILD_TRANSACTION,
-        () -> handle(new Event.Built(header, body)));
+    handle(new Event.Built(header, body));
   }
 
   private void execute(Header header) {
     List<Transaction> transactions = transactionsOf(header);
-    long micros = Costs.EXECUTE_BLOCK + transactions.size() * Costs.EXECUTE_TRANSACTION;
-    after(
+    long unpooled = transactions.stream().filter(each -> !pool.contains(each)).count();
+    long micros = Costs.EXECUTE_BLOCK + transactions.size() * Costs.EXECUTE_TRANSACTION + unpooled * Costs.VALIDATE_TRANSACTION;
+    processor.run(Worker.IMPORT,
         built.remove(header.bodyRoot()) ? 0 : micros,
         () -> {
           handle(new Event.Executed(header.hash(), true));
@@ -263,6 +284,7 @@ final class TimedNode {
     chain.finalizeBy(finalize);
     for (Header header : finalize.chain()) {
       sampleSinceSlot("ms to finality", header);
+      meter.count("transactions finalized", transactionsOf(header).size());
       for (Transaction transaction : transactionsOf(header)) {
         Long micros = submittedMicros.remove(transaction);
         if (micros != null) {
@@ -284,13 +306,6 @@ final class TimedNode {
   }
 
   private void after(long micros, Runnable action) {
-    timeline.at(timeline.now() + timeline.stretch(micros), action);
-  }
-
-  /** Queues for the worker that is free first. */
-  private void work(long micros, Runnable done) {
-    Arrays.sort(workerFreeMicros);
-    workerFreeMicros[0] = Math.max(workerFreeMicros[0], timeline.now()) + timeline.stretch(micros);
-    timeline.at(workerFreeMicros[0], done);
+    timeline.at(timeline.now() + micros * cluster.slowness, action);
   }
 }

@@ -21,15 +21,15 @@ final class Timeline {
   }
 
   private final int owner;
-  private final int slowness;
+  
   private final PriorityQueue<Item> items = new PriorityQueue<>();
   private long added;
   private long nowMicros;
 
-  /** {@code slowness} multiplies the time that all work takes, though not that on the wire. */
-  Timeline(int owner, int slowness) {
+  
+  Timeline(int owner) {
     this.owner = owner;
-    this.slowness = slowness;
+    
   }
 
   long now() {
@@ -47,14 +47,7 @@ final class Timeline {
     }
   }
 
-  /** The consensus thread is busy for this long, and whatever is due meanwhile waits. */
-  void spend(long micros) {
-    nowMicros += stretch(micros);
-  }
-
-  long stretch(long workMicros) {
-    return workMicros * slowness;
-  }
+  
 
   void runBefore(long endMicros) {
     for (Item item = takeBefore(endMicros); item != null; item = takeBefore(endMicros)) {

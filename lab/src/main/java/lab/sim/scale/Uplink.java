@@ -13,9 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's connections, and the one wire that all that it sends must share. */
 final class Uplink {
+  private static final long CONGESTED_MICROS = 500_000;
+
   private static final class Link {
     final TimedNode remote;
     long lastArrivalMicros;
+    boolean isCongested;
 
     Link(TimedNode remote) {
       this.remote = remote;
@@ -53,11 +56,15 @@ final class Uplink {
   }
 
   void send(PeerId id, Message message) {
+    int bytes = message.encode().length + Costs.MESSAGE_OVERHEAD_BYTES;
+    node.processor.run(Processor.Worker.NETWORK, Costs.ofCarrying(bytes), () -> transmit(id, message, bytes));
+  }
+
+  private void transmit(PeerId id, Message message, int bytes) {
     Link link = links.get(id);
     if (link == null) {
       return;
     }
-    int bytes = message.encode().length + Costs.MESSAGE_OVERHEAD_BYTES;
     long micros = bytes * 8L / megabits;
     long now = timeline.now();
     bulkFreeMicros = Math.max(bulkFreeMicros, now) + micros;
@@ -70,7 +77,15 @@ final class Uplink {
       long arrivalMicros = bulkFreeMicros + Costs.oneWay(node.index, link.remote.index);
       timeline.post(link.remote.timeline, Math.max(arrivalMicros, link.lastArrivalMicros), arrival);
     }
-    timeline.spend(Costs.MESSAGE + bytes * Costs.PER_KIB / 1024);
+    if (bulkFreeMicros - now > CONGESTED_MICROS && !link.isCongested) {
+      setCongested(id, link, true);
+      timeline.at(bulkFreeMicros, () -> setCongested(id, link, false));
+    }
+  }
+
+  private void setCongested(PeerId id, Link link, boolean isSo) {
+    link.isCongested = isSo;
+    node.handle(new Event.Congested(id, isSo));
   }
 
   void close(PeerId id) {

@@ -37,7 +37,7 @@ public final class AdmissionQueue {
 
   private final PeerContext context;
   private final RecentTransactions recent;
-  private final Timer timer;
+  
 
   /** By what was wanted when they came, which is all that is known of their priority. */
   private final NavigableMap<Long, Deque<Waiting>> waiting = new TreeMap<>(Long::compareUnsigned);
@@ -46,10 +46,20 @@ public final class AdmissionQueue {
   private int outstanding;
   private long leastPriority;
 
+  /** How many more may be asked for until the next look. */
+  private long room = Long.MAX_VALUE;
+
+
   public AdmissionQueue(PeerContext context, RecentTransactions recent) {
     this.context = context;
     this.recent = recent;
-    this.timer = context.newTimer();
+    
+  }
+
+  /** Says whether there is room for one more, and takes it if so. */
+  boolean takeRoom() {
+    room = Math.max(room, 0) - 1;
+    return room >= 0;
   }
 
   long leastPriority() {
@@ -81,10 +91,7 @@ public final class AdmissionQueue {
       outstanding += batch.size();
       context.emit(new Effect.Admit(batch));
     }
-    if (timer.fires()) {
-      timer.after(context.params.gossipMillis() / 2);
-      leastPriority = chooseLeastPriority();
-    }
+    
   }
 
   private boolean mayAdmit() {
@@ -92,20 +99,28 @@ public final class AdmissionQueue {
         || (waiting.lastKey() == Wants.REPORT_PRIORITY && outstanding == 0);
   }
 
-  private long chooseLeastPriority() {
-    if (context.pressure.isBehind()) {
-      return Wants.REPORT_PRIORITY;
-    }
-    int perBlock = Math.max(1, context.params.maxTransactions());
+  /** Sets the room and the least priority, given what has been asked for and what has only been offered. */
+  void takeStock(int asked, int deferred) {
     long overdueMillis = context.now() - context.slots(1) / 3;
-    if (waiting.values().stream().anyMatch(queue -> queue.getFirst().sinceMillis < overdueMillis)) {
-      long[] ready = readyPriorities();
-      return 1 + (ready.length == 0 ? 0 : ready[Math.max(0, ready.length - perBlock)]);
-    }
+    boolean isBacklogged = waiting.values().stream().anyMatch(queue -> queue.getFirst().sinceMillis < overdueMillis);
+    boolean isThrottled = !context.throttle.isOpen();
     // Tips that blocks do not collect count for nothing, or promising them would stop all others.
-    int stock = BLOCKS_IN_STOCK * perBlock;
-    long[] ready = context.pressure.blocksHaveRoom() ? new long[0] : readyPriorities();
-    return ready.length < stock ? 0 : ready[ready.length - stock];
+    boolean countsTips = isThrottled || isBacklogged  || !context.pressure.blocksHaveRoom();
+    long[] ready = countsTips ? readyPriorities() : new long[0];
+    int stock = BLOCKS_IN_STOCK * Math.max(1, context.throttle.perSlot());
+    long lastInStock = ready.length < stock ? 0 : ready[ready.length - stock];
+    int coming = asked + outstanding + waiting.values().stream().mapToInt(Deque::size).sum();
+    if (context.pressure.isBehind()) {
+      room = 0;
+      leastPriority = Wants.REPORT_PRIORITY;
+      return;
+    }
+    if (isBacklogged || context.pressure.areAnswersSlow()) {
+      room = 0;
+    } else {
+      room = isThrottled ? stock - ready.length - coming : Long.MAX_VALUE;
+    }
+    leastPriority = lastInStock + (room <= deferred ? 1 : 0);
   }
 
   /** Lowest first, and each below a report's. */

@@ -1,5 +1,6 @@
 package kestrel.engine.gossip;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -30,6 +31,9 @@ public final class TransactionFetch {
   /** What each peer can still offer when others have filled the table with made-up ids. */
   private static final int LEAST_WANTED_PER_PEER = 1024;
 
+  /** An offer begins with its highest priority, so this many are asked for, room or not. */
+  private static final int FIRST_OF_AN_OFFER = 2;
+
   private static final class Source {
     final Peer peer;
 
@@ -48,8 +52,12 @@ public final class TransactionFetch {
   private final AdmissionQueue admission;
   private final RecentTransactions recent;
   private final Timer timer;
+  private final Timer stockTimer;
   private final SequencedMap<PeerId, Source> sources = new LinkedHashMap<>();
   private final Map<Long, Wanted> wanted = new HashMap<>();
+
+  /** Offers that wait for room, in order, each with the seats that made it. */
+  private final SequencedMap<Long, BitSet> deferred = new LinkedHashMap<>();
 
   /** The short ids to look at again, by when. Most will have come by then. */
   private final NavigableMap<Long, List<Long>> due = new TreeMap<>();
@@ -61,6 +69,7 @@ public final class TransactionFetch {
     this.recent = recent;
     this.admission = admission;
     this.timer = context.newTimer();
+    this.stockTimer = context.newTimer();
   }
 
   public void receive(Peer peer, HaveTransactions offer) {
@@ -74,9 +83,13 @@ public final class TransactionFetch {
         entry.holders.set(peer.seat);
       } else if (earlier != null) {
         earlier.others.set(peer.seat);
-      } else if (mayAsk(source)) {
+      } else if (deferred.get(shortId) instanceof BitSet offerers) {
+        offerers.set(peer.seat);
+      } else if (mayAsk(source) && (admission.takeRoom() || asking.size() < FIRST_OF_AN_OFFER)) {
         want(shortId, source, 0, new BitSet());
         asking.add(shortId);
+      } else if (mayAsk(source) && deferred.size() < MAX_WANTED) {
+        deferred.computeIfAbsent(shortId, _ -> new BitSet()).set(peer.seat);
       }
     }
     ask(peer, asking);
@@ -115,21 +128,31 @@ public final class TransactionFetch {
     entry.source = null;
   }
 
+  public void unpooled(Transaction transaction) {
+    unwant(transaction.shortId());
+  }
+
   public void forget(Peer peer) {
     sources.remove(peer.id);
   }
 
   public void advance() {
-    if (!timer.firesAfterResting(context.params.gossipMillis() / 5)) {
+    boolean isRetryDue = timer.firesAfterResting(context.params.gossipMillis() / 5);
+    boolean isStockDue = stockTimer.fires();
+    if (!isRetryDue && !isStockDue) {
       return;
     }
     SequencedMap<Source, List<Long>> asking = new LinkedHashMap<>();
     while (!due.isEmpty() && due.firstKey() <= context.now()) {
       for (long shortId : due.pollFirstEntry().getValue()) {
         if (wanted.get(shortId) instanceof Wanted late && late.dueMillis <= context.now()) {
-          askAnother(shortId, late, asking);
+          askOneOf(unwant(shortId), shortId, late.tries + 1, asking);
         }
       }
+    }
+    if (isStockDue) {
+      stockTimer.after(context.params.gossipMillis() / 2);
+      takeUpDeferred(asking);
     }
     asking.forEach((source, shortIds) -> ask(source.peer, shortIds));
     if (!due.isEmpty()) {
@@ -137,14 +160,20 @@ public final class TransactionFetch {
     }
   }
 
-  private void askAnother(long shortId, Wanted late, Map<Source, List<Long>> asking) {
-    BitSet others = unwant(shortId);
-    List<Source> choices =
-        sources.values().stream().filter(source -> others.get(source.peer.seat)).toList();
+  private void takeUpDeferred(Map<Source, List<Long>> asking) {
+    admission.takeStock(wanted.size(), deferred.size());
+    while (!deferred.isEmpty() && admission.takeRoom()) {
+      Map.Entry<Long, BitSet> next = deferred.pollFirstEntry();
+      askOneOf(next.getValue(), next.getKey(), 0, asking);
+    }
+  }
+
+  private void askOneOf(BitSet offerers, long shortId, int tries, Map<Source, List<Long>> asking) {
+    List<Source> choices = sources.values().stream().filter(source -> offerers.get(source.peer.seat)).toList();
     if (!choices.isEmpty() && recent.find(shortId) == null) {
       Source next = context.pick(choices);
-      others.clear(next.peer.seat);
-      want(shortId, next, late.tries + 1, others);
+      offerers.clear(next.peer.seat);
+      want(shortId, next, tries, offerers);
       asking.computeIfAbsent(next, _ -> new ArrayList<>()).add(shortId);
     }
   }
@@ -166,7 +195,7 @@ public final class TransactionFetch {
   private BitSet unwant(long shortId) {
     Wanted was = wanted.remove(shortId);
     if (was == null) {
-      return new BitSet(0);
+      return Objects.requireNonNullElseGet(deferred.remove(shortId), BitSet::new);
     }
     was.asked.wanted--;
     return was.others;

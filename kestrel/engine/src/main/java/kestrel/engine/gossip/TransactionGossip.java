@@ -101,12 +101,16 @@ public final class TransactionGossip {
 
   /**
    * A transaction gains nothing by reaching the next author early. So offers are gathered into a
-   * few large messages for most of a slot, and hurry only as the next block draws near.
+   * few large messages for most of a slot, and hurry only as the next block draws near. If the last
+   * one is still not final by then, the network has no time to spare for hurrying.
    */
   private void pace(Timer timer) {
     long periodMillis = context.params.gossipMillis();
     long untilHurryMillis = context.slots(1) - periodMillis - context.millisIntoSlot();
-    if (untilHurryMillis <= 0 || context.millisIntoSlot() < periodMillis / 5) {
+    boolean isLate = context.consensus.head().number() > context.finalizedNumber();
+    if (context.pressure.areAnswersSlow() || !context.throttle.isOpen() || (isLate && untilHurryMillis <= periodMillis)) {
+      timer.paced(context.patienceMillis(1));
+    } else if (untilHurryMillis <= 0 || context.millisIntoSlot() < periodMillis / 5) {
       timer.paced(Math.max(periodMillis / 30, 10));
     } else {
       timer.paced(periodMillis * 2 / 5);
@@ -135,7 +139,7 @@ public final class TransactionGossip {
 
   /** What blocks had room for and did not take has probably not reached their authors. */
   private void repeatWhatIsLeftOver() {
-    if (!context.pressure.blocksHaveRoom() || context.pressure.isEasing()) {
+    if (!context.pressure.blocksHaveRoom() || !context.throttle.isOpen()) {
       return;
     }
     boolean isAnyDue = false;

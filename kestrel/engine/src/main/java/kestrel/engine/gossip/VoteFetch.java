@@ -178,7 +178,7 @@ public final class VoteFetch {
     peers.sort(Comparator.comparingLong(sources::failedMillis));
     // Votes of a round that this node has left are in no hurry, and are relayed in none.
     boolean isPast = stage.position.round() < consensus.position().round();
-    long waitMillis = context.patienceMillis() / 2 * (isPast ? 6 : 1);
+    long waitMillis = context.throttle.stretch(context.patienceMillis() / 2, 4) * (isPast ? 6 : 1);
     for (Peer peer : peers) {
       BitSet asking = new BitSet();
       requireNonNull(search.claims.get(peer))

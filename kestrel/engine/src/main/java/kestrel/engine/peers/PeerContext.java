@@ -31,6 +31,7 @@ public final class PeerContext {
   public final RandomGenerator random;
   public final ChainParams params;
   public final Pressure pressure;
+  public final Throttle throttle;
 
   /** Every open connection, in the order made. */
   public final SequencedMap<PeerId, Peer> connections = new LinkedHashMap<>();
@@ -54,6 +55,7 @@ public final class PeerContext {
     this.random = random;
     this.params = consensus.genesis().params();
     this.pressure = new Pressure(this);
+    this.throttle = new Throttle(this);
   }
 
   public void setTime(long millis) {
@@ -149,7 +151,7 @@ public final class PeerContext {
       if (effect instanceof Effect.Execute(Header header)) {
         pressure.importing(header);
       }
-      emit(effect instanceof Effect.Build build ? pressure.ease(build) : effect);
+      emit(effect instanceof Effect.Build build ? build.limitedTo(throttle.perSlot()) : effect);
     }
   }
 

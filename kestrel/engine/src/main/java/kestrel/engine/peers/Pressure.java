@@ -17,7 +17,7 @@ import kestrel.protocol.wire.BoundedMap;
  * with more work asks here first.
  */
 public final class Pressure {
-  private static final int LEAST_SHARE = 16;
+  
   private static final int LAGGING_SLOTS = 2;
 
   private final PeerContext context;
@@ -66,44 +66,46 @@ public final class Pressure {
 
   /** Whether the head is so far from full that whatever its author had must have gone in. */
   public boolean blocksHaveRoom() {
-    int size = blockSizes.getOrDefault(context.consensus.head().hash(), 0);
-    return size < context.params.maxTransactions() * 9 / 10;
+    return sizeOfHead() < context.params.maxTransactions() * 9 / 10;
+  }
+
+  int sizeOfHead() {
+    return blockSizes.getOrDefault(context.consensus.head().hash(), 0);
+  }
+
+  /** Whether this node is slow, or a third of its peers, who should have this block by now. */
+  boolean isShortOfSomething(long number) {
+    return isBehind() || areAnswersSlow() || shareOfPeers(peer -> peer.status().head().number() < number) >= 33;
   }
 
   /**
-   * Whether voters cannot keep up. In a partition finality lags too, but the peers that can still
-   * be heard have the head, and smaller blocks would help nobody.
+   * What an answer now takes, by the median peer, so that a few slow ones change nothing. It grows
+   * with every queue on the way, whether for a core or for a link, and on either side.
    */
-  public boolean isEasing() {
-    long head = context.consensus.head().number();
-    return head > context.finalizedNumber()
-        && shareOfPeers(peer -> peer.status().head().number() < head) >= 33;
-  }
-
-  Effect.Build ease(Effect.Build build) {
-    if (!isEasing()) {
-      return build;
-    }
-    int most = build.maxTransactions();
-    int half = blockSizes.getOrDefault(build.parent().hash(), most) / 2;
-    return build.limitedTo(Math.max(half, Math.ceilDiv(most, LEAST_SHARE)));
-  }
-
-  /** Twice what answers now take, by the median peer, so that a few slow ones change nothing. */
-  long patienceMillis() {
-    long periodMillis = context.params.gossipMillis();
-    if (context.now() >= measuredMillis + periodMillis / 4) {
+  public long usualAnswerMillis() {
+    if (context.now() >= measuredMillis + context.params.gossipMillis() / 4) {
       measuredMillis = context.now();
       long[] times =
           context.peers().stream()
-              .filter(peer -> peer.answeredAtMillis >= context.staleMillis())
+              .filter(peer -> peer.answeredAtMillis >= context.now() - context.slots(1))
               .mapToLong(peer -> peer.answerMillis)
               .sorted()
               .toArray();
       usualAnswerMillis = times.length < 3 ? 0 : times[(times.length - 1) / 2];
     }
-    long leastMillis = Math.clamp(periodMillis / 2, 200, 1000);
-    return Math.clamp(2 * usualAnswerMillis, leastMillis, 6 * leastMillis);
+    return usualAnswerMillis;
+  }
+
+  public boolean areAnswersSlow() {
+    return usualAnswerMillis() > 2 * leastPatienceMillis();
+  }
+
+  long patienceMillis() {
+    return Math.clamp(2 * usualAnswerMillis(), leastPatienceMillis(), 6 * leastPatienceMillis());
+  }
+
+  private long leastPatienceMillis() {
+    return Math.clamp(context.params.gossipMillis() / 2, 200, 1000);
   }
 
   /** In percent of the peers that are being heard, and are not just starting out. */

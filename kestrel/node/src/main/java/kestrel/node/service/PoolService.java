@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import kestrel.chain.BlockImporter;
 import kestrel.chain.Blockchain;
@@ -42,6 +43,10 @@ public final class PoolService implements TransactionPool.Listener {
   private final Executor admitting;
   private final Queue<Note> notes = new ConcurrentLinkedQueue<>();
   private final Runnable reportSoon;
+
+  /** While a batch is being admitted its end will report, which saves waking two threads for each. */
+  private final AtomicInteger batchesRunning = new AtomicInteger();
+
   private final Consumer<Event> events;
 
   public PoolService(
@@ -73,7 +78,10 @@ public final class PoolService implements TransactionPool.Listener {
 
   public void admit(List<Transaction> transactions) {
     admitting.execute(() -> {
+      batchesRunning.incrementAndGet();
       transactions.forEach(pool::offer);
+      batchesRunning.decrementAndGet();
+      report();
       events.accept(new Event.Admitted(transactions.size()));
     });
   }
@@ -81,7 +89,9 @@ public final class PoolService implements TransactionPool.Listener {
   @Override
   public void ranked(RankedTransaction transaction, boolean local) {
     notes.add(new Note(local ? Change.SUBMITTED : Change.RELAYED, transaction));
-    reportSoon.run();
+    if (local || batchesRunning.get() == 0) {
+ reportSoon.run();
+}
   }
 
   @Override
@@ -101,7 +111,7 @@ public final class PoolService implements TransactionPool.Listener {
   }
 
   /** One event for each run of like changes, so that a full block does not become 2,000 events. */
-  private void report() {
+  private synchronized void report() {
     for (Note first; (first = notes.peek()) != null; ) {
       List<RankedTransaction> run = new ArrayList<>();
       for (Note next; (next = notes.peek()) != null && next.change() == first.change(); ) {
