@@ -68,6 +68,18 @@ export class Account {
     this.save();
   }
 
+  reserve(amount: Amount): void {
+    this.free.subtract(amount);
+    this.reserved.add(amount);
+  }
+
+  /** At most what is reserved, so that a genesis which forgot a deposit mints nothing. */
+  release(amount: Amount): void {
+    const freed = amount.exceeds(this.reserved) ? this.reserved.clone() : amount;
+    this.reserved.subtract(freed);
+    this.free.add(freed);
+  }
+
   save(): void {
     set(this.key, span(this.info, INFO_SIZE));
   }

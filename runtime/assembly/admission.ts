@@ -6,8 +6,9 @@ import { Context } from "./context";
 import { feeFor } from "./fees";
 import { Span } from "./host";
 import { Reader } from "./reader";
+import { Finding, Report, UNSIGNED_VERSION_4 } from "./reports";
 import { ABSENT } from "./storage";
-import { Transaction } from "./transaction";
+import { readVersion, Transaction } from "./transaction";
 import { Writer } from "./writer";
 
 /** Well under the full preset's `block_fuel`, so that whatever a pool holds fits some block. */
@@ -16,7 +17,11 @@ const MAX_LIMIT: u64 = 1_000_000_000;
 const ACCEPTED: u32 = 0;
 const REFUSED: u32 = 1;
 const MAX_ANSWER_SIZE: u32 = 64;
-const NOTE_SIZE: u32 = ACCOUNT_ID_SIZE + 16;
+const NOTE_SIZE: u32 = ACCOUNT_ID_SIZE + 20;
+
+const REPORT_FUEL: u64 = 4_000_000;
+/** Above any tip, so that no flood can get a member evicted or shield an offender. */
+const REPORT_PRIORITY: u64 = 1 << 62;
 
 export const enum Purpose {
   Block,
@@ -26,7 +31,11 @@ export const enum Purpose {
 /** One path for blocks and pools, so that a pool holds only what a block could admit (spec X7). */
 export function admit(input: Reader, purpose: Purpose): Span {
   const context = new Context(input);
-  const transaction = new Transaction(input);
+  const length = input.remaining();
+  const version = readVersion(input);
+  if (version == UNSIGNED_VERSION_4) return admitReport(input, context, length, purpose);
+
+  const transaction = new Transaction(input, version);
   const limit = limitOf(input);
   if (input.failed || input.remaining() > 0) return refuse("malformed");
   if (limit > MAX_LIMIT) return refuse("fuel");
@@ -40,7 +49,7 @@ export function admit(input: Reader, purpose: Purpose): Span {
   if (transaction.nonce < account.nonce) return refuse("stale");
   if (transaction.nonce > account.nonce && purpose == Purpose.Block) return refuse("future");
 
-  const fee = Amount.of(feeFor(transaction.length, limit, transaction.tip));
+  const fee = Amount.of(feeFor(length, limit, transaction.tip));
   if (fee.exceeds(account.spendable())) return refuse("fee");
 
   const answer = new Writer(MAX_ANSWER_SIZE).u8(ACCEPTED);
@@ -53,7 +62,20 @@ export function admit(input: Reader, purpose: Purpose): Span {
   account.free.subtract(fee);
   account.save();
   answer.u64(limit).compact(NOTE_SIZE).accountId(account.id).u64(fee.low).u64(transaction.tip);
-  return answer.written();
+  return answer.u32(length).written();
+}
+
+function admitReport(input: Reader, context: Context, length: u32, purpose: Purpose): Span {
+  const report = new Report(input);
+  if (input.failed) return refuse("malformed");
+  const finding = report.judge(context);
+  if (finding != Finding.True) return refuse(finding == Finding.Stale ? "stale" : "signature");
+
+  const answer = new Writer(MAX_ANSWER_SIZE).u8(ACCEPTED);
+  if (purpose == Purpose.Pool) {
+    return answer.accountId(report.subject()).u64(0).u64(0).u64(REPORT_PRIORITY).written();
+  }
+  return answer.u64(REPORT_FUEL).compact(sizeof<u32>()).u32(length).written();
 }
 
 function refuse(reason: string): Span {

@@ -1,11 +1,17 @@
 import { Amount } from "./amount";
-import { addressOf, lengthOf } from "./bytes";
+import { AccountId, addressOf, HASH_SIZE, lengthOf, span } from "./bytes";
+import { stamp } from "./clock";
 import { Context } from "./context";
-import { Event, EventRecords, Events, FINALIZATION } from "./events";
+import { elect } from "./elections";
+import { Event, Events } from "./events";
 import { migrateFees, settleFees } from "./fees";
 import { clear, set, Span } from "./host";
+import { Params } from "./params";
+import { adjustPrice, Usage } from "./price";
 import { Reader } from "./reader";
-import { electIfDue } from "./staking";
+import { EventRecords, FINALIZATION } from "./records";
+import { currentSeed, renewSeed, takeDraw } from "./seed";
+import { Rules, VotingKey } from "./stakers";
 import { ABSENT, Keys, setU32 } from "./storage";
 import { MAX_PERIOD } from "./transaction";
 import { enactIfDue } from "./upgrade";
@@ -21,16 +27,24 @@ const enum Outcome {
 const ERROR_ABORTED: u32 = 0;
 const ERROR_MODULE: u32 = 3;
 const LAST_BLOCK_SIZE: u32 = 52;
-/** A receipt's records are at most twice its size, and the block's own events fit in this. */
-const BLOCK_EVENTS_SIZE: u32 = 512;
+const MAX_WEIGHT: u64 = (1 << 30) - 1;
+const NORMAL_CLASS: u32 = 0;
+
+// A note is `sender, fee: u64, tip: u64, length: u32`, or for a report only the length.
+const FEE_OFFSET: u32 = 32;
+const TIP_OFFSET: u32 = 40;
 
 export function beginBlock(input: Reader): void {
   const context = new Context(input);
+  const slot = input.u64();
+  const author = input.accountId();
   const parent = context.number - 1;
   setU32(Keys.number(), context.number);
   set(Keys.blockHash(parent), context.parentHash);
   if (parent >= MAX_PERIOD) clear(Keys.blockHash(parent - MAX_PERIOD));
   migrateFees();
+  if (input.remaining() > 0 && new Rules().period > 0)
+    takeDraw(input, author, slot, context.number);
 }
 
 export function endBlock(input: Reader): Span {
@@ -39,54 +53,97 @@ export function endBlock(input: Reader): Span {
   const author = input.accountId();
   const beginFuel = input.u64();
 
-  const records = new EventRecords(2 * input.remaining() + BLOCK_EVENTS_SIZE);
-  const fees = new Amount();
-  const count = u32(input.compact(u32.MAX_VALUE));
-  for (let index: u32 = 0; index < count; index++) {
-    fees.add(recordReceipt(input, index, records));
-  }
-
+  const receipts = new Receipts(input);
+  const params = new Params();
   const events = new Events();
-  if (count > 0) settleFees(fees, author, events);
-  const validators = electIfDue(context.number, events);
+  const payee = payeeOf(author);
+  if (!receipts.fees.isZero()) settleFees(receipts.fees, receipts.tips, payee, events);
+  adjustPrice(receipts.usage.fills(params));
+  const output = closeEpochIfDue(context, slot, events);
   enactIfDue(context.number, events);
-  records.addAll(FINALIZATION, events.finish());
+  receipts.records.addAll(FINALIZATION, events.finish());
+  receipts.records.finish();
 
   const summary = new Writer(LAST_BLOCK_SIZE);
   summary.u64(slot).accountId(author).u32(PROGRAM_VERSION).u64(beginFuel);
   set(Keys.lastBlock(), summary.written());
-  set(Keys.events(), records.finish());
-
-  const option = new Writer(1 + lengthOf(validators));
-  return option
-    .u8(u32(validators != ABSENT))
-    .raw(validators)
-    .written();
+  set(Keys.author(), span(payee, HASH_SIZE));
+  stamp(slot, params);
+  return output;
 }
 
-/** Records one transaction's events, and returns its fee. */
-function recordReceipt(receipt: Reader, index: u32, records: EventRecords): Amount {
-  const note = new Reader(receipt.bytes());
-  const outcome: Outcome = receipt.u8();
-  const output = receipt.bytes();
-  if (outcome == Outcome.Succeeded) records.addAll(index, output);
+function payeeOf(author: AccountId): AccountId {
+  const key = new VotingKey(author);
+  return key.isRegistered ? key.owner : author;
+}
 
-  const sender = note.accountId();
-  const fee = Amount.of(note.u64());
-  const tip = Amount.of(note.u64());
-  records.open(index).indices(Event.TransactionFeePaid).accountId(sender).amount(fee).amount(tip);
-
-  const verdict = records.open(index);
-  if (outcome == Outcome.Succeeded) {
-    verdict.indices(Event.ExtrinsicSuccess);
-  } else if (outcome == Outcome.Aborted) {
-    verdict.indices(Event.ExtrinsicFailed).u8(ERROR_ABORTED);
-  } else {
-    const palletAt = addressOf(output) + 1;
-    verdict.indices(Event.ExtrinsicFailed).u8(ERROR_MODULE);
-    verdict.u8(load<u8>(palletAt)).u32(load<u8>(palletAt + 1));
+/** Returns what `end` does: the set to announce, if any, and on a chain with elections the seed. */
+function closeEpochIfDue(context: Context, slot: u64, events: Events): Span {
+  const rules = new Rules();
+  let validators = ABSENT;
+  if (rules.period > 0 && context.number % rules.period == 0) {
+    renewSeed(context.number);
+    validators = elect(context.number, slot, rules, events);
   }
-  // Both fuel figures reach the state, so one unit of difference is a different root.
-  verdict.u64(receipt.u64()).u64(receipt.u64());
-  return fee;
+  const output = new Writer(1 + lengthOf(validators) + HASH_SIZE);
+  output.u8(u32(validators != ABSENT)).raw(validators);
+  if (rules.period > 0) output.raw(currentSeed(context));
+  return output.written();
+}
+
+/** Reads the receipts into events and sums. It allocates nothing for each, or memory would cap a block. */
+@unmanaged
+class Receipts {
+  records: EventRecords;
+  usage: Usage = new Usage();
+  fees: Amount = new Amount();
+  tips: Amount = new Amount();
+
+  constructor(input: Reader) {
+    this.records = new EventRecords(input.remaining());
+    this.usage.transactions = u32(input.compact(u32.MAX_VALUE));
+    for (let index: u32 = 0; index < this.usage.transactions; index++) {
+      this.record(input, index);
+      this.records.endTransaction();
+    }
+  }
+
+  private record(receipt: Reader, index: u32): void {
+    const note = receipt.bytes();
+    const outcome: Outcome = receipt.u8();
+    const output = receipt.bytes();
+    const admitFuel = receipt.u64();
+    const dispatchFuel = receipt.u64();
+    if (outcome == Outcome.Succeeded) this.records.addAll(index, output);
+
+    const isFree = lengthOf(note) == sizeof<u32>();
+    if (!isFree) this.recordFee(addressOf(note), index);
+    this.usage.bytes += load<u32>(addressOf(note) + lengthOf(note) - sizeof<u32>());
+    this.usage.fuel += admitFuel + dispatchFuel;
+
+    const verdict = this.records.open(index);
+    if (outcome == Outcome.Succeeded) {
+      verdict.indices(Event.ExtrinsicSuccess);
+    } else if (outcome == Outcome.Aborted) {
+      verdict.indices(Event.ExtrinsicFailed).u8(ERROR_ABORTED);
+    } else {
+      const palletAt = addressOf(output) + 1;
+      verdict.indices(Event.ExtrinsicFailed).u8(ERROR_MODULE);
+      verdict.u8(load<u8>(palletAt)).u32(load<u8>(palletAt + 1));
+    }
+    // Polkadot's DispatchInfo, which explorers read, with fuel for the weight and no proof size.
+    const weight = u32(min(admitFuel + dispatchFuel, MAX_WEIGHT));
+    verdict.compact(weight).compact(0).u8(NORMAL_CLASS).u8(u32(isFree));
+    // Both fuel figures reach the state, so one unit of difference is a different root.
+    verdict.u64(admitFuel).u64(dispatchFuel);
+  }
+
+  private recordFee(note: usize, index: u32): void {
+    const fee = load<u64>(note, FEE_OFFSET);
+    const tip = load<u64>(note, TIP_OFFSET);
+    const event = this.records.open(index).indices(Event.TransactionFeePaid);
+    event.accountId(note).u64(fee).u64(0).u64(tip).u64(0);
+    this.fees.increase(fee);
+    this.tips.increase(tip);
+  }
 }

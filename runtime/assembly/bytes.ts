@@ -1,6 +1,6 @@
 import { Span } from "./host";
 
-/** The address of a 32-byte Ed25519 public key. */
+/** The address of a 32-byte public key. */
 export type AccountId = usize;
 
 export const ACCOUNT_ID_SIZE: u32 = 32;
@@ -40,6 +40,10 @@ export function startsWith(bytes: Span, prefix: Span): bool {
     if (load<u8>(left) != load<u8>(right)) return false;
   }
   return true;
+}
+
+export function sameBytes(left: Span, right: Span): bool {
+  return lengthOf(left) == lengthOf(right) && startsWith(left, right);
 }
 
 export function sameAccount(left: AccountId, right: AccountId): bool {

@@ -2,13 +2,15 @@
 // can read the same bytes without checks.
 
 import { transfer, transferAll } from "./balances";
-import { AccountId, lengthOf } from "./bytes";
+import { ACCOUNT_ID_SIZE, AccountId, HASH_SIZE, lengthOf } from "./bytes";
 import { compute } from "./compute";
+import { Context } from "./context";
 import { Event, Events, Result } from "./events";
 import { Reader } from "./reader";
-import { bond, unbond } from "./staking";
-import { clearPrefix, put, remove } from "./store";
-import { schedule } from "./upgrade";
+import { SIGNATURE_SIZE } from "./signatures";
+import { bond, register, stepDown, unbond } from "./staking";
+import { clearFrom, put, remove } from "./store";
+import { approve, cancel, Council, schedule, setCouncil } from "./upgrade";
 
 /** A pallet's index, then the call's. */
 const enum Call {
@@ -17,16 +19,21 @@ const enum Call {
   TransferAll = 0x0104,
   Put = 0x0300,
   Delete = 0x0301,
-  ClearPrefix = 0x0302,
+  ClearFrom = 0x0302,
   Compute = 0x0400,
   BatchAll = 0x0502,
   Bond = 0x0600,
   Unbond = 0x0601,
+  Register = 0x0602,
+  StepDown = 0x0603,
   Schedule = 0x0700,
+  Approve = 0x0701,
+  Cancel = 0x0702,
+  SetCouncil = 0x0703,
 }
 
-/** With the prefix and the owner, the host's 512 (spec H2). */
-const MAX_KEY_SIZE: u32 = 448;
+/** With the prefix, the owner and its length, the host's 512 (spec H2). */
+const MAX_KEY_SIZE: u32 = 446;
 const MAX_VALUE_SIZE: u32 = 65_536;
 const MAX_CLEARED: u32 = 64;
 const MAX_BATCH: u32 = 16;
@@ -34,14 +41,17 @@ const MAX_CODE_SIZE: u32 = 262_144;
 
 // Each limit leaves slack over the call's worst case, so that its outcome never depends on fuel.
 const TRANSFER_FUEL: u64 = 800_000;
-const WRITE_FUEL: u64 = 200_000;
-const WRITE_FUEL_PER_BYTE: u64 = 60;
+/** Mostly for reading the largest old value, whose deposit is returned. */
+const WRITE_FUEL: u64 = 1_200_000;
+/** The toll of two nodes, for a read and a write, however deep the key lies (spec H5). */
+const WRITE_FUEL_PER_KEY_BYTE: u64 = 81_000;
+const WRITE_FUEL_PER_VALUE_BYTE: u64 = 60;
 /** Mostly room for `next_key` to skip 1,000 keys that the block has removed (spec H3). */
 const CLEAR_FUEL: u64 = 52_000_000;
-const CLEAR_FUEL_PER_KEY: u64 = 250_000;
+const CLEAR_FUEL_PER_KEY: u64 = 1_000_000;
 const BATCH_FUEL: u64 = 100_000;
-const STAKING_FUEL: u64 = 600_000;
-const UPGRADE_FUEL: u64 = 500_000;
+const STAKING_FUEL: u64 = 4_000_000;
+const UPGRADE_FUEL: u64 = 4_000_000;
 const UPGRADE_FUEL_PER_BYTE: u64 = 300;
 
 function readCall(call: Reader): Call {
@@ -62,13 +72,14 @@ export function limitOf(call: Reader, inBatch: bool = false): u64 {
       call.bool();
       return TRANSFER_FUEL;
     case Call.Put: {
-      const size = lengthOf(call.bytes(MAX_KEY_SIZE)) + lengthOf(call.bytes(MAX_VALUE_SIZE));
-      return WRITE_FUEL + WRITE_FUEL_PER_BYTE * size;
+      const keyFuel = WRITE_FUEL_PER_KEY_BYTE * lengthOf(call.bytes(MAX_KEY_SIZE));
+      return (
+        WRITE_FUEL + keyFuel + WRITE_FUEL_PER_VALUE_BYTE * lengthOf(call.bytes(MAX_VALUE_SIZE))
+      );
     }
     case Call.Delete:
-      call.bytes(MAX_KEY_SIZE);
-      return WRITE_FUEL;
-    case Call.ClearPrefix: {
+      return WRITE_FUEL + WRITE_FUEL_PER_KEY_BYTE * lengthOf(call.bytes(MAX_KEY_SIZE));
+    case Call.ClearFrom: {
       call.bytes(MAX_KEY_SIZE);
       const count = call.u32();
       call.require(count <= MAX_CLEARED);
@@ -84,6 +95,19 @@ export function limitOf(call: Reader, inBatch: bool = false): u64 {
     case Call.Unbond:
       call.amount();
       return STAKING_FUEL;
+    case Call.Register:
+      call.take(ACCOUNT_ID_SIZE + SIGNATURE_SIZE);
+      return STAKING_FUEL;
+    case Call.StepDown:
+      return STAKING_FUEL;
+    case Call.Approve:
+      call.take(HASH_SIZE);
+      return UPGRADE_FUEL;
+    case Call.Cancel:
+      return UPGRADE_FUEL;
+    case Call.SetCouncil:
+      new Council(call);
+      return UPGRADE_FUEL;
     case Call.Schedule: {
       const size = lengthOf(call.bytes(MAX_CODE_SIZE));
       call.u32();
@@ -103,8 +127,13 @@ function limitOfBatch(calls: Reader): u64 {
   return limit;
 }
 
-/** Runs one admitted call in block `number`. Arguments are read in order, left to right. */
-export function dispatch(call: Reader, sender: AccountId, number: u32, events: Events): Result {
+/** Runs one admitted call. Arguments are read in order, left to right. */
+export function dispatch(
+  call: Reader,
+  sender: AccountId,
+  context: Context,
+  events: Events,
+): Result {
   switch (readCall(call)) {
     case Call.TransferAllowDeath:
       return transfer(sender, call.address(), call.amount(), false, events);
@@ -113,33 +142,43 @@ export function dispatch(call: Reader, sender: AccountId, number: u32, events: E
     case Call.TransferAll:
       return transferAll(sender, call.address(), call.bool(), events);
     case Call.Put:
-      return put(sender, call.bytes(), call.bytes());
+      return put(sender, call.encodedBytes(), call.encodedBytes());
     case Call.Delete:
-      return remove(sender, call.bytes());
-    case Call.ClearPrefix:
-      return clearPrefix(sender, call.bytes(), call.u32(), events);
+      return remove(sender, call.encodedBytes());
+    case Call.ClearFrom:
+      return clearFrom(sender, call.encodedBytes(), call.u32(), events);
     case Call.Compute: {
       const result = compute(call.u32(), call.u16(), call.u16(), call.u32(), events);
       call.u32(); // The limit, which is the host's to enforce.
       return result;
     }
     case Call.BatchAll:
-      return dispatchBatch(call, sender, number, events);
+      return dispatchBatch(call, sender, context, events);
     case Call.Bond:
       return bond(sender, call.amount(), events);
     case Call.Unbond:
       return unbond(sender, call.amount(), events);
+    case Call.Register:
+      return register(sender, call.accountId(), call.take(SIGNATURE_SIZE), context, events);
+    case Call.StepDown:
+      return stepDown(sender, events);
     case Call.Schedule:
-      return schedule(sender, call.bytes(), call.u32(), number, events);
+      return schedule(sender, call.bytes(), call.u32(), context.number, events);
+    case Call.Approve:
+      return approve(sender, call.take(HASH_SIZE), events);
+    case Call.Cancel:
+      return cancel(sender, events);
+    case Call.SetCouncil:
+      return setCouncil(sender, new Council(call), events);
     default:
       return unreachable();
   }
 }
 
 /** All or nothing, because the host undoes a dispatch that fails (spec X4). */
-function dispatchBatch(calls: Reader, sender: AccountId, number: u32, events: Events): Result {
+function dispatchBatch(calls: Reader, sender: AccountId, context: Context, events: Events): Result {
   for (let left = calls.compact(MAX_BATCH); left > 0; left--) {
-    const result = dispatch(calls, sender, number, events);
+    const result = dispatch(calls, sender, context, events);
     if (result != Result.Ok) return result;
   }
   events.emit(Event.BatchCompleted);

@@ -11,6 +11,11 @@ export declare function ext_crypto_ed25519_verify_version_1(
   message: Span,
   key: usize,
 ): i32;
+export declare function ext_crypto_sr25519_verify_version_2(
+  signature: usize,
+  message: Span,
+  key: usize,
+): i32;
 export declare function ext_storage_get_version_1(key: Span): Span;
 export declare function ext_storage_set_version_1(key: Span, value: Span): void;
 export declare function ext_storage_clear_version_1(key: Span): void;

@@ -1,5 +1,5 @@
 import { Amount } from "./amount";
-import { AccountId, addressOf, copy, lengthOf, span } from "./bytes";
+import { AccountId } from "./bytes";
 import { Span } from "./host";
 import { Writer } from "./writer";
 
@@ -20,7 +20,15 @@ export const enum Event {
   Bonded = 0x0600,
   Unbonded = 0x0601,
   NewValidators = 0x0602,
+  Registered = 0x0603,
+  SteppedDown = 0x0604,
+  Evicted = 0x0605,
+  Offended = 0x0606,
+  Slashed = 0x0607,
   Scheduled = 0x0700,
+  Approved = 0x0701,
+  Cancelled = 0x0702,
+  NewCouncil = 0x0703,
 }
 
 /** How a call ended: `Ok`, or a pallet's index and then its error's. */
@@ -29,10 +37,15 @@ export const enum Result {
   InsufficientBalance = 0x0102,
   ExistentialDeposit = 0x0103,
   Expendability = 0x0104,
-  NotBonded = 0x0600,
+  Locked = 0x0600,
   StakeTooSmall = 0x0601,
+  KeyTaken = 0x0602,
+  BadProof = 0x0603,
+  NoKey = 0x0604,
+  Ejected = 0x0605,
   NotAuthorized = 0x0700,
   TooEarly = 0x0701,
+  BadCouncil = 0x0702,
 }
 
 /** The most that a dispatch may return (spec X4). Sixteen transfers need under half of it. */
@@ -68,54 +81,5 @@ export class Events {
 
   private close(): void {
     if (this.lengthAt != 0) store<u8>(this.lengthAt, this.output.at - this.lengthAt - 1);
-  }
-}
-
-const MAX_COUNT_SIZE: u32 = 4;
-const PHASE_APPLY: u32 = 0;
-const PHASE_FINALIZATION: u32 = 1;
-const NO_TOPICS: u32 = 0;
-
-/** In place of a transaction's index, for the block's own events. */
-export const FINALIZATION: u32 = u32.MAX_VALUE;
-
-/** The value of `System.Events`. */
-@unmanaged
-export class EventRecords {
-  private records: Writer;
-  private count: u32;
-
-  constructor(capacity: u32) {
-    this.records = new Writer(capacity);
-    this.records.reserve(MAX_COUNT_SIZE);
-  }
-
-  /** Starts a record. The caller writes its event. */
-  open(transaction: u32): Writer {
-    this.closeLast();
-    this.count++;
-    if (transaction == FINALIZATION) return this.records.u8(PHASE_FINALIZATION);
-    return this.records.u8(PHASE_APPLY).u32(transaction);
-  }
-
-  /** Records each event in the result of `Events.finish`. */
-  addAll(transaction: u32, output: Span): void {
-    const end = addressOf(output) + lengthOf(output);
-    for (let at = addressOf(output) + 1; at < end; at += 1 + load<u8>(at)) {
-      this.open(transaction).raw(span(at + 1, load<u8>(at)));
-    }
-  }
-
-  /** The count's size is known only now, so it goes at the end of the room left for it. */
-  finish(): Span {
-    this.closeLast();
-    const count = new Writer(MAX_COUNT_SIZE).compact(this.count).written();
-    const start = this.records.start + MAX_COUNT_SIZE - lengthOf(count);
-    copy(start, addressOf(count), lengthOf(count));
-    return span(start, u32(this.records.at - start));
-  }
-
-  private closeLast(): void {
-    if (this.count > 0) this.records.u8(NO_TOPICS);
   }
 }

@@ -5,6 +5,7 @@ import { Amount } from "./amount";
 import { AccountId, addressOf, span } from "./bytes";
 import { Event, Events } from "./events";
 import { clear, set, Span } from "./host";
+import { BASE_MULTIPLIER, multiplier } from "./price";
 import { ABSENT, get, getOrZeros, Keys } from "./storage";
 
 // The build defines PROGRAM_VERSION.
@@ -19,23 +20,27 @@ const COLLECTED_OFFSET: u32 = AMOUNT_SIZE;
 
 /** The fee follows the limit, not the fuel used, so a sender knows it before signing. */
 export function feeFor(length: u32, limit: u64, tip: u64): u64 {
-  return BASE_FEE + FEE_PER_BYTE * length + FEE_PER_FUEL * limit + tip;
+  const base = BASE_FEE + FEE_PER_BYTE * length + FEE_PER_FUEL * limit;
+  return (base * multiplier()) / BASE_MULTIPLIER + tip;
 }
 
-/** Pays a block's fees to its author. */
-export function settleFees(fees: Amount, author: AccountId, events: Events): void {
+/** Pays the author the tips and half of the rest. The other half is burned, so that filling one's own block costs something. */
+export function settleFees(fees: Amount, tips: Amount, author: AccountId, events: Events): void {
   if (PROGRAM_VERSION == 1) {
     increase(Keys.feeTotal(), AMOUNT_SIZE, 0, fees);
   } else {
     increase(Keys.feeTotals(), TOTALS_SIZE, COLLECTED_OFFSET, fees);
   }
 
+  const reward = fees.clone();
+  reward.add(tips);
+  reward.scale(1, 2);
   const account = new Account(author);
-  if (account.canReceive(fees)) {
-    account.credit(fees, events);
-    events.emitAmount(Event.Deposit, author, fees);
+  if (account.canReceive(reward)) {
+    account.credit(reward, events);
+    events.emitAmount(Event.Deposit, author, reward);
   } else {
-    events.emitAmount(Event.DustLost, author, fees);
+    events.emitAmount(Event.DustLost, author, reward);
   }
 }
 

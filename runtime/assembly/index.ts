@@ -10,7 +10,8 @@ import { Context } from "./context";
 import { Events, Result } from "./events";
 import { Span } from "./host";
 import { Reader } from "./reader";
-import { Transaction } from "./transaction";
+import { Report, UNSIGNED_VERSION_4 } from "./reports";
+import { readVersion, Transaction } from "./transaction";
 import { Writer } from "./writer";
 
 export { __heap_base };
@@ -30,9 +31,13 @@ export function Tessera_admit(address: usize, length: u32): Span {
 export function Tessera_dispatch(address: usize, length: u32): Span {
   const input = new Reader(span(address, length));
   const context = new Context(input);
-  const transaction = new Transaction(input);
+  const version = readVersion(input);
   const events = new Events();
-  const result = dispatch(input, transaction.sender, context.number, events);
+  if (version == UNSIGNED_VERSION_4) {
+    new Report(input).apply(events);
+    return events.finish();
+  }
+  const result = dispatch(input, new Transaction(input, version).sender, context, events);
   if (result == Result.Ok) return events.finish();
   return new Writer(FAILURE_SIZE).u8(FAILED).indices(result).written();
 }

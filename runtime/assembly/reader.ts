@@ -104,6 +104,13 @@ export class Reader {
     return span(start, this.failed ? 0 : length);
   }
 
+  /** A `Bytes` with its length prefix. */
+  encodedBytes(): Span {
+    const start = this.at;
+    this.bytes();
+    return span(start, u32(this.at - start));
+  }
+
   private bigCompact(first: u32): Amount {
     const amount = new Amount();
     const length = (first >> 2) + 4;

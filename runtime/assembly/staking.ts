@@ -1,98 +1,90 @@
+// What an account can do with its stake. Elections are in elections.ts.
+
 import { Account } from "./accounts";
 import { Amount } from "./amount";
-import {
-  ACCOUNT_ID_SIZE,
-  AccountId,
-  addressOf,
-  lengthOf,
-  sameAccount,
-  span,
-  startsWith,
-} from "./bytes";
+import { AccountId } from "./bytes";
+import { parentSlot } from "./clock";
+import { Context } from "./context";
 import { Event, Events, Result } from "./events";
-import { clear, set, Span } from "./host";
-import { Reader } from "./reader";
-import { ABSENT, get, getU32, Keys, nextKey } from "./storage";
-import { Writer } from "./writer";
-
-const MIN_STAKE: u64 = 1_000_000_000_000;
-/** Spec E4. */
-const MAX_VALIDATORS: u32 = 1000;
-const MAX_COUNT_SIZE: u32 = 2;
+import { isSigned, Scheme, statement } from "./signatures";
+import { settlePenalty, SETTLED } from "./slashing";
+import { MIN_BOND, Staker, VotingKey } from "./stakers";
 
 export function bond(sender: AccountId, value: Amount, events: Events): Result {
   const account = new Account(sender);
   if (!account.exists || value.exceeds(account.spendable())) return Result.InsufficientBalance;
-  const oldStake = account.reserved.clone();
-  account.free.subtract(value);
-  account.reserved.add(value);
+  const staker = new Staker(sender);
+  if (staker.incident != 0) return Result.Ejected;
+
+  const wasWaiting = staker.leaveQueue();
+  account.reserve(value);
+  staker.stake.add(value);
+  if (wasWaiting) staker.joinQueue();
   events.emitAmount(Event.Bonded, sender, value);
-  return restake(account, oldStake);
+  return save(account, staker);
 }
 
 export function unbond(sender: AccountId, value: Amount, events: Events): Result {
   const account = new Account(sender);
   if (!account.exists) return Result.InsufficientBalance;
-  if (value.exceeds(account.reserved)) return Result.NotBonded;
-  const oldStake = account.reserved.clone();
-  account.reserved.subtract(value);
-  account.free.add(value);
-  events.emitAmount(Event.Unbonded, sender, value);
-  return restake(account, oldStake);
+  const staker = new Staker(sender);
+  if (staker.hasKey() || parentSlot() < staker.freeAt) return Result.Locked;
+  if (staker.incident != 0 && staker.incident != SETTLED) {
+    settlePenalty(account, staker, events);
+    staker.incident = SETTLED;
+  }
+
+  // Asking for too much takes what there is, since a penalty may just have lowered the stake.
+  const freed = value.exceeds(staker.stake) ? staker.stake.clone() : value;
+  staker.stake.subtract(freed);
+  account.release(freed);
+  events.emitAmount(Event.Unbonded, sender, freed);
+  return save(account, staker);
 }
 
-function restake(account: Account, oldStake: Amount): Result {
-  const stake = account.reserved;
-  if (!stake.isZero() && stake.isBelow(MIN_STAKE)) return Result.StakeTooSmall;
-  if (!oldStake.isZero()) clear(Keys.ranking(oldStake, account.id));
-  if (!stake.isZero()) set(Keys.ranking(stake, account.id), span(0, 0));
-  account.save();
+/** The proof keeps an account from claiming somebody else's key, and with it their rewards. */
+export function register(
+  sender: AccountId,
+  id: AccountId,
+  proof: usize,
+  context: Context,
+  events: Events,
+): Result {
+  const staker = new Staker(sender);
+  if (staker.incident != 0) return Result.Ejected;
+  if (!staker.mayStand()) return Result.StakeTooSmall;
+  const key = new VotingKey(id);
+  if (key.isRegistered) return Result.KeyTaken;
+  const claim = statement("tessera/owns", context).accountId(sender).written();
+  if (!isSigned(Scheme.Ed25519, proof, claim, id)) return Result.BadProof;
+
+  key.owner = sender;
+  key.save();
+  staker.leaveQueue();
+  staker.key = id;
+  staker.save();
+  events.emit(Event.Registered).accountId(sender).accountId(id);
   return Result.Ok;
 }
 
-/** The encoded set that this block announces, or `ABSENT`. */
-export function electIfDue(number: u32, events: Events): Span {
-  const epochLength = getU32(Keys.epochLength());
-  if (epochLength == 0 || number % epochLength != 0) return ABSENT;
-
-  const elected = topStakers(min(getU32(Keys.validatorCount()), MAX_VALIDATORS));
-  const count = lengthOf(elected) / ACCOUNT_ID_SIZE;
-  if (count == 0 || areTheValidators(elected)) return ABSENT;
-
-  const validators = new Writer(MAX_COUNT_SIZE + lengthOf(elected)).compact(count).raw(elected);
-  set(Keys.validators(), validators.written());
-  events.emit(Event.NewValidators).u32(count);
-  return validators.written();
+export function stepDown(sender: AccountId, events: Events): Result {
+  const staker = new Staker(sender);
+  if (!staker.hasKey()) return Result.NoKey;
+  staker.leaveQueue();
+  staker.dropKey();
+  staker.save();
+  events.emit(Event.SteppedDown).accountId(sender);
+  return Result.Ok;
 }
 
-/** Costs the same however many have bonded, because the trie keeps them sorted. */
-function topStakers(seats: u32): Span {
-  const elected = new Writer(seats * ACCOUNT_ID_SIZE);
-  const prefix = Keys.rankings().written();
-  let key = prefix;
-  for (let seat: u32 = 0; seat < seats; seat++) {
-    key = nextKey(key);
-    if (!startsWith(key, prefix)) break;
-    elected.accountId(addressOf(key) + lengthOf(key) - ACCOUNT_ID_SIZE);
+function save(account: Account, staker: Staker): Result {
+  if (staker.stake.isZero()) {
+    staker.remove();
+  } else if (staker.stake.isBelow(MIN_BOND)) {
+    return Result.StakeTooSmall;
+  } else {
+    staker.save();
   }
-  return elected.written();
-}
-
-/** A new order alone is no change: every change costs the network a justification, kept for ever. */
-function areTheValidators(elected: Span): bool {
-  const validators = new Reader(get(Keys.validators()));
-  validators.compact(MAX_VALIDATORS);
-  if (validators.remaining() != lengthOf(elected)) return false;
-  while (validators.remaining() > 0) {
-    if (!contains(elected, validators.accountId())) return false;
-  }
-  return true;
-}
-
-function contains(ids: Span, id: AccountId): bool {
-  const end = addressOf(ids) + lengthOf(ids);
-  for (let at = addressOf(ids); at < end; at += ACCOUNT_ID_SIZE) {
-    if (sameAccount(at, id)) return true;
-  }
-  return false;
+  account.save();
+  return Result.Ok;
 }

@@ -11,6 +11,7 @@ export const ABSENT: Span = 0;
 
 const PREFIX_SIZE: u32 = 32;
 const SHORT_HASH_SIZE: u32 = 16;
+const HASHED_SIZE: u32 = SHORT_HASH_SIZE + ACCOUNT_ID_SIZE;
 
 // A prefix is the twox128 of a pallet's name and of an item's. The host has no such hash, so they
 // are written out, and the tests read every item through polkadot.js, which computes them.
@@ -35,8 +36,8 @@ function staking(suffixSize: u32 = 0): Writer {
   return named(new Writer(PREFIX_SIZE + suffixSize), 0x5f3e4907f716ac89, 0xb6347d15ececedca);
 }
 
-function upgrade(): Writer {
-  return named(new Writer(PREFIX_SIZE), 0x82ee77b80d303881, 0xdd76a679995fd15d);
+function upgrade(suffixSize: u32 = 0): Writer {
+  return named(new Writer(PREFIX_SIZE + suffixSize), 0x82ee77b80d303881, 0xdd76a679995fd15d);
 }
 
 function hashed(key: Writer, id: AccountId): Span {
@@ -46,12 +47,12 @@ function hashed(key: Writer, id: AccountId): Span {
 
 export namespace Keys {
   export function account(id: AccountId): Span {
-    const key = system(SHORT_HASH_SIZE + ACCOUNT_ID_SIZE);
+    const key = system(HASHED_SIZE);
     return hashed(named(key, 0xb99d880ec681799c, 0x0cf30e8886371da9), id);
   }
 
   export function reapedNonce(id: AccountId): Span {
-    const key = system(SHORT_HASH_SIZE + ACCOUNT_ID_SIZE);
+    const key = system(HASHED_SIZE);
     return hashed(named(key, 0x8b0c1418943b169d, 0x04c986128d8bfaf6), id);
   }
 
@@ -71,6 +72,36 @@ export namespace Keys {
 
   export function events(): Span {
     return named(system(), 0x80d41e5e16056765, 0xbc8461851072c9d7).written();
+  }
+
+  export function moreEvents(page: u32): Span {
+    return named(system(sizeof<u32>()), 0xc874b96bc7ecce46, 0xde790548f9f07438).u32(page).written();
+  }
+
+  export function moreEventPages(): Span {
+    return named(system(), 0xaaa7fcb6c02c3d37, 0xee5ab9865a10f118).written();
+  }
+
+  export function params(): Span {
+    return named(system(), 0x9a6912ecfeb5c610, 0x2fecac8201de0a8f).written();
+  }
+
+  export function now(): Span {
+    const pallet = named(new Writer(PREFIX_SIZE), 0xf0c365c3cf59d671, 0xeb72da0e7a4113c4);
+    return named(pallet, 0x9f1f0515f462cdcf, 0x84e0f1d6045dfcbb).written();
+  }
+
+  export function author(): Span {
+    const pallet = named(new Writer(PREFIX_SIZE), 0xd57bce545fb382c3, 0x4570e5dfbf338f5e);
+    return named(pallet, 0x326d21bc67a4b340, 0x23d577585d72bfd7).written();
+  }
+
+  export function multiplier(): Span {
+    return named(payment(), 0xc301f7fd14cfae58, 0x594ab1d1b631fe93).written();
+  }
+
+  export function pressure(): Span {
+    return named(payment(), 0x7f296ae4eb7455b7, 0x2615cf5c69dfeb22).written();
   }
 
   export function feeTotal(): Span {
@@ -105,12 +136,64 @@ export namespace Keys {
     return named(staking(), 0x138e71612491192d, 0x68deab7e6f563fe1).written();
   }
 
-  export function epochLength(): Span {
-    return named(staking(), 0x9c3fd13ec9ab7a55, 0x33b6c5ccca93a44f).written();
+  export function staker(id: AccountId): Span {
+    return hashed(named(staking(HASHED_SIZE), 0x83e585bbc5fdcec5, 0x7219c0dc81ef5ff4), id);
   }
 
-  export function upgradeAuthority(): Span {
-    return named(upgrade(), 0x695bfb1da5199b1b, 0x0bec6d33ecb7a431).written();
+  export function votingKey(id: AccountId): Span {
+    return hashed(named(staking(HASHED_SIZE), 0x9f99a2ce711f3a31, 0xb2fc05604c93f179), id);
+  }
+
+  export function elected(): Span {
+    return named(staking(), 0x695a95f137c9dd8c, 0xea012412fe7d816d).written();
+  }
+
+  export function leaving(): Span {
+    return named(staking(), 0xeedcf21ac53c6dce, 0xc2ae3f5ef9919533).written();
+  }
+
+  export function minStake(): Span {
+    return named(staking(), 0x7f899a1d853a23ed, 0x20401ee29d0be14d).written();
+  }
+
+  export function stalled(): Span {
+    return named(staking(), 0x7ddd013461b72c30, 0x04f9c0ca3faf9ebe).written();
+  }
+
+  export function seed(): Span {
+    return named(staking(), 0x0e3dc820907188d2, 0xf964329b19b55a30).written();
+  }
+
+  export function mix(): Span {
+    return named(staking(), 0x0069b9b1914889ea, 0x9e3512d2b51d0a04).written();
+  }
+
+  export function incident(id: u32): Span {
+    return named(staking(sizeof<u32>()), 0xefd7c2546e2981b7, 0x333cf3a27ab76905).u32(id).written();
+  }
+
+  export function lastIncident(): Span {
+    return named(staking(), 0xc3489cc81dc7342f, 0xe05fe0957ba98a96).written();
+  }
+
+  export function stakeRules(): Span {
+    return wellKnown(":stake");
+  }
+
+  export function commitment(key: AccountId): Span {
+    return new Writer(":draw:".length + ACCOUNT_ID_SIZE).ascii(":draw:").accountId(key).written();
+  }
+
+  export function council(): Span {
+    return named(upgrade(), 0xaebd463ed9925c48, 0x8c112434d61debc0).written();
+  }
+
+  export function notice(): Span {
+    return named(upgrade(), 0xdcee47eef65f1bc0, 0x0ab7a84865da4026).written();
+  }
+
+  export function approval(id: AccountId): Span {
+    return hashed(named(upgrade(HASHED_SIZE), 0x3c9c1284130706f5, 0xaea0c8b3d4c54d89), id);
   }
 
   export function upgradeAt(): Span {

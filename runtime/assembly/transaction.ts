@@ -1,8 +1,9 @@
 import { AccountId, HASH_SIZE, lengthOf, span } from "./bytes";
 import { Context } from "./context";
-import { blake2_256, Span, verify } from "./host";
+import { blake2_256, Span } from "./host";
 import { Reader } from "./reader";
-import { ABSENT, get, Keys } from "./storage";
+import { isSigned, Scheme, SIGNATURE_SIZE } from "./signatures";
+import { ABSENT } from "./storage";
 import { Writer } from "./writer";
 
 /** The longest era, and so the number of block hashes kept. */
@@ -10,22 +11,26 @@ export const MAX_PERIOD: u32 = 4096;
 const MIN_PERIOD: u32 = 4;
 
 const SIGNED_VERSION_4: u32 = 0x84;
-const ED25519: u32 = 0;
-const SIGNATURE_SIZE: u32 = 64;
 const TRANSACTION_VERSION: u32 = 1;
 const MAX_NONCE: u64 = 0xffff_fffe;
 /** Keeps a fee within 64 bits. */
 const MAX_TIP: u64 = 0x3fff_ffff_ffff_ffff;
 const MAX_UNHASHED_PAYLOAD: u32 = 256;
 
+/** Reads what every transaction starts with: its length, and then the version that it returns. */
+export function readVersion(input: Reader): u32 {
+  input.require(input.compact(u32.MAX_VALUE) == input.remaining());
+  return input.u8();
+}
+
 /** A signed extrinsic, version 4. */
 @unmanaged
 export class Transaction {
-  length: u32;
   sender: AccountId;
   nonce: u32;
   tip: u64;
   call: Span;
+  private scheme: Scheme;
   private signature: usize;
   /** 0 if it is immortal. */
   private period: u32;
@@ -33,13 +38,12 @@ export class Transaction {
   /** The era, nonce and tip, as they were signed. */
   private extensions: Span;
 
-  /** Reads up to the call, which is the rest of the input. */
-  constructor(input: Reader) {
-    this.length = input.remaining();
-    input.require(input.compact(u32.MAX_VALUE) == input.remaining());
-    input.require(input.u8() == SIGNED_VERSION_4);
+  /** Reads from after the version byte up to the call, which is the rest of the input. */
+  constructor(input: Reader, version: u32) {
+    input.require(version == SIGNED_VERSION_4);
     this.sender = input.address();
-    input.require(input.u8() == ED25519);
+    this.scheme = input.u8();
+    input.require(this.scheme <= Scheme.Sr25519);
     this.signature = input.take(SIGNATURE_SIZE);
 
     const start = input.at;
@@ -54,9 +58,7 @@ export class Transaction {
   eraHash(context: Context): Span {
     if (this.period == 0) return context.genesisHash;
     const age = (context.number - this.phase) & (this.period - 1);
-    if (age == 0 || age > context.number) return ABSENT;
-    // A pool asks before `begin` has stored the parent's hash (spec X7).
-    return age == 1 ? context.parentHash : get(Keys.blockHash(context.number - age));
+    return age > context.number ? ABSENT : context.hashOf(context.number - age);
   }
 
   isSigned(genesisHash: Span, eraHash: Span): bool {
@@ -69,7 +71,7 @@ export class Transaction {
       .raw(eraHash)
       .written();
     if (lengthOf(payload) > MAX_UNHASHED_PAYLOAD) payload = span(blake2_256(payload), HASH_SIZE);
-    return verify(this.signature, payload, this.sender) == 1;
+    return isSigned(this.scheme, this.signature, payload, this.sender);
   }
 
   private readEra(input: Reader): void {

@@ -1,7 +1,74 @@
-import { AccountId, addressOf, sameAccount } from "./bytes";
+// A council replaces the program, after a notice in which operators can rehearse the new one.
+
+import { ACCOUNT_ID_SIZE, AccountId, HASH_SIZE, sameAccount, sameBytes, span } from "./bytes";
 import { Event, Events, Result } from "./events";
-import { clear, set, Span } from "./host";
-import { ABSENT, get, getU32, Keys, setU32 } from "./storage";
+import { blake2_256, clear, set, Span } from "./host";
+import { Reader } from "./reader";
+import { get, getU32, Keys, setU32 } from "./storage";
+
+const MAX_COUNCIL: u32 = 16;
+
+@unmanaged
+export class Council {
+  /** As it is stored, and as `setCouncil` gives it. */
+  encoded: Span;
+  private threshold: u32;
+  private count: u32;
+  private members: usize;
+
+  constructor(input: Reader) {
+    const start = input.at;
+    this.threshold = input.u32();
+    this.count = u32(input.compact(MAX_COUNCIL));
+    this.members = input.take(this.count * ACCOUNT_ID_SIZE);
+    this.encoded = span(start, u32(input.at - start));
+  }
+
+  static sitting(): Council {
+    return new Council(new Reader(get(Keys.council())));
+  }
+
+  has(id: AccountId): bool {
+    return this.placeOf(id) < this.count;
+  }
+
+  /** No one key may be enough, and none may count twice. */
+  isSound(): bool {
+    for (let place: u32 = 0; place < this.count; place++) {
+      if (this.placeOf(this.member(place)) != place) return false;
+    }
+    return this.threshold >= 2 && this.threshold <= this.count;
+  }
+
+  /** The sender approves by sending. Carrying a proposal uses up every approval. */
+  carries(proposal: Span, sender: AccountId): bool {
+    const hash = span(blake2_256(proposal), HASH_SIZE);
+    let approvals: u32 = 0;
+    for (let place: u32 = 0; place < this.count; place++) {
+      const key = Keys.approval(this.member(place));
+      approvals += u32(sameBytes(get(key), hash) || sameAccount(this.member(place), sender));
+      clear(key);
+    }
+    return this.has(sender) && approvals >= this.threshold;
+  }
+
+  private member(place: u32): AccountId {
+    return this.members + place * ACCOUNT_ID_SIZE;
+  }
+
+  private placeOf(id: AccountId): u32 {
+    let place: u32 = 0;
+    while (place < this.count && !sameAccount(this.member(place), id)) place++;
+    return place;
+  }
+}
+
+export function approve(sender: AccountId, hash: usize, events: Events): Result {
+  if (!Council.sitting().has(sender)) return Result.NotAuthorized;
+  set(Keys.approval(sender), span(hash, HASH_SIZE));
+  events.emit(Event.Approved).accountId(sender).raw(span(hash, HASH_SIZE));
+  return Result.Ok;
+}
 
 /** The host validates the code as it is stored (spec H4), so enacting it cannot abort `end`. */
 export function schedule(
@@ -11,21 +78,38 @@ export function schedule(
   number: u32,
   events: Events,
 ): Result {
-  const authority = get(Keys.upgradeAuthority());
-  if (authority == ABSENT || !sameAccount(addressOf(authority), sender)) {
-    return Result.NotAuthorized;
-  }
-  if (at <= number) return Result.TooEarly;
+  if (!Council.sitting().carries(code, sender)) return Result.NotAuthorized;
+  if (at <= number || at - number < getU32(Keys.notice())) return Result.TooEarly;
   set(Keys.nextCode(), code);
   setU32(Keys.upgradeAt(), at);
   events.emit(Event.Scheduled).u32(at);
   return Result.Ok;
 }
 
+/** One member is enough to stop an upgrade. The others can replace a member who abuses that. */
+export function cancel(sender: AccountId, events: Events): Result {
+  if (!Council.sitting().has(sender)) return Result.NotAuthorized;
+  forgetUpgrade();
+  events.emit(Event.Cancelled);
+  return Result.Ok;
+}
+
+export function setCouncil(sender: AccountId, next: Council, events: Events): Result {
+  if (!Council.sitting().carries(next.encoded, sender)) return Result.NotAuthorized;
+  if (!next.isSound()) return Result.BadCouncil;
+  set(Keys.council(), next.encoded);
+  events.emit(Event.NewCouncil);
+  return Result.Ok;
+}
+
 export function enactIfDue(number: u32, events: Events): void {
   if (getU32(Keys.upgradeAt()) != number) return;
   set(Keys.code(), get(Keys.nextCode()));
+  forgetUpgrade();
+  events.emit(Event.CodeUpdated);
+}
+
+function forgetUpgrade(): void {
   clear(Keys.nextCode());
   clear(Keys.upgradeAt());
-  events.emit(Event.CodeUpdated);
 }

@@ -1,6 +1,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { compactAddLength, compactStripLength, u8aConcat, u8aToBigInt } from "@polkadot/util";
+import {
+  compactAddLength,
+  compactStripLength,
+  hexToU8a,
+  u8aConcat,
+  u8aToBigInt,
+} from "@polkadot/util";
+import { blake2AsU8a, sr25519PairFromSeed, sr25519Sign } from "@polkadot/util-crypto";
 import { alice, author, bob, Chain, MIN, RICH } from "./chain.js";
 
 const NONCE_AT = 100;
@@ -21,13 +28,13 @@ function splice(transaction: Uint8Array, at: number, count: number, ...bytes: nu
   return compactAddLength(Uint8Array.from(body));
 }
 
-test("the fee and tip go from the sender to the author, and the fuel figures to the events", () => {
+test("the tip and half of the fee go to the author, and the fuel figures to the events", () => {
   const { chain, pay } = story();
   const transaction = chain.sign(alice, pay, { tip: MIN });
   chain.block([transaction]);
   const fee = feeOf(transaction) + MIN;
   assert.equal(chain.free(alice), RICH - MIN - fee);
-  assert.equal(chain.free(author), fee);
+  assert.equal(chain.free(author), feeOf(transaction) / 2n + MIN);
   assert.equal(chain.read("transactionPayment.total").toBigInt(), fee);
   const events = chain.events().map(({ event }) => event);
   assert.deepEqual(
@@ -35,7 +42,11 @@ test("the fee and tip go from the sender to the author, and the fuel figures to 
     ["NewAccount", "Transfer", "TransactionFeePaid", "ExtrinsicSuccess", "NewAccount", "Deposit"],
   );
   assert.deepEqual(events[2].data.slice(1).map(String), [String(fee), String(MIN)]);
-  assert.deepEqual(events[3].data.toJSON(), [{ admitFuel: 11, dispatchFuel: 22 }]);
+  assert.deepEqual(events[3].data.toJSON(), [
+    { weight: { refTime: 33, proofSize: 0 }, class: "Normal", paysFee: "Yes" },
+    11,
+    22,
+  ]);
   assert.equal(chain.read("system.lastBlock").beginFuel.toNumber(), 7);
   assert.equal(chain.read("system.number").toNumber(), 1);
 });
@@ -110,9 +121,9 @@ test("each bound admits its limit and refuses one more", () => {
   const { store, utility, compute } = chain.tx;
   const bytes = (size: number) => "0x" + "00".repeat(size);
   const bounds: [(size: number) => Uint8Array, number, string][] = [
-    [(size) => chain.sign(alice, store.put(bytes(size), "")), 448, "malformed"],
+    [(size) => chain.sign(alice, store.put(bytes(size), "")), 446, "malformed"],
     [(size) => chain.sign(alice, store.put("", bytes(size))), 65_536, "malformed"],
-    [(size) => chain.sign(alice, store.clearPrefix("", size)), 64, "malformed"],
+    [(size) => chain.sign(alice, store.clearFrom("", size)), 64, "malformed"],
     [(size) => chain.sign(alice, utility.batchAll(Array(size).fill(pay))), 16, "malformed"],
     [(size) => chain.sign(alice, compute.run(0, 0, 0, 0, size)), 1e9, "fuel"],
     [(size) => chain.sign(alice, pay, { tip: 2n ** 62n - BigInt(1 - size) }), 0, "malformed"],
@@ -147,4 +158,59 @@ test("a block hash is kept for as long as the longest era", () => {
   assert.ok(chain.read("system.blockHash", 0));
   chain.block();
   assert.equal(chain.read("system.blockHash", 0), undefined);
+});
+
+test("an sr25519 account can spend", () => {
+  const { chain, pay } = story();
+  const pair = sr25519PairFromSeed(blake2AsU8a("dave"));
+  const dave = {
+    id: pair.publicKey,
+    sign: (message: Uint8Array) => u8aConcat([1], sr25519Sign(message, pair)),
+  };
+  chain.fund(dave, RICH);
+  assert.deepEqual(chain.send(dave, pay), ["NewAccount", "Transfer"]);
+  assert.equal(
+    chain.refusal(chain.sign({ ...dave, sign: () => dave.sign(dave.id) }, pay)),
+    "signature",
+  );
+});
+
+test("nobody can spend from an address of small order, though the signature is valid", () => {
+  const { chain, pay } = story();
+  const identity = "01" + "00".repeat(31);
+  const smallOrder = [
+    identity,
+    "00".repeat(32),
+    "00".repeat(31) + "80",
+    ...["ec", "ed", "ee"].map((low) => low + "ff".repeat(30) + "7f"),
+    "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+    "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac03fa",
+  ];
+  for (const key of smallOrder) {
+    const anyone = { id: hexToU8a(key), sign: () => hexToU8a("00" + identity + "00".repeat(32)) };
+    chain.fund(anyone, RICH);
+    // This host's verifier has no cofactor, so it accepts the signature for one message in eight.
+    for (let nonce = 0; nonce < 64; nonce++) {
+      assert.equal(chain.refusal(chain.sign(anyone, pay, { nonce }), "validate"), "signature");
+    }
+  }
+});
+
+test("the price doubles every eight full blocks after ten, has a top, and falls back", () => {
+  const { chain, pay } = story();
+  chain.write("system.params", { maxTransactions: 1, genesisMillis: 5000, slotMillis: 10 });
+  const paid = () => {
+    const transaction = chain.sign(alice, pay);
+    chain.block([transaction]);
+    const { event } = chain.events().find(({ event }) => event.method === "TransactionFeePaid")!;
+    return Number(event.data[1].toString()) / Number(feeOf(transaction));
+  };
+  const prices = Array.from({ length: 95 }, paid);
+  assert.deepEqual(
+    [10, 11, 18, 26, 90, 94].map((block) => prices[block]),
+    [1, 1.125, 2, 4, 1024, 1024],
+  );
+  for (let block = 0; block < 20; block++) chain.block();
+  assert.equal(paid(), 1);
+  assert.equal(chain.read("timestamp.now").toNumber(), 5000 + 10 * (chain.number + 99));
 });

@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "006c7b9924ea9bf016b8a61618d06493e3e387f50f137a8d6e11eef93c6a546c",
-  "c4d0d33c06759ebd2090534798eb255969827f35114df4929f751aab6ad593d5",
+  "f00ea59fbba1063621a84e5e039a97e0292c080ecd5ff98afd1b5147487fcea6",
+  "2a060eb2580af67051c47773df0a2b72a91806c76a57ae0467088625a61246e1",
 ];
 
 test("the build gives the same bytes on every machine", () => {

@@ -1,17 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { u8aToHex } from "@polkadot/util";
-import { xxhashAsHex } from "@polkadot/util-crypto";
-import { alice, bob, carol, Chain, MIN, type Person, RICH } from "./chain.js";
-
-function storedBy(chain: Chain, owner: Person): Record<string, string> {
-  const parts = [xxhashAsHex("Store", 128), xxhashAsHex("Data", 128), u8aToHex(owner.id)];
-  const prefix = "0x" + parts.map((part) => part.slice(2)).join("");
-  const pairs = [...chain.state].filter(([key]) => key.startsWith(prefix));
-  return Object.fromEntries(
-    pairs.map(([key, value]) => [key.slice(prefix.length), u8aToHex(value)]),
-  );
-}
+import { compactFromU8aLim } from "@polkadot/util";
+import { alice, bob, carol, Chain, MIN, RICH } from "./chain.js";
 
 test("transfers carry amounts across the 64-bit boundary", () => {
   const chain = new Chain(alice);
@@ -75,34 +65,49 @@ test("a reaped account comes back with its nonce, so nothing can be replayed", (
   assert.equal(chain.read("system.reapedNonce", alice.id), undefined);
 });
 
-test("clearPrefix takes the sender's first keys under the prefix, and no others", () => {
-  const chain = new Chain(alice, bob);
-  const { put, clearPrefix } = chain.tx.store;
-  const puts = ["0x", "0xaa", "0xaa00", "0xaa01", "0xaaff", "0xab"].map((key) => put(key, key));
-  chain.send(alice, chain.tx.utility.batchAll(puts));
-  chain.send(bob, chain.tx.utility.batchAll(puts));
+test("stored bytes hold a deposit, which follows their size and comes back", () => {
+  const chain = new Chain(alice);
+  const { put, delete: remove } = chain.tx.store;
+  const reserved = () => chain.read("system.account", alice.id).data.reserved.toNumber();
+  chain.send(alice, put("0xaa", "0x010203"));
+  assert.equal(chain.read("store.data", alice.id, "0xaa").toHex(), "0x010203");
+  assert.equal(reserved(), 1e6 * (66 + 4));
+  chain.send(alice, put("0xaa", "0x"));
+  assert.equal(reserved(), 1e6 * (66 + 1));
+  chain.send(alice, remove("0xaa"));
+  chain.send(alice, remove("0xaa"));
+  assert.equal(reserved(), 0);
+  assert.equal(chain.free(alice), RICH - chain.read("transactionPayment.total").toBigInt());
 
-  chain.send(alice, clearPrefix("0xaa", 0));
-  chain.send(alice, clearPrefix("0xaa", 2));
-  assert.deepEqual(storedBy(chain, alice), {
-    "": "0x",
-    aa01: "0xaa01",
-    aaff: "0xaaff",
-    ab: "0xab",
-  });
-  chain.send(alice, chain.tx.store.delete("0xaaff"));
-  chain.send(alice, clearPrefix("0xaa", 64));
-  assert.equal(chain.events()[0].event.data[1].toJSON(), 1);
-  assert.deepEqual(storedBy(chain, alice), { "": "0x", ab: "0xab" });
+  chain.fund(bob, 2n * MIN);
+  assert.deepEqual(chain.send(bob, put("0x", "0x" + "00".repeat(1000))), ["InsufficientBalance"]);
+  assert.equal(chain.read("store.data", bob.id, "0x"), undefined);
+});
+
+test("clearFrom takes the sender's next items, shorter keys first, and no others", () => {
+  const chain = new Chain(alice, bob);
+  const { put, clearFrom } = chain.tx.store;
+  const keys = ["0x", "0xaa", "0xab", "0xaa00", "0xaa01"];
+  const storedBy = (id: Uint8Array) => keys.filter((key) => chain.read("store.data", id, key));
+  for (const person of [alice, bob]) {
+    chain.send(person, chain.tx.utility.batchAll(keys.map((key) => put(key, key))));
+  }
+
+  chain.send(alice, clearFrom("0xaa", 0));
+  chain.send(alice, clearFrom("0xab", 2));
+  assert.deepEqual(storedBy(alice.id), ["0x", "0xaa", "0xaa01"]);
+  chain.send(alice, clearFrom("0x00", 64));
+  assert.equal(chain.events()[0].event.data[1].toJSON(), 2);
 
   for (const [first, second] of [
     [alice, bob],
     [bob, alice],
   ]) {
-    chain.send(second, put("0x01", "0x"));
-    const kept = storedBy(chain, second);
-    chain.send(first, clearPrefix("0x", 64));
-    assert.deepEqual([storedBy(chain, first), storedBy(chain, second)], [{}, kept]);
+    chain.send(second, put("0xaa", "0x"));
+    const kept = storedBy(second.id);
+    chain.send(first, clearFrom("0x", 64));
+    assert.deepEqual([storedBy(first.id), storedBy(second.id)], [[], kept]);
+    assert.equal(chain.read("system.account", first.id).data.reserved.toNumber(), 0);
   }
 });
 
@@ -145,4 +150,25 @@ test("events decode whatever their count's size", () => {
     assert.equal(events.length, count * (size + 3));
     assert.equal(events.at(-1)!.phase.asApplyExtrinsic.toNumber(), count - 1);
   }
+});
+
+test("the events of the largest block of transfers go on in further pages, for one block", () => {
+  const chain = new Chain(alice, bob);
+  chain.endWithCopies(chain.sign(alice, chain.tx.balances.transferKeepAlive(bob.id, MIN)), 65_535);
+  const more = chain.read("system.eventPages").toNumber();
+  const keys = Array.from({ length: more }, (_, page) => chain.key("system.moreEvents", page + 1));
+  const counts = [chain.key("system.events"), ...keys].map(
+    (key) => compactFromU8aLim(chain.state.get(key)!)[1],
+  );
+  assert.equal(
+    counts.reduce((sum, count) => sum + count),
+    3 * 65_535 + 2,
+  );
+  assert.equal(
+    chain.read("system.moreEvents", more).at(-3).phase.asApplyExtrinsic.toNumber(),
+    65_534,
+  );
+
+  chain.block();
+  assert.ok(keys.every((key) => !chain.state.has(key)) && !chain.read("system.eventPages"));
 });

@@ -25,9 +25,9 @@ export const RICH = 10n ** 24n;
 export const CODE = stringToHex(":code");
 
 const PRIVATE_KEY_DER = hexToU8a("0x302e020100300506032b657004220420");
-const hashOf = (number: number) => blake2AsU8a(`block ${number}`);
-const u32 = (value: number) => bnToU8a(value, { bitLength: 32 });
-const u64 = (value: number) => bnToU8a(value, { bitLength: 64 });
+export const hashOf = (number: number) => blake2AsU8a(`block ${number}`);
+export const u32 = (value: number) => bnToU8a(value, { bitLength: 32 });
+export const u64 = (value: number | bigint) => bnToU8a(value, { bitLength: 64 });
 
 export class Person {
   readonly id: Uint8Array;
@@ -41,9 +41,15 @@ export class Person {
   }
 
   sign(message: Uint8Array): Uint8Array {
-    return u8aConcat([0], sign(null, message, this.key));
+    return u8aConcat([0], this.signature(message));
+  }
+
+  signature(message: Uint8Array): Uint8Array {
+    return u8aConcat(sign(null, message, this.key));
   }
 }
+
+export type Signer = Pick<Person, "id" | "sign">;
 
 export const [alice, bob, carol, author] = ["alice", "bob", "carol", "author"].map(
   (name) => new Person(name),
@@ -72,7 +78,7 @@ export class Chain {
     return this.api.tx;
   }
 
-  fund(person: Person, free: bigint): void {
+  fund(person: Signer, free: bigint): void {
     this.write("system.account", { providers: 1, data: { free } }, person.id);
   }
 
@@ -94,15 +100,15 @@ export class Chain {
     return decoded;
   }
 
-  free(person: Person): bigint | undefined {
+  free(person: Signer): bigint | undefined {
     return this.read("system.account", person.id)?.data.free.toBigInt();
   }
 
-  nonce(person: Person): number {
+  nonce(person: Signer): number {
     return Number(u8aToBigInt(call(this.module, this.state, "nonce", person.id)));
   }
 
-  sign(sender: Person, method: Call, options: SignOptions = {}): Uint8Array {
+  sign(sender: Signer, method: Call, options: SignOptions = {}): Uint8Array {
     const era = this.registry.createType("ExtrinsicEra", options.era);
     const fields = {
       method: method.toHex(),
@@ -131,7 +137,7 @@ export class Chain {
   }
 
   /** Runs a block with one transaction, and names the events of its call, or its error. */
-  send(sender: Person, method: Call): string[] {
+  send(sender: Signer, method: Call): string[] {
     this.block([this.sign(sender, method)]);
     const events = this.events().filter(({ phase }) => phase.isApplyExtrinsic);
     const verdict = events.at(-1)!.event;
@@ -142,10 +148,14 @@ export class Chain {
     return [error.isModule ? this.registry.findMetaError(error.asModule).name : error.type];
   }
 
-  /** Runs a block as spec X3 does, and returns what `end` did. */
-  block(transactions: Uint8Array[] = []): Uint8Array {
-    const header = u8aConcat(this.context(), u64(this.number + 100), author.id);
-    call(this.module, this.state, "begin", header);
+  /** Runs a block as spec X3 does, and returns what `end` did. Its slot is its number plus 99. */
+  block(
+    transactions: Uint8Array[] = [],
+    by = author,
+    draw: Uint8Array = new Uint8Array(),
+  ): Uint8Array {
+    const header = u8aConcat(this.context(), u64(this.number + 100), by.id);
+    call(this.module, this.state, "begin", u8aConcat(header, draw));
     const receipts = transactions.map((transaction) => this.apply(transaction));
     const input = u8aConcat(header, u64(7), compactToU8a(receipts.length), ...receipts);
     const code = this.state.get(CODE);
@@ -153,6 +163,19 @@ export class Chain {
     if (this.state.get(CODE) !== code) this.loadCode();
     this.number++;
     return output;
+  }
+
+  /** A transaction with no sender. */
+  unsigned(method: Call): Uint8Array {
+    return compactAddLength(u8aConcat([4], method.toU8a()));
+  }
+
+  /** The `end` of a block of this many copies of a transaction's receipt. */
+  endWithCopies(transaction: Uint8Array, copies: number): void {
+    const receipts = Buffer.concat(Array(copies).fill(this.apply(transaction)));
+    const header = u8aConcat(this.context(), u64(this.number + 100), author.id, u64(7));
+    call(this.module, this.state, "end", u8aConcat(header, compactToU8a(copies), receipts));
+    this.number++;
   }
 
   events(): EventRecord[] {

@@ -3,7 +3,7 @@
 import { createPublicKey, verify } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { compactAddLength, hexToU8a, u8aConcat, u8aToHex } from "@polkadot/util";
-import { blake2AsU8a } from "@polkadot/util-crypto";
+import { blake2AsU8a, sr25519Verify } from "@polkadot/util-crypto";
 
 /** Hex keys sort as their bytes do. */
 export type State = Map<string, Uint8Array>;
@@ -61,6 +61,8 @@ export function call(
     ext_hashing_blake2_256_version_1: (data: bigint) => place(blake2AsU8a(read(data), 256)),
     ext_crypto_ed25519_verify_version_1: (signature: number, message: bigint, key: number) =>
       isValid(at(signature, 64), read(message), at(key, 32)),
+    ext_crypto_sr25519_verify_version_2: (signature: number, message: bigint, key: number) =>
+      isValidSr25519(at(signature, 64), read(message), at(key, 32)),
     ext_storage_get_version_1: (key: bigint) => placeOption(state.get(keyOf(key))),
     ext_storage_set_version_1: (key: bigint, value: bigint) => state.set(keyOf(key), read(value)),
     ext_storage_clear_version_1: (key: bigint) => state.delete(keyOf(key)),
@@ -80,6 +82,14 @@ function isValid(signature: Uint8Array, message: Uint8Array, key: Uint8Array): b
     createPublicKey({ key: der, format: "der", type: "spki" }),
     signature,
   );
+}
+
+function isValidSr25519(signature: Uint8Array, message: Uint8Array, key: Uint8Array): boolean {
+  try {
+    return sr25519Verify(message, signature, key);
+  } catch {
+    return false; // The library throws on a bad encoding.
+  }
 }
 
 function nextKey(state: State, after: string): Uint8Array | undefined {

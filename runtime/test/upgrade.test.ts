@@ -1,23 +1,57 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { stringToHex, u8aToHex } from "@polkadot/util";
-import { alice, bob, Chain, CODE, MIN } from "./chain.js";
+import { blake2AsU8a } from "@polkadot/util-crypto";
+import { alice, author, bob, carol, Chain, CODE, MIN } from "./chain.js";
 import { program } from "./host.js";
 
+/** Alice alone is the council, which only a genesis can arrange. */
 function story() {
-  const chain = new Chain(alice, bob);
-  chain.write("upgrade.authority", alice.id);
+  const chain = new Chain(alice, bob, carol, author);
+  chain.write("upgrade.council", { threshold: 1, members: [alice.id] });
   const schedule = (version: number, at: number) =>
     chain.tx.upgrade.schedule(u8aToHex(program(version)), at);
   const lastVersion = () => chain.read("system.lastBlock").programVersion.toNumber();
   return { chain, schedule, lastVersion };
 }
 
-test("only the authority schedules, and only for a later block", () => {
+function council() {
   const { chain, schedule } = story();
-  assert.deepEqual(chain.send(bob, schedule(2, 9)), ["NotAuthorized"]);
-  assert.deepEqual(chain.send(alice, schedule(2, 2)), ["TooEarly"]);
-  assert.deepEqual(chain.send(alice, schedule(2, 4)), ["Scheduled"]);
+  chain.write("upgrade.council", { threshold: 2, members: [alice.id, bob.id, carol.id] });
+  chain.write("upgrade.notice", 10);
+  const approve = (proposal: Uint8Array) => chain.tx.upgrade.approve(blake2AsU8a(proposal));
+  return { chain, schedule, approve };
+}
+
+test("an upgrade needs enough members for that very code, and the notice", () => {
+  const { chain, schedule, approve } = council();
+  assert.deepEqual(chain.send(author, approve(program(2))), ["NotAuthorized"]);
+  chain.send(alice, approve(program(2)));
+  assert.deepEqual(chain.send(alice, schedule(2, 99)), ["NotAuthorized"]);
+  assert.deepEqual(chain.send(bob, schedule(1, 99)), ["NotAuthorized"]);
+  chain.send(carol, approve(program(2)));
+  assert.deepEqual(chain.send(author, schedule(2, 99)), ["NotAuthorized"]);
+  assert.deepEqual(chain.send(bob, schedule(2, chain.number + 10)), ["TooEarly"]);
+  assert.deepEqual(chain.send(bob, schedule(2, chain.number + 11)), ["Scheduled"]);
+  assert.deepEqual(chain.send(bob, schedule(2, 99)), ["NotAuthorized"]);
+
+  assert.deepEqual(chain.send(author, chain.tx.upgrade.cancel()), ["NotAuthorized"]);
+  assert.deepEqual(chain.send(carol, chain.tx.upgrade.cancel()), ["Cancelled"]);
+  assert.ok(!chain.state.has(stringToHex(":code:next")) && !chain.read("upgrade.at"));
+});
+
+test("the council can replace itself, but not by one key", () => {
+  const { chain, approve } = council();
+  const propose = (threshold: number, members: Uint8Array[]) => {
+    const change = chain.tx.upgrade.setCouncil(threshold, members);
+    chain.send(alice, approve(change.toU8a().subarray(2)));
+    return chain.send(bob, change);
+  };
+  assert.deepEqual(propose(1, [alice.id, bob.id]), ["BadCouncil"]);
+  assert.deepEqual(propose(2, [alice.id, alice.id]), ["BadCouncil"]);
+  assert.deepEqual(propose(3, [alice.id, bob.id]), ["BadCouncil"]);
+  assert.deepEqual(propose(2, [alice.id, author.id]), ["NewCouncil"]);
+  assert.deepEqual(chain.send(bob, chain.tx.upgrade.cancel()), ["NotAuthorized"]);
 });
 
 test("a transaction signed before an upgrade pays the new fee after it", () => {

@@ -35,11 +35,14 @@ export function metadata(version: number): Uint8Array {
     system(table, types),
     balances(types),
     transactionPayment(table, types, version),
-    store(types),
+    store(table, types),
     compute(types),
     utility(table, types),
     staking(table, types),
-    upgrade(types),
+    upgrade(table, types),
+    reports(table, types),
+    timestamp(types),
+    authorship(types),
   ];
 
   const calls: Variants = {};
@@ -88,6 +91,7 @@ function commonTypes(table: TypeTable) {
     account,
     bool: table.primitive("Bool"),
     bytes: table.vec(u8),
+    signature: table.array(u8, 64),
     amount: table.compact(u128),
     hash: table.struct("primitive_types::H256", bytes32),
     address: table.enum(
@@ -113,7 +117,11 @@ function extrinsic(table: TypeTable, types: Common): object {
     ["CheckNonce", table.compact(u32), unit],
     ["ChargeTransactionPayment", amount, unit],
   ];
-  const signature = table.enum("sp_runtime::MultiSignature", { Ed25519: [0, table.array(u8, 64)] });
+  const signature = table.enum("sp_runtime::MultiSignature", {
+    Ed25519: [0, types.signature],
+    Sr25519: [1, types.signature],
+    Ecdsa: [2, table.array(u8, 65)],
+  });
   const extra = table.tuple(...extensions.map(([, type]) => type));
   const params = { Address: address, Call: call, Signature: signature, Extra: extra };
   return {
@@ -146,7 +154,11 @@ function system(table: TypeTable, types: Common): Pallet {
     sufficients: u32,
     data,
   });
-  const phase = table.enum("frame_system::Phase", { ApplyExtrinsic: [0, u32], Finalization: [1] });
+  const phase = table.enum("frame_system::Phase", {
+    ApplyExtrinsic: [0, u32],
+    Finalization: [1],
+    Initialization: [2],
+  });
   const record = table.struct(
     "frame_system::EventRecord",
     { phase, event, topics: table.vec(hash) },
@@ -158,7 +170,31 @@ function system(table: TypeTable, types: Common): Pallet {
     program_version: u32,
     begin_fuel: u64,
   });
-  const fuel = table.struct("frame_system::FuelUsed", { admit_fuel: u64, dispatch_fuel: u64 });
+  const params = table.struct("frame_system::Params", {
+    genesis_millis: u64,
+    slot_millis: u32,
+    ranks: u8,
+    max_transactions: u32,
+    max_body_bytes: u32,
+    begin_fuel: u64,
+    admit_fuel: u64,
+    end_fuel: u64,
+    block_fuel: u64,
+  });
+  const weight = table.struct("sp_weights::weight_v2::Weight", {
+    ref_time: table.compact(u64),
+    proof_size: table.compact(u64),
+  });
+  const dispatchInfo = table.struct("frame_support::dispatch::DispatchInfo", {
+    weight,
+    class: table.enum("frame_support::dispatch::DispatchClass", {
+      Normal: [0],
+      Operational: [1],
+      Mandatory: [2],
+    }),
+    pays_fee: table.enum("frame_support::dispatch::Pays", { Yes: [0], No: [1] }),
+  });
+  const fuel = { dispatch_info: dispatchInfo, admit_fuel: u64, dispatch_fuel: u64 };
   const module = table.struct("sp_runtime::ModuleError", { index: u8, error: table.array(u8, 4) });
   const error = table.enum("sp_runtime::DispatchError", { Aborted: [0], Module: [3, module] });
   return {
@@ -171,10 +207,13 @@ function system(table: TypeTable, types: Common): Pallet {
       zerosIfAbsent(plain("Number", u32), 4),
       plain("LastBlock", lastBlock),
       zerosIfAbsent(plain("Events", table.vec(record)), 1),
+      map("MoreEvents", "Identity", u32, table.vec(record)),
+      zerosIfAbsent(plain("EventPages", u32), 4),
+      plain("Params", params),
     ],
     events: {
-      ExtrinsicSuccess: [0, { dispatch_info: fuel }],
-      ExtrinsicFailed: [1, { dispatch_error: error, dispatch_info: fuel }],
+      ExtrinsicSuccess: [0, fuel],
+      ExtrinsicFailed: [1, { dispatch_error: error, ...fuel }],
       CodeUpdated: [2],
       NewAccount: [3, { account }],
       KilledAccount: [4, { account }],
@@ -205,7 +244,11 @@ function balances({ u128, bool, account, address, amount }: Common): Pallet {
   };
 }
 
-function transactionPayment(table: TypeTable, { u128, account }: Common, version: number): Pallet {
+function transactionPayment(
+  table: TypeTable,
+  { u32, u128, account }: Common,
+  version: number,
+): Pallet {
   const totals = table.struct("pallet_transaction_payment::Totals", {
     inherited: u128,
     collected: u128,
@@ -217,20 +260,23 @@ function transactionPayment(table: TypeTable, { u128, account }: Common, version
       version === 1
         ? zerosIfAbsent(plain("Total", u128), 16)
         : zerosIfAbsent(plain("Totals", totals), 32),
+      plain("Multiplier", u32),
+      zerosIfAbsent(plain("Pressure", u32), 4),
     ],
     events: { TransactionFeePaid: [0, { who: account, actual_fee: u128, tip: u128 }] },
   };
 }
 
-// Metadata cannot describe a key with no length, so `Store.Data` is read by raw key.
-function store({ u32, bytes, account }: Common): Pallet {
+function store(table: TypeTable, { u32, u128, bytes, account }: Common): Pallet {
   return {
     name: "Store",
     index: 3,
+    storage: [map("Data", ["Identity", "Identity"], table.tuple(account, bytes), bytes)],
+    constants: [constant("DepositPerByte", u128, 1e6, 128)],
     calls: {
       put: [0, { key: bytes, value: bytes }],
       delete: [1, { key: bytes }],
-      clear_prefix: [2, { prefix: bytes, count: u32 }],
+      clear_from: [2, { start: bytes, count: u32 }],
     },
     events: { Cleared: [0, { owner: account, count: u32 }] },
   };
@@ -254,44 +300,139 @@ function utility(table: TypeTable, { call }: Common): Pallet {
   };
 }
 
-function staking(table: TypeTable, { u8, u32, u128, unit, account, amount }: Common): Pallet {
+function staking(table: TypeTable, types: Common): Pallet {
+  const { u8, u32, u64, u128, bool, unit, account, hash, amount, signature } = types;
+  const staker = table.struct("pallet_staking::Staker", {
+    stake: u128,
+    slashed: u128,
+    key: account,
+    free_at: u64,
+    incident: u32,
+    seated: bool,
+  });
+  const key = table.struct("pallet_staking::VotingKey", {
+    owner: account,
+    seen: u32,
+    since: u32,
+    free_at: u64,
+  });
+  const incident = table.struct("pallet_staking::Incident", {
+    last_slot: u64,
+    offenders: u32,
+    seats: u32,
+  });
+  const keys = (name: string) => zerosIfAbsent(plain(name, table.vec(account)), 1);
   return {
     name: "Staking",
     index: 6,
     storage: [
+      map("Stakers", "Blake2_128Concat", account, staker),
+      map("Keys", "Blake2_128Concat", account, key),
       map("Ranking", "Identity", table.array(u8, 48), unit),
-      zerosIfAbsent(plain("Validators", table.vec(account)), 1),
+      keys("Validators"),
+      keys("Elected"),
+      keys("Leaving"),
       zerosIfAbsent(plain("ValidatorCount", u32), 4),
-      zerosIfAbsent(plain("EpochLength", u32), 4),
+      plain("MinStake", u128),
+      plain("Stalled", unit),
+      plain("Seed", hash),
+      plain("Mix", hash),
+      map("Incidents", "Identity", u32, incident),
+      zerosIfAbsent(plain("LastIncident", u32), 4),
     ],
-    calls: { bond: [0, { value: amount }], unbond: [1, { value: amount }] },
+    calls: {
+      bond: [0, { value: amount }],
+      unbond: [1, { value: amount }],
+      register: [2, { key: account, proof: signature }],
+      step_down: [3],
+    },
     events: {
       Bonded: [0, { stash: account, amount: u128 }],
       Unbonded: [1, { stash: account, amount: u128 }],
       NewValidators: [2, { count: u32 }],
+      Registered: [3, { stash: account, key: account }],
+      SteppedDown: [4, { stash: account }],
+      Evicted: [5, { count: u32 }],
+      Offended: [6, { stash: account, key: account }],
+      Slashed: [7, { stash: account, amount: u128 }],
     },
-    errors: { NotBonded: [0], StakeTooSmall: [1] },
-    constants: [constant("MinStake", u128, 1e12, 128)],
+    errors: {
+      Locked: [0],
+      StakeTooSmall: [1],
+      KeyTaken: [2],
+      BadProof: [3],
+      NoKey: [4],
+      Ejected: [5],
+    },
+    constants: [constant("MinBond", u128, 1e12, 128)],
   };
 }
 
-function upgrade({ u32, bytes, account }: Common): Pallet {
+function upgrade(table: TypeTable, { u32, bytes, account, hash }: Common): Pallet {
+  const council = { threshold: u32, members: table.vec(account) };
   return {
     name: "Upgrade",
     index: 7,
-    storage: [plain("Authority", account), plain("At", u32)],
-    calls: { schedule: [0, { code: bytes, at: u32 }] },
-    events: { Scheduled: [0, { at: u32 }] },
-    errors: { NotAuthorized: [0], TooEarly: [1] },
+    storage: [
+      plain("Council", table.struct("pallet_upgrade::Council", council)),
+      zerosIfAbsent(plain("Notice", u32), 4),
+      map("Approvals", "Blake2_128Concat", account, hash),
+      plain("At", u32),
+    ],
+    calls: {
+      schedule: [0, { code: bytes, at: u32 }],
+      approve: [1, { proposal: hash }],
+      cancel: [2],
+      set_council: [3, council],
+    },
+    events: {
+      Scheduled: [0, { at: u32 }],
+      Approved: [1, { member: account, proposal: hash }],
+      Cancelled: [2],
+      NewCouncil: [3],
+    },
+    errors: { NotAuthorized: [0], TooEarly: [1], BadCouncil: [2] },
   };
+}
+
+function reports(
+  table: TypeTable,
+  { u8, u32, u64, bytes, account, hash, signature }: Common,
+): Pallet {
+  const vote = table.struct("pallet_reports::Vote", {
+    kind: u8,
+    target_hash: hash,
+    target_number: u32,
+    round: u64,
+    set_id: u64,
+    key: account,
+    signature,
+  });
+  return {
+    name: "Reports",
+    index: 8,
+    calls: {
+      presence: [0, { key: account, number: u32, signature }],
+      two_votes: [1, { first: vote, first_target: bytes, second: vote, second_target: bytes }],
+      two_seals: [2, { key: account, first: bytes, second: bytes }],
+    },
+  };
+}
+
+function timestamp({ u64 }: Common): Pallet {
+  return { name: "Timestamp", index: 9, storage: [zerosIfAbsent(plain("Now", u64), 8)] };
+}
+
+function authorship({ account }: Common): Pallet {
+  return { name: "Authorship", index: 10, storage: [plain("Author", account)] };
 }
 
 function plain(name: string, type: TypeId): object {
   return { name, modifier: "Optional", type: { Plain: type }, fallback: "0x00" };
 }
 
-function map(name: string, hasher: string, key: TypeId, value: TypeId): object {
-  return { ...plain(name, value), type: { Map: { hashers: [hasher], key, value } } };
+function map(name: string, hashers: string | string[], key: TypeId, value: TypeId): object {
+  return { ...plain(name, value), type: { Map: { hashers: [hashers].flat(), key, value } } };
 }
 
 function zerosIfAbsent(item: object, size: number): object {

@@ -1,0 +1,23 @@
+import { Reader } from "./reader";
+import { get, Keys } from "./storage";
+
+/** What the program needs of the genesis header's `Params` (spec X9). All zeros if not stored. */
+@unmanaged
+export class Params {
+  genesisMillis: u64;
+  slotMillis: u32;
+  maxTransactions: u32;
+  maxBodyBytes: u32;
+  blockFuel: u64;
+
+  constructor() {
+    const stored = new Reader(get(Keys.params()));
+    this.genesisMillis = stored.u64();
+    this.slotMillis = stored.u32();
+    stored.u8(); // The ranks.
+    this.maxTransactions = stored.u32();
+    this.maxBodyBytes = stored.u32();
+    stored.take(3 * sizeof<u64>()); // The fuel of begin, admit and end.
+    this.blockFuel = stored.u64();
+  }
+}

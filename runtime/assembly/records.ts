@@ -1,0 +1,83 @@
+import { addressOf, copy, lengthOf, span } from "./bytes";
+import { clear, set, Span } from "./host";
+import { getU32, Keys, setU32 } from "./storage";
+import { Writer } from "./writer";
+
+/** In place of a transaction's index, for the block's own events. */
+export const FINALIZATION: u32 = u32.MAX_VALUE;
+
+/** A page ends with the transaction that takes it to this size. No block of 2,000 comes near. */
+const PAGE_SIZE: u32 = 2 << 20;
+/** More than the records of any one transaction, or of the block itself. */
+const PAGE_SLACK: u32 = 16_384;
+
+const MAX_COUNT_SIZE: u32 = 4;
+const PHASE_APPLY: u32 = 0;
+const PHASE_FINALIZATION: u32 = 1;
+const NO_TOPICS: u32 = 0;
+
+/** A block's events: `System.Events`, and for a very large block the pages of `MoreEvents`. */
+@unmanaged
+export class EventRecords {
+  private page: Writer;
+  private count: u32;
+  private pagesSaved: u32;
+
+  /** A receipt's records are at most twice its size. */
+  constructor(receiptsSize: u32) {
+    this.page = new Writer(min(2 * receiptsSize, PAGE_SIZE) + PAGE_SLACK);
+    this.page.reserve(MAX_COUNT_SIZE);
+  }
+
+  /** Starts a record. The caller writes its event. */
+  open(transaction: u32): Writer {
+    this.closeLast();
+    this.count++;
+    if (transaction == FINALIZATION) return this.page.u8(PHASE_FINALIZATION);
+    return this.page.u8(PHASE_APPLY).u32(transaction);
+  }
+
+  /** Records each event in the result of `Events.finish`. */
+  addAll(transaction: u32, output: Span): void {
+    const end = addressOf(output) + lengthOf(output);
+    for (let at = addressOf(output) + 1; at < end; at += 1 + load<u8>(at)) {
+      this.open(transaction).raw(span(at + 1, load<u8>(at)));
+    }
+  }
+
+  endTransaction(): void {
+    if (u32(this.page.at - this.page.start) >= PAGE_SIZE) this.savePage();
+  }
+
+  /** Saves the last page, and clears those that only the parent needed. */
+  finish(): void {
+    this.savePage();
+    const before = getU32(Keys.moreEventPages());
+    const more = this.pagesSaved - 1;
+    for (let page = more + 1; page <= before; page++) {
+      clear(Keys.moreEvents(page));
+    }
+    if (more > 0) {
+      setU32(Keys.moreEventPages(), more);
+    } else if (before > 0) {
+      clear(Keys.moreEventPages());
+    }
+  }
+
+  /** The count's size is known only now, so it goes at the end of the room left for it. */
+  private savePage(): void {
+    this.closeLast();
+    const count = new Writer(MAX_COUNT_SIZE).compact(this.count).written();
+    const start = this.page.start + MAX_COUNT_SIZE - lengthOf(count);
+    copy(start, addressOf(count), lengthOf(count));
+    const key = this.pagesSaved == 0 ? Keys.events() : Keys.moreEvents(this.pagesSaved);
+    set(key, span(start, u32(this.page.at - start)));
+    this.pagesSaved++;
+    this.count = 0;
+    this.page.at = this.page.start + MAX_COUNT_SIZE;
+  }
+
+  private closeLast(): void {
+    if (this.count > 0) this.page.u8(NO_TOPICS);
+  }
+}

@@ -1,0 +1,85 @@
+// The price of signing twice: little for a lone accident, and everything when a third do it.
+
+import { Account } from "./accounts";
+import { lengthOf } from "./bytes";
+import { parentSlot } from "./clock";
+import { Event, Events } from "./events";
+import { set } from "./host";
+import { Reader } from "./reader";
+import { Rules, Staker, VotingKey } from "./stakers";
+import { get, getOrZeros, getU32, Keys, setU32 } from "./storage";
+import { Writer } from "./writer";
+
+/** As a staker's incident: the penalty is paid in full. */
+export const SETTLED: u32 = u32.MAX_VALUE;
+
+const INCIDENT_SIZE: u32 = 16;
+
+/** Offences that follow each other closely. It has no fixed end for a group to straddle. */
+@unmanaged
+class Incident {
+  lastSlot: u64;
+  offenders: u32;
+  seats: u32;
+
+  static read(id: u32): Incident {
+    return changetype<Incident>(getOrZeros(Keys.incident(id), INCIDENT_SIZE));
+  }
+
+  save(id: u32): void {
+    const value = new Writer(INCIDENT_SIZE).u64(this.lastSlot).u32(this.offenders).u32(this.seats);
+    set(Keys.incident(id), value.written());
+  }
+}
+
+export function isLiable(key: VotingKey): bool {
+  return parentSlot() < key.freeAt && new Staker(key.owner).incident == 0;
+}
+
+export function punish(key: VotingKey, events: Events): void {
+  const slot = parentSlot();
+  const lock = new Rules().lock;
+  const staker = new Staker(key.owner);
+  staker.leaveQueue();
+  staker.dropKey();
+  staker.incident = countOffender(slot, lock);
+  staker.freeAt = max(staker.freeAt, slot + lock);
+  events.emit(Event.Offended).accountId(staker.id).accountId(key.id);
+
+  const account = new Account(staker.id);
+  settlePenalty(account, staker, events);
+  if (account.exists) account.save();
+  staker.save();
+}
+
+/** Burns what is owed by now. Later offenders raise it, so it is settled again on leaving. */
+export function settlePenalty(account: Account, staker: Staker, events: Events): void {
+  const incident = Incident.read(staker.incident);
+  const share = min(3 * incident.offenders - 2, incident.seats);
+  const owed = staker.stake.clone();
+  owed.add(staker.slashed);
+  owed.scale(share * share, incident.seats * incident.seats);
+  if (!owed.exceeds(staker.slashed)) return;
+
+  owed.subtract(staker.slashed);
+  staker.slashed.add(owed);
+  staker.stake.subtract(owed);
+  account.reserved.subtract(owed);
+  events.emitAmount(Event.Slashed, staker.id, owed);
+}
+
+/** Returns the incident that the offender belongs to. */
+function countOffender(slot: u64, lock: u64): u32 {
+  let id = getU32(Keys.lastIncident());
+  let incident = Incident.read(id);
+  if (id == 0 || slot >= incident.lastSlot + lock / 2) {
+    setU32(Keys.lastIncident(), ++id);
+    const validators = get(Keys.validators());
+    incident = new Incident();
+    incident.seats = max(1, u32(new Reader(validators).compact(lengthOf(validators))));
+  }
+  incident.lastSlot = slot;
+  incident.offenders++;
+  incident.save(id);
+  return id;
+}

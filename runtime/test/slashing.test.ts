@@ -1,0 +1,124 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { compactAddLength, compactToU8a, stringToU8a, u8aConcat } from "@polkadot/util";
+import { blake2AsU8a } from "@polkadot/util-crypto";
+import { hashOf, type Person, u32, u64 } from "./chain.js";
+import { LOCK, Network, STAKE } from "./network.js";
+
+const item = (type: number, name: string, ...contents: (Uint8Array | number[])[]) =>
+  u8aConcat([type], stringToU8a(name), compactAddLength(u8aConcat(...contents)));
+
+/** A sealed header. With a `chain` of null it names none. */
+function header(
+  by: Person,
+  body: string,
+  { slot = 5, chain = hashOf(0) as Uint8Array | null } = {},
+) {
+  const start = u8aConcat(hashOf(3), compactToU8a(4), hashOf(9), blake2AsU8a(body));
+  const items = [
+    item(6, "TSRA", u64(slot), [0]),
+    ...(chain ? [item(4, "TSRS", chain, hashOf(7))] : []),
+  ];
+  const unsealed = u8aConcat(start, compactToU8a(items.length), ...items);
+  const seal = by.signature(u8aConcat(stringToU8a("tessera/seal"), blake2AsU8a(unsealed)));
+  return u8aConcat(start, compactToU8a(items.length + 1), ...items, item(5, "TSRA", seal));
+}
+
+function vote(by: Person, target: Uint8Array, { kind = 0, round = 3, shown = target } = {}) {
+  const ballot = u8aConcat([kind], blake2AsU8a(target), u32(4), u64(round), u64(77));
+  return u8aConcat(ballot, by.id, by.signature(ballot), compactAddLength(shown));
+}
+
+const votes = (first: Uint8Array, second: Uint8Array) =>
+  compactAddLength(u8aConcat([4, 8, 1], first, second));
+
+const seals = (by: Person, ...headers: Uint8Array[]) =>
+  compactAddLength(u8aConcat([4, 8, 2], by.id, ...headers.map((each) => compactAddLength(each))));
+
+const doubleSeal = (by: Person) => seals(by, header(by, "a"), header(by, "b"));
+
+test("a lone offender loses little, at once, and its seat at the epoch's end", () => {
+  const network = new Network(30);
+  const [operator] = network.members;
+  const { voter } = operator;
+  const evidence = votes(vote(voter, header(voter, "a")), vote(voter, header(voter, "b")));
+  network.registry.createType("Extrinsic", evidence);
+  network.block([evidence]);
+  assert.equal(network.stake(operator), STAKE - STAKE / 900n);
+  assert.equal(
+    network.read("system.account", operator.id).data.reserved.toBigInt(),
+    network.stake(operator),
+  );
+  assert.equal(network.refusal(doubleSeal(voter)), "stale");
+  network.epochs();
+  assert.ok(!network.serves(voter));
+  assert.deepEqual(network.send(operator, network.tx.staking.bond(STAKE)), ["Ejected"]);
+});
+
+test("when over a third offend, even the first to be reported loses everything", () => {
+  const network = new Network(10);
+  const offenders = network.members.slice(0, 4);
+  network.block();
+  for (const { voter } of offenders) network.block([doubleSeal(voter)]);
+  assert.deepEqual(
+    offenders.map((each) => network.stake(each) / 10n ** 13n),
+    [99n, 84n, 50n, 0n],
+  );
+  network.epochs(1 + Math.ceil(LOCK / 8));
+  assert.equal(network.announced.length, 6);
+  const before = network.free(offenders[0])!;
+  assert.deepEqual(network.unbond(offenders[0]), ["Slashed", "Unbonded"]);
+  assert.ok(network.free(offenders[0])! < before);
+  assert.equal(network.refusal(doubleSeal(offenders[0].voter)), "stale");
+});
+
+test("a retired key is liable for the lock, and no longer", () => {
+  const network = new Network(4);
+  const [operator] = network.members;
+  network.send(operator, network.tx.staking.stepDown());
+  network.epochs(2);
+  for (let block = 1; block < LOCK; block++) network.block();
+  assert.equal(network.refusal(doubleSeal(operator.voter)), undefined);
+  network.block();
+  assert.equal(network.refusal(doubleSeal(operator.voter)), "stale");
+});
+
+test("nothing that an honest key signs, here or on another chain, is evidence", () => {
+  const network = new Network(4);
+  const [{ voter }, { voter: other }] = network.members;
+  const [a, b] = [header(voter, "a"), header(voter, "b")];
+  const foreign = header(voter, "b", { chain: hashOf(99) });
+  const cases = {
+    "one seal twice": seals(voter, a, a),
+    "two slots": seals(voter, a, header(voter, "b", { slot: 6 })),
+    "another's seal": seals(voter, a, header(other, "b")),
+    "a seal on another chain": seals(voter, a, foreign),
+    "a seal that names no chain": seals(voter, a, header(voter, "b", { chain: null })),
+    "one vote twice": votes(vote(voter, a), vote(voter, a)),
+    "two rounds": votes(vote(voter, a), vote(voter, b, { round: 4 })),
+    "two kinds": votes(vote(voter, a), vote(voter, b, { kind: 1 })),
+    proposals: votes(vote(voter, a, { kind: 2 }), vote(voter, b, { kind: 2 })),
+    "two keys": votes(vote(voter, a), vote(other, b)),
+    "a vote on another chain": votes(vote(voter, a), vote(voter, foreign)),
+    "the same, first": votes(vote(voter, foreign), vote(voter, a)),
+    "the same, shown with another header": votes(
+      vote(voter, a),
+      vote(voter, foreign, { shown: b }),
+    ),
+  };
+  for (const [name, evidence] of Object.entries(cases)) {
+    assert.equal(network.refusal(evidence), "signature", name);
+  }
+});
+
+test("changing any byte of evidence gets it refused, without a trap", () => {
+  const network = new Network(4);
+  const { voter } = network.members[0];
+  const twoVotes = votes(vote(voter, header(voter, "a")), vote(voter, header(voter, "b")));
+  for (const evidence of [twoVotes, doubleSeal(voter)]) {
+    assert.equal(network.refusal(evidence), undefined);
+    for (let at = 0; at < evidence.length; at++) {
+      assert.ok(network.refusal(evidence.with(at, evidence[at] ^ 0x05)), `byte ${at}`);
+    }
+  }
+});
