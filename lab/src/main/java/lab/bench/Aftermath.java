@@ -93,7 +93,7 @@ final class Aftermath {
     List<Transaction> body = new ArrayList<>(take(blockSize - 1));
     body.addFirst(
         new Draft(committee.genesis().hash(), 0, upgrade)
-            .sign(Accounts.authority(workload.seed())));
+            .sign(Accounts.council(workload.seed()).signer(0)));
     add(new Part(Role.TIMED, "upgrade_scheduled"), nextSlot(), body);
     add(new Part(Role.TIMED, "upgrade_enacted"), nextSlot(), take(blockSize));
     add(new Part(Role.TIMED, "first_block_after_upgrade"), nextSlot(), take(blockSize));

@@ -138,7 +138,7 @@ final class CostlyBlocks {
       case PUT_BATCHES ->
           fromAnyUsers(parent, 900, () -> batch(() -> new Call.Put(bytes(8), bytes(33))));
       case CLEAR_BATCHES ->
-          fromAnyUsers(parent, 600, () -> batch(() -> new Call.ClearPrefix(bytes(8), 1)));
+          fromAnyUsers(parent, 600, () -> batch(() -> new Call.ClearFrom(bytes(8), 1)));
       case LARGE_PUTS ->
           fromAnyUsers(parent, 32, () -> new Call.Put(bytes(8), bytes(Call.MAX_VALUE_BYTES)));
       case LOOPS -> fromAnyUsers(parent, FULL, () -> new Call.Compute(36_000, 0, 0, 0, 1_000_000));

@@ -10,6 +10,7 @@ import kestrel.crypto.Key;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.stake.StakeRules;
 import lab.ledger.Accounts;
 import lab.ledger.Genesis;
 
@@ -48,7 +49,7 @@ final class Cast {
     mayflies = senders(new Accounts("mayfly", seed, 8));
     stakerAccounts = Accounts.validators(seed, STAKERS);
     stakers = senders(stakerAccounts);
-    authority = Sender.of(Accounts.authority(seed));
+    authority = Sender.of(Accounts.council(seed).signer(0));
     authors =
         IntStream.range(0, STAKERS)
             .mapToObj(stakerAccounts::signer)
@@ -62,9 +63,9 @@ final class Cast {
   Header writeGenesis(Path file) {
     Stream.of(hoarders, oddSigners, stakers.subList(SEATS, STAKERS))
         .flatMap(List::stream)
-        .forEach(sender -> genesis.account(sender.key(), Genesis.FUNDS, 0));
+        .forEach(sender -> genesis.fund(sender.key()));
     return genesis
-        .elections(EPOCH_BLOCKS, SEATS)
+        .elections(new StakeRules(EPOCH_BLOCKS, 30), SEATS)
         .userStorage(users.count() / USERS_PER_OWNER, 3, 32)
         .write(file);
   }

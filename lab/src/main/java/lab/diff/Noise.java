@@ -57,7 +57,7 @@ final class Noise {
     return dice.oneOf(
         List.of(
             new Call.Delete(new byte[Call.MAX_KEY_BYTES + 1]),
-            new Call.ClearPrefix(new byte[0], Call.MAX_CLEARED + 1),
+            new Call.ClearFrom(new byte[0], Call.MAX_CLEARED + 1),
             new Call.Compute(0, 0, 0, 0, 1_000_000_001),
             new Call.Batch(List.of(new Call.Batch(List.of(small)))),
             new Call.Batch(Collections.nCopies(Call.MAX_BATCH + 1, small))));

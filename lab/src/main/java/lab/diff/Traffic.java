@@ -90,7 +90,7 @@ final class Traffic {
 
   private Call storageCall() {
     return switch (dice.nextInt(16)) {
-      case 0 -> new Call.ClearPrefix(pairs.prefix(), dice.oneOf(0, 1, 2, 5, Call.MAX_CLEARED));
+      case 0 -> new Call.ClearFrom(pairs.prefix(), dice.oneOf(0, 1, 2, 5, Call.MAX_CLEARED));
       case 1, 2, 3, 4, 5 -> new Call.Delete(pairs.key());
       default -> new Call.Put(pairs.key(), pairs.value());
     };

@@ -5,15 +5,15 @@ import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 
-/** The value at {@link Storage#account}. The stake is {@code reserved}. */
+/** The value at {@link Storage#account}. Stake and deposits are {@code reserved}. */
 public record AccountState(long nonce, BigInteger free, BigInteger reserved) implements Encodable {
   /** Reference counts that Polkadot's clients expect, and that never change here. */
   private static final byte[] COUNTS = new ScaleWriter().u32(0).u32(1).u32(0).toBytes();
 
   private static final byte[] UNUSED = new byte[32];
 
-  public static AccountState funded(long free, long stake) {
-    return new AccountState(0, BigInteger.valueOf(free), BigInteger.valueOf(stake));
+  public static AccountState funded(long free, long reserved) {
+    return new AccountState(0, BigInteger.valueOf(free), BigInteger.valueOf(reserved));
   }
 
   public static AccountState decode(byte[] bytes) {

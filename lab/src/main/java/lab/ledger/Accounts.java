@@ -29,17 +29,23 @@ public final class Accounts {
     return new Accounts("user", seed, count);
   }
 
+  /** Voting keys. */
   public static Accounts validators(long seed, int count) {
     return new Accounts("validator", seed, count);
   }
 
-  /** The one account that may schedule upgrades. */
-  public static SigningKey authority(long seed) {
-    return authorities(seed).signer(0);
+  /** The accounts of which any two may schedule an upgrade. */
+  public static Accounts council(long seed) {
+    return new Accounts("authority", seed, 3);
   }
 
-  static Accounts authorities(long seed) {
-    return new Accounts("authority", seed, 1);
+  /** The seed of the account that stakes behind a voting key. */
+  public static byte[] ownerSecret(long seed, Key voter) {
+    return derive("owner of " + voter, seed, 0);
+  }
+
+  public static SigningKey owner(long seed, Key voter) {
+    return SigningKey.fromSeed(ownerSecret(seed, voter));
   }
 
   /** An account whose secret nobody knows. It costs one hash, so there can be very many. */

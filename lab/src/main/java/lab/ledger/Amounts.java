@@ -10,6 +10,7 @@ public final class Amounts {
   public static final long MINIMUM_BALANCE = 1_000_000_000L;
 
   public static final long MINIMUM_STAKE = 1_000_000_000_000L;
+  public static final long DEPOSIT_PER_BYTE = 1_000_000;
   public static final BigInteger MAX = BigInteger.ONE.shiftLeft(128).subtract(BigInteger.ONE);
 
   private Amounts() {}
@@ -28,10 +29,6 @@ public final class Amounts {
 
   public static BigInteger readU128(ScaleReader in) {
     return new BigInteger(1, reversed(in.raw(16)));
-  }
-
-  static byte[] bigEndian(BigInteger amount) {
-    return reversed(littleEndian(amount));
   }
 
   private static byte[] littleEndian(BigInteger amount) {

@@ -2,13 +2,16 @@ package lab.ledger;
 
 import java.math.BigInteger;
 import java.util.List;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
+import kestrel.crypto.SigningKey;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleWriter;
 
 /** What a transaction asks of the program. Bounds are not checked, so that tests can cross them. */
 public sealed interface Call extends Encodable {
-  int MAX_KEY_BYTES = 448;
+  int MAX_KEY_BYTES = 446;
   int MAX_VALUE_BYTES = 65_536;
   int MAX_CLEARED = 64;
   int MAX_BATCH = 16;
@@ -53,7 +56,7 @@ public sealed interface Call extends Encodable {
 
     @Override
     public long limit() {
-      return 200_000 + 60L * (key.length + value.length);
+      return 1_200_000 + 81_000L * key.length + 60L * value.length;
     }
   }
 
@@ -65,19 +68,20 @@ public sealed interface Call extends Encodable {
 
     @Override
     public long limit() {
-      return 200_000;
+      return 1_200_000 + 81_000L * key.length;
     }
   }
 
-  record ClearPrefix(byte[] prefix, int count) implements Call {
+  /** Clears the first items from {@code start} on. Shorter keys come first. */
+  record ClearFrom(byte[] start, int count) implements Call {
     @Override
     public void write(ScaleWriter out) {
-      out.u8(3).u8(2).bytes(prefix).u32(count);
+      out.u8(3).u8(2).bytes(start).u32(count);
     }
 
     @Override
     public long limit() {
-      return 52_000_000 + 250_000L * count;
+      return 52_000_000 + 1_000_000L * count;
     }
   }
 
@@ -106,32 +110,59 @@ public sealed interface Call extends Encodable {
     }
   }
 
-  record Bond(BigInteger value) implements Call {
+  /** The calls of stakers and of the council, which all have one limit. */
+  sealed interface Rare extends Call {
+    @Override
+    default long limit() {
+      return 4_000_000;
+    }
+  }
+
+  record Bond(BigInteger value) implements Rare {
     @Override
     public void write(ScaleWriter out) {
       Amounts.writeCompact(out.u8(6).u8(0), value);
     }
-
-    @Override
-    public long limit() {
-      return 600_000;
-    }
   }
 
-  record Unbond(BigInteger value) implements Call {
+  record Unbond(BigInteger value) implements Rare {
     @Override
     public void write(ScaleWriter out) {
       Amounts.writeCompact(out.u8(6).u8(1), value);
     }
+  }
+
+  /** Names the sender's voting key, or replaces it. The proof is that key's consent. */
+  record Register(Key key, Signature proof) implements Rare {
+    public static Register of(Hash genesis, Key account, SigningKey voter) {
+      return new Register(voter.key(), voter.sign(claim(genesis, account)));
+    }
+
+    /** What a voting key signs to serve an account. */
+    public static byte[] claim(Hash genesis, Key account) {
+      return new ScaleWriter().ascii("tessera/owns").hash(genesis).key(account).toBytes();
+    }
 
     @Override
-    public long limit() {
-      return 600_000;
+    public void write(ScaleWriter out) {
+      out.u8(6).u8(2).key(key).signature(proof);
+    }
+  }
+
+  record StepDown() implements Rare {
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(6).u8(3);
     }
   }
 
   /** Block {@code at + 1} is the first to run the code. */
   record Upgrade(byte[] code, long at) implements Call {
+    /** What other members must send first. */
+    public Approve approval() {
+      return new Approve(Hash.of(code));
+    }
+
     @Override
     public void write(ScaleWriter out) {
       out.u8(7).u8(0).bytes(code).u32(at);
@@ -139,7 +170,38 @@ public sealed interface Call extends Encodable {
 
     @Override
     public long limit() {
-      return 500_000 + 300L * code.length;
+      return 4_000_000 + 300L * code.length;
+    }
+  }
+
+  record Approve(Hash proposal) implements Rare {
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(7).u8(1).hash(proposal);
+    }
+  }
+
+  record CancelUpgrade() implements Rare {
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(7).u8(2);
+    }
+  }
+
+  record SetCouncil(long threshold, List<Key> members) implements Rare {
+    /** What other members must send first. */
+    public Approve approval() {
+      return new Approve(Hash.of(council()));
+    }
+
+    /** Its arguments, which are also what the program stores. */
+    public byte[] council() {
+      return new ScaleWriter().u32(threshold).list(members, ScaleWriter::key).toBytes();
+    }
+
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(7).u8(3).raw(council());
     }
   }
 }

@@ -30,7 +30,15 @@ public record Event(int transaction, Kind kind, byte[] fields) {
     BONDED(0x0600, 48),
     UNBONDED(0x0601, 48),
     NEW_VALIDATORS(0x0602, 4),
-    SCHEDULED(0x0700, 4);
+    REGISTERED(0x0603, 64),
+    STEPPED_DOWN(0x0604, 32),
+    EVICTED(0x0605, 4),
+    OFFENDED(0x0606, 64),
+    SLASHED(0x0607, 48),
+    SCHEDULED(0x0700, 4),
+    APPROVED(0x0701, 64),
+    CANCELLED(0x0702, 0),
+    NEW_COUNCIL(0x0703, 0);
 
     private static final List<Kind> ALL = List.of(values());
 
@@ -75,6 +83,11 @@ public record Event(int transaction, Kind kind, byte[] fields) {
     // A failure opens with its error: one zero byte for an abort, and otherwise six bytes.
     if (kind == Kind.EXTRINSIC_FAILED && in.u8() != 0) {
       in.skip(5);
+    }
+    if (kind == Kind.EXTRINSIC_SUCCESS || kind == Kind.EXTRINSIC_FAILED) {
+      // The weight and class that Polkadot's clients expect.
+      in.compact();
+      in.skip(3);
     }
     in.skip(kind.fieldBytes);
     Event event = new Event(transaction, kind, in.since(start));

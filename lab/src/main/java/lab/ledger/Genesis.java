@@ -21,6 +21,7 @@ import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.stake.StakeRules;
 import kestrel.store.GenesisFile;
 import kestrel.trie.KeyValue;
 import lab.Folders;
@@ -29,17 +30,17 @@ import lab.Folders;
  * Builds a chain's first state (X9, X10) from a seed. The state is streamed in key order and never
  * held, so it can be far larger than memory.
  *
- * <p>There are four kinds of account. <b>Validators</b> are funded and staked. <b>Users</b> are
- * funded and have keys. <b>Fillers</b> have no keys, and only give the state its size. The
- * <b>authority</b> is funded and may schedule upgrades.
+ * <p>There are four kinds of account. <b>Stakers</b> are funded, and each owns a validator's voting
+ * key. <b>Users</b> are funded and have keys. <b>Fillers</b> have no keys, and only give the state
+ * its size. The <b>council</b>'s three are funded, and any two may schedule an upgrade.
  */
 public final class Genesis {
   public static final long FUNDS = 1_000_000_000_000_000_000L;
 
-  /** Validator i's stake is this less i, so that the first election keeps the order. */
+  /** Validator i's stake is this less i, so that the last is the first to be outbid. */
   public static final long STAKE = 1_000_000_000_000_000L;
 
-  static final byte[] ITEM_PREFIX = "item/".getBytes(US_ASCII);
+  private static final byte[] ITEM_PREFIX = "item/".getBytes(US_ASCII);
 
   private static final int PREFIX_BYTES = 32;
   private static final int PAIRS_PER_CHUNK = 16_384;
@@ -59,16 +60,26 @@ public final class Genesis {
     this.params = params;
     this.validators = Accounts.validators(seed, validatorCount);
     this.users = Accounts.users(seed, userCount);
-    Key authority = Accounts.authority(seed).key();
+    List<Key> council = Accounts.council(seed).keys();
     put(Storage.CODE.key(), Program.V1.code());
-    put(Storage.AUTHORITY.key(), authority.toBytes());
+    put(Storage.PARAMS.key(), params.encode());
+    put(Storage.COUNCIL.key(), new Call.SetCouncil(2, council).council());
     put(
         Storage.VALIDATORS.key(),
         new ScaleWriter().list(validators.keys(), ScaleWriter::key).toBytes());
-    account(authority, FUNDS, 0);
+    council.forEach(this::fund);
     for (int i = 0; i < validatorCount; i++) {
-      account(validators.key(i), FUNDS, STAKE - i);
+      seat(validators.key(i), STAKE - i);
     }
+  }
+
+  private void seat(Key voter, long stake) {
+    Key owner = Accounts.owner(seed, voter).key();
+    Staker staker =
+        new Staker(BigInteger.valueOf(stake), BigInteger.ZERO, voter, Staker.SERVING, 0, true);
+    put(Storage.account(owner), AccountState.funded(FUNDS, stake).encode());
+    put(Storage.staker(owner), staker.encode());
+    put(Storage.votingKey(voter), new Registration(owner, 0, 0, Staker.SERVING).encode());
   }
 
   /** The user's key of an account's nth stored item. Traffic goes back to the same keys. */
@@ -76,10 +87,24 @@ public final class Genesis {
     return new ScaleWriter().raw(ITEM_PREFIX).u8(n).toBytes();
   }
 
-  /** Every {@code epochBlocks} blocks, the greatest stakes take the seats. Otherwise none do. */
-  public Genesis elections(int epochBlocks, int seats) {
-    put(Storage.EPOCH_LENGTH.key(), new ScaleWriter().u32(epochBlocks).toBytes());
+  /** A lock that a test can wait out. */
+  public static long shortLock(int epochBlocks) {
+    return 4L * epochBlocks;
+  }
+
+  /** An election ends every period, unless that is 0. Half a validator's stake may stand. */
+  public Genesis elections(StakeRules rules, int seats) {
+    if (rules.period() == 0) {
+      return this;
+    }
+    put(StakeRules.KEY, rules.encode());
+    put(Storage.MIN_STAKE.key(), new ScaleWriter().u64(STAKE / 2).u64(0).toBytes());
     return put(Storage.VALIDATOR_COUNT.key(), new ScaleWriter().u32(seats).toBytes());
+  }
+
+  /** The least number of blocks from scheduling an upgrade to enacting it. */
+  public Genesis notice(int blocks) {
+    return put(Storage.NOTICE.key(), new ScaleWriter().u32(blocks).toBytes());
   }
 
   /** Adds {@link Accounts#filler} 0 to count - 1. Each takes 160 bytes of keys and values. */
@@ -96,12 +121,9 @@ public final class Genesis {
     return this;
   }
 
-  /** Adds an account, or replaces one. The stake is 0 or at least the minimum. */
-  public Genesis account(Key account, long free, long stake) {
-    if (stake > 0) {
-      put(Storage.ranking(account, BigInteger.valueOf(stake)), new byte[0]);
-    }
-    return put(Storage.account(account), AccountState.funded(free, stake).encode());
+  /** Adds an account that holds {@link #FUNDS}, or replaces one. */
+  public Genesis fund(Key account) {
+    return put(Storage.account(account), AccountState.funded(FUNDS, 0).encode());
   }
 
   /** Adds any pair, or replaces one. */
@@ -164,20 +186,34 @@ public final class Genesis {
   private List<KeyValue> balance(int index) {
     long free =
         index < users.count() ? FUNDS : randomOf(index).nextLong(Amounts.MINIMUM_BALANCE, STAKE);
+    long deposits = index < owners ? deposits(index) : 0;
     return List.of(
-        new KeyValue(Storage.account(holder(index)), AccountState.funded(free, 0).encode()));
+        new KeyValue(Storage.account(holder(index)), AccountState.funded(free, deposits).encode()));
+  }
+
+  private long deposits(int index) {
+    int keyBytes = Storage.userData(Staker.NO_KEY, itemKey(0)).length;
+    return Amounts.DEPOSIT_PER_BYTE
+        * Arrays.stream(valueLengths(randomOf(index)))
+            .mapToLong(length -> keyBytes + ScaleWriter.compactLength(length) + length)
+            .sum();
+  }
+
+  private int[] valueLengths(SplittableRandom random) {
+    return IntStream.range(0, itemsEach)
+        .map(_ -> Math.min(Call.MAX_VALUE_BYTES, (int) (meanValueBytes * random.nextExponential())))
+        .toArray();
   }
 
   private List<KeyValue> items(int index) {
     Key owner = holder(index);
     SplittableRandom random = randomOf(index);
     List<KeyValue> items = new ArrayList<>();
-    for (int n = 0; n < itemsEach; n++) {
-      byte[] value =
-          new byte
-              [Math.min(Call.MAX_VALUE_BYTES, (int) (meanValueBytes * random.nextExponential()))];
+    for (int length : valueLengths(random)) {
+      byte[] value = new byte[length];
       random.nextBytes(value);
-      items.add(new KeyValue(Storage.userData(owner, itemKey(n)), value));
+      byte[] key = Storage.userData(owner, itemKey(items.size()));
+      items.add(new KeyValue(key, new ScaleWriter().bytes(value).toBytes()));
     }
     return items;
   }

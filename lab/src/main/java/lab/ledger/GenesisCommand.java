@@ -1,13 +1,17 @@
 package lab.ledger;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import kestrel.conformance.Json;
 import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.stake.StakeRules;
 import lab.AnySeed;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -59,20 +63,33 @@ public final class GenesisCommand implements Callable<Integer> {
   @Option(names = "--epoch-blocks", description = "Blocks between elections; 0 for none.")
   private int epochBlocks = 0;
 
+  @Option(names = "--seats", description = "Seats that elections fill. Default: the validators.")
+  private @Nullable Integer seats;
+
+  @Option(
+      names = "--lock-slots",
+      description = "How long stake stays locked after its last term. Default: four epochs.")
+  private @Nullable Long lockSlots;
+
+  @Option(names = "--notice-blocks", description = "The least notice of an upgrade.")
+  private int noticeBlocks = 2;
+
   @Option(
       names = "--report",
       description =
-          "Writes the header, and the seeds of the validators and first accounts, as JSON.")
+          "Writes the header, and the seeds of the validators, first accounts and council, as JSON.")
   private @Nullable Path report;
 
   @Override
   public Integer call() throws IOException {
     long start = genesisMillis == null ? System.currentTimeMillis() : genesisMillis;
+    long lock = requireNonNullElse(lockSlots, Genesis.shortLock(epochBlocks));
     Genesis genesis =
         new Genesis(seed, ChainParams.preset(start, slotMillis), validators, users)
             .fillers(fillers)
             .userStorage(owners, items, itemBytes)
-            .elections(epochBlocks, validators);
+            .elections(new StakeRules(epochBlocks, lock), requireNonNullElse(seats, validators))
+            .notice(noticeBlocks);
     System.out.printf("Writing %,d accounts to %s...%n", (long) users + fillers, file);
     Header header = genesis.launch(file);
     System.out.printf(
@@ -90,9 +107,19 @@ public final class GenesisCommand implements Callable<Integer> {
             .put("hash", header.hash().toString())
             .put("root", header.stateRoot().toString())
             .put("header", Hex.encode(header.encode()));
-    description.set("validators", describe(genesis.validators(), validators));
+    ArrayNode members = describe(genesis.validators(), validators);
+    for (int i = 0; i < validators; i++) {
+      Key voter = genesis.validators().key(i);
+      members
+          .get(i)
+          .asObject()
+          .put("account_seed", Hex.encode(Accounts.ownerSecret(seed, voter)))
+          .put("account", Accounts.owner(seed, voter).key().toString());
+    }
+    description.set("validators", members);
     description.set("accounts", describe(genesis.users(), Math.min(users, USERS_REPORTED)));
-    return description.set("authority", describe(Accounts.authorities(seed), 1).get(0));
+    ArrayNode council = describe(Accounts.council(seed), Accounts.council(seed).count());
+    return description.set("council", council).set("authority", council.get(0));
   }
 
   private static ArrayNode describe(Accounts accounts, int count) {

@@ -2,7 +2,6 @@ package lab.ledger;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.math.BigInteger;
 import java.util.HexFormat;
 import kestrel.crypto.Blake2b;
 import kestrel.crypto.Key;
@@ -16,14 +15,23 @@ public enum Storage {
   NUMBER("26aa394eea5630e07c48ae0c9558cef702a5c1b19ab7a04f536c519aca4983ac"),
   LAST_BLOCK("26aa394eea5630e07c48ae0c9558cef7f14a0235fb533a56819d689bfe4cf36d"),
   EVENTS("26aa394eea5630e07c48ae0c9558cef780d41e5e16056765bc8461851072c9d7"),
+  EVENT_PAGES("26aa394eea5630e07c48ae0c9558cef7aaa7fcb6c02c3d37ee5ab9865a10f118"),
+  PARAMS("26aa394eea5630e07c48ae0c9558cef79a6912ecfeb5c6102fecac8201de0a8f"),
+  MULTIPLIER("3f1467a096bcd71a5b6a0c8155e20810c301f7fd14cfae58594ab1d1b631fe93"),
   FEE_TOTAL("3f1467a096bcd71a5b6a0c8155e20810f43d6436dec51f09c3b71287a8fc9d48"),
   FEE_TOTALS("3f1467a096bcd71a5b6a0c8155e20810b6e8d33e59707e1e401e3beccb5f223f"),
   USER_DATA("086fd2593b48142cda1860d38435034d7850a498d577ef1b372513343d03aee0"),
   RANKING("5f3e4907f716ac89b6347d15ececedcab4bc022dd2accb88dfee31e318881f38"),
   VALIDATORS("5f3e4907f716ac89b6347d15ececedca88dcde934c658227ee1dfafcd6e16903"),
   VALIDATOR_COUNT("5f3e4907f716ac89b6347d15ececedca138e71612491192d68deab7e6f563fe1"),
-  EPOCH_LENGTH("5f3e4907f716ac89b6347d15ececedca9c3fd13ec9ab7a5533b6c5ccca93a44f"),
-  AUTHORITY("82ee77b80d303881dd76a679995fd15d695bfb1da5199b1b0bec6d33ecb7a431"),
+  STAKERS("5f3e4907f716ac89b6347d15ececedca83e585bbc5fdcec57219c0dc81ef5ff4"),
+  VOTING_KEYS("5f3e4907f716ac89b6347d15ececedca9f99a2ce711f3a31b2fc05604c93f179"),
+  ELECTED("5f3e4907f716ac89b6347d15ececedca695a95f137c9dd8cea012412fe7d816d"),
+  MIN_STAKE("5f3e4907f716ac89b6347d15ececedca7f899a1d853a23ed20401ee29d0be14d"),
+  STALLED("5f3e4907f716ac89b6347d15ececedca7ddd013461b72c3004f9c0ca3faf9ebe"),
+  MIX("5f3e4907f716ac89b6347d15ececedca0069b9b1914889ea9e3512d2b51d0a04"),
+  COUNCIL("82ee77b80d303881dd76a679995fd15daebd463ed9925c488c112434d61debc0"),
+  NOTICE("82ee77b80d303881dd76a679995fd15ddcee47eef65f1bc00ab7a84865da4026"),
   UPGRADE_AT("82ee77b80d303881dd76a679995fd15d8fd67ef5ae5bdb5ba4cc9d6b38da65dc"),
   CODE(HexFormat.of().formatHex(":code".getBytes(US_ASCII))),
   NEXT_CODE(HexFormat.of().formatHex(":code:next".getBytes(US_ASCII)));
@@ -51,12 +59,20 @@ public enum Storage {
   }
 
   public static byte[] userData(Key owner, byte[] key) {
-    return USER_DATA.start().key(owner).raw(key).toBytes();
+    return USER_DATA.start().key(owner).bytes(key).toBytes();
   }
 
-  public static byte[] ranking(Key staker, BigInteger stake) {
-    byte[] greatestFirst = Amounts.bigEndian(Amounts.MAX.subtract(stake));
-    return RANKING.start().raw(greatestFirst).key(staker).toBytes();
+  /** The prefix of all that an account has stored. */
+  public static byte[] userData(Key owner) {
+    return USER_DATA.start().key(owner).toBytes();
+  }
+
+  public static byte[] staker(Key account) {
+    return STAKERS.hashed(account);
+  }
+
+  public static byte[] votingKey(Key key) {
+    return VOTING_KEYS.hashed(key);
   }
 
   private byte[] hashed(Key account) {

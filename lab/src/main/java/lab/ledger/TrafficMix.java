@@ -53,7 +53,7 @@ public final class TrafficMix {
           .or(750, this::transfer)
           .or(130, this::put)
           .or(35, () -> new Call.Delete(userKey()))
-          .or(5, this::clearPrefix)
+          .or(5, this::clearFrom)
           .or(40, this::compute)
           .or(40, this::batch);
 
@@ -117,8 +117,8 @@ public final class TrafficMix {
     return new Call.Put(userKey(), randomBytes(8 + (int) logUniform(1024)));
   }
 
-  private Call clearPrefix() {
-    return new Call.ClearPrefix(Genesis.ITEM_PREFIX.clone(), 1 + random.nextInt(4));
+  private Call clearFrom() {
+    return new Call.ClearFrom(Genesis.itemKey(0), 1 + random.nextInt(4));
   }
 
   private Call compute() {

@@ -69,7 +69,7 @@ final class StateReader {
     switch (random.nextInt(7)) {
       case 0 -> ask.read(block.hash(), key());
       case 1 -> ask.proof(block.hash(), key());
-      case 2 -> ask.keys(block.hash(), Storage.userData(account(), new byte[0]));
+      case 2 -> ask.keys(block.hash(), Storage.userData(account()));
       case 3 -> ask.version(block.hash());
       case 4 -> ask.body(block.hash());
       case 5 -> ask.blockHash(block.number());
@@ -80,7 +80,7 @@ final class StateReader {
   /** The same question goes to a second node now, and to a third some slots later. */
   private void askFinalized(LiveNode node, BlockId block) {
     byte[] key = key();
-    byte[] prefix = Storage.userData(account(), new byte[0]);
+    byte[] prefix = Storage.userData(account());
     Consumer<LiveNode> question =
         switch (random.nextInt(8)) {
           case 0 -> other -> ask(other).keys(block.hash(), prefix);
@@ -117,7 +117,7 @@ final class StateReader {
   private Key account() {
     return host.load().recentSender(random) instanceof Key sender
         ? sender
-        : Accounts.authority(host.site().plan().seed()).key();
+        : Accounts.council(host.site().plan().seed()).key(0);
   }
 
   private LiveNode anyNode() {

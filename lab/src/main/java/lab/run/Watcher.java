@@ -36,7 +36,7 @@ public final class Watcher {
 
   /** Some change in every block, some in a few, and some never. */
   private static final List<String> FOLLOWED_KEYS =
-      Stream.of(Storage.NUMBER, Storage.FEE_TOTAL, Storage.UPGRADE_AT, Storage.AUTHORITY)
+      Stream.of(Storage.NUMBER, Storage.FEE_TOTAL, Storage.UPGRADE_AT, Storage.COUNCIL)
           .map(item -> Hex.encode(item.key()))
           .toList();
 

@@ -143,12 +143,13 @@ public final class Plan {
         new Genesis(seed, scenario.chain().startingAt(genesisMillis), seats(), state.users())
             .fillers(state.fillers())
             .userStorage(state.owners(), state.items(), state.itemBytes())
-            .elections(scenario.chain().epochBlocks(), seats());
+            .elections(scenario.chain().stake(), seats() + scenario.chain().spareSeats())
+            .notice(scenario.chain().noticeBlocks());
     members.stream()
         .filter(
             node -> node.group().role() == Group.Role.CANDIDATE && node.group().twinOf().isEmpty())
         .flatMap(node -> node.keys().stream())
-        .forEach(key -> genesis.account(key, Genesis.FUNDS, 0));
+        .forEach(key -> genesis.fund(Accounts.owner(seed, key).key()));
     return genesis;
   }
 

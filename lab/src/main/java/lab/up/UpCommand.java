@@ -161,7 +161,7 @@ public final class UpCommand implements Callable<Integer> {
   private Genesis genesis(long genesisMillis) {
     Genesis genesis =
         new Genesis(seed, ChainParams.preset(genesisMillis, slotMillis), kestrels + ordos, USERS);
-    guests().keys().forEach(guest -> genesis.account(guest, Genesis.FUNDS, 0));
+    guests().keys().forEach(genesis::fund);
     return genesis;
   }
 

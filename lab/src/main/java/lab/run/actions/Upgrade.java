@@ -1,6 +1,7 @@
 package lab.run.actions;
 
 import java.util.Locale;
+import kestrel.crypto.Hash;
 import lab.ledger.Accounts;
 import lab.ledger.Call;
 import lab.ledger.Program;
@@ -26,9 +27,12 @@ final class Upgrade implements Action {
   public void begin(Turn turn) throws InterruptedException {
     Site site = turn.host().site();
     if (turn.members().getFirst().host() == site.host()) {
+      Accounts council = Accounts.council(site.plan().seed());
+      byte[] code = program.code();
+      new Signatory(turn, council.signer(1), turn.nodes())
+          .send(new Call.Approve(Hash.of(code)), true);
       long at = block > 0 ? block : turn.host().progress().head() + ahead;
-      new Signatory(turn, Accounts.authority(site.plan().seed()), turn.nodes())
-          .send(new Call.Upgrade(program.code(), at), true);
+      new Signatory(turn, council.signer(0), turn.nodes()).send(new Call.Upgrade(code, at), true);
     }
   }
 }

@@ -29,7 +29,7 @@ public record ChainParams(
         100_000_000,
         5_000_000,
         400_000_000,
-        1_600_000_000);
+        2_000_000_000);
   }
 
   public static ChainParams read(ScaleReader in) {
