@@ -42,11 +42,11 @@ final class Committee {
   }
 
   Key author(long slot) {
-    return AuthorSchedule.authors(genesis, set, slot).getFirst();
+    return AuthorSchedule.authors(genesis, set, genesis, slot).getFirst();
   }
 
   boolean isNodeFirstBackup(long slot) {
-    return AuthorSchedule.authors(genesis, set, slot).get(1).equals(set.member(NODE));
+    return AuthorSchedule.authors(genesis, set, genesis, slot).get(1).equals(set.member(NODE));
   }
 
   /** The next slot that is not the node's own. */
@@ -86,7 +86,7 @@ final class Committee {
   }
 
   boolean isNodes(Header header) {
-    return AuthorSchedule.authors(genesis, set, header.slot())
+    return AuthorSchedule.authors(genesis, set, genesis, header.slot())
         .get(header.rank())
         .equals(set.member(NODE));
   }

@@ -60,7 +60,7 @@ final class Chain {
   Turn turnAfter(Branch branch) {
     long gap = dice.oneIn(5000) ? 1L << 32 : dice.oneOf(1, 1, 1, 2, 7);
     long slot = branch.head().slot() + gap;
-    List<Key> authors = AuthorSchedule.authors(genesis, branch.authors(), slot);
+    List<Key> authors = AuthorSchedule.authors(genesis, branch.authors(), branch.head(), slot);
     int rank = dice.nextInt(authors.size());
     return new Turn(branch.head(), slot, rank, cast.author(authors.get(rank)));
   }

@@ -64,10 +64,11 @@ final class Duties {
         .forEach((hash, header) ->
             seen.merge(new Turn(header.slot(), header.rank()), history.firstSeen(hash), Math::min));
     ValidatorSet set = requireNonNull(history.genesis().announcement());
+    Header parent = history.genesis();
     long slot = 1;
     for (Header block : history.finalizedChain()) {
       for (; slot <= block.slot(); slot++) {
-        List<Key> authors = AuthorSchedule.authors(history.genesis(), set, slot);
+        List<Key> authors = AuthorSchedule.authors(history.genesis(), set, parent, slot);
         long deadline = params.windowMillis(slot, 1);
         judge(
             "blocks",
@@ -77,10 +78,11 @@ final class Duties {
       }
       if (block.rank() < set.size()
           && availability.owner(
-                  AuthorSchedule.authors(history.genesis(), set, block.slot()).get(block.rank()))
+                  AuthorSchedule.authorOf(history.genesis(), set, parent, block))
               instanceof Member author) {
         add(author, "blocks_finalized", 1);
       }
+parent = block;
       set = block.announcement() instanceof ValidatorSet next ? next : set;
     }
   }

@@ -1,5 +1,7 @@
 package lab.scripts;
 
+import kestrel.protocol.block.ScheduleSeed;
+import kestrel.protocol.block.Draw;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +24,7 @@ final class Blocks {
   private final Dice dice;
   private final boolean hasTwin;
   private final int changePercent;
+  private final int seedPercent;
   private final int rejectedPercent;
   private final int unexecutedPercent;
 
@@ -30,6 +33,7 @@ final class Blocks {
     this.dice = stage.dice;
     this.hasTwin = dice.percent(20);
     this.changePercent = dice.oneOf(0, 0, 10, 25, 50);
+    this.seedPercent = dice.oneOf(0, 10, 40, 100);
     this.rejectedPercent = dice.oneOf(0, 0, 0, 3, 15);
     this.unexecutedPercent = dice.oneOf(0, 10, 10, 40);
   }
@@ -71,7 +75,7 @@ final class Blocks {
 
   private boolean isOwnTurn(long slot, int rank) {
     return stage.ownKeys.contains(
-        AuthorSchedule.authors(stage.genesis, stage.head().nextAuthors(), slot).get(rank));
+        AuthorSchedule.authors(stage.genesis, stage.head().nextAuthors(), stage.head().header(), slot).get(rank));
   }
 
   /** A rival that only B6's later tests tell from the head. */
@@ -97,25 +101,28 @@ final class Blocks {
     }
   }
 
-  /** A header that does not pass (B3). Dead ones are unchecked, so it may still count for F3. */
+  /** A header that does not pass (B3), unless its parent has no seed to drop. Dead ones are unchecked, so it may still count for F3. */
   void forge() {
     Link parent = recent();
     Header good = make(parent, Math.max(stage.slot(), parent.header().slot() + 1), 0).header();
     long number = good.number();
     long slot = good.slot();
     int rank = 0;
-    switch (dice.nextInt(4)) {
+    ScheduleSeed seed = good.seed();
+    switch (dice.nextInt(6)) {
+      case 4 -> seed = new ScheduleSeed(dice.hash(), dice.hash());
+      case 5 -> seed = null;
       case 0 -> number = Math.max(1, number + dice.oneOf(-1, 1));
       case 1 -> slot = parent.header().slot();
       case 2 -> rank = dice.oneOf(1, ranks(parent), 255);
       default -> slot++;
     }
     Key author =
-        AuthorSchedule.authors(stage.genesis, parent.nextAuthors(), Math.min(slot, good.slot()))
+        AuthorSchedule.authors(stage.genesis, parent.nextAuthors(), parent.header(), Math.min(slot, good.slot()))
             .getFirst();
     UnsealedHeader bad =
         new UnsealedHeader(
-            good.parentHash(), number, dice.hash(), good.bodyRoot(), slot, rank, null);
+            good.parentHash(), number, dice.hash(), good.bodyRoot(), slot, rank, null).with(null, seed);
     deliver(seal(bad, author));
   }
 
@@ -171,8 +178,10 @@ final class Blocks {
     ValidatorSet next = dice.percent(changePercent) ? nextSet(parent.nextAuthors()) : null;
     UnsealedHeader fields =
         new UnsealedHeader(
-            header.hash(), header.number() + 1, dice.hash(), dice.hash(), slot, rank, next);
-    List<Key> authors = AuthorSchedule.authors(stage.genesis, parent.nextAuthors(), slot);
+            header.hash(), header.number() + 1, dice.hash(), dice.hash(), slot, rank, next).with(
+            dice.percent(seedPercent) ? new Draw(dice.hash(), dice.hash()) : null,
+            dice.percent(seedPercent) ? new ScheduleSeed(stage.genesis.hash(), dice.hash()) : header.seed());
+    List<Key> authors = AuthorSchedule.authors(stage.genesis, parent.nextAuthors(), header, slot);
     Key author = authors.get(rank % authors.size());
     // A fresh seal by the node's own key contests it, after which a script shows little.
     boolean isPlain = stage.ownKeys.contains(author) && !hasTwin;

@@ -1,5 +1,6 @@
 package lab.scripts;
 
+import kestrel.protocol.block.Header;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,6 +45,7 @@ final class Coverage {
     int keys = after.get("voting").size() - before.get("voting").size();
     boolean inPlace = !changed.test("finalized") && rounds == 0;
     boolean resumed = inPlace && (step.has("tick") || step.has("heartbeats"));
+    count("seeded_heads", changed.test("head") && isSeeded(step));
     count("head_changes", changed.test("head"));
     count("finalizations", changed.test("finalized"));
     count("finalizations_by_justification", changed.test("finalized") && step.has("justification"));
@@ -57,6 +59,10 @@ final class Coverage {
     count("contests", changed.test("contested"));
     count("clock_jumps", step.has("jump"));
     count("divergences", changed.test("diverged"));
+  }
+
+  private static boolean isSeeded(JsonNode step) {
+    return step.has("block") && Header.decode(Json.bytes(step.get("block"))).seed() != null;
   }
 
   private void count(String name, boolean happened) {

@@ -145,7 +145,7 @@ final class Traitor {
     int rank =
         authors == null
             ? -1
-            : AuthorSchedule.authors(world.genesis, authors, slot).indexOf(secret.key());
+            : AuthorSchedule.authors(world.genesis, authors, parent, slot).indexOf(secret.key());
     for (int i = rank < 0 ? 0 : dice.oneOf(0, 1, 1, 2, 6); i > 0; i--) {
       Transaction salt = Transaction.ofContent(dice.hash().toBytes());
       Body body = new Body(List.of(salt));

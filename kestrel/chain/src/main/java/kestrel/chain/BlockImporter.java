@@ -1,5 +1,10 @@
 package kestrel.chain;
 
+import kestrel.protocol.stake.StatementSigner;
+import kestrel.protocol.stake.Draws;
+import kestrel.protocol.block.Draw;
+import kestrel.execution.Authorship;
+import java.util.Optional;
 import static kestrel.execution.BlockExecutor.guarded;
 
 import java.util.List;
@@ -74,13 +79,20 @@ public final class BlockImporter {
 
   /** Builds on a parent (X5), and stores nothing. It asks {@code stop} before each candidate. */
   public BuildResult build(
-      Header parent, long slot, int rank, Key author, Candidates candidates, BooleanSupplier stop) {
-    return executor.build(contextAfter(parent), slot, rank, author, candidates, stop);
+      Header parent, Authorship turn, Candidates candidates, BooleanSupplier stop) {
+    return executor.build(contextAfter(parent), turn, candidates, stop);
   }
 
+  /** Tries every candidate, and gives no draw. */
   public BuildResult build(
       Header parent, long slot, int rank, Key author, List<Transaction> candidates) {
-    return build(parent, slot, rank, author, Candidates.of(candidates), () -> false);
+    return build(parent, new Authorship(slot, rank, author, null), Candidates.of(candidates), () -> false);
+  }
+
+  /** A turn on this parent, with the draw that its state asks for (X12). */
+  public Authorship turn(Header parent, long slot, int rank, Key author, StatementSigner signer) {
+    Optional<Draw> draw = new Draws(signer, author).at(slot, contextAfter(parent).state()::get);
+    return new Authorship(slot, rank, author, draw.orElse(null));
   }
 
   /** Stores a draft under its seal, without executing it again. */

@@ -1,5 +1,7 @@
 package kestrel.chain;
 
+import kestrel.protocol.stake.StakeRules;
+import java.util.Optional;
 import java.nio.file.Path;
 import kestrel.engine.consensus.ConsensusStatus;
 import kestrel.execution.ExecutionOptions;
@@ -32,6 +34,11 @@ public record Blockchain(
   public static Checkpoint checkpointOf(Store store) {
     Header finalized = store.finalized();
     return new Checkpoint(finalized, store.blocks().setId(), store.authorsAfter(finalized.hash()));
+  }
+
+  /** What the state of this block asks of nodes (X12). */
+  public Optional<StakeRules> stakeRules(Header at) {
+    return StakeRules.of(store.state(at.hash()).get(StakeRules.KEY));
   }
 
   /** S9, and never with less than this node has answered before, whatever its disk has lost. */

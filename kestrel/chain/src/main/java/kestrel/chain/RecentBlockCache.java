@@ -1,5 +1,6 @@
 package kestrel.chain;
 
+import kestrel.store.api.UnknownState;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
@@ -61,9 +62,11 @@ public final class RecentBlockCache implements StoredChain {
 
   /** The author of a block that passed B3, and whose parent is known. */
   public Key authorOf(Header header) {
-    return AuthorSchedule.authors(
-            store.genesis(), store.authorsAfter(header.parentHash()), header.slot())
-        .get(header.rank());
+    Header parent = header(header.parentHash());
+    if (parent == null) {
+      throw new UnknownState(header.parentHash());
+    }
+    return AuthorSchedule.authorOf(store.genesis(), store.authorsAfter(parent.hash()), parent, header);
   }
 
   @Override

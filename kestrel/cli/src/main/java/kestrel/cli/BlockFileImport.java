@@ -36,7 +36,7 @@ record BlockFileImport(Blockchain chain) {
     ValidatorSet set = store.authorsAfter(store.finalized().hash());
     boolean justified =
         justification.target().equals(header.id())
-            && !passesAChange(header)
+            && !passesAChange(header) && justification.staysOnChain(header, store.genesis().hash())
             && ValidJustification.check(justification, store.blocks().setId(), set).isPresent();
     require(justified, header, "has an invalid justification (F7)");
     store.finalize(header.hash(), justification);
@@ -55,7 +55,7 @@ record BlockFileImport(Blockchain chain) {
         header,
         "does not pass (B3)");
     require(block.bodyMatches(), header, "has another block's body (E6)");
-    Key author = AuthorSchedule.authors(store.genesis(), authors, header.slot()).get(header.rank());
+    Key author = AuthorSchedule.authorOf(store.genesis(), authors, parent, header);
     if (!store.hasState(header.hash())
         && chain.importer().importBlock(block, author) instanceof Verdict.Rejected rejected) {
       throw failure(header, "is rejected by rule " + rejected.rule() + ": " + rejected.detail());

@@ -246,14 +246,14 @@ final class CostFuzzer {
   /** An honest author's block, whose body must be fetched, and a round of votes for it. */
   private void extendChain(long slot) {
     int rank =
-        AuthorSchedule.authors(bench.genesis, bench.set, slot)
+        AuthorSchedule.authors(bench.genesis, bench.set, bench.genesis, slot)
                 .getFirst()
                 .equals(adversary.key.key())
             ? 1
             : 0;
     SigningKey author =
         bench.members.get(
-            bench.set.indexOf(AuthorSchedule.authors(bench.genesis, bench.set, slot).get(rank)));
+            bench.set.indexOf(AuthorSchedule.authors(bench.genesis, bench.set, bench.genesis, slot).get(rank)));
     Body body = new Body(List.of(Transaction.ofContent(tip.encode())));
     UnsealedHeader fields =
         new UnsealedHeader(tip.hash(), slot, Hash.ZERO, body.root(), slot, rank, null);

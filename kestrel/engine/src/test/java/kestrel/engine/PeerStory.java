@@ -171,7 +171,7 @@ public final class PeerStory {
     UnsealedHeader fields =
         new UnsealedHeader(genesis.hash(), 1, Hash.ZERO, body.root(), 1, 0, null);
     SigningKey author =
-        members.get(set.indexOf(AuthorSchedule.authors(genesis, set, 1).getFirst()));
+        members.get(set.indexOf(AuthorSchedule.authors(genesis, set, genesis, 1).getFirst()));
     return new Block(fields.seal(author.sign(fields.sealMessage())), body);
   }
 

@@ -18,16 +18,12 @@ import kestrel.protocol.block.UnsealedHeader;
 /** Builds one block by X5. */
 final class BlockBuilder {
   private final BlockContext context;
-  private final long slot;
-  private final int rank;
-  private final Key author;
+  private final Authorship turn;
   private final List<LeftOut> leftOut = new ArrayList<>();
 
-  BlockBuilder(BlockContext context, long slot, int rank, Key author) {
+  BlockBuilder(BlockContext context, Authorship turn) {
     this.context = context;
-    this.slot = slot;
-    this.rank = rank;
-    this.author = author;
+    this.turn = turn;
   }
 
   /** Each attempt takes a new session, and has half the candidates of the last at most. */
@@ -38,7 +34,7 @@ final class BlockBuilder {
       BooleanSupplier stop) {
     BlockRun run;
     try {
-      run = new BlockRun(context, slot, author, sessions.get());
+      run = new BlockRun(context, turn, sessions.get());
     } catch (Rejection rejection) {
       return new BuildResult.NoBlock(rejection.verdict());
     }
@@ -82,9 +78,7 @@ final class BlockBuilder {
             parent.number() + 1,
             verdict.root(),
             body.root(),
-            slot,
-            rank,
-            verdict.announcement());
+            turn.slot(), turn.rank(), verdict.announcement()).with(turn.draw(), ended.seed());
     return new BuildResult.Draft(header, body, verdict, leftOut, ended.state());
   }
 }

@@ -1,5 +1,7 @@
 package kestrel.execution;
 
+import kestrel.protocol.block.ScheduleSeed;
+import kestrel.crypto.Hash;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Iterator;
@@ -128,12 +130,9 @@ public final class BlockExecutor {
   /** X5. */
   public BuildResult build(
       BlockContext context,
-      long slot,
-      int rank,
-      Key author,
-      Candidates candidates,
+      Authorship turn, Candidates candidates,
       BooleanSupplier stop) {
-    BlockBuilder builder = new BlockBuilder(context, slot, rank, author);
+    BlockBuilder builder = new BlockBuilder(context, turn);
     return guarded(() -> {
       List<Transaction> first = candidates.nextBatch();
       if (!options.caches()) {
@@ -250,7 +249,7 @@ public final class BlockExecutor {
       Iterator<SpeculatedTransaction> body) {
     try {
       BlockRun.checkLimits(context.params(), block.body());
-      BlockRun run = new BlockRun(context, block.header().slot(), author, session);
+      BlockRun run = new BlockRun(context, Authorship.of(block.header(), author), session);
       for (int index = 0; body.hasNext(); index++) {
         try {
           run.include(body.next());
@@ -269,10 +268,18 @@ public final class BlockExecutor {
     if (!Objects.equals(header.announcement(), valid.announcement())) {
       throw new Rejection(Rule.SET_CHANGE, "the header does not announce what end returned");
     }
+    if (!Objects.equals(valueOf(header.seed()), valueOf(ended.seed()))) {
+      throw new Rejection(Rule.SET_CHANGE, "the header's seed is not end's, or else the parent's");
+    }
     if (!header.stateRoot().equals(valid.root())) {
       String detail = "the header has " + header.stateRoot() + ", execution " + valid.root();
       return new Executed(new Verdict.Rejected(Rule.STATE_ROOT, detail, valid.root()), null);
     }
     return new Executed(valid, ended.state());
+  }
+
+  /** Which chain a seed names is a matter for B3. */
+  private static @Nullable Hash valueOf(@Nullable ScheduleSeed seed) {
+    return seed == null ? null : seed.value();
   }
 }

@@ -1,5 +1,7 @@
 package kestrel.execution;
 
+import kestrel.protocol.block.ScheduleSeed;
+import kestrel.crypto.Hash;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.crypto.Key;
@@ -21,14 +23,20 @@ import org.jspecify.annotations.Nullable;
 /** A block that has begun: steps 1 to 4 of X3, which importing and building share. */
 final class BlockRun {
   /** A block that has ended. Nothing has been compared with a header yet. */
-  record Ended(Verdict.Valid verdict, State state) {}
+  record Ended(Verdict.Valid verdict, @Nullable ScheduleSeed seed, State state) {}
+
+/** What end returned. */
+private record Outlook(@Nullable ValidatorSet announcement, @Nullable Hash seed) {}
 
   private static final int END_FUEL_PER_BYTE = 200;
 
   private final BlockContext context;
   private final ChainParams params;
   private final CallSession session;
-  private final byte[] beginInput;
+
+  /** How the inputs of begin and end both start. */
+  private final byte[] sharedInput;
+
   private final long beginFuel;
   private final List<Transaction> transactions = new ArrayList<>();
   private final List<Receipt> receipts = new ArrayList<>();
@@ -36,12 +44,16 @@ final class BlockRun {
   private long fuelUsed;
 
   /** Calls begin. */
-  BlockRun(BlockContext context, long slot, Key author, CallSession session) throws Rejection {
+  BlockRun(BlockContext context, Authorship turn, CallSession session) throws Rejection {
     this.context = context;
     this.params = context.params();
     this.session = session;
-    beginInput = context.input(Long.BYTES + Key.BYTES).u64(slot).key(author).toBytes();
-    CallResult begin = session.call(Entry.BEGIN, beginInput, params.beginFuel());
+    ScaleWriter input = context.input(Long.BYTES + Key.BYTES).u64(turn.slot()).key(turn.author());
+    sharedInput = input.toBytes();
+    if (turn.draw() != null) {
+      input.put(turn.draw());
+    }
+    CallResult begin = session.call(Entry.BEGIN, input.toBytes(), params.beginFuel());
     if (begin.aborted()) {
       throw new Rejection(Rule.BEGIN, "aborted");
     }
@@ -101,13 +113,14 @@ final class BlockRun {
 
   Ended end() throws Rejection {
     byte[] input =
-        new ScaleWriter().raw(beginInput).u64(beginFuel).list(receipts, ScaleWriter::put).toBytes();
+        new ScaleWriter().raw(sharedInput).u64(beginFuel).list(receipts, ScaleWriter::put).toBytes();
     long fuel = params.endFuel() + (long) END_FUEL_PER_BYTE * input.length;
     CallResult end = session.call(Entry.END, input, fuel);
-    ValidatorSet announcement = announcement(end);
+    Outlook outlook = outlookOf(end);
+    ScheduleSeed seed = outlook.seed == null ? context.parent().seed() : new ScheduleSeed(context.genesis().hash(), outlook.seed);
     State state = session.storage.commit();
     return new Ended(
-        new Verdict.Valid(state.root(), beginFuel, end.fuelUsed(), receipts, announcement), state);
+        new Verdict.Valid(state.root(), beginFuel, end.fuelUsed(), receipts, outlook.announcement), seed, state);
   }
 
   private AdmitResult checkAdmission(CallResult admit) throws Rejection {
@@ -137,17 +150,18 @@ final class BlockRun {
     }
   }
 
-  private static @Nullable ValidatorSet announcement(CallResult end) throws Rejection {
+  private static Outlook outlookOf(CallResult end) throws Rejection {
     if (end.aborted()) {
       throw new Rejection(Rule.END, "aborted");
     }
     try {
       ScaleReader in = new ScaleReader(end.output());
       List<Key> members = in.option(some -> some.list(ValidatorSet.MAX_MEMBERS, ScaleReader::key));
+      Hash seed = in.remaining() == 0 ? null : in.hash();
       in.expectEnd();
-      return members == null ? null : new ValidatorSet(members);
+      return new Outlook(members == null ? null : new ValidatorSet(members), seed);
     } catch (DecodeException e) {
-      throw new Rejection(Rule.END, "its output is not an optional set: " + e.getMessage());
+      throw new Rejection(Rule.END, "its output is not an optional set and seed: " + e.getMessage());
     }
   }
 }

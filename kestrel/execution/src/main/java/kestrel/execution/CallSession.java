@@ -93,14 +93,13 @@ public final class CallSession {
 
   private @Nullable CallResult replay(
       @Nullable CallRecording recording, Entry entry, byte[] input, long fuel) {
-    if (recording != null && recording.replay(program, entry, input, fuel, storage)) {
-      return recording.result();
+    CallResult replayed = recording == null ? null : recording.replay(program, entry, input, fuel, storage);
+    if (replayed != null) {
+      return replayed;
     }
     CallRecording again =
         entry == Entry.DISPATCH && scout != null ? scout.dispatchAgain(input, fuel, storage) : null;
-    return again != null && again.replay(program, entry, input, fuel, storage)
-        ? again.result()
-        : null;
+    return again == null ? null : again.replay(program, entry, input, fuel, storage);
   }
 
   /** C2: any entry, outside any block. */

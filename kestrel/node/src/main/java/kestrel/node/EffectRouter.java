@@ -1,5 +1,6 @@
 package kestrel.node;
 
+import kestrel.node.stake.StakeWatch;
 import kestrel.engine.Engine;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
@@ -21,7 +22,7 @@ record EffectRouter(
     DivergenceService divergences,
     HeadPublisher publisher,
     StatusCollector collector,
-    ShadowRecord shadow) {
+    ShadowRecord shadow, StakeWatch stake) {
 
   void carryOut(Effect effect) {
     switch (effect) {

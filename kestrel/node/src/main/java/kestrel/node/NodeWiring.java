@@ -1,5 +1,7 @@
 package kestrel.node;
 
+import kestrel.node.stake.Reporter;
+import kestrel.node.stake.StakeWatch;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -45,6 +47,7 @@ final class NodeWiring {
   private final Clock clock;
   private final NodeThreads workers;
   private final Blockchain chain;
+private final Signer signer;
   private final Engine engine;
   private final DivergenceService divergences;
   private final boolean startedDiverged;
@@ -68,6 +71,7 @@ final class NodeWiring {
     this.clock = clock;
     this.workers = workers;
     this.chain = chain;
+this.signer = signer;
     this.engine = engine;
     divergences = new DivergenceService(chain, config.data());
     startedDiverged = divergences.stillDiverged();
@@ -114,8 +118,9 @@ final class NodeWiring {
             workers.pool("serve", 2),
             workers.pool("serve-state", Math.clamp(config.threads() / 2, 1, 4)),
             loop::post);
-    BlockService blocks = new BlockService(chain, transactions.pool(), clock, workers, loop::post);
+    BlockService blocks = new BlockService(chain, transactions.pool(), signer, clock, workers, loop::post);
     HeadPublisher publisher = HeadPublisher.of(view, chain.highest(), maintainer, api, workers);
+    StakeWatch stake = new StakeWatch(new Reporter(chain, transactions.pool(), signer), workers.pool("reports", 1), chain.shelf()::header);
     EffectRouter effects =
         new EffectRouter(
             peers, blocks, disk, transactions, divergences, publisher, collector, shadow);

@@ -13,6 +13,8 @@ public interface Host {
 
   int verify(int signature, long message, int key, Instance caller);
 
+  int verifySr25519(int signature, long message, int key, Instance caller);
+
   long get(long key, Instance caller);
 
   void set(long key, long value, Instance caller);

@@ -6,6 +6,7 @@ public enum HostFunction {
   BLAKE2_128("ext_hashing_blake2_128_version_1", "blake128", "(J)I"),
   BLAKE2_256("ext_hashing_blake2_256_version_1", "blake256", "(J)I"),
   VERIFY("ext_crypto_ed25519_verify_version_1", "verify", "(IJI)I"),
+  VERIFY_SR25519("ext_crypto_sr25519_verify_version_2", "verifySr25519", "(IJI)I"),
   GET("ext_storage_get_version_1", "get", "(J)J"),
   SET("ext_storage_set_version_1", "set", "(JJ)V"),
   CLEAR("ext_storage_clear_version_1", "clear", "(J)V"),

@@ -23,6 +23,11 @@ final class NoHost implements Host {
   }
 
   @Override
+  public int verifySr25519(int signature, long message, int key, Instance caller) {
+    return verify(signature, message, key, caller);
+  }
+
+  @Override
   public long get(long key, Instance caller) {
     throw new UnsupportedOperationException();
   }

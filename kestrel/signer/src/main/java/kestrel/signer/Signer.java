@@ -1,5 +1,8 @@
 package kestrel.signer;
 
+import kestrel.protocol.stake.StatementSigner;
+import kestrel.protocol.stake.Statement;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -24,7 +27,7 @@ import kestrel.protocol.wire.Hello;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the secret keys, and signs only what their logs allow. One thread uses it at a time. */
-public final class Signer implements AutoCloseable {
+public final class Signer implements StatementSigner, AutoCloseable {
   private final Map<Key, SigningKey> secrets;
   private final SlashingProtection logs;
   private @Nullable SignerException failure;
@@ -98,6 +101,13 @@ public final class Signer implements AutoCloseable {
     return logs().stream()
         .map(log -> new Hello.Proof(log.key(), sign(log.key(), message)))
         .toList();
+  }
+
+  /** Any thread may ask for this, since it needs no log. */
+  @Override
+  public Optional<Signature> sign(Key key, Statement statement) {
+    return Optional.ofNullable(secrets.get(key))
+        .map(secret -> secret.sign(statement.message(logs.genesisHash())));
   }
 
   @Override

@@ -21,6 +21,7 @@ public final class Lookup {
   private final byte[] key;
   private @Nullable Subtree next;
   private int depth;
+  private int pathNodes;
   private @Nullable Value value;
 
   private Lookup(@Nullable Subtree top, byte[] key) {
@@ -29,13 +30,17 @@ public final class Lookup {
   }
 
   public static @Nullable Value find(@Nullable Subtree top, byte[] key, Watcher watcher) {
+    return walk(top, key, watcher).value;
+  }
+
+  static Lookup walk(@Nullable Subtree top, byte[] key, Watcher watcher) {
     Lookup lookup = new Lookup(top, key);
     for (Subtree subtree; (subtree = lookup.next) != null; ) {
       TrieNode node = subtree.open();
       watcher.visit(subtree, node, lookup.depth);
       lookup.pass(node);
     }
-    return lookup.value;
+    return lookup;
   }
 
   /** Goes as far as it can without the disk. */
@@ -63,9 +68,14 @@ public final class Lookup {
     return next == null;
   }
 
-  /** The key's value, or null if it has none or the walk is not done. */
-  public byte @Nullable [] value() {
-    return value == null ? null : value.bytes();
+  /** The nodes passed so far. */
+  public int pathNodes() {
+    return pathNodes;
+  }
+
+  /** What a walk that is done has found. */
+  public Reading reading() {
+    return new Reading(value == null ? null : value.bytes(), pathNodes);
   }
 
   private void passWhatIsAtHand() {
@@ -75,6 +85,7 @@ public final class Lookup {
   }
 
   private void pass(TrieNode node) {
+    pathNodes++;
     Nibbles partial = node.partial();
     if (partial.match(key, depth) < partial.length()) {
       next = null;

@@ -72,6 +72,15 @@ public interface State {
     return value == null ? null : value.bytes();
   }
 
+  default Reading read(byte[] key) {
+    return Lookup.walk(top(), key, Lookup.UNWATCHED).reading();
+  }
+
+  /** How many nodes are on the key's path (T5). The value is not fetched. */
+  default int pathNodes(byte[] key) {
+    return Lookup.walk(top(), key, Lookup.UNWATCHED).pathNodes();
+  }
+
   /** Whether the key has a value. It needs the key's path, but not the value. */
   default boolean contains(byte[] key) {
     return Lookup.find(top(), key, Lookup.UNWATCHED) != null;

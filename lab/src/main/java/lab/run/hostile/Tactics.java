@@ -124,7 +124,7 @@ final class Tactics {
     for (int i = 0; i < BLOCKS_PER_TICK; i++) {
       BlockId parent = isBlatant ? new BlockId(hash(), victim.head().number()) : victim.head();
       UnsealedHeader header = unsealed(parent);
-      Key author = AuthorSchedule.authors(genesis, set, header.slot()).get(header.rank());
+      Key author = AuthorSchedule.authorOf(genesis, set, genesis, header);
       Signature seal =
           traitors.stream()
               .filter(traitor -> traitor.key().equals(author))

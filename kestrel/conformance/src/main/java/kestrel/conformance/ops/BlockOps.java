@@ -1,5 +1,9 @@
 package kestrel.conformance.ops;
 
+import kestrel.protocol.stake.StatementSigner;
+import kestrel.execution.speculation.Candidates;
+import kestrel.execution.Authorship;
+import java.util.Optional;
 import java.util.List;
 import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
@@ -34,7 +38,10 @@ record BlockOps(TargetChain chain, OpRequest request) {
     SigningKey author = chain.secretOf(chain.author(parent, slot, rank));
     List<Transaction> candidates =
         request.get("transactions").byteStrings().stream().map(Transaction::decode).toList();
-    return switch (chain.importer().build(parent, slot, (int) rank, author.key(), candidates)) {
+    Hash genesis = chain.store().genesis().hash();
+    StatementSigner signer = (_, statement) -> Optional.of(author.sign(statement.message(genesis)));
+    Authorship turn = chain.importer().turn(parent, slot, (int) rank, author.key(), signer);
+    return switch (chain.importer().build(parent, turn, Candidates.of(candidates), () -> false)) {
       case BuildResult.Draft draft -> {
         Block block = chain.importer().adopt(draft, seal(draft.header(), author));
         ObjectNode answer = Results.result(block.hash(), draft.verdict());
@@ -44,7 +51,7 @@ record BlockOps(TargetChain chain, OpRequest request) {
         // The last attempt had no transactions, and failed before its root could matter.
         UnsealedHeader empty =
             new UnsealedHeader(
-                parent.hash(), parent.number() + 1, Hash.ZERO, Hash.ZERO, slot, (int) rank, null);
+                parent.hash(), parent.number() + 1, Hash.ZERO, Hash.ZERO, slot, (int) rank, null).with(turn.draw(), null);
         Block attempt = new Block(seal(empty, author), Body.EMPTY);
         yield traced(Results.rejected(none.cause()), attempt, author.key());
       }
@@ -64,7 +71,7 @@ record BlockOps(TargetChain chain, OpRequest request) {
       return unexecuted("parent", "it is not known, or is below the last finalized block");
     }
     if (!chain.passes(parent, header)) {
-      return unexecuted("header", "the number, slot, rank or seal is wrong");
+      return unexecuted("header", "the number, slot, rank, seed or seal is wrong");
     }
     if (!block.bodyMatches()) {
       return unexecuted("body", "it does not give the header's body root");

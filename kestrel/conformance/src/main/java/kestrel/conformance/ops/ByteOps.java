@@ -1,5 +1,6 @@
 package kestrel.conformance.ops;
 
+import kestrel.crypto.SignatureScheme;
 import static kestrel.conformance.Json.object;
 
 import java.util.function.Function;
@@ -26,7 +27,8 @@ final class ByteOps {
   static ObjectNode verify(OpRequest request) {
     byte[] key = request.get("key").bytes();
     byte[] message = request.get("message").bytes();
-    return object().put("valid", Ed25519.verify(key, message, request.get("signature").bytes()));
+    SignatureScheme scheme = request.flag("sr25519") ? SignatureScheme.SR25519 : SignatureScheme.ED25519;
+    return object().put("valid", scheme.verify(key, message, request.get("signature").bytes()));
   }
 
   static ObjectNode decode(OpRequest request) {

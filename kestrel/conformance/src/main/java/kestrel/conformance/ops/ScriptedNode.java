@@ -204,7 +204,6 @@ final class ScriptedNode {
         parent.stateRoot(),
         Body.EMPTY.root(),
         build.slot(),
-        build.rank(),
-        null);
+        build.rank(), null).with(null, parent.seed());
   }
 }

@@ -1,5 +1,6 @@
 package kestrel.engine.consensus;
 
+import kestrel.engine.validator.KeyState;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -149,7 +150,7 @@ public final class Consensus {
 
   /** F8: it is ignored unless its target is live, so give it again once that is so. */
   public void justification(ValidJustification justification) {
-    finalizing.receive(justification);
+    finalizing.receive(justification, genesis().hash());
   }
 
   /**
@@ -458,6 +459,10 @@ public final class Consensus {
   public List<Header> liveAndDeadHeaders() {
     Stream<Header> live = tree.blocks().stream().skip(1).map(block -> block.header);
     return Stream.concat(live, placement.deadHeaders().stream()).toList();
+  }
+
+  public List<KeyState> keyStates() {
+    return keys.states();
   }
 
   /** Takes time in proportion to the tree and the set, so it is not for every input. */

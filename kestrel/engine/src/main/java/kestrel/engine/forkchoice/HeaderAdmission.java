@@ -211,7 +211,7 @@ public final class HeaderAdmission {
 
   /** An author's blocks beyond its allowance go on waiting, unless they are needed or built on. */
   private void admit(Header header, LiveBlock parent) {
-    if (needed.contains(header.hash()) || isWithinAllowance(header, parent.nextAuthors)) {
+    if (needed.contains(header.hash()) || isWithinAllowance(header, parent.header, parent.nextAuthors)) {
       makeLive(header, parent);
     } else {
       waiting.lookAgain(waiting.childrenOf(header.hash()));
@@ -230,18 +230,18 @@ public final class HeaderAdmission {
     if (mustWaitForWindow(header, nowMillis)) {
       waiting.lookAgainAtWindow(header);
     } else if (AuthorSchedule.passes(genesis, authors, parent, header)
-        && isWithinAllowance(header, authors)
+        && isWithinAllowance(header, parent, authors)
         && AuthorSchedule.passes(genesis, grandparent.nextAuthors, grandparent.header, parent)) {
       makeLive(header, makeLive(parent, grandparent));
     }
   }
 
-  private boolean isWithinAllowance(Header header, ValidatorSet authors) {
+  private boolean isWithinAllowance(Header header, Header parent, ValidatorSet authors) {
     List<LiveBlock> rivals = tree.inSlot(header.slot());
     if (rivals.size() < limits.blocksPerAuthor()) {
       return true;
     }
-    Key author = authorOf(header, authors);
+    Key author = AuthorSchedule.authorOf(genesis, authors, parent, header);
     return blocksBy(author, header.slot()).size() < limits.blocksPerAuthor()
         && (tree.finalized().nextAuthors.contains(author)
             || rivals.size() < limits.blocksPerAuthor() * ALLOWANCES_FOR_STRANGERS);
@@ -255,7 +255,7 @@ public final class HeaderAdmission {
     leave(header);
     LiveBlock block = tree.add(header, parent);
     if (block.isFresh) {
-      freshSeals.add(new Seal(authorOf(header, parent.nextAuthors), header));
+      freshSeals.add(new Seal(authorOf(header, parent), header));
     }
     waiting.lookAgain(waiting.childrenOf(header.hash()));
     if (whole) {
@@ -266,7 +266,7 @@ public final class HeaderAdmission {
 
   /** Evidence is kept for good, so it is not taken against keys that anyone could have made up. */
   private void reportIfSecond(Header header, LiveBlock parent) {
-    Key author = authorOf(header, parent.nextAuthors);
+    Key author = authorOf(header, parent);
     List<Header> earlier = blocksBy(author, header.slot());
     boolean isValidator = parent.isValid() || tree.finalized().nextAuthors.contains(author);
     if (earlier.size() == 1 && isValidator) {
@@ -278,13 +278,13 @@ public final class HeaderAdmission {
   private List<Header> blocksBy(Key author, long slot) {
     return tree.inSlot(slot).stream()
         .filter(block -> !block.isFinalized())
-        .filter(block -> authorOf(block.header, block.parent().nextAuthors).equals(author))
+        .filter(block -> authorOf(block.header, block.parent()).equals(author))
         .map(block -> block.header)
         .toList();
   }
 
-  private Key authorOf(Header header, ValidatorSet authors) {
-    return AuthorSchedule.authors(genesis, authors, header.slot()).get(header.rank());
+  private Key authorOf(Header header, LiveBlock parent) {
+    return AuthorSchedule.authorOf(genesis, parent.nextAuthors, parent.header, header);
   }
 
   private void leave(Header header) {

@@ -69,9 +69,9 @@ public final class Finalizer {
   }
 
   /** F8. */
-  public void receive(ValidJustification valid) {
+  public void receive(ValidJustification valid, Hash genesisHash) {
     LiveBlock target = tree.live(valid.justification().target());
-    if (valid.setId() == checkpoint.setId() && target != null && target.isVotable()) {
+    if (valid.setId() == checkpoint.setId() && target != null && target.isVotable() && valid.justification().staysOnChain(target.header, genesisHash)) {
       marks.putIfAbsent(target, valid.justification());
     }
   }

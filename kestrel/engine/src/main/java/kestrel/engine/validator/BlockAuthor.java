@@ -26,7 +26,7 @@ public final class BlockAuthor {
   /** The last build that gave no block, which would give none again. */
   private Effect.@Nullable Build failed;
 
-  private record Turns(long slot, ValidatorSet set, List<Key> authors) {}
+  private record Turns(long slot, Header parent, List<Key> authors) {}
 
   private @Nullable Turns turns;
 
@@ -95,7 +95,7 @@ public final class BlockAuthor {
     if (keys.isEmpty() || head.header.slot() >= slot) {
       return false;
     }
-    List<Key> authors = authors(slot, head.nextAuthors);
+    List<Key> authors = authors(slot, head);
     for (int rank = 0; rank < authors.size(); rank++) {
       if (genesis.params().windowMillis(slot, rank) <= nowMillis
           && keys.mayAuthor(authors.get(rank), slot)) {
@@ -120,9 +120,9 @@ public final class BlockAuthor {
                 rival -> rival.isBetterThan(head) && rival.isReady() && !tree.isEarly(rival));
   }
 
-  private List<Key> authors(long slot, ValidatorSet set) {
-    if (turns == null || turns.slot() != slot || !turns.set().equals(set)) {
-      turns = new Turns(slot, set, AuthorSchedule.authors(genesis, set, slot));
+  private List<Key> authors(long slot, LiveBlock parent) {
+    if (turns == null || turns.slot() != slot || !turns.parent().equals(parent.header)) {
+      turns = new Turns(slot, parent.header, AuthorSchedule.authors(genesis, parent.nextAuthors, parent.header, slot));
     }
     return turns.authors();
   }

@@ -39,7 +39,7 @@ class BlocksTest {
 
     assertThat(story.node.head().hash())
         .isEqualTo(Collections.min(List.of(one.hash(), two.hash())));
-    Key author = AuthorSchedule.authors(story.genesis, story.set, 1).getFirst();
+    Key author = AuthorSchedule.authors(story.genesis, story.set, story.genesis, 1).getFirst();
     assertThat(story.effects(Effect.Equivocated.class))
         .containsExactly(new Effect.Equivocated(new Equivocation.DoubleBlock(author, one, two)));
   }

@@ -153,7 +153,7 @@ final class Story {
   /** The first slot after this one in which the member has this rank. */
   long slotWhere(int member, int rank, long after) {
     long slot = after + 1;
-    while (AuthorSchedule.authors(genesis, set, slot).indexOf(set.member(member)) != rank) {
+    while (AuthorSchedule.authors(genesis, set, genesis, slot).indexOf(set.member(member)) != rank) {
       slot++;
     }
     return slot;
@@ -172,7 +172,7 @@ final class Story {
             rank,
             challenge.equals(Challenge.NONE) ? List.of() : List.of(challenge),
             announcement);
-    Header header = seal(AuthorSchedule.authors(genesis, authors, slot).get(rank), fields);
+    Header header = seal(AuthorSchedule.authors(genesis, authors, genesis, slot).get(rank), fields);
     authorsAfter.put(header.hash(), announcement == null ? authors : announcement);
     return header;
   }
@@ -184,7 +184,7 @@ final class Story {
   /** In the next slot where the node's keys are not first, a valid block on the head arrives. */
   Header nextBlock() {
     long slot = Math.max(PARAMS.slotAt(now), node.head().slot()) + 1;
-    while (logs.containsKey(AuthorSchedule.authors(genesis, set, slot).getFirst())) {
+    while (logs.containsKey(AuthorSchedule.authors(genesis, set, genesis, slot).getFirst())) {
       slot++;
     }
     now = PARAMS.slotStartMillis(slot);

@@ -1,5 +1,6 @@
 package kestrel.execution.host;
 
+import kestrel.crypto.SignatureScheme;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,7 +16,7 @@ import kestrel.sandbox.Instance;
 import kestrel.sandbox.WasmModule;
 import org.jspecify.annotations.Nullable;
 
-/** H1 to H4, for one call. Each function checks, then charges, then acts, then allocates (H2). */
+/** H1 to H6, for one call. Each function checks, then charges, then acts, then allocates (H2). */
 public final class HostFunctions implements Host {
   public static final int MAX_KEY_BYTES = 512;
   public static final int MAX_VALUE_BYTES = 4 << 20;
@@ -53,21 +54,20 @@ public final class HostFunctions implements Host {
   }
 
   @Override
-  public int verify(int signatureAddress, long messageSpan, int keyAddress, Instance caller) {
-    byte[] signature = caller.read(Instance.span(signatureAddress, Signature.BYTES));
-    byte[] key = caller.read(Instance.span(keyAddress, Key.BYTES));
-    caller.charge(80_000 + 3L * caller.measure(messageSpan));
-    byte[] message = caller.read(messageSpan);
-    boolean valid = signatures.verify(key, message, signature);
-    completed(HostFunction.VERIFY, caller, signature, message, key);
-    return valid ? 1 : 0;
+  public int verify(int signature, long message, int key, Instance caller) {
+    return verify(SignatureScheme.ED25519, signature, message, key, caller);
+  }
+
+  @Override
+  public int verifySr25519(int signature, long message, int key, Instance caller) {
+    return verify(SignatureScheme.SR25519, signature, message, key, caller);
   }
 
   @Override
   public long get(long keySpan, Instance caller) {
     byte[] key = readKey(keySpan, caller);
     caller.charge(25_000 + 10L * key.length);
-    byte[] value = storage.get(key);
+    byte[] value = storage.get(key, caller::charge);
     caller.charge(value == null ? 0 : 10L * value.length);
     long result = placeOption(value, caller);
     found(value, HostFunction.GET, caller, key);
@@ -84,7 +84,7 @@ public final class HostFunctions implements Host {
     caller.charge(100_000 + 50 * (key.length + valueBytes) + (isCode ? 200 * valueBytes : 0));
     byte[] value = caller.read(valueSpan);
     // Written first, and undone by an abort, because X8 wants the key in the witness either way.
-    storage.set(key, value);
+    storage.set(key, value, caller::charge);
     Abort.unless(!isCode || WasmModule.isValid(value));
     completed(HostFunction.SET, caller, key, value);
   }
@@ -93,7 +93,7 @@ public final class HostFunctions implements Host {
   public void clear(long keySpan, Instance caller) {
     byte[] key = readKey(keySpan, caller);
     caller.charge(100_000 + 50L * key.length);
-    storage.clear(key);
+    storage.clear(key, caller::charge);
     Abort.unless(!Arrays.equals(key, ProgramCache.CODE));
     completed(HostFunction.CLEAR, caller, key);
   }
@@ -102,10 +102,22 @@ public final class HostFunctions implements Host {
   public long nextKey(long keySpan, Instance caller) {
     byte[] key = readKey(keySpan, caller);
     caller.charge(50_000 + 10L * key.length);
-    byte[] next = storage.nextKey(key, () -> caller.charge(50_000));
+    byte[] next = storage.nextKey(key, caller::charge);
     long result = placeOption(next, caller);
     found(next, HostFunction.NEXT_KEY, caller, key);
     return result;
+  }
+
+  private int verify(
+      SignatureScheme scheme, int signatureAddress, long messageSpan, int keyAddress, Instance caller) {
+    boolean isEd25519 = scheme == SignatureScheme.ED25519;
+    byte[] signature = caller.read(Instance.span(signatureAddress, Signature.BYTES));
+    byte[] key = caller.read(Instance.span(keyAddress, Key.BYTES));
+    caller.charge(250_000 + (isEd25519 ? 10L : 20L) * caller.measure(messageSpan));
+    byte[] message = caller.read(messageSpan);
+    boolean valid = signatures.verify(scheme, key, message, signature);
+    completed(isEd25519 ? HostFunction.VERIFY : HostFunction.VERIFY_SR25519, caller, signature, message, key);
+    return valid ? 1 : 0;
   }
 
   private int hash(HostFunction function, int digestBytes, long dataSpan, Instance caller) {

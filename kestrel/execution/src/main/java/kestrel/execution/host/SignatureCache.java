@@ -1,5 +1,6 @@
 package kestrel.execution.host;
 
+import kestrel.crypto.SignatureScheme;
 import kestrel.crypto.Ed25519;
 import kestrel.crypto.Hash;
 import kestrel.protocol.scale.ScaleWriter;
@@ -10,14 +11,14 @@ public record SignatureCache(@Nullable TwoGenerationCache<Boolean> answers) {
   public static final SignatureCache UNCACHED = new SignatureCache(null);
 
   /** The key and signature have their fixed lengths, so the three cannot be split another way. */
-  boolean verify(byte[] key, byte[] message, byte[] signature) {
+  boolean verify(SignatureScheme scheme, byte[] key, byte[] message, byte[] signature) {
     if (answers == null) {
-      return Ed25519.verify(key, message, signature);
+      return scheme.verify(key, message, signature);
     }
-    Hash content = Hash.of(new ScaleWriter().raw(key).raw(signature).raw(message).toBytes());
+    Hash content = Hash.of(new ScaleWriter().u8(scheme.ordinal()).raw(key).raw(signature).raw(message).toBytes());
     Boolean valid = answers.get(content);
     if (valid == null) {
-      valid = Ed25519.verify(key, message, signature);
+      valid = scheme.verify(key, message, signature);
       answers.put(content, valid, 0);
     }
     return valid;

@@ -1,5 +1,6 @@
 package kestrel.execution.host;
 
+import kestrel.trie.Reading;
 import static kestrel.trie.State.KEY_ORDER;
 
 import java.util.ArrayList;
@@ -15,10 +16,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The parent's state under a block's writes so far (H2), with a journal for undoing them. */
 public final class StorageOverlay implements Storage {
+  private static final long SKIP_FUEL = 50_000;
+  private static final long TOLL_PER_NODE = 20_000;
+  private static final int FREE_NODES = 16;
+  private static final int NOT_WALKED = -1;
+
   /** What the block has done to one key. */
   private static final class Cell {
     final byte[] key;
     boolean written;
+    int pathNodes = NOT_WALKED;
 
     /** Null if the key is cleared, or not written. */
     byte @Nullable [] value;
@@ -33,7 +40,7 @@ public final class StorageOverlay implements Storage {
   private final State parent;
   private final @Nullable ProofBuilder witness;
 
-  /** Every key that was read or written. Its order must reach no result. */
+  /** Every key that was reached. Its order must reach no result. */
   private final Map<StorageKey, Cell> cells = new HashMap<>();
 
   /** The cells with a value. H3 does not charge for cleared ones, so they must not be scanned. */
@@ -52,45 +59,57 @@ public final class StorageOverlay implements Storage {
   }
 
   @Override
-  public byte @Nullable [] get(byte[] key) {
+  public byte @Nullable [] get(byte[] key, Meter meter) {
     if (witness != null) {
       witness.addValue(key);
     }
     Cell cell = cell(key);
-    return cell.written ? cell.value : parent.get(key);
+    if (cell.written) {
+      meter.charge(toll(cell));
+      return cell.value;
+    }
+    Reading reading = parent.read(key);
+    cell.pathNodes = reading.pathNodes();
+    meter.charge(toll(cell));
+    return reading.value();
   }
 
   @Override
-  public void set(byte[] key, byte[] value) {
+  public void set(byte[] key, byte[] value, Meter meter) {
     if (witness != null) {
       witness.addPath(key);
     }
-    write(cell(key), value);
+    write(cell(key), value, meter);
   }
 
   @Override
-  public void clear(byte[] key) {
+  public void clear(byte[] key, Meter meter) {
     if (witness != null) {
       witness.addCleared(key);
     }
-    write(cell(key), null);
+    write(cell(key), null, meter);
   }
 
   @Override
-  public byte @Nullable [] nextKey(byte[] key, Runnable onSkip) {
+  public byte @Nullable [] nextKey(byte[] key, Meter meter) {
     if (witness != null) {
       witness.addPath(key);
     }
+    meter.charge(toll(cell(key)));
     byte[] written = present.higherKey(key);
     byte[] inherited = parent.nextKey(key);
     while (inherited != null && isBefore(inherited, written) && isCleared(inherited)) {
-      onSkip.run();
+      meter.charge(SKIP_FUEL + toll(cell(inherited)));
       inherited = parent.nextKey(inherited);
     }
     if (witness != null) {
       witnessFirstPresent(witness, inherited);
     }
-    return inherited != null && isBefore(inherited, written) ? inherited : written;
+    if (inherited == null) {
+      return written;
+    }
+    meter.charge(toll(cell(inherited)));
+    return isBefore(inherited, written) ? inherited : written;
   }
 
   @Override
@@ -140,7 +159,16 @@ public final class StorageOverlay implements Storage {
     return cell != null && cell.written && cell.value == null;
   }
 
-  private void write(Cell cell, byte @Nullable [] value) {
+  /** H5. */
+  private long toll(Cell cell) {
+    if (cell.pathNodes == NOT_WALKED) {
+      cell.pathNodes = parent.pathNodes(cell.key);
+    }
+    return TOLL_PER_NODE * Math.max(0, cell.pathNodes - FREE_NODES);
+  }
+
+  private void write(Cell cell, byte @Nullable [] value, Meter meter) {
+    meter.charge(toll(cell));
     journal.add(new Undo(cell, cell.written, cell.value));
     assign(cell, true, value);
   }

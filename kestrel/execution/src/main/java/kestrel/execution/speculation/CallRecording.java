@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * (P7). So wherever the same questions get the same answers, the call would end the same way, and
  * need not be run. It does not matter when or where it was recorded, or whether the answers were
  * true then: a recording that is stale or mistaken can only fail to replay.
+ *
+ * <p>The recorded fuel has no tolls (H5) and no skips (H3). Those depend on the state in which the
+ * call is made, and a program cannot see them, so a replay adds them as it meets them.
  */
 public record CallRecording(
     Program program, Entry entry, byte[] input, List<Access> accesses, CallResult result) {
@@ -33,21 +36,24 @@ public record CallRecording(
     }
   }
 
-  /** Makes the writes of this call, if it would go as recorded. Otherwise it changes nothing. */
-  public boolean replay(Program program, Entry entry, byte[] input, long fuel, Storage storage) {
+  /**
+   * Makes the writes of this call and gives its result, if it would go as recorded. Otherwise it
+   * changes nothing, and gives null.
+   */
+  public @Nullable CallResult replay(
+      Program program, Entry entry, byte[] input, long fuel, Storage storage) {
     boolean sameCall =
         program.equals(this.program) && entry == this.entry && Arrays.equals(input, this.input);
     if (!sameCall || result.fuelUsed() > fuel) {
-      return false;
+      return null;
     }
     int mark = storage.mark();
-    for (Access access : accesses) {
-      if (!repeat(access, storage)) {
-        storage.undoTo(mark);
-        return false;
-      }
+    SpareFuel spare = new SpareFuel(fuel - result.fuelUsed());
+    if (!repeatAll(storage, spare)) {
+      storage.undoTo(mark);
+      return null;
     }
-    return true;
+    return new CallResult(false, fuel - spare.left, result.output());
   }
 
   int heapBytes() {
@@ -58,41 +64,55 @@ public record CallRecording(
     return bytes;
   }
 
-  private static boolean repeat(Access access, Storage storage) {
+  private boolean repeatAll(Storage storage, SpareFuel spare) {
+    try {
+      for (Access access : accesses) {
+        if (!repeat(access, storage, spare)) {
+          return false;
+        }
+      }
+      return true;
+    } catch (OutOfFuel _) {
+      return false;
+    }
+  }
+
+  private static boolean repeat(Access access, Storage storage, SpareFuel spare) {
     return switch (access.kind) {
-      case GET -> Arrays.equals(storage.get(access.key), access.value);
-      case NEXT_KEY -> followsAtOnce(access, storage);
+      case GET -> Arrays.equals(storage.get(access.key, spare), access.value);
+      case NEXT_KEY -> Arrays.equals(storage.nextKey(access.key, spare), access.value);
       case WRITE -> {
         if (access.value == null) {
-          storage.clear(access.key);
+          storage.clear(access.key, spare);
         } else {
-          storage.set(access.key, access.value);
+          storage.set(access.key, access.value, spare);
         }
         yield true;
       }
     };
   }
 
-  /** A skip costs fuel (H3), and no recording has paid for one. */
-  private static boolean followsAtOnce(Access access, Storage storage) {
-    try {
-      byte[] next =
-          storage.nextKey(
-              access.key,
-              () -> {
-                throw new Skipped();
-              });
-      return Arrays.equals(next, access.value);
-    } catch (Skipped _) {
-      return false;
+  /** What the call's limit leaves for tolls and skips. */
+  private static final class SpareFuel implements Storage.Meter {
+    long left;
+
+    SpareFuel(long left) {
+      this.left = left;
+    }
+
+    @Override
+    public void charge(long fuel) {
+      left -= fuel;
+      if (left < 0) {
+        throw new OutOfFuel();
+      }
     }
   }
 
-  /** It ends the search, which no fuel bounds here. */
-  private static final class Skipped extends RuntimeException {
+  private static final class OutOfFuel extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    Skipped() {
+    OutOfFuel() {
       super(null, null, false, false);
     }
   }

@@ -1,5 +1,6 @@
 package kestrel.execution.speculation;
 
+import kestrel.trie.Reading;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,29 +24,43 @@ final class ReadCache implements State {
   private static final int MAX_VALUE_BYTES = 512;
 
   private final State state;
-  private final Map<StorageKey, Optional<byte[]>> values;
+  private final Map<StorageKey, Reading> readings;
+
+  /** For keys that were only written. */
+  private final Map<StorageKey, Integer> paths = new ConcurrentHashMap<>();
 
   ReadCache(State state, int transactions) {
     this.state = state;
-    this.values = new ConcurrentHashMap<>(Math.min(KEYS_PER_TRANSACTION * transactions, MAX_KEYS));
+    this.readings = new ConcurrentHashMap<>(Math.min(KEYS_PER_TRANSACTION * transactions, MAX_KEYS));
   }
 
   @Override
   public byte @Nullable [] get(byte[] key) {
+    return read(key).value();
+  }
+
+  @Override
+  public Reading read(byte[] key) {
     StorageKey hashed = new StorageKey(key);
-    Optional<byte[]> known = values.get(hashed);
-    return known != null ? known.orElse(null) : remember(hashed, state.get(key));
+    Reading known = readings.get(hashed);
+    return known != null ? known : remember(hashed, state.read(key));
+  }
+
+  @Override
+  public int pathNodes(byte[] key) {
+    Integer known = paths.get(new StorageKey(key));
+    return known != null ? known : state.pathNodes(key);
   }
 
   /** If the key's path is not in memory, the answer is the guesser's, who gets its lookup. */
   byte @Nullable [] getOrGuess(byte[] key, Function<Lookup, byte @Nullable []> guesser) {
     StorageKey hashed = new StorageKey(key);
-    Optional<byte[]> known = values.get(hashed);
+    Reading known = readings.get(hashed);
     if (known != null) {
-      return known.orElse(null);
+      return known.value();
     }
     Lookup lookup = Lookup.start(state, key);
-    return lookup.isDone() ? remember(hashed, lookup.value()) : guesser.apply(lookup);
+    return lookup.isDone() ? remember(hashed, lookup.reading()).value() : guesser.apply(lookup);
   }
 
   /** Brings a key's path into memory, or else hands over its lookup. It needs no value. */
@@ -53,14 +68,17 @@ final class ReadCache implements State {
     Lookup lookup = Lookup.start(state, key);
     if (!lookup.isDone()) {
       unfinished.accept(lookup);
+    } else if (paths.size() < MAX_KEYS) {
+      paths.put(new StorageKey(key), lookup.pathNodes());
     }
   }
 
-  private byte @Nullable [] remember(StorageKey key, byte @Nullable [] value) {
-    if ((value == null || value.length <= MAX_VALUE_BYTES) && values.size() < MAX_KEYS) {
-      values.put(key, Optional.ofNullable(value));
+  private Reading remember(StorageKey key, Reading reading) {
+    byte[] value = reading.value();
+    if ((value == null || value.length <= MAX_VALUE_BYTES) && readings.size() < MAX_KEYS) {
+      readings.put(key, reading);
     }
-    return value;
+    return reading;
   }
 
   @Override

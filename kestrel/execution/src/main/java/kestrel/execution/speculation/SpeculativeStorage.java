@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Storage for one transaction's trial, which notes every access. It does not wait for a value that
  * is on the disk, but guesses it, so that the call goes on to name its other keys, and leaves the
- * lookup for its caller.
+ * lookup for its caller. It charges no toll and no skip, which a replay adds.
  */
 final class SpeculativeStorage implements Storage {
   /** They are searched one by one. A call that makes more is left to the real run. */
@@ -46,14 +46,14 @@ final class SpeculativeStorage implements Storage {
   }
 
   @Override
-  public byte @Nullable [] get(byte[] key) {
+  public byte @Nullable [] get(byte[] key, Meter meter) {
     Access last = lastAccess(key);
     return note(Kind.GET, key, last != null ? last.value() : before(key));
   }
 
   private byte @Nullable [] before(byte[] key) {
     return soFar != null && soFar.isWritten(key)
-        ? soFar.get(key)
+        ? soFar.get(key, Meter.FREE)
         : state.getOrGuess(key, lookup -> guess(key, lookup));
   }
 
@@ -72,18 +72,18 @@ final class SpeculativeStorage implements Storage {
   }
 
   @Override
-  public void set(byte[] key, byte[] value) {
+  public void set(byte[] key, byte[] value, Meter meter) {
     write(key, value);
   }
 
   @Override
-  public void clear(byte[] key) {
+  public void clear(byte[] key, Meter meter) {
     write(key, null);
   }
 
   /** It overlooks all writes, which seldom lie just ahead of it. */
   @Override
-  public byte @Nullable [] nextKey(byte[] key, Runnable onSkip) {
+  public byte @Nullable [] nextKey(byte[] key, Meter meter) {
     return note(Kind.NEXT_KEY, key, state.nextKey(key));
   }
 

@@ -99,7 +99,7 @@ public record Speculator(
       long fuel,
       @Nullable CallRecording earlier,
       SpeculativeStorage sketch) {
-    if (earlier != null && earlier.replay(program, entry, input, fuel, sketch)) {
+    if (earlier != null && earlier.replay(program, entry, input, fuel, sketch) != null) {
       return earlier;
     }
     CallRecording recording = run(program.withMaxPages(MAX_PAGES), entry, input, fuel, sketch);

@@ -1,5 +1,6 @@
 package kestrel.execution.host;
 
+import kestrel.crypto.SignatureScheme;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import kestrel.crypto.SigningKey;
@@ -16,10 +17,10 @@ class SignatureCacheTest {
       byte[] message = {(byte) (i / 2)};
       byte[] other = {(byte) (i / 2), 0};
       byte[] signature = secret.sign(message).toBytes();
-      assertThat(signatures.verify(key, message, signature)).isTrue();
-      assertThat(signatures.verify(stranger, message, signature)).isFalse();
-      assertThat(signatures.verify(key, other, signature)).isFalse();
-      assertThat(signatures.verify(key, message, secret.sign(other).toBytes())).isFalse();
+      assertThat(signatures.verify(SignatureScheme.ED25519, key, message, signature)).isTrue();
+      assertThat(signatures.verify(SignatureScheme.ED25519, stranger, message, signature)).isFalse();
+      assertThat(signatures.verify(SignatureScheme.ED25519, key, other, signature)).isFalse();
+      assertThat(signatures.verify(SignatureScheme.ED25519, key, message, secret.sign(other).toBytes())).isFalse();
     }
   }
 }

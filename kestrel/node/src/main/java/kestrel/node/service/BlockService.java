@@ -1,5 +1,6 @@
 package kestrel.node.service;
 
+import kestrel.protocol.stake.StatementSigner;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import kestrel.chain.BlockImporter;
@@ -34,6 +35,7 @@ public final class BlockService {
   private final BlockImporter importer;
   private final RecentBlockCache blocks;
   private final TransactionPool pool;
+private final StatementSigner signer;
   private final BlockTimes times;
   private final Clock clock;
   private final Consumer<Event> events;
@@ -48,6 +50,7 @@ public final class BlockService {
   public BlockService(
       Blockchain chain,
       TransactionPool pool,
+StatementSigner signer,
       Clock clock,
       NodeThreads workers,
       Consumer<Event> events) {
@@ -56,6 +59,7 @@ public final class BlockService {
     this.blocks = chain.blocks();
     this.times = chain.times();
     this.pool = pool;
+this.signer = signer;
     this.clock = clock;
     this.events = events;
     this.importing = workers.pool("import", 1);
@@ -158,9 +162,7 @@ public final class BlockService {
     BuildResult build =
         importer.build(
             order.parent(),
-            order.slot(),
-            order.rank(),
-            order.author(),
+            importer.turn(order.parent(), order.slot(), order.rank(), order.author(), signer),
             pool.candidates(order.parent(), params.maxTransactions()),
             () -> clock.timerMillis() > deadlineMillis);
     return switch (build) {

@@ -11,15 +11,22 @@ public final class AuthorSchedule {
   private AuthorSchedule() {}
 
   /** The slot's authors by rank, drawn from the set last announced in the parent's ancestry. */
-  public static List<Key> authors(Header genesis, ValidatorSet set, long slot) {
+  public static List<Key> authors(Header genesis, ValidatorSet set, Header parent, long slot) {
+ScheduleSeed stated = parent.seed();
+Hash seed = stated == null ? genesis.hash() : stated.value();
     List<Key> remaining = new ArrayList<>(set.members());
     List<Key> authors = new ArrayList<>();
     for (int rank = 0; rank < Math.min(genesis.params().ranks(), set.size()); rank++) {
-      Hash draw = Hash.of(new ScaleWriter().hash(genesis.hash()).u64(slot).u8(rank).toBytes());
+      Hash draw = Hash.of(new ScaleWriter().hash(seed).u64(slot).u8(rank).toBytes());
       authors.add(
           remaining.remove((int) Long.remainderUnsigned(draw.firstU64(), remaining.size())));
     }
     return authors;
+  }
+
+  /** The author of a header that passes. */
+  public static Key authorOf(Header genesis, ValidatorSet set, Header parent, Header header) {
+    return authors(genesis, set, parent, header.slot()).get(header.rank());
   }
 
   /** B3, given the set that authors the parent's children. */
@@ -27,7 +34,10 @@ public final class AuthorSchedule {
     if (header.number() != parent.number() + 1 || header.slot() <= parent.slot()) {
       return false;
     }
-    List<Key> authors = authors(genesis, set, header.slot());
+    if ((parent.seed() != null || header.seed() != null) && !header.names(genesis.hash())) {
+      return false;
+    }
+    List<Key> authors = authors(genesis, set, parent, header.slot());
     return header.rank() < authors.size() && header.isSealedBy(authors.get(header.rank()));
   }
 }

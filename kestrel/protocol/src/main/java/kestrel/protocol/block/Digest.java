@@ -1,5 +1,6 @@
 package kestrel.protocol.block;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.function.Function;
 import kestrel.crypto.Key;
@@ -12,6 +13,8 @@ import kestrel.protocol.scale.ScaleWriter;
 final class Digest {
   private static final byte[] SLOT = new ScaleWriter().u8(6).ascii("TSRA").toBytes();
   private static final byte[] ECHO = new ScaleWriter().u8(6).ascii("TSRC").toBytes();
+  private static final byte[] DRAW = new ScaleWriter().u8(6).ascii("TSRD").toBytes();
+  private static final byte[] SEED = new ScaleWriter().u8(4).ascii("TSRS").toBytes();
   private static final byte[] PARAMS = new ScaleWriter().u8(4).ascii("TSRA").toBytes();
   private static final byte[] ANNOUNCEMENT = new ScaleWriter().u8(4).ascii("FRNK").toBytes();
   private static final byte[] SEAL = new ScaleWriter().u8(5).ascii("TSRA").toBytes();
@@ -48,6 +51,22 @@ final class Digest {
     return echo;
   }
 
+  static byte[] drawItem(Draw draw) {
+    return item(DRAW, draw.encode());
+  }
+
+  static @Nullable Draw readDrawIfNext(ScaleReader in) {
+    return in.startsWith(DRAW) ? read(in, DRAW, "a draw", Draw::read) : null;
+  }
+
+  static byte[] seedItem(ScheduleSeed seed) {
+    return item(SEED, seed.encode());
+  }
+
+  static @Nullable ScheduleSeed readSeedIfNext(ScaleReader in) {
+    return in.startsWith(SEED) ? read(in, SEED, "a seed", ScheduleSeed::read) : null;
+  }
+
   static byte[] paramsItem(ChainParams params) {
     return item(PARAMS, params.encode());
   }
@@ -72,6 +91,10 @@ final class Digest {
 
   static ValidatorSet readAnnouncement(ScaleReader in) {
     return read(in, ANNOUNCEMENT, "an announcement", Digest::readSet);
+  }
+
+  static @Nullable ValidatorSet readAnnouncementIfNext(ScaleReader in) {
+    return in.startsWith(ANNOUNCEMENT) ? readAnnouncement(in) : null;
   }
 
   private static ValidatorSet readSet(ScaleReader in) {

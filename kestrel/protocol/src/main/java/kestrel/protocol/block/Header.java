@@ -57,15 +57,15 @@ public final class Header implements Encodable {
       return genesis(Digest.readParams(in), Digest.readAnnouncement(in), stateRoot);
     }
     Digest.Turn turn = Digest.readSlot(in);
-    List<Challenge> echo = Digest.readEcho(in);
-    long others = items - (echo.isEmpty() ? 2 : 3);
-    if (others != 0 && others != 1) {
+    Header header =
+        new UnsealedHeader(
+                parentHash, number, stateRoot, bodyRoot, turn.slot(), turn.rank(), Digest.readEcho(in),
+                Digest.readDrawIfNext(in), Digest.readSeedIfNext(in), Digest.readAnnouncementIfNext(in))
+            .seal(Digest.readSeal(in));
+    if (header.digest.size() != items) {
       throw new DecodeException("this digest cannot have " + items + " items");
     }
-    ValidatorSet announcement = others == 1 ? Digest.readAnnouncement(in) : null;
-    return new UnsealedHeader(
-            parentHash, number, stateRoot, bodyRoot, turn.slot(), turn.rank(), echo, announcement)
-        .seal(Digest.readSeal(in));
+    return header;
   }
 
   @Override
@@ -113,6 +113,20 @@ public final class Header implements Encodable {
   /** The challenges that this block shows itself to be newer than (S2). */
   public List<Challenge> echo() {
     return fields.echo();
+  }
+
+  public @Nullable Draw draw() {
+    return fields.draw();
+  }
+
+  public @Nullable ScheduleSeed seed() {
+    return fields.seed();
+  }
+
+  /** Whether it has a seed that names this genesis. */
+  public boolean names(Hash genesisHash) {
+    ScheduleSeed seed = fields.seed();
+    return seed != null && seed.genesisHash().equals(genesisHash);
   }
 
   /** The next set, if this is a change block. Genesis is one. */

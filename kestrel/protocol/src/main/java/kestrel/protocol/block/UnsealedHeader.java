@@ -17,9 +17,11 @@ public record UnsealedHeader(
     long slot,
     int rank,
     List<Challenge> echo,
+@Nullable Draw draw,
+@Nullable ScheduleSeed seed,
     @Nullable ValidatorSet announcement) {
 
-  /** As a builder makes it. The echo is added at sealing, since execution never reads it. */
+  /** With no echo, draw or seed. The echo is added at sealing, since execution never reads it. */
   public UnsealedHeader(
       Hash parentHash,
       long number,
@@ -28,13 +30,19 @@ public record UnsealedHeader(
       long slot,
       int rank,
       @Nullable ValidatorSet announcement) {
-    this(parentHash, number, stateRoot, bodyRoot, slot, rank, List.of(), announcement);
+    this(parentHash, number, stateRoot, bodyRoot, slot, rank, List.of(), null, null, announcement);
   }
 
   public UnsealedHeader echoing(Collection<Challenge> challenges) {
     List<Challenge> sorted = challenges.stream().sorted().distinct().toList();
     return new UnsealedHeader(
-        parentHash, number, stateRoot, bodyRoot, slot, rank, sorted, announcement);
+        parentHash, number, stateRoot, bodyRoot, slot, rank, sorted, draw, seed, announcement);
+  }
+
+  /** With the items of a chain that holds elections. */
+  public UnsealedHeader with(@Nullable Draw newDraw, @Nullable ScheduleSeed newSeed) {
+    return new UnsealedHeader(
+        parentHash, number, stateRoot, bodyRoot, slot, rank, echo, newDraw, newSeed, announcement);
   }
 
   /** What the author signs (E8). */
@@ -53,6 +61,12 @@ public record UnsealedHeader(
     items.add(Digest.slotItem(slot, rank));
     if (!echo.isEmpty()) {
       items.add(Digest.echoItem(echo));
+    }
+    if (draw != null) {
+      items.add(Digest.drawItem(draw));
+    }
+    if (seed != null) {
+      items.add(Digest.seedItem(seed));
     }
     if (announcement != null) {
       items.add(Digest.announcementItem(announcement));

@@ -1,5 +1,6 @@
 package kestrel.protocol.vote;
 
+import kestrel.crypto.Hash;
 import java.util.List;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
@@ -49,6 +50,15 @@ public record Justification(
   public static Justification read(ScaleReader in) {
     return new Justification(
         Position.readRound(in), BlockId.read(in), in.list(Precommit::read), in.list(Header::read));
+  }
+
+  /**
+   * F8: where blocks name their chain, every precommit must be for one that names this one.
+   * Otherwise members could finalize a block by votes that are no evidence against them.
+   */
+  public boolean staysOnChain(Header targetHeader, Hash genesisHash) {
+    return targetHeader.seed() == null
+        || ancestry.stream().allMatch(header -> header.names(genesisHash));
   }
 
   @Override
