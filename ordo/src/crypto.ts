@@ -1,8 +1,11 @@
-/** BLAKE2b (E3) and Ed25519 (E7). */
+/** BLAKE2b (E3), Ed25519 (E7) and sr25519 (H6). */
 
-import { ed25519 } from "@noble/curves/ed25519.js";
-import sodium from "sodium-native";
+import { createHash } from "node:crypto";
+import { sr25519Verify, waitReady } from "@polkadot/wasm-crypto";
+import sodium, { type Operation } from "sodium-native";
 import { fromHex, toHex, type Hex } from "./codec/scale.js";
+
+if (!(await waitReady())) throw new Error("cannot load the sr25519 library");
 
 export function blake2b(input: Uint8Array, length = 32): Buffer {
   const digest = Buffer.allocUnsafe(length);
@@ -15,24 +18,64 @@ export function hashOf(input: Uint8Array): Hex {
   return toHex(blake2b(input));
 }
 
-/**
- * libsodium is 25 times faster than the exact check, and ZIP-215 accepts all that it accepts. It
- * refuses more, so its refusal proves nothing.
- */
-export function verifyQuickly(key: Buffer, message: Buffer, signature: Buffer): boolean {
-  return sodium.crypto_sign_verify_detached(signature, message, key);
+const IDENTITY = Buffer.from("01".padEnd(64, "0"), "hex");
+const isZero = (scalar: Buffer) => scalar.every((byte) => byte === 0);
+
+/** Calls one of libsodium's functions that write a point or a scalar. */
+function computed(operation: Operation, ...operands: Buffer[]): Buffer {
+  const result = Buffer.allocUnsafe(32);
+  operation(result, ...operands);
+  return result;
 }
 
+function timesEight(point: Buffer): Buffer {
+  for (let i = 0; i < 3; i++) point = computed(sodium.crypto_core_ed25519_add, point, point);
+  return point;
+}
+
+/** E7, as [8]([S]B - R) = [k][8]A. libsodium multiplies nothing that would give the identity. */
+function verifyExactly(key: Buffer, message: Buffer, signature: Buffer): boolean {
+  const [R, S] = [signature.subarray(0, 32), signature.subarray(32)];
+  const reduced = (wide: Buffer) => computed(sodium.crypto_core_ed25519_scalar_reduce, wide);
+  if (!reduced(Buffer.concat([S], 64)).equals(S)) return false;
+  const SB = isZero(S) ? IDENTITY : computed(sodium.crypto_scalarmult_ed25519_base_noclamp, S);
+  let left, A8;
+  try {
+    left = timesEight(computed(sodium.crypto_core_ed25519_sub, SB, R));
+    A8 = timesEight(key);
+  } catch {
+    // R or A is not on the curve.
+    return false;
+  }
+  const k = reduced(createHash("sha512").update(R).update(key).update(message).digest());
+  if (isZero(k) || A8.equals(IDENTITY)) return left.equals(IDENTITY);
+  return left.equals(computed(sodium.crypto_scalarmult_ed25519_noclamp, k, A8));
+}
+
+/** libsodium's own check is four times faster, and accepts only what E7 does, but refuses more. */
 export const verifiers = [
-  verifyQuickly,
   (key: Buffer, message: Buffer, signature: Buffer) =>
-    ed25519.verify(signature, message, key, { zip215: true }),
+    sodium.crypto_sign_verify_detached(signature, message, key),
+  verifyExactly,
 ];
 
-export function verify(key: Hex | Buffer, message: Buffer, signature: Buffer): boolean {
-  const point = typeof key === "string" ? fromHex(key) : key;
-  if (point.length !== 32 || signature.length !== 64) return false;
-  return verifiers.some((accepts) => accepts(point, message, signature));
+/** Each takes a key of 32 bytes and a signature of 64. */
+export const SCHEMES = {
+  ed25519: (key: Buffer, message: Buffer, signature: Buffer) =>
+    verifiers.some((accepts) => accepts(key, message, signature)),
+
+  sr25519(key: Buffer, message: Buffer, signature: Buffer): boolean {
+    try {
+      return sr25519Verify(signature, message, key);
+    } catch (cause) {
+      // The library is WebAssembly too, and its trap must not pass for the program's (X6).
+      throw new Error("the sr25519 library failed", { cause });
+    }
+  },
+};
+
+export function verify(key: Hex, message: Buffer, signature: Buffer): boolean {
+  return SCHEMES.ed25519(fromHex(key), message, signature);
 }
 
 export class KeyPair {

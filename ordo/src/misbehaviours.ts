@@ -113,7 +113,7 @@ function equivocateBlocks(): void {
     const { header } = effect;
     const author = authorOf(node, header);
     const parent = node.store.header(header.parentHash)!;
-    const empty = finish(node.chain.building(parent, header.slot, header.rank, author.key, []));
+    const empty = finish(node.chain.building(parent, header.slot, header.rank, author, []));
     if (empty.verdict !== "valid") return;
     const isSame = empty.header.bodyRoot === header.bodyRoot;
     node.blocks.add(sealHeader({ ...empty.header, ...(isSame && WRONG_ROOT) }, author), []);

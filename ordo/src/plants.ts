@@ -5,13 +5,13 @@
 
 import { Chain } from "./chain/chain.js";
 import { Execution, FAILED } from "./chain/execution.js";
-import { verifiers } from "./crypto.js";
+import { SCHEMES, verifiers } from "./crypto.js";
 import { MISBEHAVIOURS } from "./misbehaviours.js";
 import { patch, type Plant } from "./patch.js";
 import { Abort } from "./sandbox/host.js";
 import { Machine } from "./sandbox/machine.js";
 import { stack } from "./sandbox/meter.js";
-import { Overlay } from "./sandbox/overlay.js";
+import { Overlay, toll } from "./sandbox/overlay.js";
 import { Program } from "./sandbox/program.js";
 import { Edit } from "./trie/edit.js";
 import { layout } from "./trie/node.js";
@@ -116,6 +116,25 @@ export const PLANTS: Record<string, Plant> = {
   "next-key-skip-free": {
     about: "next_key does not charge for the keys that it skips",
     apply: () => patch(Overlay.prototype, "nextKey", (honest, _, after) => honest(after, () => {})),
+  },
+  "toll-off-by-one": {
+    about: "the seventeenth node on a path is free",
+    apply: () => toll.freeNodes++,
+  },
+  "sr25519-no-marker": {
+    about: "an sr25519 signature is accepted without the top bit that marks it",
+    apply: () =>
+      patch(SCHEMES, "sr25519", (honest, _, key, message, signature) =>
+        honest(key, message, Buffer.of(...signature.subarray(0, 63), signature[63] | 128)),
+      ),
+  },
+  "wrong-seed": {
+    about: "once a chain has a seed, the ones that end returns later are ignored",
+    apply: () =>
+      patch(Execution.prototype, "end", (honest, { setting }) => {
+        const ending = honest();
+        return ending && { ...ending, seed: setting.parent.seed?.value ?? ending.seed };
+      }),
   },
   "wrong-root@N": {
     about: "from block N on, begin and every dispatch cost one more unit of fuel",

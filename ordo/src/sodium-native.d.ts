@@ -1,14 +1,17 @@
 /** The part of libsodium that Ordo uses. */
 declare module "sodium-native" {
+  /** Writes to its first argument. */
+  export type Operation = (result: Uint8Array, ...operands: Uint8Array[]) => void;
   const sodium: {
-    crypto_generichash(output: Uint8Array, input: Uint8Array): void;
-    crypto_sign_seed_keypair(key: Uint8Array, secret: Uint8Array, seed: Uint8Array): void;
-    crypto_sign_detached(signature: Uint8Array, message: Uint8Array, secret: Uint8Array): void;
-    crypto_sign_verify_detached(
-      signature: Uint8Array,
-      message: Uint8Array,
-      key: Uint8Array,
-    ): boolean;
+    crypto_generichash: Operation;
+    crypto_core_ed25519_add: Operation;
+    crypto_core_ed25519_sub: Operation;
+    crypto_core_ed25519_scalar_reduce: Operation;
+    crypto_scalarmult_ed25519_noclamp: Operation;
+    crypto_scalarmult_ed25519_base_noclamp: Operation;
+    crypto_sign_seed_keypair: Operation;
+    crypto_sign_detached: Operation;
+    crypto_sign_verify_detached(signature: Buffer, message: Buffer, key: Buffer): boolean;
   };
   export default sodium;
 }

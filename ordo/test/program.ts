@@ -23,7 +23,7 @@ export const FULL_PRESET = {
   beginFuel: 100e6,
   admitFuel: 5e6,
   endFuel: 400e6,
-  blockFuel: 1600e6,
+  blockFuel: 2000e6,
 };
 
 export function accountKey({ key }: { key: Key }): Nibbles {

@@ -2,12 +2,14 @@
 
 import { Key, type Block, type Header, type Transaction, type Witness } from "../codec/block.js";
 import { decode, fromHex, prefixed, struct, tryDecode, u64, type Decoded } from "../codec/scale.js";
+import type { KeyPair } from "../crypto.js";
 import { Overlay } from "../sandbox/overlay.js";
 import { Program } from "../sandbox/program.js";
 import type { Steps } from "../steps.js";
 import { contextAfter, Execution, reasonForRefusal } from "./execution.js";
 import type { Candidates, Draft, Setting, TracedCall, Verdict } from "./execution.js";
 import { authors } from "./schedule.js";
+import { drawFor } from "./stake.js";
 import type { ChainStore } from "./store.js";
 import { witnessing } from "./witness.js";
 
@@ -23,13 +25,16 @@ export class Chain {
   /** Executes a block that passed B3 and E6, on a valid parent, and stores it if it is valid. */
   *importing(block: Block, author: Key, trace?: TracedCall[]): Steps<Verdict> {
     const setting = this.setting(this.parentOf(block), block.header.slot, author);
-    const verdict = yield* new Execution({ ...setting, trace }).checking(block);
+    const { draw } = block.header;
+    const verdict = yield* new Execution({ ...setting, draw, trace }).checking(block);
     if (verdict.verdict === "valid") this.store.putValid(block, verdict.entries);
     return verdict;
   }
 
-  building(parent: Header, slot: number, rank: number, author: Key, candidates: Candidates) {
-    return new Execution(this.setting(parent, slot, author)).building(rank, candidates);
+  building(parent: Header, slot: number, rank: number, author: KeyPair, candidates: Candidates) {
+    const setting = this.setting(parent, slot, author.key);
+    const draw = drawFor(setting.state.parent, setting.genesis.hash, slot, author);
+    return new Execution({ ...setting, draw }).building(rank, candidates);
   }
 
   /** Stores a draft as valid, under its sealed header. */
@@ -40,7 +45,7 @@ export class Chain {
   /** B2, for a child of a valid block. */
   authorOf({ parentHash, slot, rank }: Pick<Header, "parentHash" | "slot" | "rank">): Key {
     const set = this.store.lastChange(parentHash).announcement!;
-    const author = authors(this.store.genesis, set, slot).at(rank);
+    const author = authors(this.store.genesis, set, this.store.header(parentHash)!, slot).at(rank);
     if (!author) throw new Error("there is no such rank");
     return author;
   }

@@ -4,7 +4,7 @@
  * importing, building and witnesses.
  */
 
-import { bodyRoot, Hash, isValidSet, Key } from "../codec/block.js";
+import { bodyRoot, Draw, Hash, isValidSet, Key } from "../codec/block.js";
 import type { Block, Body, Header, Params, Transaction, UnsealedHeader } from "../codec/block.js";
 import { byteLength, bytes, checked, compactLength, encode, option } from "../codec/scale.js";
 import { prefixed, struct, tryDecode, u32, u64, u8, vec, type Decoded } from "../codec/scale.js";
@@ -35,6 +35,7 @@ const Authorship = struct({ slot: u64, author: Key });
 const Summary = struct({ beginUsed: u64, receipts: vec(Receipt) });
 const Admission = prefixed("\x00", struct({ limit: u64, note: bytes() }));
 const Election = option(checked(vec(Key), isValidSet, "bad set"));
+const SeededEnding = struct({ announcement: Election, seed: Hash });
 const Refusal = prefixed("\x01", bytes());
 
 export type Rule =
@@ -51,6 +52,7 @@ export interface Rejected {
 export interface Valid extends Update {
   verdict: "valid";
   announcement: Key[] | null;
+  seed: Hash | undefined;
   beginUsed: number;
   endUsed: number;
   receipts: Receipt[];
@@ -83,6 +85,7 @@ export interface Setting {
   parent: Header;
   slot: number;
   author: Key;
+  draw?: Draw;
   program: Program;
   state: Overlay;
   trace?: TracedCall[];
@@ -144,6 +147,7 @@ export class Execution {
     if (ending.announcement?.join() !== header.announcement?.join()) {
       return rejected("set_change", "the header does not announce what end returned");
     }
+    if (ending.seed !== header.seed?.value) return rejected("set_change", "it has the wrong seed");
     const valid = yield* this.concluding(ending);
     if (valid.root === header.stateRoot) return valid;
     return { ...rejected("state_root", "the header has another root"), root: valid.root };
@@ -151,7 +155,7 @@ export class Execution {
 
   /** X5 */
   *building(rank: number, candidates: Candidates): Steps<Draft | Rejected> {
-    const { parent, slot, state } = this.setting;
+    const { genesis, parent, slot, draw, state } = this.setting;
     const failure = this.begin();
     if (failure) return failure;
     const body = yield* this.fill(candidates);
@@ -164,7 +168,8 @@ export class Execution {
     const valid = yield* this.concluding(ending);
     const place = { parentHash: parent.hash, number: parent.number + 1, slot, rank };
     const roots = { stateRoot: valid.root, bodyRoot: bodyRoot(body) };
-    const header = { ...place, ...roots, announcement: valid.announcement };
+    const seed = valid.seed ? { genesisHash: genesis.hash, value: valid.seed } : undefined;
+    const header = { ...place, ...roots, draw, seed, announcement: valid.announcement };
     return { ...valid, header, body };
   }
 
@@ -184,7 +189,8 @@ export class Execution {
   }
 
   private begin(): Rejected | undefined {
-    const input = Buffer.concat([this.context, encode(Authorship, this.setting)]);
+    const draw = this.setting.draw ? [encode(Draw, this.setting.draw)] : [];
+    const input = Buffer.concat([this.context, encode(Authorship, this.setting), ...draw]);
     const { aborted, fuel } = this.call("Tessera_begin", input, this.params.beginFuel);
     this.beginUsed = fuel;
     return aborted ? rejected("begin", "begin aborted") : undefined;
@@ -219,15 +225,18 @@ export class Execution {
     return outcome === SUCCEEDED;
   }
 
-  private end() {
+  end() {
     const summary = encode(Summary, { beginUsed: this.beginUsed, receipts: this.receipts });
     const input = Buffer.concat([this.context, encode(Authorship, this.setting), summary]);
     const end = this.call("Tessera_end", input, this.params.endFuel + 200 * input.length);
-    const announcement = tryDecode(Election, end.output);
-    return announcement === undefined ? undefined : { announcement, endUsed: end.fuel };
+    const { announcement, seed } = tryDecode(SeededEnding, end.output) ?? {
+      announcement: tryDecode(Election, end.output),
+      seed: this.setting.parent.seed?.value,
+    };
+    return announcement === undefined ? undefined : { announcement, seed, endUsed: end.fuel };
   }
 
-  private *concluding(ending: Pick<Valid, "announcement" | "endUsed">): Steps<Valid> {
+  private *concluding(ending: Pick<Valid, "announcement" | "seed" | "endUsed">): Steps<Valid> {
     const { parent, writes } = this.setting.state;
     const { beginUsed, receipts } = this;
     const update = yield* new Edit(parent).applying(writes);

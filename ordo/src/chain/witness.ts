@@ -1,7 +1,7 @@
 /** Witnesses (X8): a block with just enough of its parent's state to execute it. */
 
 import { bodyRoot, type Witness } from "../codec/block.js";
-import { CODE, NEXT_CODE, Overlay } from "../sandbox/overlay.js";
+import { CODE, Overlay } from "../sandbox/overlay.js";
 import { Program } from "../sandbox/program.js";
 import { finish, type Steps } from "../steps.js";
 import type { Nibbles } from "../trie/node.js";
@@ -16,13 +16,12 @@ class ThoroughOverlay extends Overlay {
   readonly cleared = new Set<Nibbles>();
 
   override write(key: Nibbles, value: Buffer | null): void {
-    this.parent.find(key);
     if (!value) this.cleared.add(key);
     super.write(key, value);
   }
 
-  override nextKey(after: Nibbles, chargeSkip: () => void): Nibbles | undefined {
-    const next = super.nextKey(after, chargeSkip);
+  override nextKey(after: Nibbles, charge: (fuel: number) => void): Nibbles | undefined {
+    const next = super.nextKey(after, charge);
     for (const key of this.parent.scan(after)) {
       if (key !== after && this.writes.get(key) !== null) break;
     }
@@ -35,16 +34,15 @@ function executing(claim: Claim, state: Overlay, trace?: TracedCall[]): Steps<Ve
   const code = state.get(CODE);
   if (!code) throw new Error("the state has no program at :code");
   const program = Program.of(code);
-  const { slot } = block.header;
-  return new Execution({ genesis, parent, slot, author, program, state, trace }).checking(block);
+  const { slot, draw } = block.header;
+  const setting = { genesis, parent, slot, author, draw, program, state, trace };
+  return new Execution(setting).checking(block);
 }
 
 export function* witnessing(claim: Claim, parentState: Trie): Steps<Witness> {
   const recording = new Recording(parentState);
   const state = new ThoroughOverlay(recording.trie);
   yield* executing(claim, state);
-  // Setting it to an invalid program gets past the charge, but never reaches the overlay.
-  recording.trie.find(NEXT_CODE);
   for (const key of state.cleared) recording.addLoneSiblings(key);
   return { ...claim, nodes: recording.proof() };
 }

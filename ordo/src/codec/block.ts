@@ -49,8 +49,14 @@ const SetChange = mapped(
 );
 const AnnouncementItem = prefixed("\x04FRNK", wrapped(prefixed("\x01", SetChange)));
 const SlotItem = prefixed("\x06TSRA", wrapped(struct({ slot: Slot, rank: u8 })));
-const ECHO_TAG = "\x06TSRC";
-const EchoItem = prefixed(ECHO_TAG, wrapped(scale.ascending(scale.nonEmpty(vec(Challenge, 2000)))));
+const EchoItem = prefixed(
+  "\x06TSRC",
+  wrapped(scale.ascending(scale.nonEmpty(vec(Challenge, 2000)))),
+);
+export type Draw = Decoded<typeof Draw>;
+export const Draw = struct({ secret: Hash, commitment: Hash });
+const DrawItem = prefixed("\x06TSRD", wrapped(Draw));
+const SeedItem = prefixed("\x04TSRS", wrapped(struct({ genesisHash: Hash, value: Hash })));
 const SealItem = prefixed("\x05TSRA", wrapped(Signature));
 const ParamsItem = prefixed("\x04TSRA", wrapped(Params));
 const Preamble = struct({
@@ -65,6 +71,8 @@ export interface UnsealedHeader extends Decoded<typeof Preamble> {
   readonly slot: number;
   readonly rank: number;
   readonly echo?: Challenge[];
+  readonly draw?: Draw;
+  readonly seed?: Decoded<typeof SeedItem>;
   readonly announcement: Key[] | null;
 }
 
@@ -96,12 +104,15 @@ export const Header: Codec<Header> = {
 function readDigest(reader: scale.Reader) {
   const items = reader.compact();
   const { slot, rank } = SlotItem.read(reader);
-  const tag = reader.source.toString("latin1", reader.offset, reader.offset + ECHO_TAG.length);
-  const echo = tag === ECHO_TAG ? EchoItem.read(reader) : undefined;
-  const others = echo ? 3 : 2;
-  ensure(items === others || items === others + 1, "a digest has the wrong number of items");
-  const announcement = items > others ? AnnouncementItem.read(reader) : null;
-  return { slot, rank, echo, announcement, seal: SealItem.read(reader), params: null };
+  const optional = {
+    echo: EchoItem.readIfNext(reader),
+    draw: DrawItem.readIfNext(reader),
+    seed: SeedItem.readIfNext(reader),
+    announcement: AnnouncementItem.readIfNext(reader) ?? null,
+  };
+  const found = 2 + Object.values(optional).filter(Boolean).length;
+  ensure(items === found, "a digest has the wrong number of items");
+  return { slot, rank, ...optional, seal: SealItem.read(reader), params: null };
 }
 
 function readGenesisDigest(reader: scale.Reader) {
@@ -112,9 +123,11 @@ function readGenesisDigest(reader: scale.Reader) {
 
 /** The whole encoding of each digest item. */
 export function digestItems(header: HeaderFields): Buffer[] {
-  const { params, echo, announcement, seal } = header;
+  const { params, echo, draw, seed, announcement, seal } = header;
   const items = [params ? scale.encode(ParamsItem, params) : scale.encode(SlotItem, header)];
   if (echo?.length) items.push(scale.encode(EchoItem, echo));
+  if (draw) items.push(scale.encode(DrawItem, draw));
+  if (seed) items.push(scale.encode(SeedItem, seed));
   if (announcement) items.push(scale.encode(AnnouncementItem, announcement));
   if (seal) items.push(scale.encode(SealItem, seal));
   return items;

@@ -226,14 +226,18 @@ export function wrapped<T>(codec: Codec<T>): Codec<T> {
 }
 
 /** Constant bytes, given one a character, and then T. */
-export function prefixed<T>(prefix: string, codec: Codec<T>): Codec<T> {
+export function prefixed<T>(prefix: string, codec: Codec<T>) {
   const expected = Buffer.from(prefix, "latin1");
   return {
-    read(reader) {
+    read(reader: Reader): T {
       ensure(reader.take(expected.length).equals(expected), "a tag is not the expected one");
       return codec.read(reader);
     },
-    write: (writer, value) => codec.write(writer.put(expected), value),
+    readIfNext(reader: Reader): T | undefined {
+      const next = reader.source.subarray(reader.offset, reader.offset + expected.length);
+      return next.equals(expected) ? this.read(reader) : undefined;
+    },
+    write: (writer: Writer, value: T) => codec.write(writer.put(expected), value),
   };
 }
 

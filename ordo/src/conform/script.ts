@@ -132,9 +132,9 @@ function decodable<T>(codec: Codec<T>, items: Hex[]): T[] {
 }
 
 function emptyBlock({ parent, slot, rank }: Duty) {
-  const { hash: parentHash, number, stateRoot } = parent.header;
+  const { hash: parentHash, number, stateRoot, seed } = parent.header;
   const preamble = { parentHash, number: number + 1, stateRoot, bodyRoot: EMPTY_BODY_ROOT };
-  return { ...preamble, slot, rank, announcement: null };
+  return { ...preamble, slot, rank, seed, announcement: null };
 }
 
 /** What C5 lets a restart keep. */

@@ -76,7 +76,7 @@ export class ChainSession {
     );
     if (!pair) throw new Error("the author's seed was not given");
 
-    const draft = finish(this.chain.building(parent, slot, rank, pair.key, candidates));
+    const draft = finish(this.chain.building(parent, slot, rank, pair, candidates));
     if (draft.verdict === "rejected") return draft;
     const block = { header: sealHeader(draft.header, pair), body: draft.body };
     this.chain.commit(draft, block.header);

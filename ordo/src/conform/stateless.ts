@@ -5,7 +5,7 @@ import { executeWitness } from "../chain/witness.js";
 import { Block, Header, Witness } from "../codec/block.js";
 import { compact, decode, fromHex, toHex, tryDecode, type Codec } from "../codec/scale.js";
 import { Heartbeat, Justification, Vote } from "../codec/votes.js";
-import { verify } from "../crypto.js";
+import { SCHEMES } from "../crypto.js";
 import { Message } from "../network/messages.js";
 import type { HostCall } from "../sandbox/machine.js";
 import { flawIn } from "../sandbox/module.js";
@@ -42,9 +42,15 @@ function pairsIn(value: unknown, maxKeyBytes = Infinity, maxValueBytes = Infinit
 export const STATELESS = {
   trie_root: (request: Request) => ({ root: trieInMemory(pairsIn(request.pairs)).root }),
 
-  verify: ({ key, message, signature }: Request) => ({
-    valid: verify(fromHex(key), fromHex(message), fromHex(signature)),
-  }),
+  verify(request: Request) {
+    const [key, message, signature] = [request.key, request.message, request.signature].map(
+      fromHex,
+    );
+    const accepts = SCHEMES[request.sr25519 === true ? "sr25519" : "ed25519"];
+    return {
+      valid: key.length === 32 && signature.length === 64 && accepts(key, message, signature),
+    };
+  },
 
   check_code(request: Request) {
     const reason = flawIn(fromHex(request.code));

@@ -152,6 +152,8 @@ export class Consensus {
     const target = this.tree.live.get(justification.targetHash);
     if (!target?.isVotable || this.tree.marks.has(target)) return true;
     if (target.header.number !== justification.targetNumber) return false;
+    const isForeign = ({ seed }: Header) => seed?.genesisHash !== this.genesis.hash;
+    if (target.header.seed && justification.ancestry.some(isForeign)) return false;
     if (!isValidJustification(justification, this.set)) return false;
     this.tree.marks.set(target, justification);
     return true;

@@ -109,7 +109,12 @@ function author(node: Consensus): Firing | undefined {
   if (node.duty?.built) return seal(node, node.duty);
   const { slot, tree } = node;
   if (node.duty?.slot === slot || slot <= tree.head.header.slot) return undefined;
-  for (const [rank, key] of authors(node.genesis, tree.head.nextAuthors, slot).entries()) {
+  for (const [rank, key] of authors(
+    node.genesis,
+    tree.head.nextAuthors,
+    tree.head.header,
+    slot,
+  ).entries()) {
     const signer = node.signers.find((own) => own.key === key);
     const duty = signer && { signer, parent: tree.head, slot, rank };
     if (duty && mayAuthor(node, duty)) {

@@ -71,7 +71,9 @@ export class Executor {
     const endMillis = performance.now() + consensus.slots.T;
     const candidates = pool.candidates(() => performance.now() > endMillis);
     const { parent, slot, rank, signer } = duty;
-    const draft = await inSlices(chain.building(parent.header, slot, rank, signer.key, candidates));
+    const draft = await inSlices(
+      chain.building(parent.header, slot, rank, signer.pair, candidates),
+    );
     if (draft.verdict !== "valid") {
       report(`cannot build a block in slot ${slot}: ${draft.reason}`);
       duty.built = null;

@@ -21,6 +21,7 @@ import { Blocks } from "./blocks.js";
 import type { Config } from "./config.js";
 import { Executor } from "./executor.js";
 import { Records, type Divergence } from "./records.js";
+import { Reports } from "./reports.js";
 import { Time } from "./time.js";
 import { describe, report } from "../report.js";
 
@@ -50,6 +51,7 @@ export class Node extends EventEmitter<Events> {
   readonly pool: Pool;
   readonly blocks = new Blocks(this);
   readonly executor = new Executor(this);
+  private readonly reports = new Reports(this);
   divergence?: Divergence;
   peerCount = 0;
 
@@ -79,7 +81,11 @@ export class Node extends EventEmitter<Events> {
     const start = { wallMillis: this.time.wall, challenge: toHex(randomBytes(16)), isLaunch };
     this.consensus = new Consensus(store.genesis, this.records.load(), active, start);
     this.tree = this.consensus.tree;
-    this.tree.admits = (block, parent) => this.blocks.admits(block, parent);
+    this.tree.admits = (block, parent) => {
+      const isAdmitted = this.blocks.admits(block, parent);
+      if (isAdmitted) this.reports.noteSeal(block);
+      return isAdmitted;
+    };
     const { head, finalized } = this.tree;
     this.told = { head: head.header, finalized: finalized.header, voting: 0, alarm: false };
     this.pool = new Pool(this.chain, head.header);
@@ -201,6 +207,7 @@ export class Node extends EventEmitter<Events> {
       this.emit("finalized", enacted, justification);
     }
     this.reportChanges();
+    this.reports.review();
     this.emit("changed");
   }
 

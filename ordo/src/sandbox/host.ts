@@ -1,7 +1,7 @@
-/** The host functions (H1 to H4). Each checks its arguments, charges, acts, and then allocates. */
+/** The host functions (H1 to H6). Each checks its arguments, charges, acts, and then allocates. */
 
 import { bytes, encode, option } from "../codec/scale.js";
-import { blake2b, verify } from "../crypto.js";
+import { blake2b, SCHEMES } from "../crypto.js";
 import { Recent } from "../recent.js";
 import { digest, type Nibbles } from "../trie/node.js";
 import type { Machine } from "./machine.js";
@@ -13,21 +13,33 @@ export class Abort {}
 
 const OptionalBytes = option(bytes());
 
-/** A transaction's signature is checked by the pool, again after each block, and in its block. */
-const verdicts = new Recent<boolean>(20_000);
-
 function hash(machine: Machine, span: bigint, length: number): number {
   const input = machine.span(span);
   machine.charge(500 + 3 * input.length);
   return machine.place(blake2b(input, length));
 }
 
-/** Takes a key argument, and charges for the function that it was passed to. */
+function verifying(scheme: keyof typeof SCHEMES, fuel: number, fuelPerByte: number) {
+  /** A transaction's signature is checked by the pool, again after each block, and in its block. */
+  const verdicts = new Recent<boolean>(20_000);
+  return (machine: Machine, signatureAt: number, span: bigint, keyAt: number) => {
+    const signature = machine.range(signatureAt, 64);
+    const message = machine.span(span);
+    const key = machine.range(keyAt, 32);
+    machine.charge(fuel + fuelPerByte * message.length);
+    const question = digest(Buffer.concat([signature, key, message]));
+    return Number(verdicts.obtain(question, () => SCHEMES[scheme](key, message, signature)));
+  };
+}
+
+/** Checks a key argument, and makes its function's first charge and then the toll. */
 function takeKey(machine: Machine, span: bigint, fuel: number, fuelPerByte: number): Nibbles {
-  const key = machine.span(span);
-  if (key.length > MAX_KEY_BYTES) throw new Abort();
-  machine.charge(fuel + fuelPerByte * key.length);
-  return key.toString("hex");
+  const bytes = machine.span(span);
+  if (bytes.length > MAX_KEY_BYTES) throw new Abort();
+  machine.charge(fuel + fuelPerByte * bytes.length);
+  const key = bytes.toString("hex");
+  machine.charge(machine.state.toll(key));
+  return key;
 }
 
 export const HOST_FUNCTIONS: Record<HostName, (machine: Machine, ...args: never[]) => unknown> = {
@@ -39,14 +51,8 @@ export const HOST_FUNCTIONS: Record<HostName, (machine: Machine, ...args: never[
   ext_hashing_blake2_128_version_1: (machine, span: bigint) => hash(machine, span, 16),
   ext_hashing_blake2_256_version_1: (machine, span: bigint) => hash(machine, span, 32),
 
-  ext_crypto_ed25519_verify_version_1(machine, signatureAt: number, span: bigint, keyAt: number) {
-    const signature = machine.range(signatureAt, 64);
-    const message = machine.span(span);
-    const key = machine.range(keyAt, 32);
-    machine.charge(80_000 + 3 * message.length);
-    const question = digest(Buffer.concat([signature, key, message]));
-    return Number(verdicts.obtain(question, () => verify(key, message, signature)));
-  },
+  ext_crypto_ed25519_verify_version_1: verifying("ed25519", 250_000, 10),
+  ext_crypto_sr25519_verify_version_2: verifying("sr25519", 250_000, 20),
 
   ext_storage_get_version_1(machine, keySpan: bigint) {
     const value = machine.state.get(takeKey(machine, keySpan, 25_000, 10));
@@ -55,11 +61,13 @@ export const HOST_FUNCTIONS: Record<HostName, (machine: Machine, ...args: never[
   },
 
   ext_storage_set_version_1(machine, keySpan: bigint, valueSpan: bigint) {
-    const key = takeKey(machine, keySpan, 100_000, 50);
+    const keyBytes = machine.span(keySpan);
     const value = machine.span(valueSpan);
-    if (value.length > MAX_VALUE_BYTES) throw new Abort();
+    if (keyBytes.length > MAX_KEY_BYTES || value.length > MAX_VALUE_BYTES) throw new Abort();
+    const key = keyBytes.toString("hex");
     const isCode = key === CODE || key === NEXT_CODE;
-    machine.charge((isCode ? 250 : 50) * value.length);
+    machine.charge(100_000 + 50 * keyBytes.length + (isCode ? 250 : 50) * value.length);
+    machine.charge(machine.state.toll(key));
     if (isCode && flawIn(value)) throw new Abort();
     machine.state.write(key, Buffer.from(value));
   },
@@ -72,7 +80,7 @@ export const HOST_FUNCTIONS: Record<HostName, (machine: Machine, ...args: never[
 
   ext_storage_next_key_version_1(machine, keySpan: bigint) {
     const after = takeKey(machine, keySpan, 50_000, 10);
-    const next = machine.state.nextKey(after, () => machine.charge(50_000));
+    const next = machine.state.nextKey(after, (fuel) => machine.charge(fuel));
     const found = next === undefined ? null : Buffer.from(next, "hex");
     return machine.placeSpan(encode(OptionalBytes, found));
   },

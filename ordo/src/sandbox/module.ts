@@ -17,6 +17,7 @@ const HOST_TYPES = {
   ext_hashing_blake2_128_version_1: functionType([I64], I32),
   ext_hashing_blake2_256_version_1: functionType([I64], I32),
   ext_crypto_ed25519_verify_version_1: functionType([I32, I64, I32], I32),
+  ext_crypto_sr25519_verify_version_2: functionType([I32, I64, I32], I32),
   ext_storage_get_version_1: functionType([I64], I64),
   ext_storage_set_version_1: functionType([I64, I64]),
   ext_storage_clear_version_1: functionType([I64]),

@@ -1,4 +1,4 @@
-/** What a program sees of the state: its parent's, under the writes made so far (H2, H3). */
+/** What a program sees of the state: its parent's, under the writes made so far (H2, H3, H5). */
 
 import type { Writes } from "../trie/edit.js";
 import type { Nibbles } from "../trie/node.js";
@@ -8,6 +8,10 @@ export const MAX_KEY_BYTES = 512;
 export const MAX_VALUE_BYTES = 4_194_304;
 export const CODE: Nibbles = Buffer.from(":code").toString("hex");
 export const NEXT_CODE: Nibbles = Buffer.from(":code:next").toString("hex");
+
+const SKIP_FUEL = 50_000;
+const TOLL_FUEL = 20_000;
+export const toll = { freeNodes: 16 };
 
 export class Overlay {
   readonly writes: Writes = new Map();
@@ -37,13 +41,21 @@ export class Overlay {
     }
   }
 
-  nextKey(after: Nibbles, chargeSkip: () => void): Nibbles | undefined {
+  /** H5 */
+  toll(key: Nibbles): number {
+    let depth = 0;
+    this.parent.find(key, () => depth++);
+    return TOLL_FUEL * Math.max(depth - toll.freeNodes, 0);
+  }
+
+  nextKey(after: Nibbles, charge: (fuel: number) => void): Nibbles | undefined {
     const written = this.firstSetAfter(after);
     for (const key of this.parent.scan(after)) {
       if (key === after) continue;
+      charge(this.toll(key));
       if (written !== undefined && written <= key) break;
       if (this.writes.get(key) !== null) return key;
-      chargeSkip();
+      charge(SKIP_FUEL);
     }
     return written;
   }

@@ -37,6 +37,7 @@ export const HOSTS: Record<string, { name: string; type: string }> = {
   blake128: { name: "ext_hashing_blake2_128_version_1", type: "i64 -> i32" },
   blake256: { name: "ext_hashing_blake2_256_version_1", type: "i64 -> i32" },
   verify: { name: "ext_crypto_ed25519_verify_version_1", type: "i32 i64 i32 -> i32" },
+  verify_sr: { name: "ext_crypto_sr25519_verify_version_2", type: "i32 i64 i32 -> i32" },
   get: { name: "ext_storage_get_version_1", type: "i64 -> i64" },
   set: { name: "ext_storage_set_version_1", type: "i64 i64 ->" },
   clear: { name: "ext_storage_clear_version_1", type: "i64 ->" },

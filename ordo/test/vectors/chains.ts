@@ -1,4 +1,4 @@
-/** X1 to X10 and C4, on chains of the puppet program. */
+/** X1 to X12 and C4, on chains of the puppet program. */
 
 import assert from "node:assert/strict";
 import {
@@ -18,6 +18,7 @@ import {
   electing,
   ENDING,
   PUPPETS,
+  seeding,
   transactionFor,
   UNLUCKY_SLOT,
   upgradingTo,
@@ -27,6 +28,7 @@ import {
   bytes,
   ERROR,
   filled,
+  H,
   hex,
   join,
   range,
@@ -188,6 +190,9 @@ function* rejections() {
     "no output": [],
     "a tag of 2": 2,
     "a byte after None": [0, 0],
+    "a seed of 31 bytes": [0, filled(31)],
+    "a seed of 33 bytes": [0, filled(33)],
+    "a seed alone": filled(32),
     "an empty set": [1, vec([])],
     "a key twice": [1, vec([KEYS[0], KEYS[0]])],
     "a byte after the set": [1, vec([KEYS[0]]), 0],
@@ -240,7 +245,7 @@ function* rejections() {
   yield builds("X5 refused candidates leave no trace", model.child(genesis, [a, b]), [
     a,
     ...leftOut,
-    { limit: 2e9 },
+    { limit: 3e9 },
     b,
   ]);
   yield builds("X5 halving until end returns", model.child(genesis, [a]), [
@@ -367,6 +372,83 @@ function* setChanges() {
   yield builds("B2 a set of one", model.child(toOne), []);
 }
 
+function* seeds() {
+  const model = new ModelChain();
+  const { genesis } = model;
+  const [one, two] = [H("one"), H("two")];
+  const first = model.child(genesis, [seeding(one)]);
+  const kept = model.child(first);
+  const both = seeding(two, join(1, vec(KEYS.slice(1))));
+  const renewed = model.child(kept, [both]);
+  yield model.init("a chain with seeds");
+  yield builds("X3 end states a seed", first, [seeding(one)]);
+  yield builds("X3 the parent's seed is kept", kept, []);
+  yield builds("X3 a new seed, with a set", renewed, [both]);
+  yield asks("C4 reopen with a seed", { op: "reopen" }, {});
+  for (const slot of range(6).map((i) => 4 + i)) {
+    const child = model.child(renewed, [], { slot, rank: slot % 3 });
+    yield builds(`B2 the parent's seed decides slot ${slot}`, child, []);
+  }
+  const slot = range(10).find(
+    (it) => it > 1 && !model.author(first, it, 0).equals(model.author(genesis, it, 0)),
+  )!;
+  const forgeries: [string, string, Child][] = [
+    [
+      "header",
+      "B2 the author by the genesis hash",
+      model.child(first, [], { slot, signer: model.author(genesis, slot, 0) }),
+    ],
+    ["header", "B3 no seed after one", model.child(first, [], { seed: null })],
+    ["header", "B3 a seed of another genesis", model.child(first, [], { seedGenesis: one })],
+    [
+      "header",
+      "B3 a first seed of another genesis",
+      model.child(genesis, [seeding(one)], { seedGenesis: one }),
+    ],
+    ["set_change", "X3 a seed from nowhere", model.child(genesis, [], { seed: one })],
+    [
+      "set_change",
+      "X3 no seed, though end states one",
+      model.child(genesis, [seeding(one)], { seed: null }),
+    ],
+    ["set_change", "X3 a new seed that end does not state", model.child(first, [], { seed: two })],
+    [
+      "set_change",
+      "X3 the old seed, before a wrong root",
+      model.child(first, [seeding(two)], { seed: one, root: one }),
+    ],
+  ];
+  for (const [rule, name, child] of forgeries) yield imports(name, child, rejectedBy(rule));
+}
+
+/** The puppet stores the input of `begin`, so each root shows the draw that it was given. */
+function* draws() {
+  const model = new ModelChain({}, [], [KEYS[0]]);
+  const record = join(":draw:", KEYS[0]);
+  const stages: [string, Orders][] = [
+    ["no draw without :stake", { sets: [":stake", filled(11)] }],
+    ["no draw with 11 bytes", { sets: [":stake", filled(13)] }],
+    ["no draw with 13 bytes", { sets: [":stake", filled(12)] }],
+    ["with no record and a period of 0, zeros are revealed", { sets: [record, filled(7, 1)] }],
+    ["with a record of 7 bytes, zeros are revealed", { sets: [record, uint(4, 8)] }],
+    ["the secret of the record's slot is revealed", { sets: [record, filled(44, 255)] }],
+    ["the record's slot is any u64", { clears: ":stake" }],
+    ["no draw once :stake is gone", { sets: [":stake", filled(12, 1)] }],
+  ];
+  let parent = model.genesis;
+  yield model.init("a chain with draws");
+  yield imports(
+    "X1 a draw that no state asks for",
+    model.child(parent, [], { draw: filled(64, 7) }),
+  );
+  for (const [name, orders] of stages) {
+    const child = model.child(parent, [orders]);
+    yield builds(`X12 ${name}`, child, [orders]);
+    parent = child;
+  }
+  yield imports("X1 a block is valid without its draw", model.child(parent, [], { draw: null }));
+}
+
 /** Blocks that set, clear and seek keys so alike that nodes of every kind split and merge. */
 export function awkwardChain(label: string, length: number) {
   const roll = dice(label);
@@ -416,6 +498,8 @@ export function* chains(): Iterable<Vector> {
     parameters,
     forks,
     setChanges,
+    seeds,
+    draws,
     reshaping,
   ])
     yield* part();

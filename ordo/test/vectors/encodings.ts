@@ -4,7 +4,9 @@ import {
   announcement,
   bytes,
   compact,
+  drawItem,
   echo,
+  seedItem,
   ERROR,
   filled,
   FULL_PRESET,
@@ -90,6 +92,22 @@ function* headers() {
   yield bad("an echo after the announcement", SLOT, SET, ECHO, SEAL);
   yield bad("two echoes", SLOT, ECHO, ECHO, SEAL);
   yield bad("an echo in place of the seal", SLOT, ECHO);
+  const [DRAW, SEED] = [drawItem(HASH, HASH), seedItem(HASH, HASH)];
+  const optional = { echo: ECHO, draw: DRAW, seed: SEED, announcement: SET };
+  for (const chosen of range(16)) {
+    const items = Object.entries(optional).filter((_, i) => (chosen >> i) & 1);
+    const name = `the optional items [${items.map(([it]) => it)}]`;
+    yield good(name, SLOT, ...items.map(([, it]) => it), SEAL);
+  }
+  yield bad("a draw before the echo", SLOT, DRAW, ECHO, SEAL);
+  yield bad("a seed before the draw", SLOT, SEED, DRAW, SEAL);
+  yield bad("a seed after the announcement", SLOT, SET, SEED, SEAL);
+  yield bad("two draws", SLOT, DRAW, DRAW, SEAL);
+  yield bad("two seeds", SLOT, SEED, SEED, SEAL);
+  yield bad("a seed in place of the seal", SLOT, SEED);
+  yield bad("a draw of 65 bytes", SLOT, drawItem(filled(65)), SEAL);
+  yield bad("a seed without its genesis", SLOT, seedItem(HASH), SEAL);
+  yield bad("a seed under the draw's tag", SLOT, join(6, SEED.subarray(1)), SEAL);
   yield bad("slot 2^48", preDigest(2 ** 48, 0), SEAL);
   yield bad("no items");
   yield bad("no seal", SLOT);

@@ -1,7 +1,7 @@
 /** Scripts about rounds, set changes, justifications and divergence (F1 to F9, D1, D3). */
 
 import { PROPOSAL, Story, T, tell, timeOf, unknown, type Block, type Stories } from "./story.js";
-import { join, range, type Vector } from "./vector.js";
+import { H, join, range, type Vector } from "./vector.js";
 
 const OTHERS = [1, 2, 3];
 const THRESHOLDS = { 2: 2, 3: 3, 4: 3, 5: 4, 6: 5, 7: 5, 600: 401 };
@@ -193,6 +193,22 @@ const JUSTIFICATIONS: Stories = {
   "F8: a justification is not kept for a block that is not live": (s, genesis, a) => {
     s.tick(1).finalize(a, 1).give(a, "valid", { finalized: genesis });
     return s.finalize(a, 9, { finalized: a, round: 1 });
+  },
+
+  "F8: above a target with a seed, the ancestry must name this genesis": (s, genesis) => {
+    const a = s.child(genesis, 1, { seed: H("one") });
+    const through = (b: Block) => s.justification(1, a, s.precommits([1, 2, 3], 1, b), [b]);
+    s.tick(2)
+      .valid(a)
+      .justify(through(s.child(a, 2, { seed: null })), { finalized: genesis });
+    s.justify(through(s.child(a, 2, { seedGenesis: H("other") })), { finalized: genesis });
+    return s.justify(through(s.child(a, 2, { seed: H("two") })), { finalized: a });
+  },
+
+  "F8: above a target with no seed, the ancestry's do not matter": (s, _, a) => {
+    const b = s.child(a, 2, { seed: H("one"), seedGenesis: H("other") });
+    const justification = s.justification(1, a, s.precommits([1, 2, 3], 1, b), [b]);
+    return s.tick(2).valid(a).justify(justification, { finalized: a });
   },
 
   "F8: marks wait for verdicts, and the best valid one wins": (s, genesis, a, b, c) => {

@@ -1,7 +1,7 @@
 /** Scripts about the tree, fork choice and authoring (B1 to B7). */
 
 import { authored, authorOnly, Story, T, tell, type Stories } from "./story.js";
-import type { Vector } from "./vector.js";
+import { H, range, type Vector } from "./vector.js";
 
 const STORIES: Stories = {
   "B4: an early block is not the head until its slot": (s, genesis, a) =>
@@ -28,6 +28,28 @@ const STORIES: Stories = {
     s.give(s.child(a, 2, { number: 3 }), "valid", { head: a });
     s.give(s.child(a, 2, { rank: 3 }), "valid", { head: a });
     return s.step({ block: "0x00", status: "valid" }, { head: a }).give(b, "valid", { head: b });
+  },
+
+  "B3: after a seed, every header has one that names this genesis": (s, genesis) => {
+    const a = s.child(genesis, 1, { seed: H("one") });
+    s.tick(9).give(s.child(genesis, 1, { seed: H("one"), seedGenesis: H("other") }), "valid", {
+      head: genesis,
+    });
+    s.give(a, "valid", { head: a }).give(s.child(a, 2, { seed: null }), "valid", { head: a });
+    s.give(s.child(a, 2, { seedGenesis: H("other") }), "valid", { head: a });
+    const b = s.child(a, 2, { seed: H("two") });
+    return s.give(b, "valid", { head: b });
+  },
+
+  "C5: a node authors by its parent's seed, and hands it on": (s, genesis) => {
+    const seeds = range(9).map((i) => H(i));
+    const seed = seeds.find((it) => s.author(2, 0, genesis.set, it) !== s.author(2))!;
+    const a = s.child(genesis, 1, { seed });
+    s.start({ ...authorOnly(s.author(2, 0, genesis.set, seed)), log: { floor: 9, lastSlot: 1 } });
+    return s
+      .tick(1)
+      .valid(a)
+      .tick(2, 0, authored(s.child(a, 2)));
   },
 
   "B3: slot 0 has no block": (s, genesis) =>

@@ -1,4 +1,4 @@
-/** H1 to H4, and the trace of C2. */
+/** H1 to H6, and the trace of C2. */
 
 import { blake2b, KeyPair } from "../../src/crypto.js";
 import { HEAP_BASE, HOSTS, program, span } from "./assembler.js";
@@ -12,7 +12,8 @@ import {
   returns,
   type Case,
 } from "./call.js";
-import { bytes, filled, hex, join, noise, uint, type Part, type Vector } from "./vector.js";
+import { SR25519 } from "./signatures.js";
+import { bytes, filled, hex, join, noise, range, uint, type Part, type Vector } from "./vector.js";
 
 const NONE = join(0);
 const some = (value: Part) => join(1, bytes(value));
@@ -80,8 +81,8 @@ function* hashing() {
 function* verifying() {
   const pair = new KeyPair(noise("seed", 32));
   const key = hex(pair.key.slice(2));
-  const verify = (signatureAt: number, keyAt: number) =>
-    `i32.const 0 i32.const ${signatureAt} i64.const ${span(HEAP_BASE + 96, 5)} i32.const ${keyAt} call verify i32.store 2 0 i64.const ${span(0, 4)}`;
+  const verify = (signatureAt: number, keyAt: number, host = "verify") =>
+    `i32.const 0 i32.const ${signatureAt} i64.const ${span(HEAP_BASE + 96, 5)} i32.const ${keyAt} call ${host} i32.store 2 0 i64.const ${span(0, 4)}`;
   const cases = [
     ["a good signature", join(pair.sign(join("hello")), key, "hello"), 1],
     ["a bad signature", join(pair.sign(join("hello")), key, "jello"), 0],
@@ -91,15 +92,39 @@ function* verifying() {
     yield* atTheLimit(`H1 ${name}`, {
       code: verify(HEAP_BASE, HEAP_BASE + 64),
       input,
-      extra: 80_015,
+      extra: 250_050,
       output: uint(valid, 4),
     });
   }
   yield returns("H1 zeros at the end of memory are a valid signature", {
     code: verify(PAGE - 64, PAGE - 32),
-    extra: 80_015,
+    extra: 250_050,
     output: uint(1, 4),
   });
+  for (const [message, valid] of [
+    ["hello", 1],
+    ["jello", 0],
+  ] as const) {
+    yield* atTheLimit(`H1 sr25519 of ${message}`, {
+      code: verify(HEAP_BASE, HEAP_BASE + 64, "verify_sr"),
+      input: join(SR25519.sign(join("hello")), SR25519.key, message),
+      extra: 250_100,
+      output: uint(valid, 4),
+    });
+  }
+  for (const [name, host, fuel, valid] of [
+    ["Ed25519", "verify", 250_050, 1],
+    ["sr25519", "verify_sr", 250_100, 0],
+  ] as const) {
+    yield returns(`H1 the same bytes under each scheme: ${name}`, {
+      code: verify(HEAP_BASE, HEAP_BASE + 64, host),
+      input: cases[0][1],
+      extra: fuel,
+      output: uint(valid, 4),
+    });
+  }
+  yield aborts("H1 an sr25519 signature past the end", { code: verify(PAGE - 63, 0, "verify_sr") });
+  yield aborts("H1 an sr25519 key past the end", { code: verify(0, PAGE - 31, "verify_sr") });
   yield aborts("H1 a signature past the end", { code: verify(PAGE - 63, 0) });
   yield aborts("H1 a key past the end", { code: verify(0, PAGE - 31) });
   yield aborts("H1 a key at -1", { code: verify(0, -1) });
@@ -309,6 +334,134 @@ function* nextKeys() {
   }
 }
 
+/** The keys are "a", "aa" and so on, so that the path to one of n letters has n nodes. */
+function* tolls() {
+  const a = (length: number) => "a".repeat(length);
+  const pairs = state(...range(20).map((i) => a(i + 1)));
+  const old = some("old");
+  /** With the tolls in nodes, any other fuel after the first charges, the output and the writes. */
+  const cases: [string, Step[], number, number, Buffer?, [string, string | null][]?][] = [
+    ["get at a depth of 16", [["get", a(16)]], 0, 30, old],
+    ["get at a depth of 17", [["get", a(17)]], 1, 30, old],
+    ["get of a leaf written in place", [["get", a(20)]], 4, 30, old],
+    ["get beyond a leaf", [["get", a(30)]], 4, 0, NONE],
+    ["get where a branch has no such child", [["get", a(17) + "z"]], 1, 0, NONE],
+    ["get where a partial key differs", [["get", a(17) + "b"]], 2, 0, NONE],
+    [
+      "get pays each time",
+      [
+        ["get", a(18)],
+        ["get", a(18)],
+      ],
+      2 + 2,
+      60,
+      old,
+    ],
+    [
+      "set, and get of what was set",
+      [
+        ["set", a(19), "v"],
+        ["get", a(19)],
+      ],
+      3 + 3,
+      10,
+      some("v"),
+      [[a(19), "v"]],
+    ],
+    [
+      "new keys add no depth",
+      [
+        ["set", a(21), "v"],
+        ["get", a(22)],
+      ],
+      4 + 4,
+      0,
+      NONE,
+      [[a(21), "v"]],
+    ],
+    [
+      "cleared keys take none away",
+      [
+        ["clear", a(17)],
+        ["get", a(18)],
+      ],
+      1 + 2,
+      30,
+      old,
+      [[a(17), null]],
+    ],
+    ["next_key pays for its answer", [["next_key", a(16)]], 0 + 1, 0, some(a(17))],
+    ["next_key pays for its argument", [["next_key", a(20)]], 4, 0, NONE],
+    [
+      "next_key pays for each skip",
+      [
+        ["clear", a(18)],
+        ["clear", a(19)],
+        ["next_key", a(17)],
+      ],
+      2 + 3 + 1 + 2 + 3 + 4,
+      100_000,
+      some(a(20)),
+      [
+        [a(18), null],
+        [a(19), null],
+      ],
+    ],
+    [
+      "next_key skips to the end",
+      [
+        ["clear", a(20)],
+        ["next_key", a(19)],
+      ],
+      4 + 3 + 4,
+      50_000,
+      NONE,
+      [[a(20), null]],
+    ],
+    [
+      "next_key pays once for an answer that was set again",
+      [
+        ["set", a(18), "v"],
+        ["next_key", a(17)],
+      ],
+      2 + 1 + 2,
+      0,
+      some(a(18)),
+      [[a(18), "v"]],
+    ],
+    [
+      "next_key pays for the parent's key beyond a new answer",
+      [
+        ["set", a(17) + "!", "v"],
+        ["next_key", a(17)],
+      ],
+      1 + 1 + 2,
+      0,
+      some(a(17) + "!"),
+      [[a(17) + "!", "v"]],
+    ],
+    [
+      "next_key pays for that key even if it is cleared",
+      [
+        ["set", a(17) + "!", "v"],
+        ["clear", a(18)],
+        ["next_key", a(17)],
+      ],
+      1 + 2 + 1 + 2,
+      0,
+      some(a(17) + "!"),
+      [
+        [a(17) + "!", "v"],
+        [a(18), null],
+      ],
+    ],
+  ];
+  for (const [name, steps, nodes, other, output, writes = []] of cases) {
+    const rest = { pairs, output, writes: written(...writes) };
+    yield* atTheLimit(`H5 ${name}`, storage(steps, 20_000 * nodes + other, rest));
+  }
+}
+
 function* code() {
   const valid = program();
   for (const key of [":code", ":code:next"]) {
@@ -347,7 +500,7 @@ function* traces() {
     [
       "verify",
       `drop i32.const 0 ${key} i32.const 0`,
-      5 + 80_003,
+      5 + 250_010,
       [filled(64), join("k"), filled(32)],
     ],
     ["set", `drop ${key} i64.const ${span(0, 2)}`, 4 + 100_150, [join("k"), filled(2)]],
@@ -381,6 +534,6 @@ function* traces() {
 }
 
 export function* hosts(): Iterable<Vector> {
-  for (const part of [hashing, verifying, checks, readingAndWriting, nextKeys, code, traces])
+  for (const part of [hashing, verifying, checks, readingAndWriting, nextKeys, tolls, code, traces])
     yield* part();
 }

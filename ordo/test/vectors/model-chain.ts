@@ -5,6 +5,8 @@ import { ModelTrie, type State } from "./model-trie.js";
 import { CODE, Puppet, PUPPETS, transactionFor, type Orders } from "./puppet.js";
 import { announcement, bytes, filled, FULL_PRESET, H, header, hex, join, noise } from "./vector.js";
 import {
+  drawItem,
+  seedItem,
   paramsItem,
   preDigest,
   range,
@@ -12,6 +14,7 @@ import {
   uint,
   vec,
   type Params,
+  type Part,
   type Vector,
 } from "./vector.js";
 
@@ -27,6 +30,7 @@ export interface ModelBlock {
   trie: ModelTrie;
   /** The set that authors its children. */
   set: Buffer[];
+  seed?: Buffer;
 }
 
 export interface Child extends ModelBlock {
@@ -53,10 +57,30 @@ export interface Choices {
   root?: Buffer;
   announced?: Buffer[];
   signer?: Buffer;
+  /** Null for none. */
+  draw?: Buffer | null;
+  seed?: Buffer | null;
+  seedGenesis?: Buffer;
 }
 
 const isSet = (keys: Buffer[]) =>
   keys.length > 0 && new Set(keys.map((key) => key.join())).size === keys.length;
+
+export function signedBy(key: Buffer, ...message: Part[]): Buffer {
+  return PAIRS[KEYS.findIndex((it) => it.equals(key))].sign(join(message));
+}
+
+export const secretOf = (key: Buffer, genesisHash: Buffer, slot: Buffer) =>
+  H(signedBy(key, "tessera/draw", genesisHash, slot));
+
+/** X12 */
+function drawBy(author: Buffer, genesisHash: Buffer, state: State, slot: number) {
+  if (state.get(join(":stake").toString("hex"))?.length !== 12) return null;
+  const last = state.get(join(":draw:", author).toString("hex")) ?? join();
+  const revealed =
+    last.length >= 8 ? secretOf(author, genesisHash, last.subarray(0, 8)) : filled(32);
+  return join(revealed, H(secretOf(author, genesisHash, uint(slot, 8))));
+}
 
 export function genesisFile(genesisHeader: Buffer, pairs: [string, Buffer][]): Buffer {
   return join(
@@ -98,7 +122,7 @@ export class ModelChain {
   author(parent: ModelBlock, slot: number, rank: number): Buffer {
     const members = [...parent.set];
     const drawn = range(Math.min(rank + 1, members.length)).map((r) => {
-      const x = H(this.genesis.hash, uint(slot, 8), r).readBigUInt64LE();
+      const x = H(parent.seed ?? this.genesis.hash, uint(slot, 8), r).readBigUInt64LE();
       return members.splice(Number(x % BigInt(members.length)), 1)[0];
     });
     return drawn.at(-1)!;
@@ -109,22 +133,25 @@ export class ModelChain {
     const author = this.author(parent, slot, rank);
     const puppet = new Puppet(parent.trie.state);
     const context = join(this.genesis.hash, parent.hash, uint(parent.number + 1, 4));
-    const { elected = [], ...result } = this.execute(
-      puppet,
-      context,
-      join(uint(slot, 8), author),
-      orders,
-    );
+    const { draw = drawBy(author, this.genesis.hash, parent.trie.state, slot) } = choices;
+    const {
+      elected = [],
+      stated = parent.seed,
+      ...result
+    } = this.execute(puppet, context, join(uint(slot, 8), author), draw ?? join(), orders);
 
     const trie = new ModelTrie(puppet.state);
     const { root = trie.root, announced = elected, signer = author } = choices;
+    const { seed = stated, seedGenesis = this.genesis.hash } = choices;
     const body = orders.map(transactionFor);
     const items = [
       preDigest(slot, rank),
+      ...(draw ? [drawItem(draw)] : []),
+      ...(seed ? [seedItem(seedGenesis, seed)] : []),
       ...(announced.length > 0 ? [announcement(announced)] : []),
     ];
     const message = join("tessera/seal", H(header(parent.hash, number, root, body, items)));
-    const signature = PAIRS[KEYS.findIndex((key) => key.equals(signer))].sign(message);
+    const signature = signedBy(signer, message);
     const sealed = header(parent.hash, number, root, body, [...items, seal(signature)]);
     const hash = H(sealed);
     if (result.verdict === "valid") Object.assign(result, { hash, root });
@@ -140,6 +167,7 @@ export class ModelChain {
       block: join(sealed, vec(body)),
       trie,
       set,
+      seed: seed ?? undefined,
       puppet,
       result,
     };
@@ -150,15 +178,16 @@ export class ModelChain {
     puppet: Puppet,
     context: Buffer,
     authorship: Buffer,
+    draw: Buffer,
     orders: Orders[],
-  ): Child["result"] & { elected?: Buffer[] } {
+  ): Child["result"] & { elected?: Buffer[]; stated?: Buffer } {
     const { params } = this;
     const rejected = (rule: string) => ({ verdict: "rejected", rule });
     const body = orders.map(transactionFor);
     const tooLarge =
       body.some(({ length }) => length > 278_528) || vec(body).length > params.max_body_bytes;
     if (tooLarge || body.length > params.max_transactions) return rejected("limits");
-    const begin = puppet.begin(join(context, authorship), params.begin_fuel);
+    const begin = puppet.begin(join(context, authorship, draw), params.begin_fuel);
     if (!begin.output) return rejected("begin");
 
     const receipts = [];
@@ -196,9 +225,12 @@ export class ModelChain {
     const input = join(context, authorship, uint(begin.fuel, 8), vec(encoded));
     const { output, fuel } = puppet.end(input, params.end_fuel + 200 * input.length);
     if (!output) return rejected("end");
-    const elected = range(output.length >> 5).map((i) => output.subarray(2 + 32 * i, 34 + 32 * i));
-    if (!output.equals(isSet(elected) ? join(1, vec(elected)) : join(0))) return rejected("end");
-    return { verdict: "valid", begin_fuel: begin.fuel, end_fuel: fuel, receipts, elected };
+    const count = output[0] === 1 ? output[1] >> 2 : 0;
+    const elected = range(count).map((i) => output.subarray(2 + 32 * i, 34 + 32 * i));
+    const election = isSet(elected) ? join(1, vec(elected)) : join(0);
+    const stated = output.length === election.length + 32 ? output.subarray(-32) : undefined;
+    if (!output.equals(join(election, stated ?? []))) return rejected("end");
+    return { verdict: "valid", begin_fuel: begin.fuel, end_fuel: fuel, receipts, elected, stated };
   }
 
   /** Holds exactly the entries that X8 lists, less any that `keep` drops. */

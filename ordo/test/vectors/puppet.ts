@@ -5,7 +5,7 @@
 
 import { HEAP_BASE, price, program, span, type Sketch } from "./assembler.js";
 import { fuelToStart } from "./call.js";
-import type { State } from "./model-trie.js";
+import { ModelTrie, type State } from "./model-trie.js";
 import { bytes, compact, filled, hex, join, uint, vec, type Part } from "./vector.js";
 
 export const UNLUCKY_SLOT = 13;
@@ -104,10 +104,12 @@ export class Puppet {
   readonly values = new Set([CODE]);
   readonly cleared = new Set<string>();
   private readonly version: number;
+  private readonly trie: ModelTrie;
   private fuel = 0;
 
   constructor(private readonly parent: State) {
     this.state = new Map(parent);
+    this.trie = new ModelTrie(parent);
     this.version = 1 + PUPPETS.findIndex((code) => code.equals(parent.get(CODE)!));
   }
 
@@ -170,13 +172,13 @@ export class Puppet {
   private set(key: Part, value: Buffer): void {
     this.fuel +=
       100_000 + 50 * join(key, value).length + (digits(key) === CODE ? 200 * value.length : 0);
-    this.paths.add(digits(key));
+    this.visit(digits(key));
     this.state.set(digits(key), value);
   }
 
   private clear(key: Part): void {
     this.fuel += 100_000 + 50 * join(key).length;
-    this.paths.add(digits(key));
+    this.visit(digits(key));
     this.cleared.add(digits(key));
     this.state.delete(digits(key));
   }
@@ -184,7 +186,7 @@ export class Puppet {
   private get(key: Part): Buffer | undefined {
     const value = this.state.get(digits(key));
     this.fuel += 25_000 + 10 * join(key, value ?? []).length;
-    this.paths.add(digits(key));
+    this.visit(digits(key));
     if (value && value === this.parent.get(digits(key))) this.values.add(digits(key));
     return value;
   }
@@ -195,11 +197,22 @@ export class Puppet {
     const skipped = later(this.parent).filter((it) => answer === undefined || it < answer);
     const standing = later(this.parent).filter((it) => this.state.has(it));
     this.fuel += 50_000 + 10 * join(key).length + 50_000 * skipped.length;
-    for (const it of [digits(key), ...skipped, ...standing.slice(0, 1)]) this.paths.add(it);
+    for (const it of [digits(key), ...later(this.parent).slice(0, skipped.length + 1)])
+      this.visit(it);
+    for (const it of standing.slice(0, 1)) this.paths.add(it);
+  }
+
+  /** H5 */
+  private visit(key: string): void {
+    this.paths.add(key);
+    this.fuel += 20_000 * Math.max(this.trie.path(key).length - 16, 0);
   }
 }
 
 export const electing = (...keys: Buffer[]): Orders => ({ sets: [ENDING, join(1, vec(keys))] });
+export const seeding = (seed: Buffer, election = join(0)): Orders => ({
+  sets: [ENDING, [election, seed]],
+});
 export const upgradingTo = (version: number): Orders => ({
   sets: [hex(CODE), PUPPETS[version - 1]],
 });

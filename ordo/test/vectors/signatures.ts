@@ -1,8 +1,9 @@
-/** E7. Each verdict follows from how the case was made, not from a verifier. */
+/** E7 and H6. Each verdict follows from how the case was made, not from a verifier. */
 
 import { createHash } from "node:crypto";
-import { ed25519, ED25519_TORSION_SUBGROUP } from "@noble/curves/ed25519.js";
-import { filled, hex, join, noise, uint, type Vector } from "./vector.js";
+import { ed25519, ED25519_TORSION_SUBGROUP, ristretto255 } from "@noble/curves/ed25519.js";
+import * as sr25519 from "@scure/sr25519";
+import { filled, hex, join, noise, range, uint, type Vector } from "./vector.js";
 
 const { Point } = ed25519;
 const L = 2n ** 252n + 27742317777372353535851937790883648493n;
@@ -17,7 +18,8 @@ const SMALL_ORDER = [
   ...[1n + SIGN, P - 1n + SIGN, P, P + SIGN, P + 1n, P + 1n + SIGN].map((y) => uint(y, 32)),
 ];
 
-const scalar = (bytes: Buffer) => BigInt("0x" + Buffer.from(bytes).reverse().toString("hex")) % L;
+const integer = (bytes: Buffer) => BigInt("0x" + Buffer.from(bytes).reverse().toString("hex"));
+const scalar = (bytes: Buffer) => integer(bytes) % L;
 const encoded = (secret: bigint, torsion = Point.ZERO) =>
   join(Point.BASE.multiply(secret).add(torsion).toBytes());
 const SECRET = scalar(noise("secret", 32));
@@ -47,7 +49,72 @@ function verifies(
   };
 }
 
+const SR_SECRET = sr25519.secretFromSeed(noise("sr25519", 32));
+
+/** By a library that shares nothing with the one that Ordo verifies with. */
+export const SR25519 = {
+  key: join(sr25519.getPublicKey(SR_SECRET)),
+  sign: (message: Buffer) => join(sr25519.sign(SR_SECRET, message, filled(32))),
+};
+
+function* schnorrkel() {
+  const judges = (...args: Parameters<typeof verifies>): Vector => {
+    const { request, expect } = verifies(...args);
+    return { name: `H6 ${args[1]}`, request: { ...request, sr25519: true }, expect };
+  };
+  const { key, sign } = SR25519;
+  const honest = sign(MESSAGE);
+  // The lengths fall on each side of the ends of Strobe's blocks of 166 bytes.
+  for (const length of [0, 1, ...range(12).map((i) => 20 + 15 * i), 1000]) {
+    const message = noise("message", length);
+    yield judges(true, `a message of ${length} bytes`, key, sign(message), message);
+  }
+  const alice = hex("d43593c715fdd31c61141abd04a99fd6822c8558854ccde39a5684e7a56da27d");
+  const published = hex(
+    "1037eb7e51613d0dcf5930ae518819c87d655056605764840d9280984e1b7063" +
+      "c4566b55bf292fcab07b369d01095879b50517beca4d26e6a65866e25fec0d83",
+  );
+  const claim = join(
+    "I hereby verify that I control 5GrwvaEF5zXb26Fz9rcQpDWS57CtERHpNehXCPcNoHGKutQY",
+  );
+  yield judges(true, "the known answer of Polkadot's libraries", alice, published, claim);
+  yield judges(false, "another message", key, honest, join("zcash"));
+  yield judges(false, "another key", alice, honest);
+  yield judges(false, "a signature of 65 bytes", key, join(honest, 0));
+  yield judges(false, "a key of 31 bytes", key.subarray(1), honest);
+  yield verifies(false, "an sr25519 signature", key, honest);
+
+  const marked = (R: Buffer, s: bigint) => join(R, uint(s + SIGN, 32));
+  const [R, s] = [honest.subarray(0, 32), integer(honest.subarray(32)) - SIGN];
+  yield judges(false, "no marker", key, join(R, uint(s, 32)));
+  for (const times of [1n, 7n])
+    yield judges(false, `s + ${times} L`, key, marked(R, s + times * L));
+
+  // Under the identity, k does not matter: R is the encoding of [s]B.
+  const zero = filled(32);
+  const times = (n: bigint) => join(ristretto255.Point.BASE.multiply(n).toBytes());
+  yield judges(true, "the identity as key", zero, marked(times(NONCE), NONCE));
+  yield judges(true, "the identity as key and R", zero, marked(zero, 0n));
+  yield judges(true, "s = L - 1", zero, marked(times(L - 1n), L - 1n));
+  yield judges(false, "s = L", zero, marked(zero, L));
+  yield judges(false, "all zeros", zero, filled(64));
+  for (const [name, odd] of [
+    ["p", P],
+    ["p - 1", P - 1n],
+    ["1", 1n],
+    ["2^255", SIGN],
+  ] as const) {
+    yield judges(false, `${name} as the identity key`, uint(odd, 32), marked(zero, 0n));
+    yield judges(false, `${name} as the identity R`, zero, marked(uint(odd, 32), 0n));
+  }
+  const point = integer(times(NONCE));
+  yield judges(false, "a negative R", zero, marked(uint(P - point, 32), NONCE));
+  yield judges(false, "R with its top bit set", zero, marked(uint(point + SIGN, 32), NONCE));
+  yield judges(false, "a key that is no point", uint(2, 32), marked(zero, 0n));
+}
+
 export function* signatures(): Iterable<Vector> {
+  yield* schnorrkel();
   const A = encoded(SECRET);
   const R = encoded(NONCE);
   const honest = sign(A, SECRET, R, NONCE);

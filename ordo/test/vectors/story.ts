@@ -6,7 +6,7 @@
 import { toHex } from "../../src/codec/scale.js";
 import { KeyPair } from "../../src/crypto.js";
 import { announcement, compact, FULL_PRESET, H, header, join, paramsItem } from "./vector.js";
-import { echo, preDigest, range, seal, uint, vec, type Vector } from "./vector.js";
+import { echo, preDigest, range, seal, seedItem, uint, vec, type Vector } from "./vector.js";
 
 export const SLOT = FULL_PRESET.slot_millis;
 export const T = SLOT / 6;
@@ -36,6 +36,7 @@ export interface Block extends Named {
   root: Buffer;
   /** Who authors its children. */
   set: number[];
+  seed?: Buffer;
 }
 
 export const unknown = (label: string, number = 1): Named => ({ hash: H(label), number });
@@ -95,6 +96,9 @@ interface Oddities {
   salt?: string;
   author?: number;
   number?: number;
+  /** Null for none. */
+  seed?: Buffer | null;
+  seedGenesis?: Buffer;
 }
 
 export class Story {
@@ -113,10 +117,10 @@ export class Story {
   }
 
   /** B2 */
-  author(slot: number, rank = 0, set = this.genesis.set): number {
+  author(slot: number, rank = 0, set = this.genesis.set, seed = this.genesis.hash): number {
     const left = [...set];
     const drawn = range(rank + 1).map((r) => {
-      const x = H(this.genesis.hash, uint(slot, 8), r).readBigUInt64LE();
+      const x = H(seed, uint(slot, 8), r).readBigUInt64LE();
       return left.splice(Number(x % BigInt(left.length)), 1)[0];
     });
     return drawn[rank];
@@ -128,11 +132,22 @@ export class Story {
     const root = odd.salt ? H(odd.salt) : parent.root;
     const items = [preDigest(slot, rank)];
     if (odd.echo) items.push(echo(odd.echo.toSorted(Buffer.compare)));
+    const { seed = parent.seed, seedGenesis = this.genesis.hash } = odd;
+    if (seed) items.push(seedItem(seedGenesis, seed));
     if (announce) items.push(announcement(announce.map(keyOf)));
     const message = join("tessera/seal", H(header(parent.hash, number, root, [], items)));
-    const signature = pairOf(odd.author ?? this.author(slot, rank, parent.set)).sign(message);
+    const signature = pairOf(odd.author ?? this.author(slot, rank, parent.set, parent.seed)).sign(
+      message,
+    );
     const bytes = header(parent.hash, number, root, [], [...items, seal(signature)]);
-    return { hash: H(bytes), number, bytes, root, set: announce ?? parent.set };
+    return {
+      hash: H(bytes),
+      number,
+      bytes,
+      root,
+      set: announce ?? parent.set,
+      seed: seed ?? undefined,
+    };
   }
 
   /** A child that echoes the first process's challenge. */

@@ -55,6 +55,8 @@ export function noise(label: string, length: number): Buffer {
 export const preDigest = (slot: number, rank: number) =>
   join(6, "TSRA", bytes(uint(slot, 8), rank));
 export const echo = (challenges: Buffer[]) => join(6, "TSRC", bytes(vec(challenges)));
+export const drawItem = (...parts: Part[]) => join(6, "TSRD", bytes(parts));
+export const seedItem = (...parts: Part[]) => join(4, "TSRS", bytes(parts));
 export const seal = (signature: Buffer) => join(5, "TSRA", bytes(signature));
 
 export function announcement(keys: Buffer[], weight = 1, delay = 0, tag = 1): Buffer {
@@ -72,7 +74,7 @@ export const FULL_PRESET = {
   begin_fuel: 100e6,
   admit_fuel: 5e6,
   end_fuel: 400e6,
-  block_fuel: 1600e6,
+  block_fuel: 2000e6,
 };
 export type Params = typeof FULL_PRESET;
 

@@ -2,8 +2,8 @@
 
 import { awkwardChain } from "./chains.js";
 import { ModelChain, type Child } from "./model-chain.js";
-import { PUPPETS } from "./puppet.js";
-import { ERROR, filled, hex, join, vec, type Vector } from "./vector.js";
+import { PUPPETS, seeding, type Orders } from "./puppet.js";
+import { ERROR, filled, hex, join, range, vec, type Vector } from "./vector.js";
 
 function executes(name: string, witness: Buffer, expect: object): Vector {
   return { name: `X8 ${name}`, request: { op: "execute_witness", witness }, expect };
@@ -14,6 +14,21 @@ export function* witnesses(): Iterable<Vector> {
   for (const [i, block] of awkward.blocks.entries()) {
     yield executes(`awkward block ${i}`, awkward.model.witness(block), block.result);
   }
+
+  const deep = new ModelChain(
+    {},
+    range(20).map((i) => ["61".repeat(i + 1), filled(40, i)]),
+  );
+  const a = (length: number) => "a".repeat(length);
+  const tolled = { sets: [a(17) + "!", "v"], clears: a(18), nextAfter: a(17) } satisfies Orders;
+  const seeded = deep.child(deep.genesis, [tolled, seeding(filled(32, 1))], {
+    draw: filled(64, 2),
+  });
+  const heir = deep.child(seeded, [{ gets: a(20), clears: a(19), nextAfter: a(18) }]);
+  const foreign = deep.child(seeded, [], { seedGenesis: filled(32) });
+  yield executes("tolls, a draw and a seed", deep.witness(seeded), seeded.result);
+  yield executes("the parent's seed", deep.witness(heir), heir.result);
+  yield executes("B3 is not checked of a seed", deep.witness(foreign), foreign.result);
 
   const model = new ModelChain(
     {},

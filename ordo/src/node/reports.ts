@@ -1,0 +1,73 @@
+/** Offers the node's own pool its reports of presence and of offences (X12). */
+
+import { periodIn, presence, TwoSeals, TwoVotes } from "../chain/stake.js";
+import type { Header, Key, Transaction } from "../codec/block.js";
+import { encode, fromHex } from "../codec/scale.js";
+import type { Vote } from "../codec/votes.js";
+import type { TreeBlock } from "../consensus/tree.js";
+import { Recent } from "../recent.js";
+import { report } from "../report.js";
+import type { Signer } from "../signing/signer.js";
+import type { Node } from "./node.js";
+
+export class Reports {
+  /** The first header that passed, for each author and slot. */
+  private readonly sealed = new Recent<Header>(2 ** 22, ({ bytes }) => bytes.length);
+  /** The evidence that the program has accepted, and has not yet acted on. */
+  private readonly offences = new Map<Key, Transaction>();
+  private readonly shown = new WeakSet<Vote>();
+  private voting: Signer[] = [];
+  private finalized?: { header: Header; period: number | undefined };
+
+  constructor(private readonly node: Node) {}
+
+  noteSeal({ author: key, header: second }: TreeBlock): void {
+    const first = this.sealed.obtain(`${key}/${second.slot}`, () => second);
+    if (first.hash !== second.hash) this.accuse(key, encode(TwoSeals, { key, first, second }));
+  }
+
+  /** Whenever anything may have changed. */
+  review(): void {
+    const { consensus, pool, store, tree } = this.node;
+    const { header } = tree.finalized;
+    const before = this.finalized?.header.number ?? header.number;
+    if (this.finalized?.header !== header) {
+      this.finalized = { header, period: periodIn(store.state(header)) };
+    }
+    const { period } = this.finalized;
+    const hasReached = (phase: number) =>
+      !!period &&
+      Math.floor((before - phase) / period) < Math.floor((header.number - phase) / period);
+
+    const voting = consensus.signers.filter((signer) => signer.voting);
+    for (const signer of period ? voting : []) {
+      const isDue = !this.voting.includes(signer) || hasReached(fromHex(signer.key).readUInt32LE());
+      if (isDue) pool.submit(presence(store.genesis.hash, header, signer.pair));
+    }
+    this.voting = voting;
+    for (const [key, evidence] of hasReached(0) ? this.offences : []) this.offer(key, evidence);
+    for (const { equivocators, byMember } of [...consensus.rounds.polls.values()].flat()) {
+      for (const member of equivocators) this.noteVotes(byMember.get(member)!);
+    }
+  }
+
+  private noteVotes([first, second]: Vote[]): void {
+    if (this.shown.has(second)) return;
+    const firstTarget = this.node.blocks.header(first.targetHash);
+    const secondTarget = this.node.blocks.header(second.targetHash);
+    if (!firstTarget || !secondTarget) return;
+    this.shown.add(second);
+    this.accuse(first.key, encode(TwoVotes, { first, firstTarget, second, secondTarget }));
+  }
+
+  private accuse(key: Key, evidence: Transaction): void {
+    if (this.finalized?.period === undefined || this.offences.has(key)) return;
+    this.offer(key, evidence);
+    if (this.offences.has(key)) report(`key ${key} has signed twice, and is being reported`);
+  }
+
+  private offer(key: Key, evidence: Transaction): void {
+    if (this.node.pool.submit(evidence)?.why === "invalid") this.offences.delete(key);
+    else this.offences.set(key, evidence);
+  }
+}
