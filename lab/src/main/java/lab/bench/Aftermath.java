@@ -89,11 +89,11 @@ final class Aftermath {
   }
 
   private void upgrade() throws IOException {
-    Call upgrade = new Call.Upgrade(Program.V2.code(), tip.number() + 2);
-    List<Transaction> body = new ArrayList<>(take(blockSize - 1));
-    body.addFirst(
-        new Draft(committee.genesis().hash(), 0, upgrade)
-            .sign(Accounts.council(workload.seed()).signer(0)));
+    Call.Upgrade upgrade = new Call.Upgrade(Program.V2.code(), tip.number() + 2);
+    List<Transaction> body = new ArrayList<>(take(blockSize - 2));
+    Accounts council = Accounts.council(workload.seed());
+    body.addFirst(new Draft(committee.genesis().hash(), 0, upgrade).sign(council.signer(0)));
+    body.addFirst(new Draft(committee.genesis().hash(), 0, upgrade.approval()).sign(council.signer(1)));
     add(new Part(Role.TIMED, "upgrade_scheduled"), nextSlot(), body);
     add(new Part(Role.TIMED, "upgrade_enacted"), nextSlot(), take(blockSize));
     add(new Part(Role.TIMED, "first_block_after_upgrade"), nextSlot(), take(blockSize));

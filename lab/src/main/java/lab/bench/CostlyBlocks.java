@@ -1,5 +1,7 @@
 package lab.bench;
 
+import lab.ledger.OddSigners;
+import lab.ledger.Sender;
 import cafe.cryptography.curve25519.CompressedEdwardsY;
 import cafe.cryptography.curve25519.Constants;
 import cafe.cryptography.curve25519.EdwardsPoint;
@@ -57,7 +59,7 @@ final class CostlyBlocks {
     MEMORY,
     /** Transfers with signatures that only ZIP-215 accepts, so each is checked twice. */
     ODD_SIGNATURES,
-    /** Each put is under a comb: 448 keys that each extend the last, and so as many branches. */
+    /** Each put is under a comb: 432 keys that each part from the rest one nibble later. */
     DEEP_PUTS;
 
     Receipt.Outcome outcome() {
@@ -78,13 +80,13 @@ final class CostlyBlocks {
   private static final int FULL = 2000;
   private static final int TRANSFER_BATCHES = 400;
   private static final int MASKING_BYTES = 20 << 16;
-  private static final int COMBS_PER_BLOCK = 19;
+  private static final int COMBS_PER_BLOCK = 1;
+private static final int TEETH = 432;
 
   /** Enough for any batch's fee and payments. */
   private static final long BATCH_COST = 100_000_000_000L;
 
-  /** The neutral point. Under it, [S]B plus any point of small order signs every message. */
-  private static final Key ODD_SENDER = Key.fromHex("0x01" + "00".repeat(31));
+  private static final Sender ODD_SENDER = OddSigners.all().getLast();
 
   private final Workload workload;
   private final Accounts users;
@@ -108,7 +110,7 @@ final class CostlyBlocks {
   /** Funds the odd sender, and grows the combs. */
   List<Recipe> setUp() {
     List<Recipe> blocks = new ArrayList<>();
-    Call funding = new Call.Transfer(ODD_SENDER, 1_000_000 * BATCH_COST);
+    Call funding = new Call.Transfer(ODD_SENDER.key(), 1_000_000 * BATCH_COST);
     blocks.add(parent -> maker.sign(parent, List.of(new Order(anyUser(), funding))));
     for (int first = 0; first < combs; first += COMBS_PER_BLOCK) {
       int[] own = IntStream.range(first, Math.min(first + COMBS_PER_BLOCK, combs)).toArray();
@@ -171,33 +173,19 @@ final class CostlyBlocks {
   }
 
   private List<Transaction> oddlySigned(Header parent) {
-    long nonce = maker.nonce(parent, ODD_SENDER);
+    long nonce = maker.nonce(parent, ODD_SENDER.key());
     var genesis = maker.committee().genesis().hash();
     return times(
         FULL,
-        i -> new Draft(genesis, nonce + i, transfer()).withSignature(ODD_SENDER, oddSignature()));
-  }
-
-  private Signature oddSignature() {
-    Scalar s = Scalar.fromBytesModOrderWide(bytes(64));
-    try {
-      EdwardsPoint ofOrderFour = new CompressedEdwardsY(new byte[32]).decompress();
-      EdwardsPoint r = Constants.ED25519_BASEPOINT_TABLE.multiply(s).add(ofOrderFour);
-      return Signature.fromBytes(
-          new ScaleWriter().raw(r.compress().toByteArray()).raw(s.toByteArray()).toBytes());
-    } catch (InvalidEncodingException e) {
-      throw new IllegalStateException("zero is the encoding of a point", e);
-    }
+        i -> ODD_SENDER.sign(new Draft(genesis, nonce + i, transfer())));
   }
 
   private List<Order> growComb(int comb) {
     return times(
-        Call.MAX_KEY_BYTES / Call.MAX_BATCH,
+        TEETH / Call.MAX_BATCH,
         part -> {
           List<Call> puts =
-              times(
-                  Call.MAX_BATCH,
-                  i -> new Call.Put(tooth(comb, part * Call.MAX_BATCH + i + 1), new byte[0]));
+              times(Call.MAX_BATCH, i -> new Call.Put(tooth(comb, part * Call.MAX_BATCH + i), new byte[0]));
           return new Order(ownerOf(comb), new Call.Batch(puts));
         });
   }
@@ -208,7 +196,7 @@ final class CostlyBlocks {
     List<Call> puts =
         times(
             Math.min(Call.MAX_BATCH, combs - first),
-            i -> new Call.Put(tooth(first + i, Call.MAX_KEY_BYTES), bytes(4)));
+            i -> new Call.Put(tooth(first + i, TEETH - 1), bytes(4)));
     return new Order(ownerOf(first), new Call.Batch(puts));
   }
 
@@ -216,9 +204,10 @@ final class CostlyBlocks {
     return users.signer(comb / Call.MAX_BATCH % users.count());
   }
 
-  private static byte[] tooth(int comb, int length) {
-    byte[] key = new byte[length];
+  private static byte[] tooth(int comb, int index) {
+    byte[] key = new byte[1 + TEETH / 2];
     key[0] = (byte) (comb % Call.MAX_BATCH);
+key[1 + index / 2] = (byte) (index % 2 == 0 ? 0x10 : 0x01);
     return key;
   }
 

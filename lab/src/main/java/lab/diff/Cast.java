@@ -1,5 +1,7 @@
 package lab.diff;
 
+import lab.ledger.OddSigners;
+import lab.ledger.Sender;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +18,12 @@ import lab.ledger.Genesis;
 
 /** Everyone who sends on a run's chain, each kind with its part to play, and their genesis. */
 final class Cast {
-  private static final int SEATS = 4;
-  private static final int STAKERS = 7;
-  private static final int EPOCH_BLOCKS = 10;
+  static final int EPOCH_BLOCKS = 10;
+  static final int NOTICE_BLOCKS = 2;
+  static final StakeRules RULES = new StakeRules(EPOCH_BLOCKS, 30);
+
+  private static final int SEATS = 7;
+  private static final int OPERATORS = 10;
   private static final int USERS_PER_OWNER = 10;
 
   /** Everyday traffic. */
@@ -30,15 +35,16 @@ final class Cast {
   /** Start with no account, and are created and reaped over and over. */
   final List<Sender> mayflies;
 
-  /** Bond and unbond. Nobody else does, so the targets hold every possible author's seed. */
-  final List<Sender> stakers;
+  /** Nobody else registers a key, so the targets hold every possible author's seed. */
+  final List<Operator> operators;
 
   final List<Sender> oddSigners = OddSigners.all();
-  final Sender authority;
+  final List<Sender> sr25519Signers;
+  final List<Sender> council;
 
   private final long seed;
   private final Genesis genesis;
-  private final Accounts stakerAccounts;
+  private final Accounts voters;
   private final Map<Key, SigningKey> authors;
 
   Cast(Settings settings) {
@@ -47,13 +53,25 @@ final class Cast {
     users = genesis.users();
     hoarders = senders(new Accounts("hoarder", seed, 3));
     mayflies = senders(new Accounts("mayfly", seed, 8));
-    stakerAccounts = Accounts.validators(seed, STAKERS);
-    stakers = senders(stakerAccounts);
-    authority = Sender.of(Accounts.council(seed).signer(0));
+    council = senders(Accounts.council(seed));
+    Accounts wallets = new Accounts("sr25519", seed, 3);
+    sr25519Signers =
+        IntStream.range(0, wallets.count()).mapToObj(wallets::secret).map(Sr25519Signer::sender).toList();
+    voters = Accounts.validators(seed, 2 * OPERATORS);
+    operators = IntStream.range(0, OPERATORS).mapToObj(this::operator).toList();
     authors =
-        IntStream.range(0, STAKERS)
-            .mapToObj(stakerAccounts::signer)
+        IntStream.range(0, voters.count())
+            .mapToObj(voters::signer)
             .collect(Collectors.toMap(SigningKey::key, signer -> signer));
+  }
+
+  private Operator operator(int index) {
+    Sender account = Sender.of(Accounts.owner(seed, voters.key(index)));
+    return new Operator(account, voters.signer(index), voters.signer(OPERATORS + index));
+  }
+
+  private List<Sender> stakers() {
+    return operators.stream().map(Operator::account).toList();
   }
 
   long seed() {
@@ -61,11 +79,11 @@ final class Cast {
   }
 
   Header writeGenesis(Path file) {
-    Stream.of(hoarders, oddSigners, stakers.subList(SEATS, STAKERS))
+    Stream.of(hoarders, oddSigners, sr25519Signers, stakers().subList(SEATS, OPERATORS))
         .flatMap(List::stream)
         .forEach(sender -> genesis.fund(sender.key()));
     return genesis
-        .elections(new StakeRules(EPOCH_BLOCKS, 30), SEATS)
+        .elections(RULES, SEATS).notice(NOTICE_BLOCKS)
         .userStorage(users.count() / USERS_PER_OWNER, 3, 32)
         .write(file);
   }
@@ -76,20 +94,20 @@ final class Cast {
 
   List<Key> everyone() {
     Stream<Key> others =
-        Stream.of(hoarders, mayflies, stakers, oddSigners, List.of(authority))
+        Stream.of(hoarders, mayflies, stakers(), oddSigners, sr25519Signers, council)
             .flatMap(List::stream)
             .map(Sender::key);
     return Stream.concat(users.keys().stream(), others).toList();
   }
 
   List<byte[]> authorSeeds() {
-    return IntStream.range(0, STAKERS).mapToObj(stakerAccounts::secret).toList();
+    return IntStream.range(0, voters.count()).mapToObj(voters::secret).toList();
   }
 
   SigningKey author(Key key) {
     SigningKey author = authors.get(key);
     if (author == null) {
-      throw new IllegalStateException(key + " was elected, and never bonded");
+      throw new IllegalStateException(key + " was elected, and never registered");
     }
     return author;
   }

@@ -17,6 +17,10 @@ enum Episode {
   RIVAL_UPGRADES,
   ABANDONED_UPGRADE,
   PUPPET_CHAIN,
+  TRIE_SHAPES,
+ELECTIONS,
+COUNCIL,
+RISING_PRICE,
   FORGED_BLOCKS,
   PROGRAMS,
   PRIMITIVES;
@@ -53,6 +57,13 @@ enum Episode {
       case RIVAL_UPGRADES -> new Upgrades(stage).rivals(start);
       case ABANDONED_UPGRADE -> new Upgrades(stage).abandoned(start);
       case PUPPET_CHAIN -> new Upgrades(stage).toPuppet(start);
+      case TRIE_SHAPES -> new TrieShapes(stage).play(start);
+      case ELECTIONS -> {
+        new Elections(stage, start).play();
+        yield start;
+      }
+      case COUNCIL -> new Upgrades(stage).changeCouncil(start);
+      case RISING_PRICE -> new Limits(stage).risingPrice(start);
       case FORGED_BLOCKS -> new Forgeries(stage).play(start);
       case PROGRAMS -> {
         new ProgramChecks(stage).play();

@@ -1,5 +1,10 @@
 package lab.diff;
 
+import lab.ledger.OddSigners;
+import org.jspecify.annotations.Nullable;
+import kestrel.protocol.block.Draw;
+import kestrel.protocol.block.ScheduleSeed;
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -65,6 +70,13 @@ record Forgeries(Stage stage) {
     reseal("another's rank", turn, block, parent, number, real.slot(), (real.rank() + 1) % 3);
     reseal("rank that does not exist", turn, block, parent, number, real.slot(), 3);
     reseal("slot of 2^48", turn, block, parent, number, 1L << 48, real.rank());
+    ScheduleSeed seed = requireNonNull(real.seed());
+    Hash other = stage.dice.hash();
+    reseal("no seed", turn, block, real.draw(), null);
+    reseal("another chain's seed", turn, block, real.draw(), new ScheduleSeed(other, seed.value()));
+    reseal("chosen seed", turn, block, real.draw(), new ScheduleSeed(seed.genesisHash(), other));
+    reseal("another draw", turn, block, new Draw(other, other), seed);
+    reseal("no draw", turn, block, null, seed);
     Signature seal = OddSigners.unreduced(turn.author().sign(real.unsealed().sealMessage()));
     offer("unreduced seal", turn, new Block(real.unsealed().seal(seal), block.body()));
   }
@@ -74,8 +86,13 @@ record Forgeries(Stage stage) {
     Header real = block.header();
     UnsealedHeader changed =
         new UnsealedHeader(
-            parent, number, real.stateRoot(), real.bodyRoot(), slot, rank, real.announcement());
+            parent, number, real.stateRoot(), real.bodyRoot(), slot, rank, real.announcement()).with(real.draw(), real.seed());
     offer(label, turn, new Block(turn.seal(changed), block.body()));
+  }
+
+  private void reseal(
+      String label, Turn turn, Block block, @Nullable Draw draw, @Nullable ScheduleSeed seed) {
+    offer(label, turn, new Block(turn.seal(block.header().unsealed().with(draw, seed)), block.body()));
   }
 
   private void forgeBodies(Turn turn, Block block) {
@@ -107,7 +124,7 @@ record Forgeries(Stage stage) {
   private void forgeResults(Turn turn, Block block) {
     Header real = block.header();
     List<Transaction> body = block.body().transactions();
-    ValidatorSet usurpers = new ValidatorSet(List.of(stage.cast.authority.key()));
+    ValidatorSet usurpers = new ValidatorSet(List.of(stage.cast.council.getFirst().key()));
     offer("parent's root", turn, turn.forge(body, turn.parent().stateRoot(), real.announcement()));
     offer("false announcement", turn, turn.forge(body, real.stateRoot(), usurpers));
   }

@@ -1,5 +1,7 @@
 package lab.diff;
 
+import lab.ledger.OddSigners;
+import lab.ledger.Sender;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -11,6 +11,8 @@ final class OddPairs {
   /** Partial keys whose length is written differently from one nibble fewer (T2), in bytes. */
   private static final int[] HEADER_STEPS = {7, 15, 31, 135, 143, 159, 262, 270, 286};
 
+  private static final int COMB_BYTES = 40;
+
   private final Dice dice;
   private final int maxKeyBytes;
 
@@ -21,7 +23,7 @@ final class OddPairs {
 
   /** From so small a family that keys repeat and prefix each other. A few have a long middle. */
   byte[] key() {
-    if (dice.oneIn(12)) {
+    if (dice.oneIn(6)) {
       return rung();
     }
     int head = dice.nextInt(4);
@@ -35,11 +37,6 @@ final class OddPairs {
       }
     }
     return key;
-  }
-
-  byte[] prefix() {
-    byte[] key = key();
-    return Arrays.copyOf(key, Math.min(key.length, dice.nextInt(3)));
   }
 
   /** Near where a node is inlined, a value is hashed, or a length takes another byte. */
@@ -56,10 +53,14 @@ final class OddPairs {
         });
   }
 
-  /** Each of these is a prefix of all longer ones, so together they make the deepest of tries. */
+  /** These share all but one byte, or are prefixes of each other, and so make the deepest tries. */
   private byte[] rung() {
-    byte[] key = new byte[dice.nextInt(maxKeyBytes + 1)];
+    boolean isTooth = dice.nextBoolean();
+    byte[] key = new byte[isTooth ? COMB_BYTES : dice.nextInt(maxKeyBytes + 1)];
     Arrays.fill(key, (byte) 0x77);
+    if (isTooth) {
+      key[dice.nextInt(key.length)] = (byte) dice.oneOf(0x07, 0x70, 0xff);
+    }
     return key;
   }
 

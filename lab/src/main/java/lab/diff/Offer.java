@@ -1,5 +1,8 @@
 package lab.diff;
 
+import lab.ledger.Sender;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,14 +18,9 @@ import lab.ledger.Draft;
  * The candidates for one block, being drawn up. Each has a label that its fate is counted under.
  */
 final class Offer {
-  record Candidate(String label, Sender sender, Draft draft, Transaction transaction) {}
-
-  private record Unsigned(
-      String label, Sender sender, Draft draft, Function<Draft, Transaction> finish) {
-    Candidate sign() {
-      return new Candidate(label, sender, draft, finish.apply(draft));
-    }
-  }
+  /** A report has no sender and no call. */
+  record Candidate(
+      String label, @Nullable Key sender, @Nullable Call call, Transaction transaction) {}
 
   /** Fewer are signed faster than they can be handed to other threads. */
   private static final int WORTH_PARALLEL = 32;
@@ -30,7 +28,7 @@ final class Offer {
   private final Hash genesis;
   private final Branch branch;
   private final Map<Key, Integer> offered = new HashMap<>();
-  private final List<Unsigned> entries = new ArrayList<>();
+  private final List<Supplier<Candidate>> entries = new ArrayList<>();
 
   Offer(Hash genesis, Branch branch) {
     this.genesis = genesis;
@@ -59,13 +57,19 @@ final class Offer {
   /** Adds one that should be refused, so that the sender's next takes the same nonce. */
   Offer addDoomed(String label, Sender sender, Call call, Function<Draft, Transaction> finish) {
     long nonce = branch.nonce(sender.key()) + (long) offered.getOrDefault(sender.key(), 0);
-    entries.add(new Unsigned(label, sender, new Draft(genesis, nonce, call), finish));
+    Draft draft = new Draft(genesis, nonce, call);
+    entries.add(() -> new Candidate(label, sender.key(), call, finish.apply(draft)));
+    return this;
+  }
+
+  Offer addReport(String label, Transaction report) {
+    entries.add(() -> new Candidate(label, null, null, report));
     return this;
   }
 
   List<Candidate> sign() {
     return (size() < WORTH_PARALLEL ? entries.stream() : entries.parallelStream())
-        .map(Unsigned::sign)
+        .map(Supplier::get)
         .toList();
   }
 }

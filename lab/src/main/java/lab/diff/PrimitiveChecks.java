@@ -1,5 +1,10 @@
 package lab.diff;
 
+import lab.ledger.OddSigners;
+import lab.ledger.Sender;
+import lab.ledger.Program;
+import kestrel.execution.Receipt;
+import kestrel.crypto.SignatureScheme;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -35,12 +40,40 @@ record PrimitiveChecks(Stage stage) {
     // In a fixed order, whatever the target's, so that the run stays the same.
     List<byte[]> entries =
         proof.valueStream().map(Json::bytes).sorted(Arrays::compareUnsigned).toList();
+    eventPages();
     for (int i = 0; i < ROUNDS; i++) {
       trieRoot();
       signature();
       header(stage.dice.nextBoolean() ? branch.head() : stage.chain.genesis());
       compact();
       damagedProof(entries, branch.head().stateRoot(), key);
+    }
+  }
+
+  /** No block of the full preset has two pages of events, so end is called with receipts made up. */
+  private void eventPages() {
+    byte[] note = new ScaleWriter().key(stage.traffic.user().key()).u64(9).u64(0).u32(9).toBytes();
+    ScaleWriter events = new ScaleWriter().u8(0);
+    for (int i = 0; i < 48; i++) {
+      events.u8(82).u8(1).u8(2).raw(stage.dice.bytes(80));
+    }
+    Receipt receipt = new Receipt(note, Receipt.Outcome.SUCCEEDED, events.toBytes(), 1, 1);
+    ScaleWriter input = new ScaleWriter().hash(Hash.ZERO).hash(Hash.ZERO).u32(1);
+    input.u64(1).key(stage.traffic.user().key()).u64(1);
+    input.list(Collections.nCopies(stage.dice.nextInt(520, 600), receipt), ScaleWriter::put);
+    // An earlier block left more pages than this one needs.
+    KeyValue pages = new KeyValue(Storage.EVENT_PAGES.key(), new ScaleWriter().u32(3).toBytes());
+    ObjectNode request =
+        Json.request("call")
+            .put("code", Hex.encode(Program.V1.code()))
+            .put("entry", "Tessera_end")
+            .put("input", Hex.encode(input.toBytes()))
+            .put("fuel", stage.chain.genesis().params().endFuel() * 2)
+            .set("pairs", Requests.pairs(List.of(pages)));
+    for (JsonNode write : stage.targets.agree(request).path("writes")) {
+      if (Arrays.equals(Json.bytes(write.path(0)), pages.key())) {
+        stage.coverage.count("primitives: further pages of events, " + write.path(1).asString());
+      }
     }
   }
 
@@ -62,16 +95,17 @@ record PrimitiveChecks(Stage stage) {
 
   private void signature() {
     Dice dice = stage.dice;
-    Sender sender = dice.oneOf(dice.oneIn(4) ? stage.cast.hoarders : stage.cast.oddSigners);
+    Sender sender = dice.oneOf(dice.oneOf(List.of(stage.cast.hoarders, stage.cast.oddSigners, stage.cast.sr25519Signers)));
+boolean isSr25519 = (sender.scheme() == SignatureScheme.SR25519) != dice.oneIn(10);
     byte[] message = dice.bytes(dice.nextInt(200));
     Signature signature = sender.signer().apply(message);
     byte[] signed = (dice.oneIn(6) ? OddSigners.unreduced(signature) : signature).toBytes();
     ObjectNode request =
-        Json.request("verify")
+        Json.request("verify").put("sr25519", isSr25519)
             .put("key", Hex.encode(atTimesDamaged(sender.key().toBytes())))
             .put("message", Hex.encode(atTimesDamaged(message)))
             .put("signature", Hex.encode(atTimesDamaged(signed)));
-    countValidity("signatures", request);
+    countValidity(isSr25519 ? "sr25519 signatures" : "signatures", request);
   }
 
   private void header(Header header) {

@@ -28,11 +28,13 @@ record Tally(Coverage coverage) {
   List<Key> count(List<Offer.Candidate> candidates, Built built) {
     List<Transaction> included = built.block().body().transactions();
     List<Key> senders = new ArrayList<>();
+    int next = 0;
     for (Offer.Candidate candidate : candidates) {
-      int next = senders.size();
       if (next < included.size() && included.get(next).equals(candidate.transaction())) {
-        countIncluded(candidate, built.result().path("receipts").path(next));
-        senders.add(candidate.sender().key());
+        countIncluded(candidate, built.result().path("receipts").path(next++));
+        if (candidate.sender() != null) {
+senders.add(candidate.sender());
+}
       } else {
         coverage.count("candidate: " + candidate.label() + ", left out");
       }
@@ -44,7 +46,9 @@ record Tally(Coverage coverage) {
     String outcome = outcome(receipt);
     coverage.count("outcome: " + outcome);
     coverage.count("candidate: " + candidate.label() + ", " + outcome);
-    coverage.count("call: " + candidate.draft().call().getClass().getSimpleName() + ", " + outcome);
+    if (candidate.call() != null) {
+coverage.count("call: " + candidate.call().getClass().getSimpleName() + ", " + outcome);
+}
     if (outcome.equals(OUTCOMES.getFirst())) {
       Event.kindsIn(Json.bytes(receipt.path("output")))
           .forEach(kind -> coverage.count("event: " + kind));

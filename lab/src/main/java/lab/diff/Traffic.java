@@ -1,5 +1,8 @@
 package lab.diff;
 
+import lab.ledger.OddSigners;
+import lab.ledger.Sender;
+import kestrel.crypto.SigningKey;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,11 +29,12 @@ final class Traffic {
   static final String EVERYDAY = "everyday";
 
   /** A run of this program at these depths fills the stack (P10) exactly. */
-  private static final int FULL_DEPTH = 396;
+  private static final int FULL_DEPTH = 394;
 
-  private static final int FULL_WIDE_DEPTH = 16;
+  private static final int FULL_WIDE_DEPTH = 15;
   private static final int MAX_MEMORY = 1 << 24;
   private static final long AMPLE_FUEL = 9_000_000;
+  private static final int BLOCKS_AWAY = 6 * Cast.EPOCH_BLOCKS;
   private static final int TRANSFER_BYTES = 145;
 
   private final Chain chain;
@@ -61,7 +65,9 @@ final class Traffic {
             .or(3, this::strainMemory)
             .or(8, this::oddBatch)
             .or(5, this::signOddly)
-            .or(5, this::mortal)
+            .or(5, offer -> offer.add("sr25519", dice.oneOf(cast.sr25519Signers), mix.nextCall()))
+.or(4, this::storeOnCredit)
+.or(5, this::mortal)
             .or(10, offer -> noise.add(offer, user(), mix.nextCall()));
   }
 
@@ -77,6 +83,7 @@ final class Traffic {
         offer.add(EVERYDAY, user(), mix.nextCall());
       }
     }
+    reportPresence(offer, runningAt(branch.head().number()));
     return offer;
   }
 
@@ -90,7 +97,7 @@ final class Traffic {
 
   private Call storageCall() {
     return switch (dice.nextInt(16)) {
-      case 0 -> new Call.ClearFrom(pairs.prefix(), dice.oneOf(0, 1, 2, 5, Call.MAX_CLEARED));
+      case 0 -> new Call.ClearFrom(pairs.key(), dice.oneOf(0, 1, 2, 5, Call.MAX_CLEARED));
       case 1, 2, 3, 4, 5 -> new Call.Delete(pairs.key());
       default -> new Call.Put(pairs.key(), pairs.value());
     };
@@ -130,18 +137,39 @@ final class Traffic {
     offer.add("odd amounts", sender, new Call.Transfer(to, value, dice.nextBoolean()));
   }
 
+  /** Stakes only grow here, so that the seats go on changing hands however long a run is. */
   private void stake(Offer offer) {
-    Sender staker = dice.oneOf(cast.stakers);
-    AccountState account = chain.account(offer.branch(), staker.key());
+    Operator operator = dice.oneOf(cast.operators);
     BigInteger value =
         BigInteger.valueOf(
             dice.oneOf(
                 List.of(0L, Amounts.MINIMUM_STAKE - 1, Amounts.MINIMUM_STAKE, Genesis.STAKE)));
-    Call call =
-        dice.nextBoolean()
-            ? new Call.Bond(value)
-            : new Call.Unbond(dice.nextBoolean() ? account.reserved() : value);
-    offer.add("staking", staker, call);
+    Call register = operator.register(chain.genesis().hash(), operator.voter());
+    offer.add(
+        "staking",
+        operator.account(),
+        dice.oneOf(List.of(new Call.Bond(value), new Call.Unbond(value), register)));
+  }
+
+  /** As these keys' nodes would, if the branch's head were final (X12). */
+  void reportPresence(Offer offer, List<SigningKey> running) {
+    BlockId head = offer.branch().head().id();
+    for (SigningKey key : running) {
+      if (Cast.RULES.isDue(key.key(), head.number() - 1, head.number())) {
+        offer.addReport("presence", new Evidence(chain.genesis().hash(), key, dice).presence(head));
+      }
+    }
+  }
+
+  /** One node at a time is away, for long enough to lose its seat. */
+  private List<SigningKey> runningAt(long number) {
+    Operator away = cast.operators.get((int) (number / BLOCKS_AWAY % cast.operators.size()));
+    return cast.operators.stream().filter(each -> !each.equals(away)).map(Operator::voter).toList();
+  }
+
+  private void storeOnCredit(Offer offer) {
+    Call put = new Call.Put(pairs.key(), dice.bytes(dice.oneOf(0, 1000, 20_000)));
+    offer.add("a poor account's deposit", dice.oneOf(cast.mayflies), put);
   }
 
   /** Trading 21 narrow frames for 20 wide ones adds one unit, and the other way takes it off. */
@@ -178,7 +206,12 @@ final class Traffic {
   }
 
   private void signOddly(Offer offer) {
-    offer.add("signature valid only by ZIP-215", dice.oneOf(cast.oddSigners), mix.nextCall());
+    Sender sender = dice.oneOf(cast.oddSigners);
+    if (OddSigners.isOfSmallOrder(sender.key())) {
+      offer.addDoomed("key of small order", sender, mix.nextCall(), sender::sign);
+    } else {
+      offer.add("signature valid only by ZIP-215", sender, mix.nextCall());
+    }
   }
 
   /** Born in this episode, so some have expired, and with a tip of any size. */

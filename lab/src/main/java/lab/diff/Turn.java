@@ -1,5 +1,7 @@
 package lab.diff;
 
+import kestrel.protocol.block.ScheduleSeed;
+import static java.util.Objects.requireNonNullElse;
 import java.util.List;
 import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
@@ -29,7 +31,12 @@ record Turn(Header parent, long slot, int rank, SigningKey author) {
     UnsealedHeader header =
         new UnsealedHeader(
             parent.hash(), parent.number() + 1, root, body.root(), slot, rank, announcement);
-    return new Block(seal(header), body);
+    return new Block(seal(header.with(null, nextSeed())), body);
+  }
+
+  /** What the real program states, unless the block ends an epoch. */
+  private ScheduleSeed nextSeed() {
+    return requireNonNullElse(parent.seed(), new ScheduleSeed(parent.hash(), parent.hash()));
   }
 
   Header seal(UnsealedHeader header) {

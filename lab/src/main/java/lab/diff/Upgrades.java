@@ -1,5 +1,7 @@
 package lab.diff;
 
+import lab.ledger.Sender;
+import kestrel.crypto.Key;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -25,23 +27,40 @@ record Upgrades(Stage stage) {
   /** Attempts that must not take effect, then one that does. */
   Branch plain(Branch branch) {
     Program next = otherThanRunning(branch);
-    long now = branch.head().number() + 1;
-    Sender authority = stage.cast.authority;
-    stage.extend(
+    long soonest = branch.head().number() + 1 + Cast.NOTICE_BLOCKS;
+    Call.Upgrade sound = new Call.Upgrade(next.code(), soonest);
+    Offer offer =
         stage
             .lightOffer(branch)
-            .add(
-                "upgrade to invalid code",
-                authority,
-                new Call.Upgrade(stage.dice.oneOf(INVALID).code(), now + 1))
-            .add("upgrade too early", authority, new Call.Upgrade(next.code(), now))
-            .add(
-                "upgrade without authority",
-                stage.traffic.user(),
-                new Call.Upgrade(next.code(), now + 1)));
+            .add("upgrade by a stranger", stage.traffic.user(), sound)
+            .add("upgrade by one member", member(0), new Call.Upgrade(fresh(next), soonest));
+    propose(offer, "upgrade to invalid code", new Call.Upgrade(stage.dice.oneOf(INVALID).code(), soonest));
+    propose(offer, "upgrade too early", new Call.Upgrade(next.code(), soonest - 1));
+    propose(offer, "upgrade to be cancelled", sound);
+    stage.extend(offer.add("cancelling", member(2), new Call.CancelUpgrade()));
     stage.grow(branch, schedule(branch, codeOf(next)) + 2);
     countIfRunning(branch, next, "enacted");
     return branch;
+  }
+
+  /** On a branch that is then left, the council drops a member, whose word then counts no more. */
+  Branch changeCouncil(Branch start) {
+    Branch branch = start.fork();
+    List<Key> two = List.of(member(0).key(), member(2).key());
+    for (Call.SetCouncil council :
+        List.of(
+            new Call.SetCouncil(1, two),
+            new Call.SetCouncil(3, two),
+            new Call.SetCouncil(2, List.of(two.getFirst(), two.getFirst())),
+            new Call.SetCouncil(2, two))) {
+      stage.extend(
+          stage
+              .lightOffer(branch)
+              .add("approving", member(1), council.approval())
+              .add("new council", member(0), council));
+    }
+    stage.extend(stage.lightOffer(branch).add("a former member", member(1), new Call.CancelUpgrade()));
+    return start;
   }
 
   /** Two branches enact different programs, and grow by turns. */
@@ -74,7 +93,7 @@ record Upgrades(Stage stage) {
   Branch toPuppet(Branch start) {
     RandomProgram puppet = new RandomProgram(stage.dice);
     Branch doomed = start.fork();
-    stage.grow(doomed, schedule(doomed, puppet.assembly().encode()));
+    enact(doomed, puppet.assembly().encode());
     for (int i = 0; i < PUPPET_BLOCKS; i++) {
       List<Transaction> candidates =
           Stream.generate(puppet::transaction).limit(stage.dice.nextInt(8)).toList();
@@ -102,17 +121,34 @@ record Upgrades(Stage stage) {
 
   /** Adds the block that schedules it, and returns how many more run the old code. */
   private int schedule(Branch branch, byte[] code) {
-    int wait = stage.dice.nextInt(1, 4);
-    Call upgrade = new Call.Upgrade(code, branch.head().number() + 1 + wait);
-    stage.extend(stage.lightOffer(branch).add("upgrade", stage.cast.authority, upgrade));
+    int wait = Cast.NOTICE_BLOCKS + stage.dice.nextInt(3);
+    Call.Upgrade upgrade = new Call.Upgrade(code, branch.head().number() + 1 + wait);
+    stage.extend(propose(stage.lightOffer(branch), "upgrade", upgrade));
     return wait;
+  }
+
+  /** The branch's next block is then the first to run the code. */
+  void enact(Branch branch, byte[] code) {
+    stage.grow(branch, schedule(branch, code));
+  }
+
+  private Offer propose(Offer offer, String label, Call.Upgrade upgrade) {
+    return offer.add("approving", member(1), upgrade.approval()).add(label, member(0), upgrade);
+  }
+
+  private Sender member(int index) {
+    return stage.cast.council.get(index);
+  }
+
+  private byte[] fresh(Program program) {
+    return Assembly.relabelled(program.code(), stage.dice.bytes(8));
   }
 
   /** Often under a hash that no cache has seen. */
   private byte[] codeOf(Program program) {
     return stage.dice.nextBoolean()
         ? program.code()
-        : Assembly.relabelled(program.code(), stage.dice.bytes(8));
+        : fresh(program);
   }
 
   /** A block comes first, since the head may be the last to run its program. */

@@ -1,5 +1,6 @@
 package lab.ledger;
 
+import kestrel.crypto.SignatureScheme;
 import java.math.BigInteger;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -32,8 +33,12 @@ public record Draft(Hash genesis, Era era, long nonce, long tip, Call call) {
   }
 
   public Transaction withSignature(Key sender, Signature signature) {
+    return withSignature(sender, SignatureScheme.ED25519, signature);
+  }
+
+  public Transaction withSignature(Key sender, SignatureScheme scheme, Signature signature) {
     ScaleWriter out =
-        new ScaleWriter().u8(SIGNED_VERSION_4).u8(0).key(sender).u8(0).signature(signature);
+        new ScaleWriter().u8(SIGNED_VERSION_4).u8(0).key(sender).bool(scheme == SignatureScheme.SR25519).signature(signature);
     return Transaction.ofContent(writeTerms(out).put(call).toBytes());
   }
 

@@ -33,6 +33,11 @@ public record Staker(
                 in.bool()));
   }
 
+  /** Whether a block may withdraw the stake, given its parent's slot. */
+  public boolean isFreeAt(long slot) {
+    return key.equals(NO_KEY) && Long.compareUnsigned(slot, freeAt) >= 0;
+  }
+
   @Override
   public void write(ScaleWriter out) {
     Amounts.writeU128(Amounts.writeU128(out, stake), slashed);

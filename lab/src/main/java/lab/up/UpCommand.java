@@ -1,5 +1,6 @@
 package lab.up;
 
+import kestrel.protocol.stake.StakeRules;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true)
 public final class UpCommand implements Callable<Integer> {
   private static final int USERS = 10_000;
+  private static final int SPARE_SEATS = 4;
   private static final int GUESTS = 16;
   private static final int BOOT_NODES = 3;
   private static final int OVERDUE_SLOTS = 10;
@@ -48,6 +50,9 @@ public final class UpCommand implements Callable<Integer> {
 
   @Option(names = "--slot-millis", paramLabel = "MS", description = "The length of a slot.")
   private long slotMillis = 6_000;
+
+  @Option(names = "--epoch-blocks", paramLabel = "N", description = "Blocks between elections; 0 for none.")
+  private int epochBlocks = 10;
 
   @Option(names = "--rate", paramLabel = "TX_PER_S", description = "The load; 0 for none.")
   private double rate = 50;
@@ -162,7 +167,8 @@ public final class UpCommand implements Callable<Integer> {
     Genesis genesis =
         new Genesis(seed, ChainParams.preset(genesisMillis, slotMillis), kestrels + ordos, USERS);
     guests().keys().forEach(genesis::fund);
-    return genesis;
+    StakeRules rules = new StakeRules(epochBlocks, Genesis.shortLock(epochBlocks));
+    return genesis.elections(rules, kestrels + ordos + SPARE_SEATS).notice(epochBlocks);
   }
 
   /** Scripts wait for this file, so it appears whole. */
@@ -173,20 +179,16 @@ public final class UpCommand implements Callable<Integer> {
       Map<String, Object> node = new LinkedHashMap<>();
       node.put("name", plan.name());
       node.put("client", plan.client().toString());
-      node.put("rpc", plan.rpcUri().toString());
+      node.put("peer", plan.listen().toString());
+node.put("rpc", plan.rpcUri().toString());
       node.put("http", "http://" + (plan.client() == Client.KESTREL ? plan.http() : plan.rpc()));
       node.put("pid", member.process().pid());
       node.put(
           "config", folder.resolve(plan.name()).resolve("node.toml").toAbsolutePath().toString());
       nodes.add(node);
     }
-    Accounts guests = guests();
-    List<Map<String, String>> accounts =
-        IntStream.range(0, GUESTS)
-            .mapToObj(i -> Map.of("seed", Hex.encode(guests.secret(i))))
-            .toList();
     Path partial = folder.resolve("network.json.partial");
-    Json.write(partial, Map.of("nodes", nodes, "accounts", accounts));
+    Json.write(partial, Map.of("nodes", nodes, "accounts", seedsOf(guests()), "council", seedsOf(Accounts.council(seed))));
     Path whole =
         Files.move(partial, folder.resolve("network.json"), StandardCopyOption.ATOMIC_MOVE);
     System.out.printf("Addresses and funded accounts are in %s%n", whole);
@@ -195,6 +197,12 @@ public final class UpCommand implements Callable<Integer> {
           "Status page: %s    RPC: %s%n",
           nodes.getFirst().get("http"), nodes.getFirst().get("rpc"));
     }
+  }
+
+  private static List<Map<String, String>> seedsOf(Accounts accounts) {
+    return IntStream.range(0, accounts.count())
+        .mapToObj(i -> Map.of("seed", Hex.encode(accounts.secret(i))))
+        .toList();
   }
 
   private void watch(LocalNetwork network, Genesis genesis, Header header)

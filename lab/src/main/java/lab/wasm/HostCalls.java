@@ -94,7 +94,7 @@ final class HostCalls {
     pointer(Layout.SIGNATURE, 64);
     bytes();
     pointer(Layout.PUBLIC_KEY, 32);
-    call(HostFunction.VERIFY);
+    call(dice.oneIn(3) ? HostFunction.VERIFY_SR25519 : HostFunction.VERIFY);
   }
 
   private void pointer(int usual, int length) {

@@ -110,6 +110,11 @@ public final class RandomProgram {
     endings.add(new byte[] {1, 0});
     endings.add(new ScaleWriter().u8(1).compact(2).raw(key).raw(key).toBytes());
     endings.add(new ScaleWriter().u8(1).compact(1).raw(key).toBytes());
+    // Seeds: alone, after a set, and one byte short or long.
+    byte[] seed = dice.bytes(33);
+    endings.add(new ScaleWriter().u8(0).raw(seed, 0, 32).toBytes());
+    endings.add(new ScaleWriter().u8(1).compact(1).raw(key).raw(seed, 0, 32).toBytes());
+    endings.add(new ScaleWriter().u8(0).raw(seed, 0, dice.oneOf(31, 33)).toBytes());
     endings.addAll(Collections.nCopies(ENDING_COUNT - endings.size(), new byte[] {0}));
     Collections.shuffle(endings, dice);
     ScaleWriter spans = new ScaleWriter();

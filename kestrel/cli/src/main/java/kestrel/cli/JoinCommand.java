@@ -33,7 +33,7 @@ public final class JoinCommand implements Callable<Integer> {
 
   @Option(
       names = "--checkpoint",
-      paramLabel = "SET:HASH",
+      paramLabel = "SET:HASH:SLOT",
       description = "Trust this, as kestrel checkpoint prints it on a node that you trust.")
   private @Nullable String checkpoint;
 
@@ -41,6 +41,11 @@ public final class JoinCommand implements Callable<Integer> {
       names = "--from-genesis",
       description = "Instead, trust every set since genesis, or since this node's finalized block.")
   private boolean fromGenesis;
+
+  @Option(
+      names = "--allow-expired",
+      description = "Take a checkpoint whose validators may have withdrawn their stake.")
+  private boolean allowExpired;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -67,7 +72,7 @@ public final class JoinCommand implements Callable<Integer> {
                 + " that you trust, or --from-genesis, with which validators who have left could"
                 + " lead this node onto a forged chain.");
       }
-      ValidatorSetProof trail = new ValidatorSetProof(peers, Blockchain.checkpointOf(store));
+      ValidatorSetProof trail = new ValidatorSetProof(store.genesis().hash(), peers, Blockchain.checkpointOf(store));
       if (checkpoint != null) {
         trust(store, trail, checkpoint);
       }
@@ -82,14 +87,18 @@ public final class JoinCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static void trust(Store store, ValidatorSetProof trail, String checkpoint)
+  private void trust(Store store, ValidatorSetProof trail, String checkpoint)
       throws InterruptedException {
-    if (!checkpoint.matches("\\d{1,15}:0x\\p{XDigit}{64}")) {
-      throw new OperatorError("--checkpoint must be a set id, a colon and a block's hash");
+    if (!checkpoint.matches("\\d{1,15}:0x\\p{XDigit}{64}(:\\d{1,15})?")) {
+      throw new OperatorError("--checkpoint must be as kestrel checkpoint prints it: SET:HASH:SLOT");
     }
     String[] parts = checkpoint.split(":");
     long setId = Long.parseLong(parts[0]);
     Hash hash = Hash.fromHex(parts[1]);
+    boolean expires = parts.length > 2;
+    if (expires && store.genesis().params().slotAt(System.currentTimeMillis()) >= Long.parseLong(parts[2])) {
+      refuseUnlessAllowed("has expired");
+    }
     Header own = store.blocks().endOfSet(setId - 1);
     if (setId <= trail.last().setId() && (own == null || !own.hash().equals(hash))) {
       throw new OperatorError(
@@ -97,5 +106,17 @@ public final class JoinCommand implements Callable<Integer> {
               + " use a later checkpoint or an empty data folder.");
     }
     trail.trust(setId, hash);
+    if (!expires && trail.last().header().seed() != null) {
+      refuseUnlessAllowed("does not say when it expires");
+    }
+  }
+
+  /** The lock comes with the checkpoint, since a forged state could claim any. */
+  private void refuseUnlessAllowed(String problem) {
+    if (!allowExpired) {
+      throw new OperatorError(
+          "the checkpoint " + problem + ". Validators who have withdrawn their stake can sign a forged"
+              + " history at no cost. Get a fresh one with kestrel checkpoint, or add --allow-expired.");
+    }
   }
 }

@@ -114,7 +114,7 @@ private record Outlook(@Nullable ValidatorSet announcement, @Nullable Hash seed)
   Ended end() throws Rejection {
     byte[] input =
         new ScaleWriter().raw(sharedInput).u64(beginFuel).list(receipts, ScaleWriter::put).toBytes();
-    long fuel = params.endFuel() + (long) END_FUEL_PER_BYTE * input.length;
+    long fuel = params.endFuel() + Math.min((long) END_FUEL_PER_BYTE * input.length, params.endFuel());
     CallResult end = session.call(Entry.END, input, fuel);
     Outlook outlook = outlookOf(end);
     ScheduleSeed seed = outlook.seed == null ? context.parent().seed() : new ScheduleSeed(context.genesis().hash(), outlook.seed);

@@ -1,5 +1,9 @@
 package kestrel.execution;
 
+import java.util.stream.IntStream;
+import java.util.Arrays;
+import kestrel.trie.KeyValue;
+import kestrel.trie.State;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static kestrel.sandbox.Code.code;
 
@@ -35,6 +39,14 @@ public final class Scribe {
 
   public static Transaction transaction(int number) {
     return Transaction.ofContent(new ScaleWriter().u32(number).toBytes());
+  }
+
+  /** Keys that each extend the last by a zero byte, so that the nth has n nodes on its path. */
+  public static State comb(byte[] first, int keys) {
+    return State.of(
+        IntStream.range(0, keys)
+            .mapToObj(more -> new KeyValue(Arrays.copyOf(first, first.length + more), new byte[1]))
+            .toList());
   }
 
   public static byte[] program() {

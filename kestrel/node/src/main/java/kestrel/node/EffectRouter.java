@@ -44,7 +44,10 @@ record EffectRouter(
       }
       case Effect.Alarm alarm -> divergences.raise(alarm);
       case Effect.Diverged diverged -> disk.inTurn(() -> divergences.record(diverged));
-      case Effect.Equivocated proof -> disk.inTurn(() -> divergences.keep(proof.evidence()));
+      case Effect.Equivocated proof -> {
+stake.offended(proof.evidence());
+disk.inTurn(() -> divergences.keep(proof.evidence()));
+}
     }
   }
 

@@ -120,10 +120,10 @@ this.signer = signer;
             loop::post);
     BlockService blocks = new BlockService(chain, transactions.pool(), signer, clock, workers, loop::post);
     HeadPublisher publisher = HeadPublisher.of(view, chain.highest(), maintainer, api, workers);
-    StakeWatch stake = new StakeWatch(new Reporter(chain, transactions.pool(), signer), workers.pool("reports", 1), chain.shelf()::header);
+    StakeWatch stake = new StakeWatch(new Reporter(chain, transactions.pool(), signer), workers.pool("reports", 1), chain.blocks()::header);
     EffectRouter effects =
         new EffectRouter(
-            peers, blocks, disk, transactions, divergences, publisher, collector, shadow);
+            peers, blocks, disk, transactions, divergences, publisher, collector, shadow, stake);
     Launch launch = new Launch(config.genesis());
     SavedAddresses addresses = new SavedAddresses(config.data(), workers.pool("addresses", 1));
     engine.restore(addresses.read());
@@ -133,6 +133,7 @@ this.signer = signer;
     Consumer<Event> handled =
         event -> {
           effects.handled(event, engine);
+stake.handled(engine.consensus(), clock.timerMillis());
           collector.warnings().look(event, engine);
           launch.follow(engine.consensus().checkpoint().header());
           addresses.saveIfDue(engine, clock.timerMillis());

@@ -15,11 +15,13 @@ public final class ValidatorSetProof {
   /** One peer may be behind, or pretend to be. */
   private static final int ANSWERS_WITH_NO_NEWS = 4;
 
+  private final Hash genesisHash;
   private final SyncPeers source;
   private final List<FinalHeader> proven = new ArrayList<>();
   private Checkpoint last;
 
-  public ValidatorSetProof(SyncPeers source, Checkpoint trusted) {
+  public ValidatorSetProof(Hash genesisHash, SyncPeers source, Checkpoint trusted) {
+this.genesisHash = genesisHash;
     this.source = source;
     this.last = trusted;
   }
@@ -69,6 +71,7 @@ public final class ValidatorSetProof {
 
   private boolean accept(Justifications.Item item) {
     if (!item.justification().target().equals(item.header().id())
+|| !isOnChain(item)
         || ValidJustification.check(item.justification(), last.setId(), last.set()).isEmpty()) {
       return false;
     }
@@ -78,6 +81,14 @@ public final class ValidatorSetProof {
     last = last.movedTo(item.header());
     proven.add(new FinalHeader(item.header(), item.justification(), last.setId()));
     return true;
+  }
+
+  /** Only votes for blocks that name this chain could be held against their signers (B3, F8). */
+  private boolean isOnChain(Justifications.Item item) {
+    Header header = item.header();
+    boolean needsSeed = last.header().seed() != null || header.seed() != null;
+    return (!needsSeed || header.names(genesisHash))
+        && item.justification().staysOnChain(header, genesisHash);
   }
 
   private static List<Justifications.Item> items(SyncPeers.Reply reply) {

@@ -1,5 +1,7 @@
 package lab.run.actions;
 
+import kestrel.conformance.Json;
+import java.util.Optional;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import kestrel.crypto.Hex;
@@ -23,8 +25,9 @@ record Signatory(Action.Turn turn, SigningKey key, List<LiveNode> through) {
     turn.host().load().send(transaction, turn.step().name(), through, mustFinalize);
   }
 
-  JsonNode read(byte[] storageKey) throws InterruptedException {
-    return ask("state_getStorage", Hex.encode(storageKey));
+  Optional<byte[]> read(byte[] storageKey) throws InterruptedException {
+    JsonNode value = ask("state_getStorage", Hex.encode(storageKey));
+    return value.isNull() ? Optional.empty() : Optional.of(Json.bytes(value));
   }
 
   private JsonNode ask(String method, String argument) throws InterruptedException {

@@ -1,53 +1,132 @@
 package lab.run.actions;
 
+import lab.ledger.Storage;
+import java.util.Map;
 import java.math.BigInteger;
-import kestrel.conformance.Json;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import kestrel.crypto.Key;
 import kestrel.crypto.SigningKey;
-import lab.ledger.AccountState;
+import kestrel.protocol.OperatorError;
+import lab.ledger.Accounts;
+import lab.ledger.Amounts;
 import lab.ledger.Call;
 import lab.ledger.Genesis;
-import lab.ledger.Storage;
+import lab.ledger.Staker;
 import lab.run.Action;
 import lab.run.LiveNode;
+import lab.run.actions.Seat.Standing;
+import lab.scenario.Plan;
+import lab.scenario.Section;
 import lab.scenario.Step;
-import tools.jackson.databind.JsonNode;
 
-/** Changes the stake of each key of the target, so that the next election changes the set. */
+/**
+ * Acts for the account behind each key of the target, and then waits for that to take effect, since
+ * elections take some epochs.
+ */
 final class Staking implements Action {
   private interface Change {
-    Call of(Signatory validator) throws InterruptedException;
+    void make(Turn turn, Seat seat, SigningKey voter) throws InterruptedException;
   }
 
-  private final Change change;
-  private final boolean mustFinalize;
+  /** Without {@code within}, a step waits this long, and then goes on whatever has happened. */
+  private static final int EPOCHS_WAITED = 8;
 
-  private Staking(Step step, Change change) {
-    this.mustFinalize = step.options().flag("must_finalize", true);
+  private final Change change;
+  private final Standing awaited;
+  private final boolean isRequired;
+  private final long withinMillis;
+  private final String from;
+
+  private Staking(Step step, Standing usual, Change change) {
+    Section in = step.options();
+    List<String> choices = new ArrayList<>();
+    List.of(Standing.values()).forEach(each -> choices.add(each.name().toLowerCase(Locale.ROOT)));
+    String first = choices.remove(usual.ordinal());
+    this.awaited =
+        Standing.valueOf(in.choice("await", first, choices.toArray(String[]::new)).toUpperCase(Locale.ROOT));
+    this.isRequired = in.has("within");
+    this.withinMillis = in.millis("within", "0 s");
+    this.from = in.text("from", "");
     this.change = change;
   }
 
-  /** Stakes more than any validator of the genesis has. */
+  /** Stakes more than any validator of the genesis has, and registers the key if it is new. */
   static Staking bond(Step step) {
-    long stake = Genesis.STAKE * step.options().count("stakes", 2);
-    return new Staking(step, _ -> new Call.Bond(BigInteger.valueOf(stake)));
+    Call bond = new Call.Bond(BigInteger.valueOf(Genesis.STAKE * step.options().count("stakes", 2)));
+    boolean mustFinalize = mustFinalize(step);
+    return new Staking(step, Standing.SEATED, (turn, seat, voter) -> {
+      boolean isNew = seat.owner().read(Storage.votingKey(voter.key())).isEmpty();
+      Call call = isNew ? new Call.Batch(List.of(bond, registration(turn, seat, voter))) : bond;
+      seat.owner().send(call, mustFinalize);
+    });
   }
 
   static Staking unbond(Step step) {
+    boolean mustFinalize = mustFinalize(step);
+    return new Staking(
+        step, Standing.UNSEATED, (_, seat, _) -> seat.owner().send(new Call.StepDown(), mustFinalize));
+  }
+
+  /** The accounts of the node named by {@code from} register the target's keys instead. */
+  static Staking rotate(Step step) {
+    if (!step.options().has("from")) {
+      throw step.options().wrong("from", "must name the node whose seats are taken over");
+    }
     return new Staking(
         step,
-        validator -> {
-          JsonNode account = validator.read(Storage.account(validator.key().key()));
-          return new Call.Unbond(AccountState.decode(Json.bytes(account)).reserved());
-        });
+        Standing.SEATED,
+        (turn, seat, voter) -> seat.owner().send(registration(turn, seat, voter), true));
+  }
+
+  static Staking withdraw(Step step) {
+    return new Staking(
+        step, Standing.WITHDRAWN, (_, seat, _) -> seat.owner().send(new Call.Unbond(Amounts.MAX), true));
+  }
+
+  static Staking await(Step step) {
+    return new Staking(step, Standing.SEATED, (_, _, _) -> {});
   }
 
   @Override
   public void begin(Turn turn) throws InterruptedException {
+    Plan plan = turn.host().site().plan();
+    List<Key> replaced = new ArrayList<>();
+    plan.members().stream().filter(node -> node.name().equals(from)).forEach(node -> replaced.addAll(node.keys()));
+    List<Map.Entry<LiveNode, Seat>> seats = new ArrayList<>();
     for (LiveNode node : turn.nodes()) {
-      for (SigningKey key : node.member().signers()) {
-        Signatory validator = new Signatory(turn, key, turn.host().nodes());
-        validator.send(change.of(validator), mustFinalize);
+      for (SigningKey voter : node.member().signers()) {
+        if (!from.isEmpty() && replaced.isEmpty()) {
+          throw new OperatorError(from + " has too few keys to be rotated to " + node.name());
+        }
+        SigningKey account = Accounts.owner(plan.seed(), from.isEmpty() ? voter.key() : replaced.removeFirst());
+        Seat seat = new Seat(new Signatory(turn, account, turn.host().nodes()), voter.key());
+        change.make(turn, seat, voter);
+        seats.add(Map.entry(node, seat));
       }
     }
+    long sinceMillis = System.currentTimeMillis();
+    long untilMillis = sinceMillis + (isRequired ? withinMillis : usualWaitMillis(plan));
+    for (Map.Entry<LiveNode, Seat> each : seats) {
+      if (each.getValue().await(awaited, untilMillis - System.currentTimeMillis())) {
+        turn.measure("waited_s", (System.currentTimeMillis() - sinceMillis) / 1e3);
+      } else if (isRequired) {
+        turn.miss(each.getKey(), "was not %s within %d ms".formatted(awaited, withinMillis));
+      }
+    }
+  }
+
+  private static long usualWaitMillis(Plan plan) {
+    return EPOCHS_WAITED * plan.scenario().chain().stake().period() * plan.scenario().slotMillis();
+  }
+
+  private static Call registration(Turn turn, Seat seat, SigningKey voter) {
+    return Call.Register.of(turn.host().genesis().hash(), seat.owner().key().key(), voter);
+  }
+
+  private static boolean mustFinalize(Step step) {
+    return step.options().flag("must_finalize", true);
   }
 }

@@ -113,7 +113,8 @@ public final class HostFunctions implements Host {
     boolean isEd25519 = scheme == SignatureScheme.ED25519;
     byte[] signature = caller.read(Instance.span(signatureAddress, Signature.BYTES));
     byte[] key = caller.read(Instance.span(keyAddress, Key.BYTES));
-    caller.charge(250_000 + (isEd25519 ? 10L : 20L) * caller.measure(messageSpan));
+long messageBytes = caller.measure(messageSpan);
+    caller.charge(isEd25519 ? 250_000 + 10 * messageBytes : 300_000 + 20 * messageBytes);
     byte[] message = caller.read(messageSpan);
     boolean valid = signatures.verify(scheme, key, message, signature);
     completed(isEd25519 ? HostFunction.VERIFY : HostFunction.VERIFY_SR25519, caller, signature, message, key);

@@ -1,5 +1,9 @@
 package kestrel.execution.host;
 
+import kestrel.execution.Scribe;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import static kestrel.execution.host.Storage.Meter.FREE;
 import static kestrel.trie.State.KEY_ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,6 +34,25 @@ class StorageOverlayTest {
     }
   }
 
+  @Test
+  void everyAccessPaysForItsPathInTheParentWhateverTheBlockHasWritten() {
+    StorageOverlay overlay = new StorageOverlay(Scribe.comb(new byte[0], 20));
+    assertThat(charged(meter -> overlay.get(new byte[15], meter))).isZero();
+    assertThat(charged(meter -> overlay.get(new byte[16], meter))).isEqualTo(20_000);
+    assertThat(charged(meter -> overlay.clear(new byte[17], meter))).isEqualTo(40_000);
+    assertThat(charged(meter -> overlay.get(new byte[17], meter))).isEqualTo(40_000);
+    assertThat(charged(meter -> overlay.set(new byte[99], new byte[1], meter))).isEqualTo(80_000);
+    // Its argument, a skip with the skipped key's toll, and the answer.
+    assertThat(charged(meter -> overlay.nextKey(new byte[16], meter)))
+        .isEqualTo(20_000 + 50_000 + 40_000 + 60_000);
+  }
+
+  private static long charged(Consumer<Storage.Meter> access) {
+    AtomicLong fuel = new AtomicLong();
+    access.accept(fuel::addAndGet);
+    return fuel.get();
+  }
+
   private static void exercise(
       StorageOverlay overlay, NavigableMap<byte[], byte[]> parent, int seed) {
     Random random = new Random(~seed);
@@ -39,10 +62,10 @@ class StorageOverlayTest {
     for (int step = random.nextInt(80); step > 0; step--) {
       byte[] key = key(random);
       switch (random.nextInt(12)) {
-        case 0 -> assertThat(overlay.get(key)).isEqualTo(model.get(key));
+        case 0 -> assertThat(overlay.get(key, FREE)).isEqualTo(model.get(key));
         case 1, 2 -> {
           byte[] value = value(random);
-          overlay.set(key, value);
+          overlay.set(key, value, FREE);
           model.put(key, value);
         }
         case 3 -> {
@@ -55,7 +78,7 @@ class StorageOverlayTest {
         }
         case 6, 7 -> checkNextKey(overlay, parent, model, key);
         default -> {
-          overlay.clear(key);
+          overlay.clear(key, FREE);
           model.remove(key);
         }
       }
@@ -71,7 +94,7 @@ class StorageOverlayTest {
       byte[] key) {
     AtomicInteger skips = new AtomicInteger();
     byte[] expected = model.higherKey(key);
-    assertThat(overlay.nextKey(key, skips::incrementAndGet)).isEqualTo(expected);
+    assertThat(overlay.nextKey(key, fuel -> skips.addAndGet((int) (fuel / 50_000)))).isEqualTo(expected);
     NavigableMap<byte[], byte[]> after = parent.tailMap(key, false);
     assertThat(skips).hasValue((expected == null ? after : after.headMap(expected)).size());
   }

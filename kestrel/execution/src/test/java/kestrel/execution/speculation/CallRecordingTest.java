@@ -1,5 +1,6 @@
 package kestrel.execution.speculation;
 
+import static kestrel.execution.host.Storage.Meter.FREE;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,11 +44,11 @@ class CallRecordingTest {
 
   @Test
   void itDoesNotReplayOnceAValueThatItReadHasChangedOrGone() {
-    storage.set(Scribe.SOURCE, new byte[41]);
+    storage.set(Scribe.SOURCE, new byte[41], FREE);
     assertThat(replays(copying, Scribe.FUEL_LIMIT)).isFalse();
-    storage.clear(Scribe.SOURCE);
+    storage.clear(Scribe.SOURCE, FREE);
     assertThat(replays(copying, Scribe.FUEL_LIMIT)).isFalse();
-    storage.set(Scribe.SOURCE, new byte[40]);
+    storage.set(Scribe.SOURCE, new byte[40], FREE);
     assertThat(replays(copying, Scribe.FUEL_LIMIT)).isTrue();
   }
 
@@ -56,12 +57,11 @@ class CallRecordingTest {
     byte[] input = copying.input();
     long fuel = copying.result().fuelUsed();
     Program another = Program.compile(Scribe.program());
-    assertThat(copying.replay(another, Entry.DISPATCH, input, fuel, storage)).isFalse();
-    assertThat(copying.replay(PROGRAM, Entry.ADMIT, input, fuel, storage)).isFalse();
-    assertThat(copying.replay(PROGRAM, Entry.DISPATCH, new byte[input.length], fuel, storage))
-        .isFalse();
+    assertThat(copying.replay(another, Entry.DISPATCH, input, fuel, storage)).isNull();
+    assertThat(copying.replay(PROGRAM, Entry.ADMIT, input, fuel, storage)).isNull();
+    assertThat(copying.replay(PROGRAM, Entry.DISPATCH, new byte[input.length], fuel, storage)).isNull();
     assertThat(replays(copying, fuel - 1)).isFalse();
-    assertThat(storage.get(Scribe.COPY)).isNull();
+    assertThat(storage.get(Scribe.COPY, FREE)).isNull();
   }
 
   @Test
@@ -71,35 +71,39 @@ class CallRecordingTest {
             new Access(Kind.WRITE, Scribe.COPY, new byte[1]),
             new Access(Kind.GET, Scribe.SOURCE, null));
     assertThat(replays(stale, Scribe.FUEL_LIMIT)).isFalse();
-    assertThat(storage.get(Scribe.COPY)).isNull();
+    assertThat(storage.get(Scribe.COPY, FREE)).isNull();
   }
 
   @Test
   void anEmptyValueIsNotAnAbsentOne() {
-    storage.set(Scribe.COPY, new byte[0]);
+    storage.set(Scribe.COPY, new byte[0], FREE);
     assertThat(replays(doing(new Access(Kind.GET, Scribe.COPY, null)), Scribe.FUEL_LIMIT))
         .isFalse();
   }
 
   @Test
-  void aNextKeyThatMustNowPayToSkipAKeyDoesNotReplayThoughItsAnswerIsTheSame() {
-    storage.clear(Scribe.SOURCE);
-    assertThat(replays(doing(new Access(Kind.NEXT_KEY, Scribe.SOURCE, null)), Scribe.FUEL_LIMIT))
-        .isTrue();
-    assertThat(replays(doing(new Access(Kind.NEXT_KEY, Scribe.COPY, null)), Scribe.FUEL_LIMIT))
-        .isFalse();
+  void aReplayAddsTheSkipsAndTollsOfWhereItIsMadeAndFailsIfTheyDoNotFit() {
+    StorageOverlay deep = new StorageOverlay(Scribe.comb(new byte[0], 18));
+    deep.clear(new byte[17], FREE);
+    CallRecording scan = doing(new Access(Kind.NEXT_KEY, new byte[16], null));
+    long fuel = scan.result().fuelUsed() + 20_000 + 50_000 + 40_000;
+
+    assertThat(scan.replay(PROGRAM, Entry.DISPATCH, scan.input(), fuel - 1, deep)).isNull();
+    assertThat(scan.replay(PROGRAM, Entry.DISPATCH, scan.input(), fuel + 1, deep))
+        .extracting(CallResult::fuelUsed)
+        .isEqualTo(fuel);
   }
 
   @Test
   void aNextKeyDoesNotReplayOnceAKeyIsWrittenInBetween() {
     CallRecording scan = doing(new Access(Kind.NEXT_KEY, new byte[0], Scribe.SOURCE));
     assertThat(replays(scan, Scribe.FUEL_LIMIT)).isTrue();
-    storage.set(Scribe.COPY, new byte[1]);
+    storage.set(Scribe.COPY, new byte[1], FREE);
     assertThat(replays(scan, Scribe.FUEL_LIMIT)).isFalse();
   }
 
   private boolean replays(CallRecording recording, long fuel) {
-    return recording.replay(PROGRAM, Entry.DISPATCH, recording.input(), fuel, storage);
+    return recording.replay(PROGRAM, Entry.DISPATCH, recording.input(), fuel, storage) != null;
   }
 
   private CallRecording doing(Access... accesses) {

@@ -1,5 +1,6 @@
 package kestrel.node.monitor;
 
+import kestrel.protocol.vote.Checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -75,9 +76,18 @@ public record OperatorMethods(
     return loop.ask(engine -> engine.peers().size());
   }
 
-  /** N11, as {@code kestrel join} takes it: a set's id, and the block that announced the set. */
-  private String checkpointOf(long setId) {
-    return setId + ":" + requireNonNull(chain.store().blocks().endOfSet(setId - 1)).hash();
+  /**
+   * N11, as {@code kestrel join} takes it: a set's id, the block that announced the set and, if
+   * stake is locked, the first slot in which a member could have its stake back.
+   */
+  private String checkpointOf(Checkpoint finalized) {
+    Header start = requireNonNull(chain.store().blocks().endOfSet(finalized.setId() - 1));
+    String expiry =
+        chain
+            .stakeRules(finalized.header())
+            .map(rules -> ":" + rules.lockEnd(finalized.header().slot()))
+            .orElse("");
+    return finalized.setId() + ":" + start.hash() + expiry;
   }
 
   private Status status() {
@@ -95,7 +105,7 @@ public record OperatorMethods(
         divergence,
         collector.warnings().clockReport(),
         divergences.conflict(),
-        checkpointOf(now.finalized().setId()),
+        checkpointOf(now.finalized()),
         chain.store().blocks().unexecuted().orElse(null),
         now.keys().stream()
             .map(key ->

@@ -36,6 +36,11 @@ public record StakeRules(long period, long lockSlots) implements Encodable {
     return Math.floorDiv(to - turn, period) > Math.floorDiv(from - turn, period);
   }
 
+  /** When a lock that starts in this slot ends. No slot reaches 2^48. */
+  public long lockEnd(long slot) {
+    return lockSlots >>> 48 == 0 ? slot + lockSlots : 1L << 48;
+  }
+
   @Override
   public void write(ScaleWriter out) {
     out.u32(period).u64(lockSlots);

@@ -1,4 +1,4 @@
-package lab.diff;
+package lab.ledger;
 
 import cafe.cryptography.curve25519.CompressedEdwardsY;
 import cafe.cryptography.curve25519.Constants;
@@ -19,7 +19,7 @@ import kestrel.crypto.Signature;
 import kestrel.protocol.scale.ScaleWriter;
 
 /** Signers whose signatures are valid by E7, and which most Ed25519 libraries refuse. */
-final class OddSigners {
+public final class OddSigners {
   private static final BigInteger GROUP_ORDER =
       BigInteger.ONE.shiftLeft(252).add(new BigInteger("27742317777372353535851937790883648493"));
 
@@ -40,7 +40,7 @@ final class OddSigners {
   private OddSigners() {}
 
   /** Keys of small order, then keys that are an ordinary point plus one of small order. */
-  static List<Sender> all() {
+  public static List<Sender> all() {
     List<Sender> senders = new ArrayList<>();
     for (byte[] point : SMALL_ORDER) {
       senders.add(new Sender(Key.fromBytes(point), message -> signSmall(point, message)));
@@ -53,8 +53,13 @@ final class OddSigners {
     return senders;
   }
 
+  /** The program takes no signature under such a key, since anybody could make one. */
+  public static boolean isOfSmallOrder(Key key) {
+    return SMALL_ORDER.stream().map(Key::fromBytes).anyMatch(key::equals);
+  }
+
   /** The same signature with L added to S: the equation still holds, and E7 refuses it. */
-  static Signature unreduced(Signature signature) {
+  public static Signature unreduced(Signature signature) {
     byte[] bytes = signature.toBytes();
     int carry = 0;
     for (int i = 0; i < 32; i++) {
