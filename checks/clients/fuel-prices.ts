@@ -123,7 +123,7 @@ const WORKLOADS: Record<string, () => ReturnType<typeof measure>> = {
   "puts of 64 KiB": () =>
     measureCalls(32, () => tx.store.put(random.bytes(8), random.bytes(65_536))),
   "batches of 16 empty clears": () =>
-    measureCalls(600, () => batch(() => tx.store.clearPrefix(random.bytes(8), 1))),
+    measureCalls(600, () => batch(() => tx.store.clearFrom(random.bytes(8), 1))),
   loops: () => measureCalls(FULL, () => tx.compute.run(30_000, 0, 0, 0, 1e6)),
   "batches of 16 recursions": () =>
     measureCalls(FULL, () => batch(() => tx.compute.run(0, 400, 0, 0, 1e5))),

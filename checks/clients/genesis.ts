@@ -3,7 +3,7 @@ import { blake2AsHex } from "@polkadot/util-crypto";
 import { type Hex, program, type State } from "./repository.js";
 import { bytes, compact, join, repeat, u32, u64, u8, vec } from "./scale.js";
 import { stateRoot } from "./smoldot.js";
-import type { Person } from "./wallet.js";
+import { type Person, stored } from "./wallet.js";
 
 export const CODE = stringToHex(":code");
 
@@ -15,12 +15,13 @@ export const PRESET = {
   beginFuel: 100_000_000,
   admitFuel: 5_000_000,
   endFuel: 400_000_000,
-  blockFuel: 1_600_000_000,
+  blockFuel: 2_000_000_000,
 };
 
 export interface Genesis {
   /** The bytes of the genesis file (spec X10). */
   file: Hex;
+  header: Hex;
   hash: Hex;
   root: Hex;
   state: State;
@@ -35,21 +36,14 @@ export interface Clock {
 export async function makeGenesis(
   validators: Person[],
   pairs: Iterable<[Hex, Hex]>,
-  clock: Clock = { genesisMillis: 0, slotMillis: 6000 },
+  settings: Clock & Partial<typeof PRESET> = { genesisMillis: 0, slotMillis: 6000 },
 ): Promise<Genesis> {
-  const state: State = new Map([...pairs, [CODE, program(1)]]);
+  const [paramsKey, params] = stored("system.params", { ...PRESET, ...settings });
+  const state: State = new Map([[paramsKey, params], [CODE, program(1)], ...pairs]);
   const root = await stateRoot(state);
-  const params = bytes(
-    u64(clock.genesisMillis),
-    u32(clock.slotMillis),
-    u8(PRESET.ranks),
-    u32(PRESET.maxTransactions),
-    u32(PRESET.maxBodyBytes),
-    ...[PRESET.beginFuel, PRESET.admitFuel, PRESET.endFuel, PRESET.blockFuel].map(u64),
-  );
   const set = bytes(u8(1), vec(validators.map(({ id }) => join(id, u64(1)))), u32(0));
   const digest = vec([
-    join(u8(4), stringToHex("TSRA"), params),
+    join(u8(4), stringToHex("TSRA"), bytes(params)),
     join(u8(4), stringToHex("FRNK"), set),
   ]);
   const header = join(repeat(0, 32), compact(0), root, blake2AsHex(new Uint8Array()), digest);
@@ -58,5 +52,5 @@ export async function makeGenesis(
     (all, record) => `${all}${record.slice(2)}`,
     join(stringToHex("TSRG"), bytes(header)),
   );
-  return { file, hash: blake2AsHex(header), root, state };
+  return { file, header, hash: blake2AsHex(header), root, state };
 }

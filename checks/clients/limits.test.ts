@@ -6,8 +6,9 @@ import type { Call } from "@polkadot/types/interfaces";
 import { makeGenesis } from "./genesis.js";
 import { CLIENTS, type Hex, program } from "./repository.js";
 import { join, repeat, sizeOf, u32, u8 } from "./scale.js";
+import { register } from "./stake.js";
 import { Outcome, type Receipt, Target } from "./target.js";
-import { account, person, stored, tx, Wallet } from "./wallet.js";
+import { account, person, soleCouncillor, stored, tx, Wallet } from "./wallet.js";
 
 const { Succeeded, Aborted } = Outcome;
 const [validator, alice, bob] = ["validator", "alice", "bob"].map(person);
@@ -17,6 +18,7 @@ const range = (count: number) => Array.from({ length: count }, (_, index) => ind
 for (const client of CLIENTS) {
   describe(`the program on ${client}`, () => {
     let target: Target;
+    let genesisHash: Hex;
     before(() => void (target = new Target(client)));
     after(() => target.close());
 
@@ -24,12 +26,13 @@ for (const client of CLIENTS) {
     async function newChain(): Promise<(calls: Call[]) => Promise<Receipt[]>> {
       const pairs = [
         account(alice.id, 10n ** 21n),
-        stored("upgrade.authority", alice.id),
+        soleCouncillor(alice),
         stored("system.reapedNonce", 1, bob.id),
       ];
       const genesis = await makeGenesis([validator], pairs);
       await target.ask("init", { genesis: genesis.file, seeds: [validator.seed] });
-      const wallet = new Wallet(genesis.hash);
+      genesisHash = genesis.hash;
+      const wallet = new Wallet(genesisHash);
       let head: Hex = genesis.hash;
       let slot = 0;
       return async (calls) => {
@@ -80,8 +83,8 @@ for (const client of CLIENTS) {
 
     test("the costliest form of each call fits its limit", async () => {
       const block = await newChain();
-      const { put, clearPrefix } = tx.store;
-      const longest = (last: number) => join(repeat(0xff, 447), u8(last));
+      const { put, clearFrom } = tx.store;
+      const longest = (last: number) => join(repeat(0xff, 445), u8(last));
       const receipts = await block([
         put(longest(0), repeat(1, 65_536)),
         put("0x", "0x"),
@@ -89,9 +92,16 @@ for (const client of CLIENTS) {
         tx.utility.batchAll(range(16).map((index) => put(longest(index), "0x"))),
         tx.staking.bond(2n ** 65n),
         tx.staking.bond(2n ** 65n),
+        register(genesisHash, { owner: alice, key: person("voting key") }),
+        tx.staking.stepDown(),
         tx.staking.unbond(2n ** 65n),
         tx.staking.unbond(2n ** 65n),
         tx.upgrade.schedule(paddedProgram(262_144), 99),
+        tx.upgrade.cancel(),
+        tx.upgrade.setCouncil(
+          2,
+          range(16).map((index) => repeat(index, 32)),
+        ),
       ]);
 
       const putAll = (keys: Hex[]) => tx.utility.batchAll(keys.map((key) => put(key, "0x")));
@@ -104,11 +114,12 @@ for (const client of CLIENTS) {
         tx.utility.batchAll(keys.map((key) => tx.store.delete(key))),
       );
       receipts.push(
-        ...(await block([put("0x", repeat(1, 65_536)), ...deletes, clearPrefix("0x", 64)])),
+        ...(await block([put("0x", repeat(1, 65_536)), ...deletes, clearFrom("0x", 64)])),
       );
 
       // It reaps one account and brings another back.
-      receipts.push(...(await block([tx.balances.transferAll(bob.id, false)])));
+      const otherBlock = await newChain();
+      receipts.push(...(await otherBlock([tx.balances.transferAll(bob.id, false)])));
       assert.deepEqual(new Set(outcomesOf(receipts)), new Set([Succeeded]));
     });
   });

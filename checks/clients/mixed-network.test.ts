@@ -6,7 +6,7 @@ import { connect, payNewAccount, sendUntilFinal } from "./payments.js";
 import { PROBES } from "./probes.js";
 import { program } from "./repository.js";
 import { eventually } from "./shell.js";
-import { account, person, stored } from "./wallet.js";
+import { account, person, soleCouncillor } from "./wallet.js";
 
 /** Blocks in which the upgrade's transaction must be included. */
 const NOTICE = 12;
@@ -20,7 +20,7 @@ test(
     // A quorum is three, so nothing is finalized unless both clients agree.
     const network = await Network.start(
       ["kestrel", "kestrel", "ordo", "ordo"],
-      [account(alice.id, 10n ** 18n), stored("upgrade.authority", alice.id)],
+      [account(alice.id, 10n ** 18n), soleCouncillor(alice)],
     );
     t.after(() => network.stop());
     assert.equal((await network.finalizedHashes(2)).length, 1);

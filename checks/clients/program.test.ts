@@ -8,9 +8,10 @@ import { Random } from "./random.js";
 import { CLIENTS, type Hex, program, type State } from "./repository.js";
 import { bytes, join, slice, u32, u64, u8, vec } from "./scale.js";
 import * as smoldot from "./smoldot.js";
+import { elections, presence } from "./stake.js";
 import { type BuiltBlock, Outcome, Target } from "./target.js";
 import { RICH, STAKE, Traffic } from "./traffic.js";
-import { account, person, stored, tx, Wallet } from "./wallet.js";
+import { account, person, soleCouncillor, sr25519Person, tx, Wallet } from "./wallet.js";
 
 const BLOCKS = 12;
 const TRANSACTIONS_PER_BLOCK = 12;
@@ -18,8 +19,13 @@ const UPGRADE_AT = 6;
 const NOTE_OFFSET = 9;
 
 const author = person("validator");
-const senders = ["alice", "bob", "carol"].map(person);
+const senders = [person("alice"), person("bob"), sr25519Person("carol")];
 const visitor = person("visitor");
+
+/** The 64 bytes after the draw's tag and length (spec E4). */
+function drawOf(block: Hex): Hex {
+  return `0x${/06545352440101(.{128})/.exec(block)![1]}`;
+}
 
 class Replay {
   constructor(
@@ -30,7 +36,7 @@ class Replay {
   async block(context: Hex, slot: number, transactions: Hex[], built: BuiltBlock): Promise<void> {
     const code = this.state.get(CODE)!;
     const header = join(context, u64(slot), author.id);
-    await this.call(code, "begin", header);
+    await this.call(code, "begin", join(header, drawOf(built.block)));
     const receipts: Hex[] = [];
     for (const [index, receipt] of built.receipts.entries()) {
       const input = join(context, transactions[index]);
@@ -72,9 +78,8 @@ for (const client of CLIENTS) {
       [author],
       [
         ...[author, ...senders].map(({ id }) => account(id, RICH)),
-        stored("upgrade.authority", author.id),
-        stored("staking.epochLength", 4),
-        stored("staking.validatorCount", 1),
+        soleCouncillor(author),
+        ...elections({ period: 4, lock: 16, seats: 1, minStake: STAKE }, [[author, STAKE]], RICH),
       ],
     );
     await target.ask("init", { genesis: genesis.file, seeds: [author.seed] });
@@ -98,6 +103,10 @@ for (const client of CLIENTS) {
           wallet.sign(random.pick(senders), traffic.nextCall()),
         ),
       ];
+      if (number % 2 === 0)
+        transactions.push(
+          presence(genesis.hash, author, { number: number - 1, hash: hashes[number - 1] }),
+        );
       if (number === 2)
         transactions.push(wallet.sign(author, tx.upgrade.schedule(program(2), UPGRADE_AT)));
 

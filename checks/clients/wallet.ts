@@ -5,7 +5,7 @@ import type { KeyringPair } from "@polkadot/keyring/types";
 import { expandMetadata, Metadata, TypeRegistry } from "@polkadot/types";
 import type { Call, RuntimeVersion } from "@polkadot/types/interfaces";
 import { unwrapStorageType } from "@polkadot/types/util";
-import { compactStripLength, hexToU8a, u8aToHex } from "@polkadot/util";
+import { compactStripLength, hexToU8a, isHex, u8aToHex } from "@polkadot/util";
 import { blake2AsHex, cryptoWaitReady } from "@polkadot/util-crypto";
 import { type Hex, program } from "./repository.js";
 
@@ -18,8 +18,17 @@ export interface Person {
 }
 
 export function person(name: string): Person {
+  return withKey(name, "ed25519");
+}
+
+/** Such a key can hold money, but cannot vote. */
+export function sr25519Person(name: string): Person {
+  return withKey(name, "sr25519");
+}
+
+function withKey(name: string, type: "ed25519" | "sr25519"): Person {
   const seed = blake2AsHex(name);
-  const pair = new Keyring({ type: "ed25519" }).addFromSeed(hexToU8a(seed));
+  const pair = new Keyring({ type }).addFromSeed(hexToU8a(seed));
   return { seed, id: u8aToHex(pair.publicKey), pair };
 }
 
@@ -32,16 +41,33 @@ const { tx, query } = expandMetadata(registry, metadata);
 
 export { tx };
 
-/** The key and value of an item such as `system.account`. */
-export function stored(item: string, value: unknown, ...args: unknown[]): [Hex, Hex] {
+function entryOf(item: string) {
   const [pallet, name] = item.split(".");
-  const entry = query[pallet][name];
-  const encoded = registry.createType(unwrapStorageType(registry, entry.meta.type), value).toU8a();
-  return [u8aToHex(compactStripLength(entry(...args))[1]), u8aToHex(encoded)];
+  return query[pallet][name];
 }
 
-export function account(id: Hex, free: bigint): [Hex, Hex] {
-  return stored("system.account", { providers: 1, data: { free } }, id);
+/** The key of an item such as `system.account`. */
+export function keyOf(item: string, ...args: unknown[]): Hex {
+  return u8aToHex(compactStripLength(entryOf(item)(...args))[1]);
+}
+
+/** A value of that item, from its bytes or its fields. */
+export function valueOf(item: string, value: unknown): any {
+  const input = isHex(value) ? hexToU8a(value) : value;
+  return registry.createType(unwrapStorageType(registry, entryOf(item).meta.type), input);
+}
+
+export function stored(item: string, value: unknown, ...args: unknown[]): [Hex, Hex] {
+  return [keyOf(item, ...args), u8aToHex(valueOf(item, value).toU8a())];
+}
+
+export function account(id: Hex, free: bigint, reserved = 0n): [Hex, Hex] {
+  return stored("system.account", { providers: 1, data: { free, reserved } }, id);
+}
+
+/** Only a genesis can make a council of one. */
+export function soleCouncillor({ id }: Person): [Hex, Hex] {
+  return stored("upgrade.council", { threshold: 1, members: [id] });
 }
 
 /** Signs for one chain, and counts each sender's nonces. */
@@ -51,11 +77,12 @@ export class Wallet {
   constructor(private readonly genesisHash: Hex) {}
 
   /** The transaction is mortal if it is given the block of its birth. */
-  sign(sender: Person, call: Call, birth?: { number: number; hash: Hex }): Hex {
+  sign(sender: Person, call: Call, birth?: { number: number; hash: Hex }, tip = 0): Hex {
     const nonce = this.nonces.get(sender.id) ?? 0;
     this.nonces.set(sender.id, nonce + 1);
     const signed = registry.createType("Extrinsic", call, { version: 4 }).sign(sender.pair, {
       nonce,
+      tip,
       era: registry.createType("ExtrinsicEra", birth && { current: birth.number, period: 64 }),
       blockHash: birth?.hash ?? this.genesisHash,
       genesisHash: this.genesisHash,

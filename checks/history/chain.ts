@@ -15,7 +15,8 @@ export interface ValidatorSet {
 
 interface Recorded extends Header {
   body?: Transaction[];
-  events?: Buffer;
+  /** The pages of events, in order. */
+  events?: Buffer[];
   lastBlock?: Buffer;
   /** When a listening peer first saw the header. */
   seen?: number;
@@ -81,7 +82,7 @@ export class Chain {
 
   private link(header: Recorded, parent: Block): Block {
     const set = parent.nextSet;
-    const scheduled = this.scheduledAuthor(set, header.slot, header.rank);
+    const scheduled = this.scheduledAuthor(parent, header);
     const { message, signature } = header.seal!;
     const firstSent = (header.body ?? []).flatMap(({ hash }) => {
       const lines = this.submissions.get(hash);
@@ -99,12 +100,12 @@ export class Chain {
   }
 
   /** Spec B2. */
-  private scheduledAuthor(set: ValidatorSet, slot: number, rank: number): Hex | undefined {
+  private scheduledAuthor({ nextSet: set, seed }: Block, { slot, rank }: Header): Hex | undefined {
     if (rank >= Math.min(this.genesis.ranks, set.members.length)) return undefined;
     const left = [...set.members];
     let author;
     for (let r = 0; r <= rank; r++) {
-      const draw = blake256(concat(this.genesis.header.hash, uint(8, slot), uint(1, r)));
+      const draw = blake256(concat(seed?.value ?? this.root.hash, uint(8, slot), uint(1, r)));
       [author] = left.splice(Number(draw.readBigUInt64LE() % BigInt(left.length)), 1);
     }
     return author;
@@ -140,7 +141,7 @@ function decodeAll(lines: Lines): Iterable<Recorded> {
     if (!block) continue;
     const entry = entryFor(block.header);
     entry.body ??= block.body;
-    if (line.events) entry.events ??= unhex(line.events);
+    if (line.events) entry.events ??= [line.events, ...(line.more_events ?? [])].map(unhex);
     if (line.last_block) entry.lastBlock ??= unhex(line.last_block);
   }
   for (const line of lines.header) {

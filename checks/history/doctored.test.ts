@@ -15,6 +15,7 @@ import {
   losers,
   main,
   SET_CHANGE,
+  slashing,
   validators,
 } from "./stories/chains.js";
 import {
@@ -91,6 +92,12 @@ function buildOn(story: Story, wrong: StoryBlock): StoryBlock {
   const [hash, t] = [transactionHash(next.transactions[0]), time(LAST + 1)];
   story.lines.transaction.push({ node: "ordo-2", sent: t, t, hash, outcome: "lost" });
   return story.publish(next);
+}
+
+/** A child of the last block with this draw. Its root cannot be checked, as its fuel is not recorded. */
+function publishDraw(story: Story, draw: StoryBlock["draw"]): void {
+  const { block } = reseal(slashing, { transactions: [], draw }).line;
+  story.lines.block.push({ block });
 }
 
 const logAfterCut = ({ lines }: Story) => lines.signing_history[0].history.logs[0];
@@ -302,6 +309,8 @@ const LIES: Record<string, Record<string, Doctor>> = {
     "a transaction is lost": ({ lines }) =>
       Object.assign(lines.transaction[0], { hash: OTHER, outcome: "lost" }),
     "an invalid transaction is finalized": ({ lines }) => (lines.transaction[0].expect = "never"),
+    "a stale report is finalized": (story) =>
+      story.replaceLast({ transactions: main[LAST].transactions.with(3, main[3].transactions[4]) }),
     "a transaction is finalized twice": (story) =>
       story.replaceLast({ transactions: main[LAST].transactions.with(3, main[2].transactions[0]) }),
     "a forged transaction is finalized": (story) => {
@@ -325,6 +334,12 @@ const LIES: Record<string, Record<string, Doctor>> = {
     "a storage notice leaves out a change": (story) =>
       (noticesOf(story, "storage")[1].changes = []),
     "a page lacks a key": ({ lines }) => (lines.keys[0].keys = lines.keys[0].keys.slice(1)),
+    "every node finalizes a seed that the author chose": (story) =>
+      story.replaceLast({ seed: { ...main[LAST].seed!, value: OTHER } }),
+    "every node finalizes a set that nobody elected": (story) =>
+      story.replaceLast({ announced: [OTHER] }),
+    "a draw is not the one in the state": (story) =>
+      story.replaceLast({ draw: { ...main[LAST].draw!, commitment: OTHER } }),
     "every node finalizes a wrong root": (story) => story.replaceLast({ stateRoot: OTHER }),
   },
   "block-limits": {
@@ -332,6 +347,9 @@ const LIES: Record<string, Record<string, Doctor>> = {
       story.replaceLast({ transactions: Array(2001).fill("0x00") }),
     "a block repeats its parent's slot": (story) =>
       story.replaceLast({ slot: main[LAST - 1].slot, author: main[LAST - 1].author }),
+    "a block drops the seed": (story) => story.replaceLast({ seed: undefined }),
+    "a seed names another chain": (story) =>
+      story.replaceLast({ seed: { ...main[LAST].seed!, genesisHash: OTHER } }),
     "a block is sealed by a stranger": (story) => story.replaceLast({ author: validators[0] }),
   },
   "invalid-is-final": {
@@ -410,6 +428,14 @@ const LIES: Record<string, Record<string, Doctor>> = {
       ];
     },
   },
+  "no-honest-key-slashed": {
+    "a block slashes one, though it is never finalized": (story) => story.publish(slashing),
+  },
+  "honest-draws": {
+    "an author gives no draw": (story) => publishDraw(story, undefined),
+    "an author withholds its secret": (story) =>
+      publishDraw(story, { ...slashing.draw!, secret: OTHER }),
+  },
 };
 
 /** Things that look like violations, and are not. */
@@ -420,6 +446,11 @@ const ALIBIS: Record<string, Doctor> = {
     record.manifest.nodes[3].byzantine = true;
     lines.vote.push({ t: time(9), vote: vote(voters[3], 0, main[8], positionOf(9)) });
   },
+  "a byzantine node is slashed": (story) => {
+    story.record.manifest.nodes[3].byzantine = true;
+    story.publish(slashing);
+  },
+  "an author reveals its secret": (story) => publishDraw(story, slashing.draw),
   "a hostile peer sends garbage, and a short justification of a fork": ({ lines }) => {
     lines.header.push({ t: time(9), header: OTHER });
     lines.justification.push({

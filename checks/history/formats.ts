@@ -5,10 +5,12 @@ import { compact, concat, Cursor, hex, type Hex, uint, unhex } from "./scale.js"
 
 const item = (tag: number, engine: string) => concat(uint(1, tag), Buffer.from(engine));
 const PARAMS = item(4, "TSRA");
-const SLOT = item(6, "TSRA");
+export const SLOT = item(6, "TSRA");
 const ECHO = item(6, "TSRC");
+const DRAW = item(6, "TSRD");
+export const SEED = item(4, "TSRS");
 const ANNOUNCEMENT = item(4, "FRNK");
-const SEAL = item(5, "TSRA");
+export const SEAL = item(5, "TSRA");
 
 export const PRECOMMIT = 1;
 const CHALLENGE_SIZE = 16;
@@ -22,6 +24,8 @@ export interface Header {
   bodyRoot: Hex;
   slot: number;
   rank: number;
+  draw?: { secret: Hex; commitment: Hex };
+  seed?: { genesisHash: Hex; value: Hex };
   announced?: Hex[];
   /** Genesis has none. */
   seal?: { message: Buffer; signature: Buffer };
@@ -51,17 +55,23 @@ export interface Justification {
   ancestry: Header[];
 }
 
-export interface Genesis {
-  header: Header;
+/** Spec X9. */
+export interface Params {
   genesisMillis: number;
   slotMillis: number;
   ranks: number;
   maxTransactions: number;
   maxBodyBytes: number;
+  admitFuel: number;
+  blockFuel: number;
+}
+
+export interface Genesis extends Params {
+  header: Header;
   pairs: [Hex, Buffer][];
 }
 
-function readRoots(cursor: Cursor) {
+export function readRoots(cursor: Cursor) {
   return {
     parentHash: cursor.hash(),
     number: cursor.count(),
@@ -95,6 +105,17 @@ function skipEcho(cursor: Cursor): boolean {
   return true;
 }
 
+function readTwoHashes(cursor: Cursor, kind: Buffer): [Hex, Hex] | undefined {
+  if (!cursor.skip(kind)) return undefined;
+  cursor.require(cursor.count() === 64);
+  return [cursor.hash(), cursor.hash()];
+}
+
+/** Spec E8. */
+export function sealMessage(unsealedHeader: Buffer): Buffer {
+  return concat(Buffer.from("tessera/seal"), blake256(unsealedHeader));
+}
+
 export function readHeader(cursor: Cursor): Header {
   const start = cursor.at;
   const roots = readRoots(cursor);
@@ -104,15 +125,20 @@ export function readHeader(cursor: Cursor): Header {
   const digestStart = cursor.at;
   const claim = readItem(cursor, SLOT);
   const [slot, rank] = [claim.number(8), claim.number(1)];
-  const announcements = items - (skipEcho(cursor) ? 3 : 2);
+  const hasEcho = skipEcho(cursor);
+  const [drawn, seeded] = [DRAW, SEED].map((kind) => readTwoHashes(cursor, kind));
+  const announcements = items - 2 - [hasEcho, drawn, seeded].filter(Boolean).length;
   cursor.require(announcements === 0 || announcements === 1);
   const announced = announcements ? readAnnouncement(cursor) : undefined;
   const unsealed = concat(beforeDigest, compact(items - 1), cursor.since(digestStart));
   const seal = {
-    message: concat(Buffer.from("tessera/seal"), blake256(unsealed)),
+    message: sealMessage(unsealed),
     signature: readItem(cursor, SEAL).take(64),
   };
-  return { hash: hex(blake256(cursor.since(start))), ...roots, slot, rank, announced, seal };
+  const draw = drawn && { secret: drawn[0], commitment: drawn[1] };
+  const seed = seeded && { genesisHash: seeded[0], value: seeded[1] };
+  const hash = hex(blake256(cursor.since(start)));
+  return { hash, ...roots, slot, rank, draw, seed, announced, seal };
 }
 
 /** A body that does not give the header's root says nothing about the block (spec E6). */
@@ -160,6 +186,21 @@ export function readJustification(cursor: Cursor): Justification {
   };
 }
 
+export function readParams(cursor: Cursor): Params {
+  const [
+    genesisMillis,
+    slotMillis,
+    ranks,
+    maxTransactions,
+    maxBodyBytes,
+    ,
+    admitFuel,
+    ,
+    blockFuel,
+  ] = [8, 4, 1, 4, 4, 8, 8, 8, 8].map((size) => cursor.number(size));
+  return { genesisMillis, slotMillis, ranks, maxTransactions, maxBodyBytes, admitFuel, blockFuel };
+}
+
 export function readGenesis(file: Cursor): Genesis {
   file.require(file.skip(Buffer.from("TSRG")));
   const encoded = file.bytes();
@@ -173,11 +214,7 @@ export function readGenesis(file: Cursor): Genesis {
   while (!file.isAtEnd()) pairs.push([hex(file.bytes()), file.bytes()]);
   return {
     header: { hash: hex(blake256(encoded)), ...roots, slot: 0, rank: 0, announced },
-    genesisMillis: params.number(8),
-    slotMillis: params.number(4),
-    ranks: params.number(1),
-    maxTransactions: params.number(4),
-    maxBodyBytes: params.number(4),
+    ...readParams(params),
     pairs,
   };
 }

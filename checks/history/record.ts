@@ -91,7 +91,7 @@ export interface LineTypes {
   partition: { t: number; sides: string[][] };
   fault: { name: string; nodes: string[]; t: number; until?: number };
   end: { t: number };
-  block: { block: Hex; events?: Hex; last_block?: Hex };
+  block: { block: Hex; events?: Hex; more_events?: Hex[]; last_block?: Hex };
   header: { t: number; header: Hex };
   vote: { t: number; vote: Hex };
   justification: { t: number; justification: Hex; node?: string };

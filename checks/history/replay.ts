@@ -2,7 +2,7 @@
 
 import { type Block, type Chain, label } from "./chain.js";
 import { groupBy } from "./collections.js";
-import { model, type Modelled, programVersion } from "./ledger/model.js";
+import { model, type Modelled, type Notes, programVersion } from "./ledger/model.js";
 import { proven } from "./ledger/proof.js";
 import { Key } from "./ledger/state.js";
 import { Trie } from "./ledger/trie.js";
@@ -25,6 +25,8 @@ export interface Verdict {
   version?: number;
   /** Whether an upgrade was scheduled in this block or an ancestor. */
   sawUpgrade?: boolean;
+  /** What the model noted while it ran this block. */
+  notes?: Notes;
 }
 
 /** A question about the state of one block, with a node's answer. */
@@ -51,7 +53,7 @@ const PLACE_OF_BLOCK: Record<string, number> = {
 };
 
 function valueQuery({ node, sent, t }: Answer, at: Hex, key: Hex, answer?: string): Query {
-  const needsFuel = key === Key.Events || key === Key.LastBlock;
+  const needsFuel = [Key.Events, Key.MoreEvents, Key.LastBlock].some((one) => key.startsWith(one));
   return {
     ...{ node, sent, t, at, question: key, answer },
     isAboutCode: [Key.Code, Key.NextCode, Key.At, Key.LastBlock].includes(key),
@@ -175,6 +177,9 @@ export function brokenRule({ genesis }: Chain, block: Block): string | undefined
   const size = body.reduce((sum, { bytes }) => sum + bytes.length, compact(body.length).length);
   if (block.number !== block.parent!.number + 1) return "its number does not follow its parent's";
   if (block.slot <= block.parent!.slot) return "its slot is not after its parent's";
+  if (block.parent!.seed && !block.seed) return "it has no seed, and its parent has";
+  if (block.seed && block.seed.genesisHash !== genesis.header.hash)
+    return "its seed names another chain";
   if (!block.author) return "it is not sealed by the scheduled author";
   if (body.length > genesis.maxTransactions) return `it has ${body.length} transactions`;
   return size > genesis.maxBodyBytes ? `its body has ${size} bytes` : undefined;
@@ -183,7 +188,8 @@ export function brokenRule({ genesis }: Chain, block: Block): string | undefined
 function verdictOf(result: Modelled, block: Block, parent?: Verdict): Verdict {
   if (result.kind !== "valid") return { ...result, origin: block };
   const sawUpgrade = parent?.sawUpgrade || result.trie.get(Key.At) !== undefined;
-  return { kind: "valid", exact: result.exact, version: programVersion(result.trie), sawUpgrade };
+  const { exact, notes } = result;
+  return { kind: "valid", exact, version: programVersion(result.trie), sawUpgrade, notes };
 }
 
 function firstState({ genesis }: Chain): Modelled {

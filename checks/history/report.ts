@@ -8,6 +8,7 @@ import * as finality from "./promises/finality.js";
 import { pausesAreLimited } from "./promises/progress.js";
 import * as service from "./promises/service.js";
 import * as signing from "./promises/signing.js";
+import * as stake from "./promises/stake.js";
 import * as wallets from "./promises/wallets.js";
 import { wholeRecord } from "./promises/whole-record.js";
 import type { RunRecord } from "./record.js";
@@ -43,6 +44,8 @@ export const CHECKS: Check[] = [
   service.catchingUp,
   service.nodesAnswer,
   signing.keysVote,
+  stake.noHonestKeySlashed,
+  stake.honestDraws,
 ];
 
 export type Report = ReturnType<typeof checkRecord>;

@@ -26,6 +26,11 @@ export function compact(value: number): Buffer {
   return value < 2 ** 14 ? uint(2, 4 * value + 1) : uint(4, 4 * value + 2);
 }
 
+/** Spec E1's `Bytes`. */
+export function prefixed(bytes: Buffer): Buffer {
+  return Buffer.concat([compact(bytes.length), bytes]);
+}
+
 export function concat(...parts: (Buffer | Hex)[]): Buffer {
   return Buffer.concat(parts.map((part) => (typeof part === "string" ? unhex(part) : part)));
 }
@@ -84,6 +89,10 @@ export class Cursor {
   /** An integer of this many bytes, for those that the spec keeps below 2^53. */
   number(size: number): number {
     return size <= 6 ? this.take(size).readUIntLE(0, size) : Number(toUint(this.take(size)));
+  }
+
+  big(size: number): bigint {
+    return toUint(this.take(size));
   }
 
   compact(below: bigint): bigint {

@@ -1,28 +1,28 @@
 // What each call does, as runtime/README.md describes it.
 
-import { hex, type Hex, uint } from "../scale.js";
+import { type Hex, prefixed, uint, unhex } from "../scale.js";
+import * as council from "./council.js";
 import { Failure } from "./events.js";
+import * as staking from "./stake/calls.js";
 import { Key, keyOf, MIN_BALANCE, type State } from "./state.js";
-import type { Call } from "./transactions.js";
+import type { Call, Named } from "./transactions.js";
 
-const MIN_STAKE = 10n ** 12n;
 const MAX_MEMORY = 2 ** 24;
 const SKIPS_COVERED = 1000;
-
-type Named<Name> = Extract<Call, { name: Name }>;
+/** Spec H5. */
+const TOLL_FREE_DEPTH = 16;
+const DEPOSIT_PER_BYTE = 10n ** 6n;
 
 /** Whether the call could abort for a reason that only a metered host knows. */
-export function mayAbort(state: State, call: Call): boolean {
+export function mayAbort(state: State, sender: Hex, call: Call): boolean {
   const calls = call.name === "batch" ? call.calls : [call];
-  const ownClears = calls.reduce(
-    (sum, one) => sum + (one.name === "clearPrefix" ? one.count : 1),
-    0,
-  );
+  const ownClears = calls.reduce((sum, one) => sum + (one.name === "clearFrom" ? one.count : 1), 0);
+  const isClearingDear = () =>
+    state.clears + ownClears > SKIPS_COVERED ||
+    state.parent.depthUnder(keyOf(Key.Data, sender)) > TOLL_FREE_DEPTH;
   return calls.some(
     ({ name }) =>
-      name === "compute" ||
-      name === "schedule" ||
-      (name === "clearPrefix" && state.clears + ownClears > SKIPS_COVERED),
+      name === "compute" || name === "schedule" || (name === "clearFrom" && isClearingDear()),
   );
 }
 
@@ -32,12 +32,9 @@ export function dispatch(state: State, sender: Hex, call: Call): Failure | void 
     case "transfer":
       return transfer(state, sender, call);
     case "put":
-      return state.set(keyOf(Key.Data, sender, call.key), call.value);
-    case "clearPrefix": {
-      const keys = state.trie.keys(keyOf(Key.Data, sender, call.prefix), call.count);
-      keys.forEach((key) => state.set(key, undefined));
-      return state.events.emit("Cleared", sender, uint(4, keys.length));
-    }
+      return store(state, sender, [itemKey(sender, call.key)], call.value && prefixed(call.value));
+    case "clearFrom":
+      return clearFrom(state, sender, call);
     case "compute":
       if (call.memory > MAX_MEMORY) return Failure.Aborted;
       return state.events.emit("Computed", uint(8, computed(call.steps)));
@@ -47,10 +44,15 @@ export function dispatch(state: State, sender: Hex, call: Call): Failure | void 
         if (failure) return failure;
       }
       return state.events.emit("BatchCompleted");
-    case "stake":
-      return stake(state, sender, call);
-    case "schedule":
-      return schedule(state, sender, call);
+    case "bond":
+    case "unbond":
+      return staking[call.name](state, sender, call.value);
+    case "register":
+      return staking.register(state, sender, call);
+    case "stepDown":
+      return staking.stepDown(state, sender);
+    default:
+      return council.dispatch(state, sender, call);
   }
 }
 
@@ -69,29 +71,36 @@ function transfer(state: State, sender: Hex, call: Named<"transfer">): Failure |
   return from.free < MIN_BALANCE ? state.reap(from) : state.save(from);
 }
 
-function stake(state: State, sender: Hex, { value, isBond }: Named<"stake">): Failure | void {
-  const account = state.account(sender);
-  const change = isBond ? value : -value;
-  if (!account || account.free - change < MIN_BALANCE) return Failure.InsufficientBalance;
-  const reserved = account.reserved + change;
-  if (reserved < 0n) return Failure.NotBonded;
-  if (reserved > 0n && reserved < MIN_STAKE) return Failure.StakeTooSmall;
-
-  const ranking = (stake: bigint) =>
-    keyOf(Key.Ranking, uint(16, 2n ** 128n - 1n - stake).reverse(), sender);
-  state.set(ranking(account.reserved), undefined);
-  if (reserved > 0n) state.set(ranking(reserved), Buffer.alloc(0));
-  state.save({ ...account, free: account.free - change, reserved });
-  state.events.emit(isBond ? "Bonded" : "Unbonded", sender, uint(16, value));
+function itemKey(sender: Hex, key: Buffer): Hex {
+  return keyOf(Key.Data, sender, prefixed(key));
 }
 
-function schedule(state: State, sender: Hex, { code, at }: Named<"schedule">): Failure | void {
-  const authority = state.trie.get(Key.Authority);
-  if (!authority || hex(authority) !== sender) return Failure.NotAuthorized;
-  if (at <= state.number) return Failure.TooEarly;
-  state.set(Key.NextCode, code);
-  state.set(Key.At, uint(4, at));
-  state.events.emit("Scheduled", uint(4, at));
+/** Sets or clears these items, and moves the change in their deposits. */
+function store(state: State, sender: Hex, keys: Hex[], value?: Buffer): Failure | void {
+  let bytes = 0;
+  for (const key of keys) {
+    const size = (stored?: Buffer) => (stored ? unhex(key).length + stored.length : 0);
+    bytes += size(value) - size(state.trie.get(key));
+    state.set(key, value);
+  }
+  if (bytes === 0) return;
+  const account = state.account(sender);
+  if (!account) return Failure.InsufficientBalance;
+  const change = BigInt(bytes) * DEPOSIT_PER_BYTE;
+  const moved = change < -account.reserved ? -account.reserved : change;
+  if (account.free - moved < MIN_BALANCE) return Failure.InsufficientBalance;
+  state.save({ ...account, free: account.free - moved, reserved: account.reserved + moved });
+}
+
+function clearFrom(
+  state: State,
+  sender: Hex,
+  { start, count }: Named<"clearFrom">,
+): Failure | void {
+  const first = itemKey(sender, start);
+  const later = state.trie.keys(keyOf(Key.Data, sender), count, first);
+  const keys = state.trie.get(first) ? [first, ...later].slice(0, count) : later;
+  return store(state, sender, keys) ?? state.events.emit("Cleared", sender, uint(4, keys.length));
 }
 
 /** Applies x ← ax + c that many times to 0, by squaring the map. */

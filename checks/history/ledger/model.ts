@@ -2,25 +2,38 @@
 // the figures from the record, works out every other byte of the state, and compares the root.
 
 import type { Block } from "../chain.js";
-import { blake256, isSigned } from "../crypto.js";
-import type { Transaction } from "../formats.js";
-import { concat, Cursor, hex, type Hex, toUint, uint, unhex, vec } from "../scale.js";
+import { blake256, hasSmallOrder, isSigned, isSignedBySr25519 } from "../crypto.js";
+import { type Params, readParams, type Transaction } from "../formats.js";
+import { compact, concat, Cursor, type Hex, toUint, uint, unhex } from "../scale.js";
 import { dispatch, mayAbort } from "./calls.js";
 import { Failure, type Metering, readMetering } from "./events.js";
-import { Key, keyOf, MIN_BALANCE, State } from "./state.js";
-import { readTransaction, type Signed } from "./transactions.js";
+import { adjustPrice, feeOf, isFull, isPriced, type Load, settleFees } from "./fees.js";
+import { elect } from "./stake/elections.js";
+import { Stake } from "./stake/records.js";
+import { applyReport, readReport, type Report } from "./stake/reports.js";
+import { type Drawn, statedSeed, takeDraw } from "./stake/seed.js";
+import { blockHashKey, Key, keyOf, MIN_BALANCE, State } from "./state.js";
+import { FLAT_LIMIT, readSigned, type Signed } from "./transactions.js";
 import type { Trie } from "./trie.js";
 
-/** By program version: the base, and the prices of a byte and of a unit of the limit. */
-const FEES: Record<number, [number, number, number]> = { 1: [1e8, 1e5, 100], 2: [15e7, 2e5, 120] };
 const MAX_LIMIT = 1e9;
 const HASHES_KEPT = 4096;
-const MAX_VALIDATORS = 1000;
 const FUEL_SIZE = 8;
+const PARAMS_SIZE = 53;
+const MAX_WEIGHT = 2 ** 30 - 1;
+const NO_FUEL = Buffer.alloc(2 * FUEL_SIZE);
+
+/** What checks need to know of a block, beyond its state. */
+export interface Notes {
+  /** Absent on a chain with no stake. */
+  draw?: Drawn;
+  /** The keys that it ejected for an offence. */
+  offenders: Hex[];
+}
 
 export type Modelled =
   /** If it is not `exact`, the record lacks the fuel figures: `Events` and `LastBlock` are unknown. */
-  | { kind: "valid"; trie: Trie; exact: boolean }
+  | { kind: "valid"; trie: Trie; exact: boolean; notes?: Notes }
   | { kind: "invalid"; reason: string; inadmissible?: boolean }
   | { kind: "unknown"; reason: string };
 
@@ -44,13 +57,13 @@ export function programVersion(trie: Trie): number {
 export function model(block: Block, parent: Trie, genesisHash: Hex): Modelled {
   const version = programVersion(parent);
   if (!block.body) return { kind: "unknown", reason: "its body is not in the record" };
-  if (!FEES[version]) return { kind: "unknown", reason: `it runs program version ${version}` };
-  const metering = block.events && Cursor.decode(block.events, readMetering);
+  if (!isPriced(version)) return { kind: "unknown", reason: `it runs program version ${version}` };
+  const metering = block.events?.flatMap((page) => Cursor.decode(page, readMetering) ?? []);
   if (block.events && metering?.length !== block.body.length) {
     return { kind: "invalid", reason: "its events do not have one verdict for each transaction" };
   }
 
-  const run = new BlockRun(block, new State(parent, block.number), version, genesisHash);
+  const run = new BlockRun(block, new State(parent, block.number, genesisHash), version);
   run.begin();
   for (const [index, transaction] of block.body.entries()) {
     const problem = run.apply(index, transaction, metering?.[index]);
@@ -61,13 +74,21 @@ export function model(block: Block, parent: Trie, genesisHash: Hex): Modelled {
 
 class BlockRun {
   private fees = 0n;
+  private tips = 0n;
+  /** With no figures in the record, the fuel is the most that could have been used. */
+  private readonly load: Load = { transactions: 0, bytes: 0, fuel: 0 };
+  private readonly notes: Notes = { offenders: [] };
+  private readonly params: Params;
+  private readonly stake: Stake;
 
   constructor(
     private readonly block: Block,
     private readonly state: State,
     private readonly version: number,
-    private readonly genesisHash: Hex,
-  ) {}
+  ) {
+    this.params = readParams(state.read(Key.Params, PARAMS_SIZE));
+    this.stake = new Stake(state);
+  }
 
   begin(): void {
     const { state, block } = this;
@@ -79,109 +100,134 @@ class BlockRun {
       state.set(Key.Totals, uint(32, state.uint(Key.Totals) + state.uint(Key.Total)));
       state.set(Key.Total, undefined);
     }
+    this.notes.draw = takeDraw(this.stake, block);
   }
 
   apply(index: number, { bytes }: Transaction, metering?: Metering): Modelled | void {
-    const { state } = this;
-    const signed = Cursor.decode(bytes, readTransaction);
-    if (!signed) return inadmissible(index, "malformed");
-    const [base, perByte, perFuel] = FEES[this.version];
-    const fee = BigInt(base + perByte * bytes.length + perFuel * signed.call.limit) + signed.tip;
-    const refusal = this.admit(signed, fee);
-    if (refusal) return inadmissible(index, refusal);
+    const { events } = this.state;
+    events.transaction = index;
+    const report = Cursor.decode(bytes, readReport);
+    const signed = report ? undefined : Cursor.decode(bytes, readSigned);
+    if (!report && !signed) return inadmissible(index, "malformed");
+    const problem = report
+      ? this.applyReport(index, report, metering)
+      : this.applySigned(index, signed!, bytes.length, metering);
+    if (problem) return problem;
+    events.endTransaction();
 
-    const { sender, call, tip } = signed;
-    const uncertain = mayAbort(state, call);
-    // Alone, compute changes nothing but the events, however it ends.
-    if (uncertain && !metering && call.name !== "compute") {
-      return { kind: "unknown", reason: "only its events could say whether a call aborted" };
-    }
-
-    const [trie, eventCount] = [state.trie, state.events.records.length];
-    state.events.transaction = index;
-    const failure =
-      uncertain && metering?.aborted ? Failure.Aborted : dispatch(state, sender, call);
-    if (failure) [state.trie, state.events.records.length] = [trie, eventCount];
-
-    const fuel = metering?.fuel ?? Buffer.alloc(2 * FUEL_SIZE);
-    const [used, limit] = [toUint(fuel.subarray(FUEL_SIZE)), BigInt(call.limit)];
-    if (metering && (metering.aborted ? used !== limit : used > limit)) {
+    const limit = signed?.call.limit ?? FLAT_LIMIT;
+    this.load.transactions++;
+    this.load.bytes += bytes.length;
+    this.load.fuel += metering ? totalOf(metering.fuel) : this.params.admitFuel + limit;
+    const used = Number(toUint((metering?.fuel ?? NO_FUEL).subarray(FUEL_SIZE)));
+    if (metering?.aborted ? used !== limit : used > limit) {
       return { kind: "invalid", reason: `transaction ${index} used ${used} fuel of ${limit}` };
     }
-    state.events.emit("TransactionFeePaid", sender, uint(16, fee), uint(16, tip));
-    state.events.emit(failure ? "ExtrinsicFailed" : "ExtrinsicSuccess", failure ?? "0x", fuel);
   }
 
   end(): Modelled {
-    const { state, block } = this;
+    const { state, block, stake, params, load } = this;
+    if (!block.events && isFull(params, load) !== isFull(params, { ...load, fuel: 0 })) {
+      return { kind: "unknown", reason: "only its events could say whether it was full" };
+    }
     state.events.transaction = undefined;
-    if (block.body!.length > 0) this.settleFees();
-    const elected = this.elect();
+    const payee = stake.key(block.author!)?.owner ?? block.author!;
+    if (this.fees > 0n) settleFees(state, this.version, payee, this.fees, this.tips);
+    adjustPrice(state, isFull(params, load));
+    const seed = statedSeed(stake) ?? block.parent!.seed?.value;
+    const elected = stake.isEpochEnd ? elect(stake, block.slot) : undefined;
     this.enact();
+
     const beginFuel = block.lastBlock?.subarray(-FUEL_SIZE) ?? Buffer.alloc(FUEL_SIZE);
     const summary = concat(uint(8, block.slot), block.author!, uint(4, this.version), beginFuel);
-    const events = state.events.encode();
+    const pages = this.writeEvents();
+    const now = BigInt(params.genesisMillis) + BigInt(block.slot) * BigInt(params.slotMillis);
     state.set(Key.LastBlock, summary);
-    state.set(Key.Events, events);
+    state.set(Key.Author, unhex(payee));
+    state.set(Key.Now, uint(8, BigInt.asUintN(64, now)));
 
     const exact = Boolean(block.events && block.lastBlock);
     const difference = [
       String(elected) !== String(block.announced) && "announcement",
+      seed !== block.seed?.value && "seed",
       block.lastBlock?.equals(summary) === false && "LastBlock",
-      block.events?.equals(events) === false && "Events",
+      block.events && !concat(...block.events).equals(concat(...pages)) && "Events",
       exact && state.trie.root() !== block.stateRoot && "state root",
     ].find(Boolean);
     if (difference) return { kind: "invalid", reason: `its ${difference} is not the model's` };
-    return { kind: "valid", trie: state.trie, exact };
+    return { kind: "valid", trie: state.trie, exact, notes: this.notes };
+  }
+
+  private applyReport(index: number, report: Report, metering?: Metering): Modelled | void {
+    const refusal = applyReport(this.stake, report);
+    if (refusal) return inadmissible(index, refusal);
+    if (report.kind !== "presence") this.notes.offenders.push(report.key);
+    this.state.events.emit("ExtrinsicSuccess", figures("0x01", metering));
+  }
+
+  private applySigned(
+    index: number,
+    signed: Signed,
+    length: number,
+    metering?: Metering,
+  ): Modelled | void {
+    const { state } = this;
+    const { sender, call, tip } = signed;
+    const fee = feeOf(state, this.version, length, call.limit) + tip;
+    const refusal = this.admit(signed, fee);
+    if (refusal) return inadmissible(index, refusal);
+
+    const uncertain = mayAbort(state, sender, call);
+    // Alone, compute changes nothing but the events, however it ends.
+    if (uncertain && !metering && call.name !== "compute") {
+      return { kind: "unknown", reason: "only its events could say whether a call aborted" };
+    }
+    const [trie, eventCount] = [state.trie, state.events.records.length];
+    const failure =
+      uncertain && metering?.aborted ? Failure.Aborted : dispatch(state, sender, call);
+    if (failure) [state.trie, state.events.records.length] = [trie, eventCount];
+
+    state.events.emit("TransactionFeePaid", sender, uint(16, fee), uint(16, tip));
+    const verdict = failure ? "ExtrinsicFailed" : "ExtrinsicSuccess";
+    state.events.emit(verdict, failure ?? "0x", figures("0x00", metering));
   }
 
   /** Gives the reason for a refusal, or else takes the fee. */
   private admit(signed: Signed, fee: bigint): string | void {
+    const { state } = this;
     if (signed.call.limit > MAX_LIMIT) return "fuel";
     const eraHash = this.eraHash(signed.era);
     if (!eraHash) return "era";
-    const payload = concat(signed.payloadStart, uint(4, 1), this.genesisHash, eraHash);
+    const payload = concat(signed.payloadStart, uint(4, 1), state.genesisHash, eraHash);
     const message = payload.length > 256 ? blake256(payload) : payload;
-    if (!isSigned(signed.sender, message, signed.signature)) return "signature";
+    const verify = signed.isSr25519 ? isSignedBySr25519 : isSigned;
+    if (hasSmallOrder(signed.sender) || !verify(signed.sender, message, signed.signature))
+      return "signature";
 
-    const account = this.state.account(signed.sender);
+    const account = state.account(signed.sender);
     if (!account) return "account";
     if (signed.nonce !== account.nonce) return signed.nonce < account.nonce ? "stale" : "future";
     if (account.free < fee + MIN_BALANCE) return "fee";
-    this.state.save({ ...account, nonce: account.nonce + 1, free: account.free - fee });
+    state.save({ ...account, nonce: account.nonce + 1, free: account.free - fee });
     this.fees += fee;
+    this.tips += signed.tip;
   }
 
   private eraHash(era: Signed["era"]): Buffer | Hex | undefined {
-    if (!era) return this.genesisHash;
+    if (!era) return this.state.genesisHash;
     const birth = Math.floor((this.block.number - era.phase) / era.period) * era.period + era.phase;
-    return birth < 0 ? undefined : this.state.trie.get(blockHashKey(birth));
+    return birth < 0 ? undefined : this.state.blockHash(birth);
   }
 
-  private settleFees(): void {
-    const { state, fees } = this;
-    const author = this.block.author!;
-    if (this.version === 1) {
-      state.set(Key.Total, uint(16, state.uint(Key.Total) + fees));
-    } else {
-      state.set(Key.Totals, uint(32, state.uint(Key.Totals) + (fees << 128n)));
-    }
-    state.events.emit(state.credit(author, fees) ? "Deposit" : "DustLost", author, uint(16, fees));
-  }
-
-  private elect(): Hex[] | undefined {
+  private writeEvents(): Buffer[] {
     const { state } = this;
-    const epochLength = Number(state.uint(Key.EpochLength));
-    if (epochLength === 0 || state.number % epochLength !== 0) return undefined;
-    const seats = Math.min(Number(state.uint(Key.ValidatorCount)), MAX_VALIDATORS);
-    const elected = state.trie.keys(Key.Ranking, seats).map((key) => hex(unhex(key).subarray(-32)));
-    const stored = new Cursor(state.trie.get(Key.Validators) ?? vec([]));
-    const sitting = stored.vec(() => stored.hash());
-    if (elected.length === 0 || String(elected.toSorted()) === String(sitting.sort()))
-      return undefined;
-    state.set(Key.Validators, vec(elected.map(unhex)));
-    state.events.emit("NewValidators", uint(4, elected.length));
-    return elected;
+    const pages = state.events.pages();
+    const last = Math.max(pages.length - 1, Number(state.uint(Key.EventPages)));
+    state.set(Key.Events, pages[0]);
+    for (let page = 1; page <= last; page++)
+      state.set(keyOf(Key.MoreEvents, uint(4, page)), pages[page]);
+    state.setCount(Key.EventPages, pages.length - 1);
+    return pages;
   }
 
   private enact(): void {
@@ -194,8 +240,14 @@ class BlockRun {
   }
 }
 
-function blockHashKey(number: number): Hex {
-  return keyOf(Key.BlockHash, uint(4, number));
+function totalOf(fuel: Buffer): number {
+  return Number(fuel.readBigUInt64LE() + fuel.readBigUInt64LE(FUEL_SIZE));
+}
+
+/** A verdict's `info` and fuel figures. */
+function figures(isFree: Hex, metering?: Metering): Buffer {
+  const fuel = metering?.fuel ?? NO_FUEL;
+  return concat(compact(Math.min(totalOf(fuel), MAX_WEIGHT)), "0x0000", isFree, fuel);
 }
 
 function inadmissible(index: number, refusal: string): Modelled {

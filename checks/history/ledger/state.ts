@@ -1,6 +1,6 @@
 import { xxhashAsHex } from "@polkadot/util-crypto";
 import { blake128 } from "../crypto.js";
-import { concat, hex, type Hex, toUint, uint, unhex } from "../scale.js";
+import { concat, Cursor, hex, type Hex, toUint, uint, unhex } from "../scale.js";
 import { Events } from "./events.js";
 import type { Trie } from "./trie.js";
 
@@ -17,15 +17,35 @@ export const Key = {
   Number: prefix("System", "Number"),
   LastBlock: prefix("System", "LastBlock"),
   Events: prefix("System", "Events"),
+  MoreEvents: prefix("System", "MoreEvents"),
+  EventPages: prefix("System", "EventPages"),
+  Params: prefix("System", "Params"),
+  Now: prefix("Timestamp", "Now"),
+  Author: prefix("Authorship", "Author"),
   Total: prefix("TransactionPayment", "Total"),
   Totals: prefix("TransactionPayment", "Totals"),
+  Multiplier: prefix("TransactionPayment", "Multiplier"),
+  Pressure: prefix("TransactionPayment", "Pressure"),
   Data: prefix("Store", "Data"),
+  Stakers: prefix("Staking", "Stakers"),
+  Keys: prefix("Staking", "Keys"),
   Ranking: prefix("Staking", "Ranking"),
   Validators: prefix("Staking", "Validators"),
+  Elected: prefix("Staking", "Elected"),
+  Leaving: prefix("Staking", "Leaving"),
   ValidatorCount: prefix("Staking", "ValidatorCount"),
-  EpochLength: prefix("Staking", "EpochLength"),
-  Authority: prefix("Upgrade", "Authority"),
+  MinStake: prefix("Staking", "MinStake"),
+  Incidents: prefix("Staking", "Incidents"),
+  LastIncident: prefix("Staking", "LastIncident"),
+  Stalled: prefix("Staking", "Stalled"),
+  Mix: prefix("Staking", "Mix"),
+  Seed: prefix("Staking", "Seed"),
+  Council: prefix("Upgrade", "Council"),
+  Notice: prefix("Upgrade", "Notice"),
+  Approvals: prefix("Upgrade", "Approvals"),
   At: prefix("Upgrade", "At"),
+  Stake: hex(Buffer.from(":stake")),
+  Draw: hex(Buffer.from(":draw:")),
   Code: hex(Buffer.from(":code")),
   NextCode: hex(Buffer.from(":code:next")),
 };
@@ -34,8 +54,12 @@ export function keyOf(...parts: (Buffer | Hex)[]): Hex {
   return hex(concat(...parts));
 }
 
-function hashedKey(prefix: Hex, id: Hex): Hex {
+export function hashedKey(prefix: Hex, id: Hex): Hex {
   return keyOf(prefix, blake128(unhex(id)), id);
+}
+
+export function blockHashKey(number: number): Hex {
+  return keyOf(Key.BlockHash, uint(4, number));
 }
 
 export interface Account {
@@ -51,19 +75,39 @@ export class State {
   /** How many keys this block has cleared, undone or not. */
   clears = 0;
 
+  trie: Trie;
+
   constructor(
-    public trie: Trie,
+    readonly parent: Trie,
     readonly number: number,
-  ) {}
+    readonly genesisHash: Hex,
+  ) {
+    this.trie = parent;
+  }
 
   set(key: Hex, value: Buffer | undefined): void {
     if (!value) this.clears++;
     this.trie = this.trie.with(key, value);
   }
 
-  /** Absent is 0. */
-  uint(key: Hex): bigint {
-    return toUint(this.trie.get(key) ?? Buffer.alloc(0));
+  uint(key: Hex, absent = 0n): bigint {
+    const value = this.trie.get(key);
+    return value ? toUint(value) : absent;
+  }
+
+  /** A `u32` that is absent when it has its usual value. */
+  setCount(key: Hex, value: number, usual = 0): void {
+    this.set(key, value === usual ? undefined : uint(4, value));
+  }
+
+  /** The stored value, or this many zeros. */
+  read(key: Hex, size: number): Cursor {
+    return new Cursor(this.trie.get(key) ?? Buffer.alloc(size));
+  }
+
+  /** The hash of one of the last 4,096 blocks. */
+  blockHash(number: number): Buffer | undefined {
+    return this.trie.get(blockHashKey(number));
   }
 
   account(id: Hex): Account | undefined {

@@ -1,19 +1,27 @@
 // Transactions and calls, as runtime/README.md describes them.
 
-import { Cursor, hex, type Hex } from "../scale.js";
+import { Cursor, type Hex } from "../scale.js";
 
 export type Call = { limit: number } & (
   | { name: "transfer"; dest: Hex; value: bigint | "all"; keepAlive: boolean }
-  | { name: "put"; key: Hex; value: Buffer | undefined }
-  | { name: "clearPrefix"; prefix: Hex; count: number }
+  | { name: "put"; key: Buffer; value: Buffer | undefined }
+  | { name: "clearFrom"; start: Buffer; count: number }
   | { name: "compute"; steps: number; memory: number }
   | { name: "batch"; calls: Call[] }
-  | { name: "stake"; value: bigint; isBond: boolean }
+  | { name: "bond" | "unbond"; value: bigint }
+  | { name: "register"; key: Hex; proof: Buffer }
+  | { name: "stepDown" }
+  | { name: "cancel" }
   | { name: "schedule"; code: Buffer; at: number }
+  | { name: "approve"; proposal: Hex }
+  | { name: "setCouncil"; encoded: Buffer }
 );
+
+export type Named<Name> = Call & { name: Name };
 
 export interface Signed {
   sender: Hex;
+  isSr25519: boolean;
   signature: Buffer;
   era?: { period: number; phase: number };
   nonce: number;
@@ -23,13 +31,15 @@ export interface Signed {
   payloadStart: Buffer;
 }
 
-const MAX_KEY_SIZE = 448;
+const MAX_KEY_SIZE = 446;
+/** The limit of a staking or council call, and of a report. */
+export const FLAT_LIMIT = 4e6;
 
-export function readTransaction(cursor: Cursor): Signed {
+export function readSigned(cursor: Cursor): Signed {
   cursor.count();
   cursor.require(cursor.number(1) === 0x84);
   const sender = readAddress(cursor);
-  cursor.require(cursor.number(1) === 0);
+  const isSr25519 = readBool(cursor);
   const signature = cursor.take(64);
 
   const extensionsAt = cursor.at;
@@ -40,7 +50,17 @@ export function readTransaction(cursor: Cursor): Signed {
   const callAt = cursor.at;
   const call = readCall(cursor, false);
   const payloadStart = Buffer.concat([cursor.since(callAt), extensions]);
-  return { sender, signature, era, nonce, tip, call, payloadStart };
+  return { sender, isSr25519, signature, era, nonce, tip, call, payloadStart };
+}
+
+export function readCouncil(cursor: Cursor): { threshold: number; members: Hex[] } {
+  return { threshold: cursor.number(4), members: cursor.vec(() => cursor.hash(), 16) };
+}
+
+function readBool(cursor: Cursor): boolean {
+  const byte = cursor.number(1);
+  cursor.require(byte <= 1);
+  return byte === 1;
 }
 
 function readAddress(cursor: Cursor): Hex {
@@ -59,7 +79,7 @@ function readEra(cursor: Cursor): Signed["era"] {
 
 function readCall(cursor: Cursor, inBatch: boolean): Call {
   const amount = () => cursor.compact(2n ** 128n);
-  const userKey = () => hex(cursor.bytes(MAX_KEY_SIZE));
+  const limit = FLAT_LIMIT;
   const indices = cursor.take(2).toString("hex");
   switch (indices) {
     case "0100":
@@ -74,20 +94,24 @@ function readCall(cursor: Cursor, inBatch: boolean): Call {
       };
     }
     case "0104": {
-      const [dest, flag] = [readAddress(cursor), cursor.number(1)];
-      cursor.require(flag <= 1);
-      return { name: "transfer", dest, value: "all", keepAlive: flag === 1, limit: 8e5 };
+      const [dest, keepAlive] = [readAddress(cursor), readBool(cursor)];
+      return { name: "transfer", dest, value: "all", keepAlive, limit: 8e5 };
     }
-    case "0300": {
-      const [key, value] = [cursor.bytes(MAX_KEY_SIZE), cursor.bytes(65_536)];
-      return { name: "put", key: hex(key), value, limit: 2e5 + 60 * (key.length + value.length) };
+    case "0300":
+    case "0301": {
+      const key = cursor.bytes(MAX_KEY_SIZE);
+      const value = indices === "0300" ? cursor.bytes(65_536) : undefined;
+      return {
+        name: "put",
+        key,
+        value,
+        limit: 12e5 + 81_000 * key.length + 60 * (value?.length ?? 0),
+      };
     }
-    case "0301":
-      return { name: "put", key: userKey(), value: undefined, limit: 2e5 };
     case "0302": {
-      const [prefix, count] = [userKey(), cursor.number(4)];
+      const [start, count] = [cursor.bytes(MAX_KEY_SIZE), cursor.number(4)];
       cursor.require(count <= 64);
-      return { name: "clearPrefix", prefix, count, limit: 52e6 + 25e4 * count };
+      return { name: "clearFrom", start, count, limit: 52e6 + 1e6 * count };
     }
     case "0400": {
       const steps = cursor.number(4) + cursor.number(2) + cursor.number(2);
@@ -99,12 +123,26 @@ function readCall(cursor: Cursor, inBatch: boolean): Call {
       return { name: "batch", calls, limit: calls.reduce((sum, { limit }) => sum + limit, 1e5) };
     }
     case "0600":
+      return { name: "bond", value: amount(), limit };
     case "0601":
-      return { name: "stake", value: amount(), isBond: indices === "0600", limit: 6e5 };
-    default: {
-      cursor.require(indices === "0700");
+      return { name: "unbond", value: amount(), limit };
+    case "0602":
+      return { name: "register", key: cursor.hash(), proof: cursor.take(64), limit };
+    case "0603":
+      return { name: "stepDown", limit };
+    case "0700": {
       const code = cursor.bytes(262_144);
-      return { name: "schedule", code, at: cursor.number(4), limit: 5e5 + 300 * code.length };
+      return { name: "schedule", code, at: cursor.number(4), limit: limit + 300 * code.length };
+    }
+    case "0701":
+      return { name: "approve", proposal: cursor.hash(), limit };
+    case "0702":
+      return { name: "cancel", limit };
+    default: {
+      cursor.require(indices === "0703");
+      const start = cursor.at;
+      readCouncil(cursor);
+      return { name: "setCouncil", encoded: cursor.since(start), limit };
     }
   }
 }

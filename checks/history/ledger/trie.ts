@@ -12,6 +12,7 @@ interface Node {
   readonly value: Buffer | undefined;
   readonly children: readonly (Node | undefined)[];
   reference: Buffer | undefined;
+  height?: number;
 }
 
 export class Trie {
@@ -47,9 +48,25 @@ export class Trie {
     return found;
   }
 
+  /** The most nodes on the path to any key that starts with `prefix`. */
+  depthUnder(prefix: Hex): number {
+    let [at, above] = [2, 0];
+    for (let node = this.top; node; node = node.children[parseInt(prefix[at++], 16)]) {
+      if (node.partial.startsWith(prefix.slice(at))) return above + height(node);
+      if (!prefix.startsWith(node.partial, at)) break;
+      at += node.partial.length;
+      above++;
+    }
+    return 0;
+  }
+
   root(): Hex {
     return hex(blake256(this.top ? encode(this.top) : Buffer.of(0)));
   }
+}
+
+function height(node: Node | undefined): number {
+  return node ? (node.height ??= 1 + Math.max(0, ...Array.from(node.children, height))) : 0;
 }
 
 function update(node: Node | undefined, path: string, value: Buffer | undefined): Node | undefined {

@@ -14,7 +14,7 @@ const CHANCES_TO_VOTE = 10;
 export type SeenVote = Vote & { t: number };
 type Position = SigningLog["floor"];
 
-function isHonestKey({ holders }: History, key: Hex | undefined): boolean {
+export function isHonestKey({ holders }: History, key: Hex | undefined): boolean {
   return key !== undefined && (holders.get(key)?.every((node) => !node.byzantine) ?? false);
 }
 

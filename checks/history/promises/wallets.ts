@@ -4,7 +4,7 @@ import { type Block, label } from "../chain.js";
 import { distinctBy, groupBy } from "../collections.js";
 import type { Check } from "../findings.js";
 import type { History } from "../history.js";
-import { readTransaction, type Signed } from "../ledger/transactions.js";
+import { readSigned, type Signed } from "../ledger/transactions.js";
 import { type Answer, Code, type LineTypes, type Update } from "../record.js";
 import { Cursor, type Hex, unhex } from "../scale.js";
 
@@ -49,7 +49,8 @@ class Spending {
   }
 
   private note(hash: Hex, bytes: Buffer): Spend | undefined {
-    const signed = Cursor.decode(bytes, readTransaction);
+    // A node's report has no sender, and spends no nonce.
+    const signed = Cursor.decode(bytes, readSigned);
     if (signed) this.spends.set(hash, signed);
     return signed;
   }

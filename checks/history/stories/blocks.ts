@@ -1,16 +1,17 @@
 // Real blocks from a conformance target, and the forgeries and votes that a story needs.
 
 import type { Genesis } from "../../clients/genesis.js";
+import type { Client } from "../../clients/repository.js";
 import { Target } from "../../clients/target.js";
 import type { Person } from "../../clients/wallet.js";
 import { blake256 } from "../crypto.js";
-import { type Header, readBlock } from "../formats.js";
-import { Key } from "../ledger/state.js";
-import type { Result } from "../record.js";
+import { type Header, readBlock, sealMessage } from "../formats.js";
+import { Key, keyOf } from "../ledger/state.js";
+import type { LineTypes, Result } from "../record.js";
 import { compact, concat, Cursor, hex, type Hex, uint, unhex, vec } from "../scale.js";
 
 export interface StoryBlock extends Header {
-  line: { block: Hex; events?: Hex; last_block?: Hex };
+  line: LineTypes["block"];
   header: Hex;
   transactions: Hex[];
   author: Person;
@@ -21,12 +22,15 @@ export interface StoryBlock extends Header {
 }
 
 export class Builder {
-  readonly target = new Target("ordo");
+  readonly target: Target;
 
   constructor(
     private readonly validators: Person[],
     private readonly watched: Hex[],
-  ) {}
+    client: Client = "ordo",
+  ) {
+    this.target = new Target(client);
+  }
 
   async init(genesis: Genesis): Promise<void> {
     await this.target.ask("init", {
@@ -36,16 +40,29 @@ export class Builder {
   }
 
   async build(parent: Hex, slot: number, transactions: Hex[]): Promise<StoryBlock> {
-    const built = await this.target.build(parent, slot, transactions);
-    if (built.receipts.length < transactions.length) throw new Error("a transaction was left out");
-    const keys = [Key.Events, Key.LastBlock, ...this.watched];
-    const [events, last_block, ...values] = (
-      await this.target.ask("read", { at: built.hash, keys })
-    ).values;
+    const block = await this.offer(parent, slot, transactions);
+    if (block.transactions.length < transactions.length)
+      throw new Error("a transaction was left out");
+    return block;
+  }
+
+  /** A block of those of the candidates that are admitted. */
+  async offer(parent: Hex, slot: number, candidates: Hex[]): Promise<StoryBlock> {
+    const built = await this.target.build(parent, slot, candidates);
+    const read = async (keys: Hex[]) =>
+      (await this.target.ask("read", { at: built.hash, keys })).values;
+    const [events, last_block, pages, ...values] = await read([
+      Key.Events,
+      Key.LastBlock,
+      Key.EventPages,
+      ...this.watched,
+    ]);
+    const later = Array.from({ length: pages ? unhex(pages).readUInt32LE() : 0 }, (_, index) =>
+      keyOf(Key.MoreEvents, uint(4, index + 1)),
+    );
     return {
       ...decode(built.block),
-      line: { block: built.block, events, last_block },
-      transactions,
+      line: { block: built.block, events, more_events: await read(later), last_block },
       author: this.validators.find(({ id }) => last_block.includes(id.slice(2)))!,
       result: { ...built, verdict: "valid" },
       values,
@@ -53,10 +70,11 @@ export class Builder {
   }
 }
 
-function decode(block: Hex): Header & { header: Hex } {
+function decode(block: Hex): Header & { header: Hex; transactions: Hex[] } {
   const { header, body } = Cursor.decode(unhex(block), readBlock)!;
   const bodySize = vec(body!.map(({ bytes }) => bytes)).length;
-  return { ...header, header: hex(unhex(block).subarray(0, -bodySize)) };
+  const transactions = body!.map(({ bytes }) => hex(bytes));
+  return { ...header, transactions, header: hex(unhex(block).subarray(0, -bodySize)) };
 }
 
 export function transactionHash(transaction: Hex): Hex {
@@ -75,8 +93,16 @@ export function reseal(original: StoryBlock, changes: Partial<StoryBlock>): Stor
   const bodyRoot = blake256(concat(...block.transactions.map(transactionHash)));
   const roots = concat(block.parentHash, compact(block.number), block.stateRoot, bodyRoot);
   const claim = item("0x06", concat(uint(8, block.slot), uint(1, block.rank)));
-  const items = block.echo ? [claim, item("0x06", vec(block.echo.map(unhex)), "TSRC")] : [claim];
-  const message = concat(Buffer.from("tessera/seal"), blake256(concat(roots, vec(items))));
+  const { echo, draw, seed, announced } = block;
+  const members = announced?.map((key) => concat(key, uint(8, 1)));
+  const items = [
+    claim,
+    echo && item("0x06", vec(echo.map(unhex)), "TSRC"),
+    draw && item("0x06", concat(draw.secret, draw.commitment), "TSRD"),
+    seed && item("0x04", concat(seed.genesisHash, seed.value), "TSRS"),
+    members && item("0x04", concat("0x01", vec(members), uint(4, 0)), "FRNK"),
+  ].filter((one) => one !== undefined);
+  const message = sealMessage(concat(roots, vec(items)));
   const digest = vec([...items, item("0x05", sign(block.author, message))]);
   const encoded = hex(concat(roots, digest, vec(block.transactions.map(unhex))));
   return { ...block, ...decode(encoded), line: { ...block.line, block: encoded } };

@@ -4,22 +4,32 @@
 import { makeGenesis } from "../../clients/genesis.js";
 import { Random } from "../../clients/random.js";
 import { program } from "../../clients/repository.js";
+import { elections, presence, register, stakerOf, twoVotes } from "../../clients/stake.js";
 import { RICH, STAKE, Traffic } from "../../clients/traffic.js";
-import { account, person, stored, tx, Wallet } from "../../clients/wallet.js";
+import {
+  account,
+  person,
+  soleCouncillor,
+  sr25519Person,
+  tx,
+  Wallet,
+} from "../../clients/wallet.js";
 import { Key } from "../ledger/state.js";
 import type { Hex } from "../scale.js";
-import { Builder, type StoryBlock } from "./blocks.js";
+import { Builder, type StoryBlock, vote } from "./blocks.js";
 
 export const CLOCK = { genesisMillis: 1_000_000, slotMillis: 1000 };
-export const SET_CHANGE = 4;
-export const UPGRADE = 8;
+const PERIOD = 4;
+export const SET_CHANGE = 2 * PERIOD;
+export const UPGRADE = 10;
 export const FORK_POINT = 12;
 export const FORK_END = 64;
 export const LAST = 72;
 
-/** The last one replaces the first at the set change. */
+/** The last one replaces the first at the set change. No key reports again, so elections then stall. */
 export const validators = [0, 1, 2, 3, 4].map((index) => person(`validator ${index}`));
-const senders = ["alice", "bob", "carol"].map(person);
+const newcomer = stakerOf(validators[4]);
+const senders = [person("alice"), person("bob"), sr25519Person("carol")];
 const [authority, visitor] = [validators[1], person("visitor")];
 
 export const BALANCE = account(senders[0].id, 0n)[0];
@@ -28,10 +38,13 @@ export const WATCHED: Hex[] = [BALANCE, Key.Total];
 export const genesis = await makeGenesis(
   validators.slice(0, 4),
   [
-    ...[...validators, ...senders].map(({ id }) => account(id, RICH)),
-    stored("upgrade.authority", authority.id),
-    stored("staking.epochLength", SET_CHANGE),
-    stored("staking.validatorCount", 4),
+    ...[...validators, ...senders, newcomer.owner].map(({ id }) => account(id, RICH)),
+    soleCouncillor(authority),
+    ...elections(
+      { period: PERIOD, lock: 1000, seats: 4, minStake: STAKE },
+      validators.slice(0, 4).map((key, index) => [key, BigInt(index + 1) * STAKE]),
+      RICH,
+    ),
   ],
   CLOCK,
 );
@@ -48,10 +61,14 @@ function transactionsOf(number: number, parent: Hex): Hex[] {
   );
   if (number === 1) {
     transactions.push(
-      ...validators.slice(1).map((one) => wallet.sign(one, tx.staking.bond(1000n * STAKE))),
+      wallet.sign(validators[2], tx.staking.bond(STAKE)),
+      wallet.sign(newcomer.owner, tx.staking.bond(1000n * STAKE)),
+      wallet.sign(newcomer.owner, register(genesis.hash, newcomer)),
     );
     transactions.push(wallet.sign(authority, tx.upgrade.schedule(program(2), UPGRADE)));
   }
+  if (number === 3)
+    transactions.push(presence(genesis.hash, newcomer.key, { number: 2, hash: parent }));
   if (number % 5 === 0) {
     const leave = random.pick([
       tx.balances.transferAll(authority.id, false),
@@ -81,6 +98,16 @@ export const main = await extend([], LAST, 0, transactionsOf);
 export const fork = await extend(main.slice(0, FORK_POINT + 1), FORK_END, 1, (number) =>
   number === FORK_POINT + 1 ? [wallet.sign(authority, tx.upgrade.schedule(program(1), 20))] : [],
 );
+
+/** A child of the last block, which slashes the fourth validator for votes that no listener heard. */
+export const slashing = await builder.build(main[LAST].hash, 2 * LAST + 1, [
+  twoVotes(
+    ...[main[1], main[2]].map((block): [Hex, Hex] => [
+      vote(validators[3], 0, block, { set: 0, round: 1 }),
+      block.header,
+    ]),
+  ),
+]);
 
 const page = await builder.target.ask("keys", {
   at: main[FORK_POINT].hash,

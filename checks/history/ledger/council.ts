@@ -1,0 +1,53 @@
+// The council's calls.
+
+import { blake256 } from "../crypto.js";
+import { Cursor, type Hex, uint, unhex } from "../scale.js";
+import { Failure } from "./events.js";
+import { hashedKey, Key, type State } from "./state.js";
+import { type Named, readCouncil } from "./transactions.js";
+
+type CouncilCall = Named<"schedule" | "approve" | "cancel" | "setCouncil">;
+
+export function dispatch(state: State, sender: Hex, call: CouncilCall): Failure | void {
+  const { threshold, members } = readCouncil(state.read(Key.Council, 5));
+  if (!members.includes(sender)) return Failure.NotAuthorized;
+
+  const approvalOf = (member: Hex) => hashedKey(Key.Approvals, member);
+  function carries(proposal: Buffer): boolean {
+    const hash = blake256(proposal);
+    const ayes = members.filter(
+      (one) => one === sender || state.trie.get(approvalOf(one))?.equals(hash),
+    );
+    members.forEach((one) => state.set(approvalOf(one), undefined));
+    return ayes.length >= threshold;
+  }
+
+  switch (call.name) {
+    case "approve":
+      state.set(approvalOf(sender), unhex(call.proposal));
+      return state.events.emit("Approved", sender, call.proposal);
+    case "cancel":
+      state.set(Key.NextCode, undefined);
+      state.set(Key.At, undefined);
+      return state.events.emit("Cancelled");
+    case "schedule":
+      return carries(call.code) ? schedule(state, call) : Failure.NotAuthorized;
+    case "setCouncil":
+      return carries(call.encoded) ? setCouncil(state, call.encoded) : Failure.NotAuthorized;
+  }
+}
+
+function schedule(state: State, { code, at }: Named<"schedule">): Failure | void {
+  if (at - state.number < Math.max(1, Number(state.uint(Key.Notice)))) return Failure.TooEarly;
+  state.set(Key.NextCode, code);
+  state.set(Key.At, uint(4, at));
+  state.events.emit("Scheduled", uint(4, at));
+}
+
+function setCouncil(state: State, encoded: Buffer): Failure | void {
+  const { threshold, members } = readCouncil(new Cursor(encoded));
+  const areDistinct = new Set(members).size === members.length;
+  if (!areDistinct || threshold < 2 || threshold > members.length) return Failure.BadCouncil;
+  state.set(Key.Council, encoded);
+  state.events.emit("NewCouncil");
+}

@@ -1,0 +1,154 @@
+// The stored items of runtime/STAKE.md.
+
+import { concat, Cursor, hex, type Hex, uint, unhex, vec } from "../../scale.js";
+import { hashedKey, Key, keyOf, type State } from "../state.js";
+
+export const NO_KEY = hex(Buffer.alloc(32));
+export const SERVING = 2n ** 64n - 1n;
+/** The `incident` of a staker whose penalty can no longer grow. */
+export const SETTLED = 2 ** 32 - 1;
+export const LEAST_BOND = 10n ** 12n;
+const STAKER_SIZE = 77;
+const TERMS_SIZE = 12;
+
+export interface Staker {
+  id: Hex;
+  stake: bigint;
+  slashed: bigint;
+  key: Hex;
+  freeAt: bigint;
+  incident: number;
+  seated: boolean;
+}
+
+export interface VotingKey {
+  id: Hex;
+  owner: Hex;
+  seen: number;
+  since: number;
+  freeAt: bigint;
+}
+
+export interface Incident {
+  id: number;
+  lastSlot: bigint;
+  offenders: number;
+  seats: number;
+}
+
+export class Stake {
+  readonly period: number;
+  readonly lock: bigint;
+  /** The parent's slot. */
+  readonly now: bigint;
+  readonly isEpochEnd: boolean;
+
+  constructor(readonly state: State) {
+    const terms = state.read(Key.Stake, TERMS_SIZE);
+    [this.period, this.lock] = [terms.number(4), terms.big(8)];
+    this.now = state.read(Key.LastBlock, 8).big(8);
+    this.isEpochEnd = this.period > 0 && state.number % this.period === 0;
+  }
+
+  staker(id: Hex): Staker {
+    const cursor = this.state.read(hashedKey(Key.Stakers, id), STAKER_SIZE);
+    return {
+      id,
+      stake: cursor.big(16),
+      slashed: cursor.big(16),
+      key: cursor.hash(),
+      freeAt: cursor.big(8),
+      incident: cursor.number(4),
+      seated: cursor.number(1) === 1,
+    };
+  }
+
+  saveStaker({ id, stake, slashed, key, freeAt, incident, seated }: Staker): void {
+    const standing = concat(uint(8, freeAt), uint(4, incident), uint(1, Number(seated)));
+    this.state.set(
+      hashedKey(Key.Stakers, id),
+      concat(uint(16, stake), uint(16, slashed), key, standing),
+    );
+  }
+
+  removeStaker({ id }: Staker): void {
+    this.state.set(hashedKey(Key.Stakers, id), undefined);
+  }
+
+  key(id: Hex): VotingKey | undefined {
+    const record = this.state.trie.get(hashedKey(Key.Keys, id));
+    if (!record) return undefined;
+    const cursor = new Cursor(record);
+    return {
+      id,
+      owner: cursor.hash(),
+      seen: cursor.number(4),
+      since: cursor.number(4),
+      freeAt: cursor.big(8),
+    };
+  }
+
+  saveKey({ id, owner, seen, since, freeAt }: VotingKey): void {
+    this.state.set(
+      hashedKey(Key.Keys, id),
+      concat(owner, uint(4, seen), uint(4, since), uint(8, freeAt)),
+    );
+  }
+
+  incident(id: number): Incident {
+    const cursor = this.state.read(keyOf(Key.Incidents, uint(4, id)), 16);
+    return { id, lastSlot: cursor.big(8), offenders: cursor.number(4), seats: cursor.number(4) };
+  }
+
+  saveIncident({ id, lastSlot, offenders, seats }: Incident): void {
+    const record = concat(uint(8, lastSlot), uint(4, offenders), uint(4, seats));
+    this.state.set(keyOf(Key.Incidents, uint(4, id)), record);
+    this.state.set(Key.LastIncident, uint(4, id));
+  }
+
+  list(item: Hex): Hex[] {
+    const cursor = this.state.read(item, 1);
+    return cursor.vec(() => cursor.hash());
+  }
+
+  saveList(item: Hex, keys: Hex[]): void {
+    this.state.set(item, vec(keys.map(unhex)));
+  }
+
+  mayStand({ incident, stake }: Staker): boolean {
+    return incident === 0 && stake >= this.state.uint(Key.MinStake, LEAST_BOND);
+  }
+
+  /** The accounts at the front of the queue. */
+  queue(count: number): Hex[] {
+    return this.state.trie.keys(Key.Ranking, count).map((key) => hex(unhex(key).subarray(-32)));
+  }
+
+  joinQueue(staker: Staker): void {
+    this.state.set(placeOf(staker), Buffer.alloc(0));
+  }
+
+  /** Says whether it was there. */
+  leaveQueue(staker: Staker): boolean {
+    const wasQueued = this.state.trie.get(placeOf(staker)) !== undefined;
+    if (wasQueued) this.state.set(placeOf(staker), undefined);
+    return wasQueued;
+  }
+
+  /** Burns what an offender has not yet paid of its penalty, and gives its record after that. */
+  settle(staker: Staker): Staker {
+    const { offenders, seats } = this.incident(staker.incident);
+    const share = BigInt(Math.min(3 * offenders - 2, seats));
+    const penalty = ((staker.stake + staker.slashed) * share ** 2n) / BigInt(seats) ** 2n;
+    const due = penalty - staker.slashed;
+    if (due <= 0n) return staker;
+    const account = this.state.account(staker.id)!;
+    this.state.save({ ...account, reserved: account.reserved - due });
+    this.state.events.emit("Slashed", staker.id, uint(16, due));
+    return { ...staker, stake: staker.stake - due, slashed: penalty };
+  }
+}
+
+function placeOf({ id, stake }: Staker): Hex {
+  return keyOf(Key.Ranking, uint(16, 2n ** 128n - 1n - stake).reverse(), id);
+}

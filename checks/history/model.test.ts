@@ -1,0 +1,109 @@
+// The model against the real program: the same root for every block, and the same reports refused.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { type Genesis, makeGenesis } from "../clients/genesis.js";
+import { Random } from "../clients/random.js";
+import { RICH } from "../clients/traffic.js";
+import { account, person, tx, valueOf, Wallet } from "../clients/wallet.js";
+import { Chain } from "./chain.js";
+import { readGenesis } from "./formats.js";
+import { EVENTS, Failure } from "./ledger/events.js";
+import { model } from "./ledger/model.js";
+import { Key } from "./ledger/state.js";
+import { Trie } from "./ledger/trie.js";
+import { noLines } from "./record.js";
+import { Cursor, type Hex, unhex } from "./scale.js";
+import { Builder, type StoryBlock, transactionHash } from "./stories/blocks.js";
+import { KEYS, Politics } from "./stories/politics.js";
+
+const BLOCKS = 130;
+/** The seats that are taken at genesis, and that there are. */
+const SIZES = [
+  [1, 1],
+  [1, 3],
+  [4, 4],
+  [4, 7],
+  [10, 10],
+];
+const ROUNDS = Number(process.env.MODEL_ROUNDS ?? 1);
+
+const builder = new Builder(KEYS, [Key.Multiplier, Key.Stalled]);
+after(() => builder.target.close());
+
+/** Holds each block to the model. It must also refuse each report that was offered and left out. */
+function replay(genesis: Genesis, blocks: StoryBlock[], offered: Hex[][] = []): void {
+  const decoded = Cursor.decode(unhex(genesis.file), readGenesis)!;
+  const chain = new Chain(decoded, { ...noLines(), block: blocks.map(({ line }) => line) });
+  let trie = decoded.pairs.reduce((trie, [key, value]) => trie.with(key, value), new Trie());
+  for (const [index, { hash, number, transactions }] of blocks.entries()) {
+    const block = chain.get(hash)!;
+    let taken = 0;
+    for (const report of offered[index] ?? []) {
+      if (transactions[taken] === report) {
+        taken++;
+        continue;
+      }
+      const body = [
+        ...block.body!.slice(0, taken),
+        { hash: transactionHash(report), bytes: unhex(report) },
+      ];
+      const result = model({ ...block, body, events: undefined }, trie, genesis.hash);
+      assert.ok(
+        result.kind === "invalid" && result.inadmissible,
+        `block ${number} left out ${report}`,
+      );
+    }
+    const result = model(block, trie, genesis.hash);
+    if (result.kind !== "valid") assert.fail(`block ${number}: ${result.reason}`);
+    assert.ok(result.exact);
+    trie = result.trie;
+  }
+}
+
+test("the model follows random stakers, offenders, councillors and crowds", async () => {
+  const unseen = new Set([...Object.keys(EVENTS), ...Object.values(Failure), "a price", "a stall"]);
+  for (let run = 0; run < ROUNDS * SIZES.length; run++) {
+    const random = new Random(`politics ${run}`);
+    const [seated, seats] = SIZES[run % SIZES.length];
+    const politics = await Politics.begin(random, seated, seats);
+    await builder.init(politics.genesis);
+    const blocks: StoryBlock[] = [];
+    const offered: Hex[][] = [];
+    while (blocks.length < BLOCKS) {
+      const { hash, slot } = blocks.at(-1) ?? { hash: politics.genesis.hash, slot: 0 };
+      const { reports, signed } = politics.candidates(blocks);
+      const block = await builder.offer(hash, slot + 1 + random.below(2), [...reports, ...signed]);
+      politics.takeBack(signed.filter((one) => !block.transactions.includes(one)).length);
+      blocks.push(block);
+      offered.push(reports);
+
+      for (const { event } of valueOf("system.events", block.line.events)) {
+        unseen.delete(event.method);
+        if (event.method === "ExtrinsicFailed") unseen.delete(event.data[0].toHex());
+      }
+      if (block.values[0]) unseen.delete("a price");
+      if (block.values[1]) unseen.delete("a stall");
+    }
+    replay(politics.genesis, blocks, offered);
+  }
+  // The story of `doctored.test.ts` has an account reaped.
+  assert.deepEqual([...unseen], ["KilledAccount", "DustLost", Failure.Expendability]);
+});
+
+test("it splits events into the same pages, and clears those that are not needed", async () => {
+  const alice = person("alice");
+  const limits = { maxBodyBytes: 2 ** 24, blockFuel: 1e11 };
+  const clock = { genesisMillis: 0, slotMillis: 6000 };
+  const genesis = await makeGenesis([KEYS[0]], [account(alice.id, RICH)], { ...clock, ...limits });
+  await builder.init(genesis);
+  const wallet = new Wallet(genesis.hash);
+  const batch = tx.utility.batchAll(Array(16).fill(tx.balances.transferKeepAlive(KEYS[0].id, 1e9)));
+  const crowded = await builder.build(
+    genesis.hash,
+    1,
+    Array.from({ length: 1500 }, () => wallet.sign(alice, batch)),
+  );
+  assert.equal(crowded.line.more_events!.length, 1);
+  replay(genesis, [crowded, await builder.build(crowded.hash, 2, [])]);
+});

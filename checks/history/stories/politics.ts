@@ -1,0 +1,185 @@
+// Random traffic for every rule of stake, the council and prices. Stakers come and go, their nodes
+// fall silent and return, and some sign twice. Much of it is meant to fail, or to be refused.
+
+import type { Call } from "@polkadot/types/interfaces";
+import { blake2AsHex } from "@polkadot/util-crypto";
+import { type Genesis, makeGenesis } from "../../clients/genesis.js";
+import type { Random } from "../../clients/random.js";
+import { program } from "../../clients/repository.js";
+import {
+  elections,
+  presence,
+  register,
+  type Staker,
+  stakerOf,
+  twoSeals,
+  twoVotes,
+} from "../../clients/stake.js";
+import { RICH, STAKE, Traffic } from "../../clients/traffic.js";
+import { account, person, sr25519Person, stored, tx, Wallet } from "../../clients/wallet.js";
+import { concat, type Hex, uint, unhex, vec } from "../scale.js";
+import { reseal, type StoryBlock, vote } from "./blocks.js";
+
+const PERIOD = 4;
+const MAX_TRANSACTIONS = 64;
+const OTHER_CHAIN = blake2AsHex("another chain");
+
+export const KEYS = Array.from({ length: 120 }, (_, index) => person(`key ${index}`));
+const council = ["ann", "ben", "cy"].map(person);
+const users = [person("alice"), sr25519Person("carol")];
+/** Pays its fees, but cannot afford a large deposit. */
+const pauper = person("pauper");
+
+export class Politics {
+  private readonly wallet: Wallet;
+  private readonly traffic: Traffic;
+  private readonly unusedKeys: typeof KEYS;
+  private readonly running: Set<Staker["key"]>;
+
+  private constructor(
+    private readonly random: Random,
+    readonly genesis: Genesis,
+    private readonly stakers: Staker[],
+  ) {
+    this.wallet = new Wallet(genesis.hash);
+    this.traffic = new Traffic(random, users);
+    this.unusedKeys = KEYS.slice(stakers.length);
+    this.running = new Set(stakers.map(({ key }) => key));
+  }
+
+  static async begin(random: Random, seated: number, seats: number): Promise<Politics> {
+    const stakers = KEYS.slice(0, seats + 3).map(stakerOf);
+    const genesis = await makeGenesis(
+      KEYS.slice(0, seated),
+      [
+        ...[...council, ...users, ...stakers.map(({ owner }) => owner)].map(({ id }) =>
+          account(id, RICH),
+        ),
+        account(pauper.id, STAKE / 16n),
+        stored("upgrade.council", { threshold: 2, members: council.map(({ id }) => id) }),
+        stored("upgrade.notice", 3),
+        ...elections(
+          { period: PERIOD, lock: 30, seats, minStake: 2n * STAKE },
+          KEYS.slice(0, seated).map((key) => [key, BigInt(2 + random.below(2)) * STAKE]),
+          RICH,
+        ),
+      ],
+      { genesisMillis: 5000, slotMillis: 1000, maxTransactions: MAX_TRANSACTIONS },
+    );
+    return new Politics(random, genesis, stakers);
+  }
+
+  /** For a child of the last of these blocks. Only reports can be refused, and they come first. */
+  candidates(chain: StoryBlock[]): { reports: Hex[]; signed: Hex[] } {
+    const { random, wallet } = this;
+    const number = chain.length + 1;
+    const isStalled = number > 60 && number <= 72;
+    const reports =
+      number < 3 || isStalled ? [] : [...this.presences(chain), ...this.offences(chain)];
+    const signed = [
+      ...this.stakers.flatMap((staker) => (random.below(8) ? [] : this.act(staker))),
+      wallet.sign(random.pick(users), this.traffic.nextCall(), undefined, random.below(3) * 777),
+      wallet.sign(random.pick([...council, users[0]]), this.councilCall(number)),
+    ];
+    if (number < 4)
+      signed.push(wallet.sign(pauper, tx.store.put(random.bytes(1), random.bytes(24_000))));
+    // Enough full blocks in a row to double the price.
+    const isCrowded = number > 20 && number <= 42;
+    const sign = () => wallet.sign(users[0], tx.balances.transferKeepAlive(pauper.id, 1));
+    const room = isCrowded ? MAX_TRANSACTIONS - signed.length : 0;
+    return {
+      reports: isCrowded ? reports.slice(0, room) : reports,
+      signed: [...signed, ...Array.from({ length: room }, sign)],
+    };
+  }
+
+  /** The block was full before this many of the last transactions. */
+  takeBack(count: number): void {
+    for (; count > 0; count--) this.wallet.forgetLast(users[0]);
+  }
+
+  private presences(chain: StoryBlock[]): Hex[] {
+    const { random } = this;
+    const named = () => chain.at(random.below(12) ? -1 : -1 - random.below(chain.length))!;
+    return [...this.running]
+      .filter(() => random.below(3) > 0)
+      .slice(-MAX_TRANSACTIONS / 2)
+      .map((key) => presence(random.below(30) ? this.genesis.hash : OTHER_CHAIN, key, named()));
+  }
+
+  /** One in six is an offence. The others only look like one. */
+  private offences(chain: StoryBlock[]): Hex[] {
+    const { random } = this;
+    if (random.below(2)) return [];
+    const { key } = random.pick(this.stakers);
+    const first = reseal(chain.at(-1)!, { author: key });
+    const second = reseal(first, { stateRoot: random.bytes(32) });
+    const foreign = reseal(second, { seed: { ...second.seed!, genesisHash: OTHER_CHAIN } });
+    const genesis = { ...first, ...this.genesis, number: 0 };
+    const cast = (block: StoryBlock, kind = 1, round = 1): [Hex, Hex] => [
+      vote(key, kind, block, { set: 9, round }),
+      block.header,
+    ];
+    const unlike = [first, foreign, reseal(second, { seed: undefined })];
+    return [
+      random.pick([
+        twoSeals(key.id, first.header, second.header),
+        twoVotes(cast(first), cast(second)),
+        twoVotes(cast(genesis, 0), cast(second, 0)),
+        ...unlike.map((block) => twoSeals(key.id, first.header, block.header)),
+        ...unlike.map((block) => twoVotes(cast(first), cast(block))),
+        ...[{ slot: first.slot + 1 }, { author: users[0] }].map((changes) =>
+          twoSeals(key.id, first.header, reseal(second, changes).header),
+        ),
+        twoVotes(cast(first), cast(second, 0)),
+        twoVotes(cast(first), cast(second, 1, 2)),
+        twoVotes(cast(first, 2), cast(second, 2)),
+        twoVotes(cast(first), [cast(foreign)[0], second.header]),
+        twoVotes(cast(first), [cast(second)[0].replace(/.{8}$/, "00000000") as Hex, second.header]),
+        twoSeals(users[0].id, first.header, second.header),
+        twoSeals(key.id, first.header, "0x00"),
+      ]),
+    ];
+  }
+
+  private act(staker: Staker): Hex[] {
+    const { random, genesis, running } = this;
+    const amount = random.pick([0n, 5n, STAKE, STAKE, 2n * STAKE, 3n * STAKE, 2n * RICH]);
+    const rotate = () => {
+      staker.key = this.unusedKeys.pop() ?? staker.key;
+      running.add(staker.key);
+      return [tx.staking.bond(amount), register(genesis.hash, staker)];
+    };
+    const toggleNode = () => {
+      if (!running.delete(staker.key)) running.add(staker.key);
+      return [];
+    };
+    const calls = random.pick<() => Call[]>([
+      rotate,
+      rotate,
+      () => (random.below(3) && running.has(staker.key) ? [] : toggleNode()),
+      () => [tx.staking.bond(amount)],
+      () => [tx.staking.unbond(amount)],
+      () => [tx.staking.unbond(amount)],
+      () => [register(genesis.hash, staker)],
+      () => [register(OTHER_CHAIN, { ...staker, key: pauper })],
+      () => (random.below(2) ? [] : [tx.staking.stepDown()]),
+    ])();
+    return calls.map((call) => this.wallet.sign(staker.owner, call));
+  }
+
+  private councilCall(number: number): Call {
+    const { random } = this;
+    const code = program(random.pick([1, 2]));
+    const threshold = random.pick([2, 2, 4]);
+    const members = council.map(({ id }) => id);
+    const proposal = blake2AsHex(concat(uint(4, threshold), vec(members.map(unhex))));
+    return random.pick([
+      tx.upgrade.approve(blake2AsHex(code)),
+      tx.upgrade.approve(proposal),
+      tx.upgrade.schedule(code, number + 2 + random.below(2)),
+      tx.upgrade.setCouncil(threshold, members),
+      random.below(3) ? tx.upgrade.approve(blake2AsHex(code)) : tx.upgrade.cancel(),
+    ]);
+  }
+}
