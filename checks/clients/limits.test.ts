@@ -56,8 +56,8 @@ for (const client of CLIENTS) {
       const receipts = await block([
         run(999, 9, 9, 0, used),
         run(999, 9, 9, 0, used - 1),
-        run(0, 396, 16, 0, 1e7),
-        run(0, 375, 36, 0, 1e7),
+        run(0, 394, 15, 0, 1e7),
+        run(0, 373, 35, 0, 1e7),
         run(0, 0, 0, 2 ** 24, 1e7),
         run(0, 0, 0, 2 ** 24 + 1, 1e7),
       ]);

@@ -28,7 +28,8 @@ export const EVENTS = {
   NewCouncil: ["0x0703", 0],
 } as const;
 
-const PAGE_BYTES = 2 ** 21;
+/** 2 MiB, less the count of records that comes before them. */
+const PAGE_BYTES = 2 ** 21 - 4;
 const SIZES = new Map<string, number>(
   Object.values(EVENTS).map(([id, size]) => [id.slice(2), size]),
 );
@@ -77,7 +78,7 @@ export class Events {
   endTransaction(): void {
     while (this.measured < this.records.length)
       this.pageBytes += this.records[this.measured++].length;
-    if (this.pageBytes < PAGE_BYTES) return;
+    if (this.pageBytes <= PAGE_BYTES) return;
     this.pageStarts.push(this.measured);
     this.pageBytes = 0;
   }
