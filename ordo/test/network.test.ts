@@ -7,11 +7,15 @@ import { availableParallelism } from "node:os";
 import { join } from "node:path";
 import { describe, it, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { fromHex } from "../src/codec/scale.js";
+import { fromHex, toHex } from "../src/codec/scale.js";
 import { hashOf } from "../src/crypto.js";
 import { parseAddress } from "../src/network/addresses.js";
 import type { Json } from "./process.js";
-import { Testnet, until, type TestNode } from "./testnet.js";
+import { member, Testnet, until, type TestNode } from "./testnet.js";
+import { vec } from "./vectors/vector.js";
+import { item } from "./vectors/wallet.js";
+
+const stored = (node: TestNode, name: string) => node.call("state_getStorage", toHex(item(name)));
 
 /** Four validators, of which the last may run with a plant. */
 async function fourNodes(context: TestContext, plant = "") {
@@ -110,19 +114,33 @@ describe("a network of four", { concurrency }, () => {
     await assertAgreement(net.nodes);
   });
 
-  it("hands over to an elected set, and a joiner follows it there", async (context) => {
-    const net = new Testnet(2, { elected: [2, 3, 4] });
+  it("seats a candidate whose node reports, and a joiner follows the change", async (context) => {
+    const net = new Testnet(2, { hasStake: true, candidates: 1 });
     context.after(() => net.close());
-    const [old, ...heirs] = [net.addTrusted([0, 1]), net.add([2]), net.add([3, 4])];
-    for (const node of net.nodes) node.start();
-    await heirs[0].reaches("the new set finalizes", ({ finalized }) => finalized.number > 6);
+    const [old, heir] = [net.addTrusted([0, 1]).start(), net.add([2]).start()];
+    const seats = toHex(vec([0, 1, 2].map((index) => fromHex(member(index).key))));
+    await until("it has a seat", async () => (await stored(old, "Staking.Validators")) === seats);
+    await heir.finalizesMore(3);
     const joiner = net.add([]).start();
-    await joiner.reaches("it has found everyone", ({ peers }) => peers === 3);
-    await old.stop();
-    await assertAgreement([...heirs, joiner]);
+    await joiner.reaches("it has found everyone", ({ peers }) => peers === 2);
+    await assertAgreement([old, heir, joiner]);
     const firstSetId = fromHex(net.genesis.hash).readUIntLE(0, 6);
     assert.equal((await joiner.call("tessera_status")).set, firstSetId + 1);
   });
+
+  for (const plant of ["equivocate-votes", "equivocate-blocks"]) {
+    it(`reports the offence of ${plant}, and the offender loses its seat`, async (context) => {
+      const net = new Testnet(4, { hasStake: true });
+      context.after(() => net.close());
+      const honest = net.addTrusted([0, 1, 2]).start();
+      net.addTrusted([3]).start("--plant", plant);
+      const seats = toHex(vec([0, 1, 2].map((index) => fromHex(member(index).key))));
+      await until("it is gone", async () => (await stored(honest, "Staking.Validators")) === seats);
+      assert.equal(await stored(honest, "Staking.LastIncident"), "0x01000000");
+      assert.match(honest.output, /has signed twice/);
+      await honest.finalizesMore();
+    });
+  }
 
   it("lets a node that is far behind finalize as it catches up (F11)", async (context) => {
     const net = new Testnet(1, { slotMillis: 60 });

@@ -37,14 +37,15 @@ export function accountWith(balance: bigint): Buffer {
   return account;
 }
 
-/** Adds the program to `pairs`, and writes them as a genesis file (X10). */
+/** Adds the shipped program to `pairs` if they have none, and writes them as a genesis file (X10). */
 export function writeGenesis(
   path: string,
   params: typeof FULL_PRESET,
   set: Key[],
   pairs: Map<Nibbles, Buffer>,
 ): Header {
-  pairs.set(CODE, readFileSync(join(REPOSITORY, "runtime/build/tessera-v1.wasm")));
+  if (!pairs.has(CODE))
+    pairs.set(CODE, readFileSync(join(REPOSITORY, "runtime/build/tessera-v1.wasm")));
   const header = genesisHeader(params, trieInMemory(pairs).root, set);
   const encoded = [...pairs.keys()]
     .sort()

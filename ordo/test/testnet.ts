@@ -9,14 +9,13 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { stringify } from "smol-toml";
 import type { Header } from "../src/codec/block.js";
-import { EMPTY, encode, toHex, u32 } from "../src/codec/scale.js";
+import { fromHex, toHex } from "../src/codec/scale.js";
 import { blake2b, KeyPair } from "../src/crypto.js";
 import { MAIN, type Json } from "./process.js";
 import { accountKey, accountWith, FULL_PRESET, transfer, writeGenesis } from "./program.js";
+import { stakingPairs } from "./vectors/wallet.js";
 
-const RANKING = "5f3e4907f716ac89b6347d15ececedcab4bc022dd2accb88dfee31e318881f38";
-const VALIDATOR_COUNT = "5f3e4907f716ac89b6347d15ececedca138e71612491192d68deab7e6f563fe1";
-const EPOCH_LENGTH = "5f3e4907f716ac89b6347d15ececedca9c3fd13ec9ab7a5533b6c5ccca93a44f";
+const PERIOD = 8;
 const FIRST_PORT = 10_400;
 const DEADLINE_MILLIS = 90_000;
 
@@ -121,17 +120,19 @@ export class Testnet {
   private readonly host = `127.${randomBytes(2).join(".")}.2`;
   private readonly folder = fs.mkdtempSync(join(tmpdir(), "ordo-net-"));
 
-  /** The members in `elected`, if any, take over at block 4. */
+  /** With stake, there is a free seat for each of the `candidates`, who follow the validators. */
   constructor(
     validators: number,
-    { slotMillis = 300, ageMillis = 0, users = 4, elected = [] as number[] } = {},
+    { slotMillis = 300, ageMillis = 0, users = 4, hasStake = false, candidates = 0 } = {},
   ) {
     this.users = Array.from({ length: users }, (_, index) => new KeyPair(seed(`user ${index}`)));
     const pairs = new Map(this.users.map((user) => [accountKey(user), accountWith(10n ** 18n)]));
-    if (elected.length > 0) {
-      pairs.set(EPOCH_LENGTH, encode(u32, 4)).set(VALIDATOR_COUNT, encode(u32, elected.length));
-      const stake = "00".repeat(16);
-      for (const index of elected) pairs.set(RANKING + stake + memberKey(index).slice(2), EMPTY);
+    const members = Array.from({ length: validators + candidates }, (_, index) => {
+      return { owner: seed(`owner ${index}`), key: fromHex(memberKey(index)) };
+    });
+    const terms = { period: PERIOD, lock: 1000, seats: members.length };
+    for (const [key, value] of hasStake ? stakingPairs(members, validators, terms) : []) {
+      pairs.set(key.toString("hex"), value);
     }
     const params = { ...FULL_PRESET, genesisMillis: Date.now() - ageMillis, slotMillis };
     const set = Array.from({ length: validators }, (_, index) => memberKey(index));

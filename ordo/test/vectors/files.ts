@@ -11,6 +11,7 @@ import { messages } from "./messages.js";
 import { programs } from "./programs.js";
 import { restarts } from "./restarts.js";
 import { signatures } from "./signatures.js";
+import { stake } from "./stake.js";
 import { proofs, tries } from "./tries.js";
 import { toLine, type Vector } from "./vector.js";
 import { witnesses } from "./witnesses.js";
@@ -25,6 +26,7 @@ export const FILES: Record<string, () => Iterable<Vector>> = {
   hosts,
   chains,
   witnesses,
+  stake,
   forks,
   finality,
   restarts,

@@ -6,7 +6,7 @@ import * as sr25519 from "@scure/sr25519";
 import { filled, hex, join, noise, range, uint, type Vector } from "./vector.js";
 
 const { Point } = ed25519;
-const L = 2n ** 252n + 27742317777372353535851937790883648493n;
+export const L = 2n ** 252n + 27742317777372353535851937790883648493n;
 const P = 2n ** 255n - 19n;
 const SIGN = 2n ** 255n;
 const TORSION = ED25519_TORSION_SUBGROUP.map((point) => Point.fromHex(point));
@@ -19,7 +19,7 @@ const SMALL_ORDER = [
 ];
 
 const integer = (bytes: Buffer) => BigInt("0x" + Buffer.from(bytes).reverse().toString("hex"));
-const scalar = (bytes: Buffer) => integer(bytes) % L;
+export const scalar = (bytes: Buffer) => integer(bytes) % L;
 const encoded = (secret: bigint, torsion = Point.ZERO) =>
   join(Point.BASE.multiply(secret).add(torsion).toBytes());
 const SECRET = scalar(noise("secret", 32));

@@ -1,0 +1,308 @@
+/**
+ * Whole chains of the shipped program. Outcomes and stored values are worked out from its two pages.
+ * Only the blocks' hashes come from running Ordo, since nobody can count that fuel by hand.
+ */
+
+import { readFileSync } from "node:fs";
+import { Execution } from "../../src/chain/execution.js";
+import { authors } from "../../src/chain/schedule.js";
+import { drawFor } from "../../src/chain/stake.js";
+import { Header, sealHeader } from "../../src/codec/block.js";
+import { decode, fromHex, toHex } from "../../src/codec/scale.js";
+import { KeyPair } from "../../src/crypto.js";
+import { Overlay } from "../../src/sandbox/overlay.js";
+import { Program } from "../../src/sandbox/program.js";
+import { finish } from "../../src/steps.js";
+import { Edit } from "../../src/trie/edit.js";
+import { EMPTY_TRIE, Nodes, Trie } from "../../src/trie/trie.js";
+import { REPOSITORY } from "../process.js";
+import { genesisFile, sorted } from "./model-chain.js";
+import { SR25519 } from "./signatures.js";
+import { announcement, bytes, filled, FULL_PRESET, H, header, join, paramsItem } from "./vector.js";
+import { range, uint, vec, type Part, type Vector } from "./vector.js";
+import { account, address, amount, hashed, item, keyRecord, SERVING, signed } from "./wallet.js";
+import { STAKE, staker, stakingPairs, User, type Wallet } from "./wallet.js";
+
+const code = (version: number) =>
+  readFileSync(`${REPOSITORY}/runtime/build/tessera-v${version}.wasm`);
+const users = (label: string, count: number) => range(count).map((i) => new User(`${label} ${i}`));
+const keysOf = (...some: Wallet[]) => some.map(({ key }) => key);
+const funded = ({ key }: Wallet) => [item("System.Account", hashed(key)), account(10n * STAKE)];
+const failed = (...error: number[]) => ({ outcome: 1, output: join(1, error) });
+const SUCCEEDED = { outcome: 0 };
+
+/** A candidate and its receipt, which is null if it must be left out. */
+type Offer = [transaction: Buffer, receipt: object | null];
+
+class Ledger {
+  readonly vectors: Vector[] = [];
+  readonly genesis: Header;
+  readonly hash: Buffer;
+  head: Header;
+  private set: string[];
+  private readonly entries = new Map<string, Buffer>();
+  private readonly nodes = new Nodes((hash) => this.entries.get(hash));
+  private readonly nonces = new Map<Wallet, number>();
+
+  constructor(
+    name: string,
+    private readonly voters: User[],
+    set: User[],
+    pairs: Buffer[][],
+  ) {
+    const state = new Map(
+      [...pairs, [join(":code"), code(1)]].map(([key, value]) => [key.toString("hex"), value]),
+    );
+    const { root, entries } = finish(new Edit(EMPTY_TRIE).applying(state));
+    for (const entry of entries) this.entries.set(...entry);
+    const items = [paramsItem(FULL_PRESET), announcement(keysOf(...set))];
+    this.head = this.genesis = decode(Header, header(filled(32), 0, fromHex(root), [], items));
+    this.hash = fromHex(this.genesis.hash);
+    this.set = this.genesis.announcement!;
+    const genesis = genesisFile(this.genesis.bytes, sorted(state));
+    const request = { op: "init", genesis, seeds: voters.map(({ seed }) => seed) };
+    this.vectors.push({ name, request, expect: { hash: this.hash } });
+  }
+
+  call(sender: Wallet, call: Part, receipt: object = SUCCEEDED): Offer {
+    const nonce = this.nonces.get(sender) ?? 0;
+    this.nonces.set(sender, nonce + 1);
+    return [signed(sender, this.hash, nonce, call), receipt];
+  }
+
+  /** Of the head. */
+  presence(voter: User, receipt: object | null = SUCCEEDED): Offer {
+    const number = uint(this.head.number, 4);
+    const signature = voter.sign("tessera/here", this.hash, number, fromHex(this.head.hash));
+    return [bytes(4, 8, 0, voter.key, number, signature), receipt];
+  }
+
+  builds(name: string, offers: Offer[] = [], slot = this.head.slot + 1): void {
+    const { genesis, head: parent } = this;
+    const [author] = authors(genesis, this.set, parent, slot);
+    const pair = new KeyPair(this.voters.find(({ key }) => toHex(key) === author)!.seed);
+    const state = new Overlay(new Trie(parent.stateRoot, this.nodes));
+    const draw = drawFor(state.parent, genesis.hash, slot, pair);
+    const setting = {
+      genesis,
+      parent,
+      slot,
+      author,
+      draw,
+      state,
+      program: Program.inState(state.parent),
+    };
+    const transactions = offers.map(([transaction]) => transaction);
+    const draft = finish(new Execution(setting).building(0, transactions));
+    if (draft.verdict !== "valid") throw new Error(`${name}: ${draft.reason}`);
+    for (const entry of draft.entries) this.entries.set(...entry);
+    this.head = sealHeader(draft.header, pair);
+    this.set = this.head.announcement ?? this.set;
+    this.vectors.push({
+      name: `block ${this.head.number}: ${name}`,
+      request: { op: "build", parent: parent.hash, slot, rank: 0, transactions },
+      expect: {
+        verdict: "valid",
+        receipts: offers.flatMap(([, it]) => it ?? []),
+        hash: this.head.hash,
+      },
+    });
+  }
+
+  waitsUntil(number: number): void {
+    while (this.head.number < number) this.builds("empty");
+  }
+
+  holds(name: string, ...pairs: [key: Buffer, value: Buffer | null][]): void {
+    const request = { op: "read", at: this.head.hash, keys: pairs.map(([key]) => key) };
+    const expect = { values: pairs.map(([, value]) => value) };
+    this.vectors.push({ name: `after block ${this.head.number}: ${name}`, request, expect });
+  }
+}
+
+/** A period of 8 and a lock of 20. Keys 0 to 3 serve, 4 is a newcomer's, and 5 replaces 0. */
+function elections(): Vector[] {
+  const [voters, owners] = [users("voter", 6), users("owner", 5)];
+  const members = range(4).map((i) => ({ owner: owners[i].key, key: voters[i].key }));
+  const pairs = [...stakingPairs(members, 4, { period: 8, lock: 20, seats: 5 }), funded(owners[4])];
+  const ledger = new Ledger("a chain with elections", voters, voters.slice(0, 4), pairs);
+  const list = (name: string, ...indices: number[]): [Buffer, Buffer] => [
+    item(`Staking.${name}`),
+    vec(indices.map((i) => voters[i].key)),
+  ];
+  const stakerOf = (i: number) => item("Staking.Stakers", hashed(owners[i].key));
+  const recordOf = (i: number) => item("Staking.Keys", hashed(voters[i].key));
+  const register = (i: number, owner: User) => [
+    6,
+    2,
+    voters[i].key,
+    voters[i].sign("tessera/owns", ledger.hash, owner.key),
+  ];
+  function report(number: number, ...indices: number[]): void {
+    ledger.waitsUntil(number);
+    ledger.builds(
+      "X12 reports of presence",
+      indices.map((i) => ledger.presence(voters[i])),
+    );
+  }
+
+  ledger.builds("a bond, a registration and a rotation", [
+    ledger.call(owners[4], register(4, owners[4]), failed(6, 1)),
+    ledger.call(owners[4], [6, 0, amount(2n * STAKE)]),
+    ledger.call(owners[4], register(4, owners[0]), failed(6, 3)),
+    ledger.call(owners[4], register(3, owners[4]), failed(6, 2)),
+    ledger.call(owners[4], register(4, owners[4])),
+    ledger.call(owners[0], register(5, owners[0])),
+    ledger.call(owners[1], [6, 1, amount(STAKE)], failed(6, 0)),
+  ]);
+  report(2, 0, 1, 2, 3, 4, 5);
+  ledger.builds("too soon, and from a stranger", [
+    ledger.presence(voters[1], null),
+    ledger.presence(owners[1], null),
+  ]);
+  ledger.waitsUntil(8);
+  ledger.holds(
+    "the one change goes to the rotation",
+    list("Validators", 0, 1, 2, 3),
+    list("Elected", 5, 1, 2, 3),
+    list("Leaving", 0),
+    [recordOf(5), keyRecord(owners[0].key, 2, 8, SERVING)],
+  );
+  report(10, 0, 1, 2, 3, 4, 5);
+  ledger.waitsUntil(16);
+  ledger.holds(
+    "the new key serves but is not proven, and the old one's lock starts",
+    list("Validators", 5, 1, 2, 3),
+    list("Elected", 5, 1, 2, 3),
+    [recordOf(0), keyRecord(owners[0].key, 10, 0, 36)],
+  );
+  report(18, 1, 2, 3, 4, 5);
+  ledger.builds("the old key reports no more", [ledger.presence(voters[0], null)]);
+  ledger.waitsUntil(24);
+  ledger.holds(
+    "the newcomer is elected",
+    list("Validators", 5, 1, 2, 3),
+    list("Elected", 5, 1, 2, 3, 4),
+  );
+  report(26, 1, 2, 3, 4, 5);
+  const earlier = ledger.head;
+  ledger.waitsUntil(32);
+  ledger.holds("the newcomer serves", list("Validators", 5, 1, 2, 3, 4));
+
+  const { head } = ledger;
+  const twoSeals = (other: object) => {
+    const sealed = [head, { ...head, ...other }].map((it) =>
+      sealHeader(it, new KeyPair(voters[1].seed)),
+    );
+    return bytes(
+      4,
+      8,
+      2,
+      voters[1].key,
+      sealed.map((it) => bytes(it.bytes)),
+    );
+  };
+  const voted = ({ hash, number, bytes: target }: Header, round: number) => {
+    const ballot = join(1, fromHex(hash), uint(number, 4), uint(round, 8), uint(7, 8));
+    return [ballot, voters[2].key, voters[2].sign(ballot), bytes(target)];
+  };
+  const foreign = { rank: 1, seed: { ...head.seed, genesisHash: head.hash } };
+  ledger.builds("X12 two seals, after three reports that show nothing", [
+    [twoSeals({}), null],
+    [twoSeals({ slot: 33 }), null],
+    [twoSeals(foreign), null],
+    [twoSeals({ rank: 1 }), SUCCEEDED],
+    [twoSeals({ rank: 2 }), null],
+  ]);
+  const slashed = (share: bigint, freeAt: bigint | number, seated: boolean) =>
+    staker(STAKE - (share * STAKE) / 25n, filled(32), freeAt, seated, (share * STAKE) / 25n, 1);
+  ledger.holds("one of five loses 1/25", [stakerOf(1), slashed(1n, SERVING, true)]);
+  ledger.builds("X12 two votes of one round", [
+    [bytes(4, 8, 1, voted(head, 3), voted(earlier, 4)), null],
+    [bytes(4, 8, 1, voted(head, 3), voted(earlier, 3)), SUCCEEDED],
+  ]);
+  ledger.holds(
+    "two of five lose 16/25",
+    [stakerOf(2), slashed(16n, SERVING, true)],
+    [item("Staking.Incidents", uint(1, 4)), join(uint(33, 8), uint(2, 4), uint(5, 4))],
+  );
+  report(34, 3, 4, 5);
+  ledger.waitsUntil(40);
+  ledger.holds("both offenders go at once", list("Validators", 5, 3, 4), [
+    stakerOf(1),
+    slashed(1n, 60, false),
+  ]);
+  ledger.builds("a long gap", [], 59);
+  ledger.builds("still locked", [ledger.call(owners[1], [6, 1, amount(0n)], failed(6, 0))]);
+  ledger.builds("the lock is over", [ledger.call(owners[1], [6, 1, amount(0n)])]);
+  const settled = staker(
+    (9n * STAKE) / 25n,
+    filled(32),
+    60,
+    false,
+    (16n * STAKE) / 25n,
+    2 ** 32 - 1,
+  );
+  ledger.holds("the first offender pays as much as the second", [stakerOf(1), settled]);
+  return ledger.vectors;
+}
+
+function depositsAndCouncil(): Vector[] {
+  const [voters, council, [saver]] = [users("voter", 1), users("councillor", 3), users("saver", 1)];
+  const other: Wallet = { ...SR25519, scheme: 1 };
+  const ledger = new Ledger("a chain with deposits and a council", voters, voters, [
+    ...[...council, saver, other].map(funded),
+    [item("Upgrade.Council"), join(uint(2, 4), vec(keysOf(...council)))],
+    [item("Upgrade.Notice"), uint(2, 4)],
+  ]);
+  const accountOf = ({ key }: Wallet) => item("System.Account", hashed(key));
+  const fee = ([{ length }]: Offer, limit: number) =>
+    BigInt(100e6 + 100_000 * length + 100 * limit);
+
+  const put = ledger.call(saver, [3, 0, bytes("k"), bytes(filled(10))]);
+  const transfer = ledger.call(other, [1, 3, address(H("new")), amount(STAKE)]);
+  const [deposit, afterPut] = [1_000_000n * (64n + 2n + 11n), 10n * STAKE - fee(put, 1_281_600)];
+  const misnamed = signed({ ...other, scheme: 0 }, ledger.hash, 1, [1, 3, address(H("new")), 0]);
+  ledger.builds("an item, and a transfer under sr25519", [put, transfer, [misnamed, null]]);
+  ledger.holds(
+    "the deposit is reserved",
+    [accountOf(saver), account(afterPut - deposit, deposit, 1)],
+    [accountOf(other), account(9n * STAKE - fee(transfer, 800_000), 0n, 1)],
+  );
+  const deletion = ledger.call(saver, [3, 1, bytes("k")]);
+  ledger.builds("the item is deleted", [deletion]);
+  ledger.holds("the deposit is back", [
+    accountOf(saver),
+    account(afterPut - fee(deletion, 1_281_000), 0n, 2),
+  ]);
+
+  const smaller = join(uint(2, 4), vec(keysOf(council[0], council[1])));
+  ledger.builds("two of three change the council", [
+    ledger.call(council[0], [7, 3, smaller], failed(7, 0)),
+    ledger.call(saver, [7, 1, H(smaller)], failed(7, 0)),
+    ledger.call(council[2], [7, 1, H(smaller)]),
+    ledger.call(council[0], [7, 3, smaller]),
+    ledger.call(council[2], [7, 1, H(code(2))], failed(7, 0)),
+  ]);
+  ledger.builds("an upgrade needs its notice", [
+    ledger.call(council[1], [7, 1, H(code(2))]),
+    ledger.call(council[0], [7, 0, bytes(code(2)), uint(5, 4)], failed(7, 1)),
+    ledger.call(council[0], [7, 0, bytes(code(2)), uint(6, 4)]),
+  ]);
+  ledger.holds(
+    "it is scheduled",
+    [item("Upgrade.Council"), smaller],
+    [item("Upgrade.At"), uint(6, 4)],
+  );
+  ledger.waitsUntil(7);
+  ledger.holds(
+    "version 2 has migrated",
+    [item("Upgrade.At"), null],
+    [item("TransactionPayment.Total"), null],
+  );
+  return ledger.vectors;
+}
+
+export function stake(): Vector[] {
+  return [...elections(), ...depositsAndCouncil()];
+}
