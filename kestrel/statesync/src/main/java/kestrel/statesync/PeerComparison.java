@@ -90,7 +90,7 @@ final class PeerComparison {
   }
 
   private void refuseIfProven(SyncPeers.Peer peer, Header pivot) throws InterruptedException {
-    ValidatorSetProof trail = new ValidatorSetProof(peer.source(), trusted);
+    ValidatorSetProof trail = new ValidatorSetProof(genesis.hash(), peer.source(), trusted);
     trail.extend();
     Header theirs = trail.last().header();
     Header level = descend(peer.source(), theirs, Math.min(theirs.number(), pivot.number()));

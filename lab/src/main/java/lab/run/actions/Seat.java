@@ -1,5 +1,6 @@
 package lab.run.actions;
 
+import java.util.Locale;
 import lab.ledger.LastBlock;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +21,12 @@ record Seat(Signatory owner, Key voter) {
     /** The lock has passed. */
     FREE,
     WITHDRAWN,
-    ANY
+    ANY;
+
+@Override
+public String toString() {
+return name().toLowerCase(Locale.ROOT);
+}
   }
 
   private static final long POLL_MILLIS = 250;

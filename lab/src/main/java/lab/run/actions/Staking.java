@@ -1,5 +1,6 @@
 package lab.run.actions;
 
+import java.util.stream.Stream;
 import lab.ledger.Storage;
 import java.util.Map;
 import java.math.BigInteger;
@@ -42,11 +43,12 @@ final class Staking implements Action {
 
   private Staking(Step step, Standing usual, Change change) {
     Section in = step.options();
-    List<String> choices = new ArrayList<>();
-    List.of(Standing.values()).forEach(each -> choices.add(each.name().toLowerCase(Locale.ROOT)));
-    String first = choices.remove(usual.ordinal());
-    this.awaited =
-        Standing.valueOf(in.choice("await", first, choices.toArray(String[]::new)).toUpperCase(Locale.ROOT));
+    String[] choices =
+        Stream.concat(Stream.of(usual), Stream.of(Standing.values()))
+            .distinct()
+            .map(Standing::toString)
+            .toArray(String[]::new);
+    this.awaited = Standing.valueOf(in.choice("await", choices).toUpperCase(Locale.ROOT));
     this.isRequired = in.has("within");
     this.withinMillis = in.millis("within", "0 s");
     this.from = in.text("from", "");

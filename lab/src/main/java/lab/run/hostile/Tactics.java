@@ -124,7 +124,7 @@ final class Tactics {
     for (int i = 0; i < BLOCKS_PER_TICK; i++) {
       BlockId parent = isBlatant ? new BlockId(hash(), victim.head().number()) : victim.head();
       UnsealedHeader header = unsealed(parent);
-      Key author = AuthorSchedule.authorOf(genesis, set, genesis, header);
+      Key author = AuthorSchedule.authors(genesis, set, genesis, header.slot()).get(header.rank());
       Signature seal =
           traitors.stream()
               .filter(traitor -> traitor.key().equals(author))
