@@ -228,7 +228,8 @@ export class Execution {
   end() {
     const summary = encode(Summary, { beginUsed: this.beginUsed, receipts: this.receipts });
     const input = Buffer.concat([this.context, encode(Authorship, this.setting), summary]);
-    const end = this.call("Tessera_end", input, this.params.endFuel + 200 * input.length);
+    const { endFuel } = this.params;
+    const end = this.call("Tessera_end", input, endFuel + Math.min(200 * input.length, endFuel));
     const { announcement, seed } = tryDecode(SeededEnding, end.output) ?? {
       announcement: tryDecode(Election, end.output),
       seed: this.setting.parent.seed?.value,

@@ -52,7 +52,7 @@ export const HOST_FUNCTIONS: Record<HostName, (machine: Machine, ...args: never[
   ext_hashing_blake2_256_version_1: (machine, span: bigint) => hash(machine, span, 32),
 
   ext_crypto_ed25519_verify_version_1: verifying("ed25519", 250_000, 10),
-  ext_crypto_sr25519_verify_version_2: verifying("sr25519", 250_000, 20),
+  ext_crypto_sr25519_verify_version_2: verifying("sr25519", 300_000, 20),
 
   ext_storage_get_version_1(machine, keySpan: bigint) {
     const value = machine.state.get(takeKey(machine, keySpan, 25_000, 10));

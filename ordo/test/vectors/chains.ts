@@ -291,6 +291,18 @@ function* parameters() {
     yield builds(`X5 one less ${name}`, short.child(short.genesis, orders.slice(0, 1)), orders);
   }
 
+  // This input alone would earn more than `end` needs, were there no cap.
+  const talkative = [{ returns: 4096 }];
+  const half = Math.ceil(roomy.child(roomy.genesis, talkative).result.end_fuel! / 2);
+  for (const [name, rule, end_fuel] of [
+    ["just enough", undefined, half],
+    ["one less", "end", half - 1],
+  ] as const) {
+    const model = new ModelChain({ end_fuel });
+    yield model.init(`a chain with ${name} end_fuel for a long input`);
+    yield breaks(rule, `X1 twice ${name} end_fuel`, model.child(model.genesis, talkative));
+  }
+
   const [largest, tooLarge] = [278_528, 278_529].map((paddedTo) => ({ paddedTo }));
   const { request, expect } = builds("", roomy.child(roomy.genesis, [largest]), [
     tooLarge,

@@ -108,13 +108,13 @@ function* verifying() {
     yield* atTheLimit(`H1 sr25519 of ${message}`, {
       code: verify(HEAP_BASE, HEAP_BASE + 64, "verify_sr"),
       input: join(SR25519.sign(join("hello")), SR25519.key, message),
-      extra: 250_100,
+      extra: 300_100,
       output: uint(valid, 4),
     });
   }
   for (const [name, host, fuel, valid] of [
     ["Ed25519", "verify", 250_050, 1],
-    ["sr25519", "verify_sr", 250_100, 0],
+    ["sr25519", "verify_sr", 300_100, 0],
   ] as const) {
     yield returns(`H1 the same bytes under each scheme: ${name}`, {
       code: verify(HEAP_BASE, HEAP_BASE + 64, host),

@@ -223,7 +223,10 @@ export class ModelChain {
     }
 
     const input = join(context, authorship, uint(begin.fuel, 8), vec(encoded));
-    const { output, fuel } = puppet.end(input, params.end_fuel + 200 * input.length);
+    const { output, fuel } = puppet.end(
+      input,
+      params.end_fuel + Math.min(200 * input.length, params.end_fuel),
+    );
     if (!output) return rejected("end");
     const count = output[0] === 1 ? output[1] >> 2 : 0;
     const elected = range(count).map((i) => output.subarray(2 + 32 * i, 34 + 32 * i));
