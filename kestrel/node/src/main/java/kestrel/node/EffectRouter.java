@@ -1,14 +1,11 @@
 package kestrel.node;
 
 import kestrel.node.stake.StakeWatch;
-import kestrel.engine.Engine;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
-import kestrel.node.monitor.StatusCollector;
 import kestrel.node.service.BlockService;
 import kestrel.node.service.DiskService;
 import kestrel.node.service.DivergenceService;
-import kestrel.node.service.HeadPublisher;
 import kestrel.node.service.PeerService;
 import kestrel.node.service.PoolService;
 import kestrel.node.service.ShadowRecord;
@@ -20,8 +17,6 @@ record EffectRouter(
     DiskService disk,
     PoolService transactions,
     DivergenceService divergences,
-    HeadPublisher publisher,
-    StatusCollector collector,
     ShadowRecord shadow, StakeWatch stake) {
 
   void carryOut(Effect effect) {
@@ -43,21 +38,18 @@ record EffectRouter(
         disk.finalize(finalize);
       }
       case Effect.Alarm alarm -> divergences.raise(alarm);
-      case Effect.Diverged diverged -> disk.inTurn(() -> divergences.record(diverged));
+      case Effect.Diverged diverged -> divergences.record(diverged);
       case Effect.Equivocated proof -> {
 stake.offended(proof.evidence());
-disk.inTurn(() -> divergences.keep(proof.evidence()));
+divergences.keep(proof.evidence());
 }
     }
   }
 
   /** Call once the event's effects have been handed out. */
-  void handled(Event event, Engine engine) {
+  void handled(Event event) {
     if (event instanceof Event.Received received) {
       peers.handled(received);
     }
-    publisher.publish(engine.consensus());
-    collector.count(event, engine.consensus());
-    shadow.follow(event, engine.consensus());
   }
 }

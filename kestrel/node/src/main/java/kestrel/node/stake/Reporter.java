@@ -14,8 +14,7 @@ import kestrel.protocol.stake.Reports;
 import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.stake.Statement;
 import kestrel.protocol.stake.StatementSigner;
-import kestrel.store.api.PrunedState;
-import kestrel.store.api.UnknownState;
+import kestrel.store.api.StateGone;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.TransactionPool;
 import kestrel.chain.Blockchain;
@@ -63,7 +62,7 @@ public final class Reporter {
         reportPresence(rules, finalized, voting);
         reportOffences(rules, finalized.number());
       }, offences::clear);
-    } catch (UnknownState | PrunedState gone) {
+    } catch (StateGone _) {
       log.debug("Finality passed {} by before it was reported", finalized);
     }
   }
