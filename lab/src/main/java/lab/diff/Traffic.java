@@ -198,7 +198,7 @@ final class Traffic {
     Supplier<Call> part = this::storageCall;
     List<Call> calls = new ArrayList<>(Stream.generate(part).limit(size).toList());
     switch (dice.nextInt(4)) {
-      case 0 -> calls.add(dice.nextInt(size + 1), new Call.Unbond(BigInteger.ONE));
+      case 0 -> calls.add(dice.nextInt(size + 1), new Call.StepDown());
       case 1 -> calls.add(dice.nextInt(size + 1), new Call.Compute(0, 0, 0, MAX_MEMORY + 1L, 1));
       default -> {}
     }

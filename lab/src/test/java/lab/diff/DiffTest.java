@@ -72,6 +72,7 @@ class DiffTest {
 "candidate: sr25519, succeeded",
 "candidate: a poor account's deposit, failed",
 "candidate: presence, succeeded",
+"candidate: batch of odd keys, failed",
 "candidate: false report, left out",
 "candidate: two seals, succeeded",
 "candidate: two votes, succeeded",

@@ -10,6 +10,7 @@ public enum Drop {
   HEADER_ON_DEAD_FORK,
   HEADER_BAD_NUMBER,
   HEADER_BAD_SLOT,
+  HEADER_BAD_SEED,
   HEADER_BAD_RANK,
   HEADER_BAD_SEAL,
   /** Too many headers were waiting or dead (F10). */
@@ -43,6 +44,7 @@ public enum Drop {
     return switch (fault) {
       case NUMBER -> HEADER_BAD_NUMBER;
       case SLOT -> HEADER_BAD_SLOT;
+      case SEED -> HEADER_BAD_SEED;
       case RANK -> HEADER_BAD_RANK;
       case SEAL -> HEADER_BAD_SEAL;
       case BODY -> throw new IllegalArgumentException("a wrong body is no reason to drop a header");
