@@ -93,7 +93,8 @@ final class Aftermath {
     List<Transaction> body = new ArrayList<>(take(blockSize - 2));
     Accounts council = Accounts.council(workload.seed());
     body.addFirst(new Draft(committee.genesis().hash(), 0, upgrade).sign(council.signer(0)));
-    body.addFirst(new Draft(committee.genesis().hash(), 0, upgrade.approval()).sign(council.signer(1)));
+    body.addFirst(
+        new Draft(committee.genesis().hash(), 0, upgrade.approval()).sign(council.signer(1)));
     add(new Part(Role.TIMED, "upgrade_scheduled"), nextSlot(), body);
     add(new Part(Role.TIMED, "upgrade_enacted"), nextSlot(), take(blockSize));
     add(new Part(Role.TIMED, "first_block_after_upgrade"), nextSlot(), take(blockSize));

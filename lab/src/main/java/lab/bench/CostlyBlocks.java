@@ -1,12 +1,5 @@
 package lab.bench;
 
-import lab.ledger.OddSigners;
-import lab.ledger.Sender;
-import cafe.cryptography.curve25519.CompressedEdwardsY;
-import cafe.cryptography.curve25519.Constants;
-import cafe.cryptography.curve25519.EdwardsPoint;
-import cafe.cryptography.curve25519.InvalidEncodingException;
-import cafe.cryptography.curve25519.Scalar;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -15,17 +8,17 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import kestrel.crypto.Key;
-import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
 import kestrel.execution.Receipt;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
-import kestrel.protocol.scale.ScaleWriter;
 import lab.bench.BlockMaker.Order;
 import lab.ledger.Accounts;
 import lab.ledger.Amounts;
 import lab.ledger.Call;
 import lab.ledger.Draft;
+import lab.ledger.OddSigners;
+import lab.ledger.Sender;
 
 /**
  * The valid blocks that an attacker would make for a large, cold state. Senders and recipients are
@@ -81,7 +74,7 @@ final class CostlyBlocks {
   private static final int TRANSFER_BATCHES = 400;
   private static final int MASKING_BYTES = 20 << 16;
   private static final int COMBS_PER_BLOCK = 1;
-private static final int TEETH = 432;
+  private static final int TEETH = 432;
 
   /** Enough for any batch's fee and payments. */
   private static final long BATCH_COST = 100_000_000_000L;
@@ -175,9 +168,7 @@ private static final int TEETH = 432;
   private List<Transaction> oddlySigned(Header parent) {
     long nonce = maker.nonce(parent, ODD_SENDER.key());
     var genesis = maker.committee().genesis().hash();
-    return times(
-        FULL,
-        i -> ODD_SENDER.sign(new Draft(genesis, nonce + i, transfer())));
+    return times(FULL, i -> ODD_SENDER.sign(new Draft(genesis, nonce + i, transfer())));
   }
 
   private List<Order> growComb(int comb) {
@@ -185,7 +176,9 @@ private static final int TEETH = 432;
         TEETH / Call.MAX_BATCH,
         part -> {
           List<Call> puts =
-              times(Call.MAX_BATCH, i -> new Call.Put(tooth(comb, part * Call.MAX_BATCH + i), new byte[0]));
+              times(
+                  Call.MAX_BATCH,
+                  i -> new Call.Put(tooth(comb, part * Call.MAX_BATCH + i), new byte[0]));
           return new Order(ownerOf(comb), new Call.Batch(puts));
         });
   }
@@ -207,7 +200,7 @@ private static final int TEETH = 432;
   private static byte[] tooth(int comb, int index) {
     byte[] key = new byte[1 + TEETH / 2];
     key[0] = (byte) (comb % Call.MAX_BATCH);
-key[1 + index / 2] = (byte) (index % 2 == 0 ? 0x10 : 0x01);
+    key[1 + index / 2] = (byte) (index % 2 == 0 ? 0x10 : 0x01);
     return key;
   }
 

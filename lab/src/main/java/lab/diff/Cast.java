@@ -1,7 +1,5 @@
 package lab.diff;
 
-import lab.ledger.OddSigners;
-import lab.ledger.Sender;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +13,8 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.stake.StakeRules;
 import lab.ledger.Accounts;
 import lab.ledger.Genesis;
+import lab.ledger.OddSigners;
+import lab.ledger.Sender;
 
 /** Everyone who sends on a run's chain, each kind with its part to play, and their genesis. */
 final class Cast {
@@ -56,7 +56,10 @@ final class Cast {
     council = senders(Accounts.council(seed));
     Accounts wallets = new Accounts("sr25519", seed, 3);
     sr25519Signers =
-        IntStream.range(0, wallets.count()).mapToObj(wallets::secret).map(Sr25519Signer::sender).toList();
+        IntStream.range(0, wallets.count())
+            .mapToObj(wallets::secret)
+            .map(Sr25519Signer::sender)
+            .toList();
     voters = Accounts.validators(seed, 2 * OPERATORS);
     operators = IntStream.range(0, OPERATORS).mapToObj(this::operator).toList();
     authors =
@@ -83,7 +86,8 @@ final class Cast {
         .flatMap(List::stream)
         .forEach(sender -> genesis.fund(sender.key()));
     return genesis
-        .elections(RULES, SEATS).notice(NOTICE_BLOCKS)
+        .elections(RULES, SEATS)
+        .notice(NOTICE_BLOCKS)
         .userStorage(users.count() / USERS_PER_OWNER, 3, 32)
         .write(file);
   }

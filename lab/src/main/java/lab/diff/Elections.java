@@ -33,7 +33,8 @@ final class Elections {
     }
     epochs(5);
     List<Operator> seated =
-        stage.dice.shuffled(stage.cast.operators.stream().filter(each -> serves(each.voter())).toList());
+        stage.dice.shuffled(
+            stage.cast.operators.stream().filter(each -> serves(each.voter())).toList());
     if (seated.size() >= 5) {
       rotate(seated.get(0));
       fallSilent(seated.get(1));
@@ -62,7 +63,10 @@ final class Elections {
   private void leave(Operator retiring, Operator sealer, Operator voter) {
     Call withdrawal = new Call.Unbond(Amounts.MAX);
     send("stepping down", retiring, new Call.StepDown());
-    block(offer -> evidence(sealer).lies(branch.head().id()).forEach(lie -> offer.addReport("false report", lie)));
+    block(offer ->
+        evidence(sealer)
+            .lies(branch.head().id())
+            .forEach(lie -> offer.addReport("false report", lie)));
     block(offer -> offer.addReport("two seals", evidence(sealer).twoSeals()));
     block(offer -> offer.addReport("second offence", evidence(sealer).twoVotes()));
     block(offer -> offer.addReport("two votes", evidence(voter).twoVotes()));

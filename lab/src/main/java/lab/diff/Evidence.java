@@ -16,7 +16,6 @@ import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
 import lab.Dice;
-import lab.wasm.Mutations;
 
 /** Reports about one voting key (X12): true ones, and ones that miss in a single way. */
 record Evidence(Hash genesis, SigningKey key, Dice dice) {

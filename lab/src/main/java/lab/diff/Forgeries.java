@@ -1,10 +1,7 @@
 package lab.diff;
 
-import lab.ledger.OddSigners;
-import org.jspecify.annotations.Nullable;
-import kestrel.protocol.block.Draw;
-import kestrel.protocol.block.ScheduleSeed;
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,12 +12,16 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Signature;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Draw;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ScheduleSeed;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
 import lab.Dice;
+import lab.ledger.OddSigners;
 import lab.wasm.Mutations;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Blocks that no honest builder would make. Both targets must reject each under the same rule. */
@@ -86,13 +87,17 @@ record Forgeries(Stage stage) {
     Header real = block.header();
     UnsealedHeader changed =
         new UnsealedHeader(
-            parent, number, real.stateRoot(), real.bodyRoot(), slot, rank, real.announcement()).with(real.draw(), real.seed());
+                parent, number, real.stateRoot(), real.bodyRoot(), slot, rank, real.announcement())
+            .with(real.draw(), real.seed());
     offer(label, turn, new Block(turn.seal(changed), block.body()));
   }
 
   private void reseal(
       String label, Turn turn, Block block, @Nullable Draw draw, @Nullable ScheduleSeed seed) {
-    offer(label, turn, new Block(turn.seal(block.header().unsealed().with(draw, seed)), block.body()));
+    offer(
+        label,
+        turn,
+        new Block(turn.seal(block.header().unsealed().with(draw, seed)), block.body()));
   }
 
   private void forgeBodies(Turn turn, Block block) {

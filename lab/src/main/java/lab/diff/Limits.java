@@ -1,7 +1,5 @@
 package lab.diff;
 
-import lab.ledger.Sender;
-import lab.ledger.Storage;
 import java.util.List;
 import java.util.function.LongFunction;
 import kestrel.protocol.block.ChainParams;
@@ -9,6 +7,8 @@ import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleWriter;
 import lab.Dice;
 import lab.ledger.Call;
+import lab.ledger.Sender;
+import lab.ledger.Storage;
 import tools.jackson.databind.JsonNode;
 
 /**

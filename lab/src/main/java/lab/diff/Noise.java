@@ -1,7 +1,5 @@
 package lab.diff;
 
-import lab.ledger.OddSigners;
-import lab.ledger.Sender;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -13,6 +11,8 @@ import kestrel.protocol.scale.ScaleReader;
 import lab.Dice;
 import lab.ledger.Call;
 import lab.ledger.Draft;
+import lab.ledger.OddSigners;
+import lab.ledger.Sender;
 import lab.wasm.Mutations;
 
 /** Transactions that admit must refuse, leaving no trace in the block being built (X5). */

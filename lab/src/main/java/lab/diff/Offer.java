@@ -1,18 +1,18 @@
 package lab.diff;
 
-import lab.ledger.Sender;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Transaction;
 import lab.ledger.Call;
 import lab.ledger.Draft;
+import lab.ledger.Sender;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The candidates for one block, being drawn up. Each has a label that its fate is counted under.

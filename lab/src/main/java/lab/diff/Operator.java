@@ -1,12 +1,12 @@
 package lab.diff;
 
-import lab.ledger.Sender;
 import java.math.BigInteger;
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.SigningKey;
 import lab.ledger.Call;
 import lab.ledger.Genesis;
+import lab.ledger.Sender;
 
 /** An account that stakes, the voting key that it starts with, and one to rotate to. */
 record Operator(Sender account, SigningKey voter, SigningKey spare) {

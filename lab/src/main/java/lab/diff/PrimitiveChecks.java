@@ -1,10 +1,5 @@
 package lab.diff;
 
-import lab.ledger.OddSigners;
-import lab.ledger.Sender;
-import lab.ledger.Program;
-import kestrel.execution.Receipt;
-import kestrel.crypto.SignatureScheme;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -15,10 +10,15 @@ import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Signature;
+import kestrel.crypto.SignatureScheme;
+import kestrel.execution.Receipt;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.trie.KeyValue;
 import lab.Dice;
+import lab.ledger.OddSigners;
+import lab.ledger.Program;
+import lab.ledger.Sender;
 import lab.ledger.Storage;
 import lab.wasm.Mutations;
 import tools.jackson.databind.JsonNode;
@@ -50,7 +50,9 @@ record PrimitiveChecks(Stage stage) {
     }
   }
 
-  /** No block of the full preset has two pages of events, so end is called with receipts made up. */
+  /**
+   * No block of the full preset has two pages of events, so end is called with receipts made up.
+   */
   private void eventPages() {
     byte[] note = new ScaleWriter().key(stage.traffic.user().key()).u64(9).u64(0).u32(9).toBytes();
     ScaleWriter events = new ScaleWriter().u8(0);
@@ -95,13 +97,17 @@ record PrimitiveChecks(Stage stage) {
 
   private void signature() {
     Dice dice = stage.dice;
-    Sender sender = dice.oneOf(dice.oneOf(List.of(stage.cast.hoarders, stage.cast.oddSigners, stage.cast.sr25519Signers)));
-boolean isSr25519 = (sender.scheme() == SignatureScheme.SR25519) != dice.oneIn(10);
+    Sender sender =
+        dice.oneOf(
+            dice.oneOf(
+                List.of(stage.cast.hoarders, stage.cast.oddSigners, stage.cast.sr25519Signers)));
+    boolean isSr25519 = (sender.scheme() == SignatureScheme.SR25519) != dice.oneIn(10);
     byte[] message = dice.bytes(dice.nextInt(200));
     Signature signature = sender.signer().apply(message);
     byte[] signed = (dice.oneIn(6) ? OddSigners.unreduced(signature) : signature).toBytes();
     ObjectNode request =
-        Json.request("verify").put("sr25519", isSr25519)
+        Json.request("verify")
+            .put("sr25519", isSr25519)
             .put("key", Hex.encode(atTimesDamaged(sender.key().toBytes())))
             .put("message", Hex.encode(atTimesDamaged(message)))
             .put("signature", Hex.encode(atTimesDamaged(signed)));

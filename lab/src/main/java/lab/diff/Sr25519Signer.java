@@ -1,6 +1,5 @@
 package lab.diff;
 
-import lab.ledger.Sender;
 import cafe.cryptography.curve25519.Constants;
 import cafe.cryptography.curve25519.Scalar;
 import kestrel.crypto.Blake2b;
@@ -9,6 +8,7 @@ import kestrel.crypto.Signature;
 import kestrel.crypto.SignatureScheme;
 import kestrel.crypto.Sr25519;
 import kestrel.protocol.scale.ScaleWriter;
+import lab.ledger.Sender;
 
 /** Signs as Polkadot's wallets do (H6), but with a nonce that follows from the message. */
 record Sr25519Signer(Scalar secret) {
@@ -21,7 +21,8 @@ record Sr25519Signer(Scalar secret) {
     Scalar nonce = scalarOf(new ScaleWriter().raw(secret.toByteArray()).raw(message).toBytes());
     byte[] r = pointOf(nonce);
     Scalar k = Scalar.fromBytesModOrderWide(Sr25519.challenge(pointOf(secret), message, r));
-    byte[] signature = new ScaleWriter().raw(r).raw(k.multiplyAndAdd(secret, nonce).toByteArray()).toBytes();
+    byte[] signature =
+        new ScaleWriter().raw(r).raw(k.multiplyAndAdd(secret, nonce).toByteArray()).toBytes();
     signature[63] |= (byte) Sr25519.MARKER;
     return Signature.fromBytes(signature);
   }

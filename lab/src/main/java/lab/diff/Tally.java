@@ -33,8 +33,8 @@ record Tally(Coverage coverage) {
       if (next < included.size() && included.get(next).equals(candidate.transaction())) {
         countIncluded(candidate, built.result().path("receipts").path(next++));
         if (candidate.sender() != null) {
-senders.add(candidate.sender());
-}
+          senders.add(candidate.sender());
+        }
       } else {
         coverage.count("candidate: " + candidate.label() + ", left out");
       }
@@ -47,8 +47,8 @@ senders.add(candidate.sender());
     coverage.count("outcome: " + outcome);
     coverage.count("candidate: " + candidate.label() + ", " + outcome);
     if (candidate.call() != null) {
-coverage.count("call: " + candidate.call().getClass().getSimpleName() + ", " + outcome);
-}
+      coverage.count("call: " + candidate.call().getClass().getSimpleName() + ", " + outcome);
+    }
     if (outcome.equals(OUTCOMES.getFirst())) {
       Event.kindsIn(Json.bytes(receipt.path("output")))
           .forEach(kind -> coverage.count("event: " + kind));

@@ -1,8 +1,5 @@
 package lab.diff;
 
-import lab.ledger.OddSigners;
-import lab.ledger.Sender;
-import kestrel.crypto.SigningKey;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,17 +7,19 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
+import kestrel.crypto.SigningKey;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import lab.Dice;
-import lab.ledger.AccountState;
 import lab.ledger.Amounts;
 import lab.ledger.Call;
 import lab.ledger.Draft;
 import lab.ledger.Era;
 import lab.ledger.Genesis;
+import lab.ledger.OddSigners;
 import lab.ledger.Program;
+import lab.ledger.Sender;
 import lab.ledger.TrafficMix;
 import lab.ledger.Weighted;
 
@@ -66,8 +65,8 @@ final class Traffic {
             .or(8, this::oddBatch)
             .or(5, this::signOddly)
             .or(5, offer -> offer.add("sr25519", dice.oneOf(cast.sr25519Signers), mix.nextCall()))
-.or(4, this::storeOnCredit)
-.or(5, this::mortal)
+            .or(4, this::storeOnCredit)
+            .or(5, this::mortal)
             .or(10, offer -> noise.add(offer, user(), mix.nextCall()));
   }
 

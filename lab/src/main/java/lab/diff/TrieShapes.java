@@ -122,7 +122,8 @@ record TrieShapes(Stage stage) {
     Kind kind = Kind.of(node);
     int nibbles = node.partial().length();
     int beyond = nibbles - kind.longFromNibbles;
-    stage.coverage.count(kind.with(LENGTHS.get(nibbles == 0 ? 0 : beyond < 0 ? 1 : beyond < 255 ? 2 : 3)));
+    stage.coverage.count(
+        kind.with(LENGTHS.get(nibbles == 0 ? 0 : beyond < 0 ? 1 : beyond < 255 ? 2 : 3)));
     if (nibbles % 2 == 1) {
       stage.coverage.count("trie: odd partial key");
     }

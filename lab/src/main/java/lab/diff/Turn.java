@@ -1,7 +1,7 @@
 package lab.diff;
 
-import kestrel.protocol.block.ScheduleSeed;
 import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
@@ -9,6 +9,7 @@ import kestrel.crypto.SigningKey;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ScheduleSeed;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;

@@ -1,14 +1,14 @@
 package lab.diff;
 
-import lab.ledger.Sender;
-import kestrel.crypto.Key;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import kestrel.crypto.Key;
 import kestrel.protocol.block.Transaction;
 import lab.ledger.Call;
 import lab.ledger.LastBlock;
 import lab.ledger.Program;
+import lab.ledger.Sender;
 import lab.ledger.Storage;
 import lab.wasm.Assembly;
 import lab.wasm.Boundaries;
@@ -34,7 +34,10 @@ record Upgrades(Stage stage) {
             .lightOffer(branch)
             .add("upgrade by a stranger", stage.traffic.user(), sound)
             .add("upgrade by one member", member(0), new Call.Upgrade(fresh(next), soonest));
-    propose(offer, "upgrade to invalid code", new Call.Upgrade(stage.dice.oneOf(INVALID).code(), soonest));
+    propose(
+        offer,
+        "upgrade to invalid code",
+        new Call.Upgrade(stage.dice.oneOf(INVALID).code(), soonest));
     propose(offer, "upgrade too early", new Call.Upgrade(next.code(), soonest - 1));
     propose(offer, "upgrade to be cancelled", sound);
     stage.extend(offer.add("cancelling", member(2), new Call.CancelUpgrade()));
@@ -59,7 +62,8 @@ record Upgrades(Stage stage) {
               .add("approving", member(1), council.approval())
               .add("new council", member(0), council));
     }
-    stage.extend(stage.lightOffer(branch).add("a former member", member(1), new Call.CancelUpgrade()));
+    stage.extend(
+        stage.lightOffer(branch).add("a former member", member(1), new Call.CancelUpgrade()));
     return start;
   }
 
@@ -146,9 +150,7 @@ record Upgrades(Stage stage) {
 
   /** Often under a hash that no cache has seen. */
   private byte[] codeOf(Program program) {
-    return stage.dice.nextBoolean()
-        ? program.code()
-        : fresh(program);
+    return stage.dice.nextBoolean() ? program.code() : fresh(program);
   }
 
   /** A block comes first, since the head may be the last to run its program. */

@@ -77,12 +77,11 @@ final class Duties {
             seen.getOrDefault(new Turn(slot, 0), Long.MAX_VALUE) < deadline);
       }
       if (block.rank() < set.size()
-          && availability.owner(
-                  AuthorSchedule.authorOf(history.genesis(), set, parent, block))
+          && availability.owner(AuthorSchedule.authorOf(history.genesis(), set, parent, block))
               instanceof Member author) {
         add(author, "blocks_finalized", 1);
       }
-parent = block;
+      parent = block;
       set = block.announcement() instanceof ValidatorSet next ? next : set;
     }
   }

@@ -1,10 +1,10 @@
 package lab.ledger;
 
-import kestrel.crypto.SignatureScheme;
 import java.math.BigInteger;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
+import kestrel.crypto.SignatureScheme;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleWriter;
@@ -38,7 +38,12 @@ public record Draft(Hash genesis, Era era, long nonce, long tip, Call call) {
 
   public Transaction withSignature(Key sender, SignatureScheme scheme, Signature signature) {
     ScaleWriter out =
-        new ScaleWriter().u8(SIGNED_VERSION_4).u8(0).key(sender).bool(scheme == SignatureScheme.SR25519).signature(signature);
+        new ScaleWriter()
+            .u8(SIGNED_VERSION_4)
+            .u8(0)
+            .key(sender)
+            .bool(scheme == SignatureScheme.SR25519)
+            .signature(signature);
     return Transaction.ofContent(writeTerms(out).put(call).toBytes());
   }
 

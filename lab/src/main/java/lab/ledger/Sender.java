@@ -1,12 +1,11 @@
 package lab.ledger;
 
-import kestrel.crypto.SignatureScheme;
 import java.util.function.Function;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
+import kestrel.crypto.SignatureScheme;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.block.Transaction;
-import lab.ledger.Draft;
 
 /** An account and a way to sign for it, which need not be RFC 8032's. */
 public record Sender(Key key, SignatureScheme scheme, Function<byte[], Signature> signer) {

@@ -1,7 +1,5 @@
 package lab.scripts;
 
-import kestrel.protocol.block.ScheduleSeed;
-import kestrel.protocol.block.Draw;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,7 +9,9 @@ import kestrel.conformance.Json;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.Draw;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ScheduleSeed;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
 import lab.Dice;
@@ -75,7 +75,9 @@ final class Blocks {
 
   private boolean isOwnTurn(long slot, int rank) {
     return stage.ownKeys.contains(
-        AuthorSchedule.authors(stage.genesis, stage.head().nextAuthors(), stage.head().header(), slot).get(rank));
+        AuthorSchedule.authors(
+                stage.genesis, stage.head().nextAuthors(), stage.head().header(), slot)
+            .get(rank));
   }
 
   /** A rival that only B6's later tests tell from the head. */
@@ -101,7 +103,10 @@ final class Blocks {
     }
   }
 
-  /** A header that does not pass (B3), unless its parent has no seed to drop. Dead ones are unchecked, so it may still count for F3. */
+  /**
+   * A header that does not pass (B3), unless its parent has no seed to drop. Dead ones are
+   * unchecked, so it may still count for F3.
+   */
   void forge() {
     Link parent = recent();
     Header good = make(parent, Math.max(stage.slot(), parent.header().slot() + 1), 0).header();
@@ -118,11 +123,13 @@ final class Blocks {
       default -> slot++;
     }
     Key author =
-        AuthorSchedule.authors(stage.genesis, parent.nextAuthors(), parent.header(), Math.min(slot, good.slot()))
+        AuthorSchedule.authors(
+                stage.genesis, parent.nextAuthors(), parent.header(), Math.min(slot, good.slot()))
             .getFirst();
     UnsealedHeader bad =
         new UnsealedHeader(
-            good.parentHash(), number, dice.hash(), good.bodyRoot(), slot, rank, null).with(null, seed);
+                good.parentHash(), number, dice.hash(), good.bodyRoot(), slot, rank, null)
+            .with(null, seed);
     deliver(seal(bad, author));
   }
 
@@ -178,9 +185,12 @@ final class Blocks {
     ValidatorSet next = dice.percent(changePercent) ? nextSet(parent.nextAuthors()) : null;
     UnsealedHeader fields =
         new UnsealedHeader(
-            header.hash(), header.number() + 1, dice.hash(), dice.hash(), slot, rank, next).with(
-            dice.percent(seedPercent) ? new Draw(dice.hash(), dice.hash()) : null,
-            dice.percent(seedPercent) ? new ScheduleSeed(stage.genesis.hash(), dice.hash()) : header.seed());
+                header.hash(), header.number() + 1, dice.hash(), dice.hash(), slot, rank, next)
+            .with(
+                dice.percent(seedPercent) ? new Draw(dice.hash(), dice.hash()) : null,
+                dice.percent(seedPercent)
+                    ? new ScheduleSeed(stage.genesis.hash(), dice.hash())
+                    : header.seed());
     List<Key> authors = AuthorSchedule.authors(stage.genesis, parent.nextAuthors(), header, slot);
     Key author = authors.get(rank % authors.size());
     // A fresh seal by the node's own key contests it, after which a script shows little.

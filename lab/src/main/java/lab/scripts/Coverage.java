@@ -1,11 +1,11 @@
 package lab.scripts;
 
-import kestrel.protocol.block.Header;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import kestrel.conformance.Json;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
 import tools.jackson.databind.JsonNode;

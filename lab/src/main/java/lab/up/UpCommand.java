@@ -1,6 +1,5 @@
 package lab.up;
 
-import kestrel.protocol.stake.StakeRules;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import kestrel.crypto.Hex;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.wire.Address;
 import lab.AnySeed;
 import lab.Repository;
@@ -51,7 +51,10 @@ public final class UpCommand implements Callable<Integer> {
   @Option(names = "--slot-millis", paramLabel = "MS", description = "The length of a slot.")
   private long slotMillis = 6_000;
 
-  @Option(names = "--epoch-blocks", paramLabel = "N", description = "Blocks between elections; 0 for none.")
+  @Option(
+      names = "--epoch-blocks",
+      paramLabel = "N",
+      description = "Blocks between elections; 0 for none.")
   private int epochBlocks = 10;
 
   @Option(names = "--rate", paramLabel = "TX_PER_S", description = "The load; 0 for none.")
@@ -180,7 +183,7 @@ public final class UpCommand implements Callable<Integer> {
       node.put("name", plan.name());
       node.put("client", plan.client().toString());
       node.put("peer", plan.listen().toString());
-node.put("rpc", plan.rpcUri().toString());
+      node.put("rpc", plan.rpcUri().toString());
       node.put("http", "http://" + (plan.client() == Client.KESTREL ? plan.http() : plan.rpc()));
       node.put("pid", member.process().pid());
       node.put(
@@ -188,7 +191,15 @@ node.put("rpc", plan.rpcUri().toString());
       nodes.add(node);
     }
     Path partial = folder.resolve("network.json.partial");
-    Json.write(partial, Map.of("nodes", nodes, "accounts", seedsOf(guests()), "council", seedsOf(Accounts.council(seed))));
+    Json.write(
+        partial,
+        Map.of(
+            "nodes",
+            nodes,
+            "accounts",
+            seedsOf(guests()),
+            "council",
+            seedsOf(Accounts.council(seed))));
     Path whole =
         Files.move(partial, folder.resolve("network.json"), StandardCopyOption.ATOMIC_MOVE);
     System.out.printf("Addresses and funded accounts are in %s%n", whole);

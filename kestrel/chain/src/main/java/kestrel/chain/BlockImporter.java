@@ -1,17 +1,14 @@
 package kestrel.chain;
 
-import kestrel.protocol.stake.StatementSigner;
-import kestrel.protocol.stake.Draws;
-import kestrel.protocol.block.Draw;
-import kestrel.execution.Authorship;
-import java.util.Optional;
 import static kestrel.execution.BlockExecutor.guarded;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.execution.Authorship;
 import kestrel.execution.BlockExecutor;
 import kestrel.execution.BuildResult;
 import kestrel.execution.ExecutionOptions;
@@ -23,11 +20,14 @@ import kestrel.execution.host.CallTrace.Detail;
 import kestrel.execution.host.ProgramCache;
 import kestrel.execution.speculation.Candidates;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Draw;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.Witness;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.stake.Draws;
+import kestrel.protocol.stake.StatementSigner;
 import kestrel.sandbox.Entry;
 import kestrel.sandbox.Program;
 import kestrel.store.Store;
@@ -92,7 +92,8 @@ public final class BlockImporter {
   /** Tries every candidate, and gives no draw. */
   public BuildResult build(
       Header parent, long slot, int rank, Key author, List<Transaction> candidates) {
-    return build(parent, new Authorship(slot, rank, author, null), Candidates.of(candidates), () -> false);
+    return build(
+        parent, new Authorship(slot, rank, author, null), Candidates.of(candidates), () -> false);
   }
 
   /** A turn on this parent, with the draw that its state asks for (X12). */

@@ -1,11 +1,11 @@
 package kestrel.chain;
 
-import kestrel.protocol.stake.StakeRules;
-import java.util.Optional;
 import java.nio.file.Path;
+import java.util.Optional;
 import kestrel.engine.consensus.ConsensusStatus;
 import kestrel.execution.ExecutionOptions;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.store.Store;
 

@@ -1,6 +1,5 @@
 package kestrel.chain;
 
-import kestrel.store.api.UnknownState;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
@@ -16,6 +15,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Witness;
 import kestrel.protocol.vote.Justification;
 import kestrel.store.Store;
+import kestrel.store.api.UnknownState;
 import kestrel.trie.State;
 import kestrel.trie.range.StateRange;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +66,8 @@ public final class RecentBlockCache implements StoredChain {
     if (parent == null) {
       throw new UnknownState(header.parentHash());
     }
-    return AuthorSchedule.authorOf(store.genesis(), store.authorsAfter(parent.hash()), parent, header);
+    return AuthorSchedule.authorOf(
+        store.genesis(), store.authorsAfter(parent.hash()), parent, header);
   }
 
   @Override

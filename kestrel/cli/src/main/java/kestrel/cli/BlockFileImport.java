@@ -36,7 +36,8 @@ record BlockFileImport(Blockchain chain) {
     ValidatorSet set = store.authorsAfter(store.finalized().hash());
     boolean justified =
         justification.target().equals(header.id())
-            && !passesAChange(header) && justification.staysOnChain(header, store.genesis().hash())
+            && !passesAChange(header)
+            && justification.staysOnChain(header, store.genesis().hash())
             && ValidJustification.check(justification, store.blocks().setId(), set).isPresent();
     require(justified, header, "has an invalid justification (F7)");
     store.finalize(header.hash(), justification);

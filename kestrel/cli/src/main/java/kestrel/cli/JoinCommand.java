@@ -72,7 +72,8 @@ public final class JoinCommand implements Callable<Integer> {
                 + " that you trust, or --from-genesis, with which validators who have left could"
                 + " lead this node onto a forged chain.");
       }
-      ValidatorSetProof trail = new ValidatorSetProof(store.genesis().hash(), peers, Blockchain.checkpointOf(store));
+      ValidatorSetProof trail =
+          new ValidatorSetProof(store.genesis().hash(), peers, Blockchain.checkpointOf(store));
       if (checkpoint != null) {
         trust(store, trail, checkpoint);
       }
@@ -90,13 +91,16 @@ public final class JoinCommand implements Callable<Integer> {
   private void trust(Store store, ValidatorSetProof trail, String checkpoint)
       throws InterruptedException {
     if (!checkpoint.matches("\\d{1,15}:0x\\p{XDigit}{64}(:\\d{1,15})?")) {
-      throw new OperatorError("--checkpoint must be as kestrel checkpoint prints it: SET:HASH:SLOT");
+      throw new OperatorError(
+          "--checkpoint must be as kestrel checkpoint prints it: SET:HASH:SLOT");
     }
     String[] parts = checkpoint.split(":");
     long setId = Long.parseLong(parts[0]);
     Hash hash = Hash.fromHex(parts[1]);
     boolean expires = parts.length > 2;
-    if (expires && store.genesis().params().slotAt(System.currentTimeMillis()) >= Long.parseLong(parts[2])) {
+    if (expires
+        && store.genesis().params().slotAt(System.currentTimeMillis())
+            >= Long.parseLong(parts[2])) {
       refuseUnlessAllowed("has expired");
     }
     Header own = store.blocks().endOfSet(setId - 1);
@@ -115,7 +119,9 @@ public final class JoinCommand implements Callable<Integer> {
   private void refuseUnlessAllowed(String problem) {
     if (!allowExpired) {
       throw new OperatorError(
-          "the checkpoint " + problem + ". Validators who have withdrawn their stake can sign a forged"
+          "the checkpoint "
+              + problem
+              + ". Validators who have withdrawn their stake can sign a forged"
               + " history at no cost. Get a fresh one with kestrel checkpoint, or add --allow-expired.");
     }
   }

@@ -119,7 +119,10 @@ final class Adversary {
     Header parent = random.nextBoolean() ? finalized() : latest;
     long slot = bench.now() / PeerStory.SLOT_MILLIS + random.nextInt(2);
     int rank =
-        Math.max(0, AuthorSchedule.authors(bench.genesis, bench.set, bench.genesis, slot).indexOf(key.key()));
+        Math.max(
+            0,
+            AuthorSchedule.authors(bench.genesis, bench.set, bench.genesis, slot)
+                .indexOf(key.key()));
     int copies = upTo(4000);
     Hash root = new Body(Collections.nCopies(copies, large)).root();
     UnsealedHeader fields =

@@ -253,7 +253,8 @@ final class CostFuzzer {
             : 0;
     SigningKey author =
         bench.members.get(
-            bench.set.indexOf(AuthorSchedule.authors(bench.genesis, bench.set, bench.genesis, slot).get(rank)));
+            bench.set.indexOf(
+                AuthorSchedule.authors(bench.genesis, bench.set, bench.genesis, slot).get(rank)));
     Body body = new Body(List.of(Transaction.ofContent(tip.encode())));
     UnsealedHeader fields =
         new UnsealedHeader(tip.hash(), slot, Hash.ZERO, body.root(), slot, rank, null);

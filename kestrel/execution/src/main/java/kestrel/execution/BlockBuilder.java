@@ -5,7 +5,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import kestrel.crypto.Key;
 import kestrel.execution.BuildResult.LeftOut;
 import kestrel.execution.host.BlockContext;
 import kestrel.execution.speculation.Candidates;
@@ -74,11 +73,14 @@ final class BlockBuilder {
     Verdict.Valid verdict = ended.verdict();
     UnsealedHeader header =
         new UnsealedHeader(
-            parent.hash(),
-            parent.number() + 1,
-            verdict.root(),
-            body.root(),
-            turn.slot(), turn.rank(), verdict.announcement()).with(turn.draw(), ended.seed());
+                parent.hash(),
+                parent.number() + 1,
+                verdict.root(),
+                body.root(),
+                turn.slot(),
+                turn.rank(),
+                verdict.announcement())
+            .with(turn.draw(), ended.seed());
     return new BuildResult.Draft(header, body, verdict, leftOut, ended.state());
   }
 }

@@ -1,7 +1,5 @@
 package kestrel.execution;
 
-import kestrel.protocol.block.ScheduleSeed;
-import kestrel.crypto.Hash;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Iterator;
@@ -9,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.execution.host.BlockContext;
 import kestrel.execution.host.CallTrace;
@@ -26,6 +25,7 @@ import kestrel.execution.speculation.Speculator;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ScheduleSeed;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.Witness;
 import kestrel.sandbox.Entry;
@@ -129,9 +129,7 @@ public final class BlockExecutor {
 
   /** X5. */
   public BuildResult build(
-      BlockContext context,
-      Authorship turn, Candidates candidates,
-      BooleanSupplier stop) {
+      BlockContext context, Authorship turn, Candidates candidates, BooleanSupplier stop) {
     BlockBuilder builder = new BlockBuilder(context, turn);
     return guarded(() -> {
       List<Transaction> first = candidates.nextBatch();

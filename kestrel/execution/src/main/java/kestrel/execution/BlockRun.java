@@ -1,15 +1,15 @@
 package kestrel.execution;
 
-import kestrel.protocol.block.ScheduleSeed;
-import kestrel.crypto.Hash;
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.execution.host.AdmitResult;
 import kestrel.execution.host.BlockContext;
 import kestrel.execution.speculation.SpeculatedTransaction;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.ScheduleSeed;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.DecodeException;
@@ -25,8 +25,8 @@ final class BlockRun {
   /** A block that has ended. Nothing has been compared with a header yet. */
   record Ended(Verdict.Valid verdict, @Nullable ScheduleSeed seed, State state) {}
 
-/** What end returned. */
-private record Outlook(@Nullable ValidatorSet announcement, @Nullable Hash seed) {}
+  /** What end returned. */
+  private record Outlook(@Nullable ValidatorSet announcement, @Nullable Hash seed) {}
 
   private static final int END_FUEL_PER_BYTE = 200;
 
@@ -113,14 +113,24 @@ private record Outlook(@Nullable ValidatorSet announcement, @Nullable Hash seed)
 
   Ended end() throws Rejection {
     byte[] input =
-        new ScaleWriter().raw(sharedInput).u64(beginFuel).list(receipts, ScaleWriter::put).toBytes();
-    long fuel = params.endFuel() + Math.min((long) END_FUEL_PER_BYTE * input.length, params.endFuel());
+        new ScaleWriter()
+            .raw(sharedInput)
+            .u64(beginFuel)
+            .list(receipts, ScaleWriter::put)
+            .toBytes();
+    long fuel =
+        params.endFuel() + Math.min((long) END_FUEL_PER_BYTE * input.length, params.endFuel());
     CallResult end = session.call(Entry.END, input, fuel);
     Outlook outlook = outlookOf(end);
-    ScheduleSeed seed = outlook.seed == null ? context.parent().seed() : new ScheduleSeed(context.genesis().hash(), outlook.seed);
+    ScheduleSeed seed =
+        outlook.seed == null
+            ? context.parent().seed()
+            : new ScheduleSeed(context.genesis().hash(), outlook.seed);
     State state = session.storage.commit();
     return new Ended(
-        new Verdict.Valid(state.root(), beginFuel, end.fuelUsed(), receipts, outlook.announcement), seed, state);
+        new Verdict.Valid(state.root(), beginFuel, end.fuelUsed(), receipts, outlook.announcement),
+        seed,
+        state);
   }
 
   private AdmitResult checkAdmission(CallResult admit) throws Rejection {
@@ -161,7 +171,8 @@ private record Outlook(@Nullable ValidatorSet announcement, @Nullable Hash seed)
       in.expectEnd();
       return new Outlook(members == null ? null : new ValidatorSet(members), seed);
     } catch (DecodeException e) {
-      throw new Rejection(Rule.END, "its output is not an optional set and seed: " + e.getMessage());
+      throw new Rejection(
+          Rule.END, "its output is not an optional set and seed: " + e.getMessage());
     }
   }
 }

@@ -93,7 +93,8 @@ public final class CallSession {
 
   private @Nullable CallResult replay(
       @Nullable CallRecording recording, Entry entry, byte[] input, long fuel) {
-    CallResult replayed = recording == null ? null : recording.replay(program, entry, input, fuel, storage);
+    CallResult replayed =
+        recording == null ? null : recording.replay(program, entry, input, fuel, storage);
     if (replayed != null) {
       return replayed;
     }

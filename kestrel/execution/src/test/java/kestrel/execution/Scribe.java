@@ -1,12 +1,10 @@
 package kestrel.execution;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import kestrel.trie.KeyValue;
-import kestrel.trie.State;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static kestrel.sandbox.Code.code;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleWriter;
@@ -14,6 +12,8 @@ import kestrel.sandbox.Code;
 import kestrel.sandbox.HostFunction;
 import kestrel.sandbox.Instance;
 import kestrel.sandbox.ModuleSource;
+import kestrel.trie.KeyValue;
+import kestrel.trie.State;
 
 /**
  * A small program for tests. Admit stores a key for each transaction, and then refuses a long one.

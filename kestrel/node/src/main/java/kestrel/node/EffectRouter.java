@@ -1,6 +1,5 @@
 package kestrel.node;
 
-import kestrel.node.stake.StakeWatch;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.node.service.BlockService;
@@ -9,6 +8,7 @@ import kestrel.node.service.DivergenceService;
 import kestrel.node.service.PeerService;
 import kestrel.node.service.PoolService;
 import kestrel.node.service.ShadowRecord;
+import kestrel.node.stake.StakeWatch;
 
 /** Hands each effect to the part that carries it out. Nothing here may block. */
 record EffectRouter(
@@ -17,7 +17,8 @@ record EffectRouter(
     DiskService disk,
     PoolService transactions,
     DivergenceService divergences,
-    ShadowRecord shadow, StakeWatch stake) {
+    ShadowRecord shadow,
+    StakeWatch stake) {
 
   void carryOut(Effect effect) {
     switch (effect) {
@@ -40,9 +41,9 @@ record EffectRouter(
       case Effect.Alarm alarm -> divergences.raise(alarm);
       case Effect.Diverged diverged -> divergences.record(diverged);
       case Effect.Equivocated proof -> {
-stake.offended(proof.evidence());
-divergences.keep(proof.evidence());
-}
+        stake.offended(proof.evidence());
+        divergences.keep(proof.evidence());
+      }
     }
   }
 

@@ -1,7 +1,5 @@
 package kestrel.node;
 
-import kestrel.node.stake.Reporter;
-import kestrel.node.stake.StakeWatch;
 import java.util.List;
 import kestrel.chain.Blockchain;
 import kestrel.chain.ChainHead;
@@ -27,6 +25,8 @@ import kestrel.node.service.PeerService;
 import kestrel.node.service.PoolService;
 import kestrel.node.service.SavedAddresses;
 import kestrel.node.service.ShadowRecord;
+import kestrel.node.stake.Reporter;
+import kestrel.node.stake.StakeWatch;
 import kestrel.protocol.Version;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningLog;
@@ -47,7 +47,7 @@ final class NodeWiring {
   private final Clock clock;
   private final Threads threads;
   private final Blockchain chain;
-private final Signer signer;
+  private final Signer signer;
   private final Engine engine;
   private final EventLoop loop;
   private final Activity activity = new Activity();
@@ -66,7 +66,7 @@ private final Signer signer;
     clock = world.clock();
     threads = world.threads();
     chain = world.chain();
-signer = world.signer();
+    signer = world.signer();
     engine = EngineRecovery.restore(config, world);
     engine.consensus().explainTo(activity);
     loop = new EventLoop(engine, clock, threads);
@@ -104,15 +104,21 @@ signer = world.signer();
 
   /** Starts the engine, on a network that reports to {@link #post}. */
   void run(PeerNetwork network) {
-    StakeWatch stake = new StakeWatch(new Reporter(chain, transactions.pool(), signer), threads.executor(NodeThread.REPORTS), chain.blocks()::header);
+    StakeWatch stake =
+        new StakeWatch(
+            new Reporter(chain, transactions.pool(), signer),
+            threads.executor(NodeThread.REPORTS),
+            chain.blocks()::header);
     EffectRouter effects =
         new EffectRouter(
             new PeerService(network, chain.blocks(), threads, activity, loop::post),
-            new BlockService(chain, transactions.pool(), signer, clock, threads, activity, loop::post),
+            new BlockService(
+                chain, transactions.pool(), signer, clock, threads, activity, loop::post),
             disk,
             transactions,
             divergences,
-            shadow, stake);
+            shadow,
+            stake);
     HeadPublisher publisher = HeadPublisher.of(view, chain.highest(), transactions, api, threads);
 
     ConflictWatch conflicts =
@@ -132,7 +138,7 @@ signer = world.signer();
           collector.warnings().look(event, engine);
           shadow.follow(event, consensus);
           addresses.saveIfDue(engine, clock.timerMillis());
-stake.handled(consensus, clock.timerMillis());
+          stake.handled(consensus, clock.timerMillis());
           conflicts.handled(event, consensus, clock.timerMillis());
         });
   }

@@ -1,14 +1,12 @@
 package kestrel.signer;
 
-import kestrel.protocol.stake.StatementSigner;
-import kestrel.protocol.stake.Statement;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -19,6 +17,8 @@ import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.signing.SigningResult;
+import kestrel.protocol.stake.Statement;
+import kestrel.protocol.stake.StatementSigner;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Heartbeat;

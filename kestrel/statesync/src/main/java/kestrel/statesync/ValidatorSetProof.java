@@ -21,7 +21,7 @@ public final class ValidatorSetProof {
   private Checkpoint last;
 
   public ValidatorSetProof(Hash genesisHash, SyncPeers source, Checkpoint trusted) {
-this.genesisHash = genesisHash;
+    this.genesisHash = genesisHash;
     this.source = source;
     this.last = trusted;
   }
@@ -71,7 +71,7 @@ this.genesisHash = genesisHash;
 
   private boolean accept(Justifications.Item item) {
     if (!item.justification().target().equals(item.header().id())
-|| !isOnChain(item)
+        || !isOnChain(item)
         || ValidJustification.check(item.justification(), last.setId(), last.set()).isEmpty()) {
       return false;
     }

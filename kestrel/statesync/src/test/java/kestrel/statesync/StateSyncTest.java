@@ -76,7 +76,8 @@ class StateSyncTest {
   @Test
   void aCheckpointStandsInForTheSetsBeforeIt() throws InterruptedException {
     try (Store store = open()) {
-      ValidatorSetProof trail = new ValidatorSetProof(GENESIS.hash(), this::honest, Checkpoint.genesis(GENESIS));
+      ValidatorSetProof trail =
+          new ValidatorSetProof(GENESIS.hash(), this::honest, Checkpoint.genesis(GENESIS));
       trail.trust(FIRST_SET + 1, change.hash());
       new StateSync(store, this::honest, trail, HASTY).run();
       assertThat(store.blocks().justification(change.hash())).isNull();
@@ -250,7 +251,10 @@ class StateSyncTest {
   private void join(SyncPeers source) throws InterruptedException {
     try (Store store = open()) {
       new StateSync(
-              store, source, new ValidatorSetProof(GENESIS.hash(), source, Checkpoint.genesis(GENESIS)), HASTY)
+              store,
+              source,
+              new ValidatorSetProof(GENESIS.hash(), source, Checkpoint.genesis(GENESIS)),
+              HASTY)
           .run();
     }
   }

@@ -18,7 +18,7 @@ public final class Actions {
               Map.entry("attack", Attack::new),
               Map.entry("await", Await::new),
               Map.entry("await-seat", Staking::await),
-Map.entry("bond", Staking::bond),
+              Map.entry("bond", Staking::bond),
               Map.entry("clock", SetClock::new),
               Map.entry("damage", Damage::new),
               Map.entry("explain", Explain::new),
@@ -28,14 +28,14 @@ Map.entry("bond", Staking::bond),
               Map.entry("pause", Pause::new),
               Map.entry("power-cut", _ -> Actions::nothing),
               Map.entry("rotate", Staking::rotate),
-Map.entry("snapshot", _ -> new Snapshot()),
+              Map.entry("snapshot", _ -> new Snapshot()),
               Map.entry("start", Start::new),
               Map.entry("stop", step -> new Outage(LiveNode::stop, step)),
               Map.entry("switch", Switch::new),
               Map.entry("unbond", Staking::unbond),
               Map.entry("upgrade", Upgrade::new),
               Map.entry("wait", _ -> Actions::nothing),
-Map.entry("withdraw", Staking::withdraw)));
+              Map.entry("withdraw", Staking::withdraw)));
 
   private static final Set<String> MAY_BE_EXTERNAL = Set.of("partition", "power-cut");
 

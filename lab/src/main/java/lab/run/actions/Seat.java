@@ -1,16 +1,16 @@
 package lab.run.actions;
 
 import java.util.Locale;
-import lab.ledger.LastBlock;
-import java.util.List;
 import java.util.Optional;
 import kestrel.crypto.Key;
 import kestrel.protocol.scale.ScaleReader;
+import lab.ledger.LastBlock;
 import lab.ledger.Staker;
 import lab.ledger.Storage;
-import lab.run.Action;
 
-/** Where a voting key and the account that owns it stand, at the head of the first node to answer. */
+/**
+ * Where a voting key and the account that owns it stand, at the head of the first node to answer.
+ */
 record Seat(Signatory owner, Key voter) {
   enum Standing {
     /** It is in the next epoch's set. */
@@ -23,10 +23,10 @@ record Seat(Signatory owner, Key voter) {
     WITHDRAWN,
     ANY;
 
-@Override
-public String toString() {
-return name().toLowerCase(Locale.ROOT);
-}
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
   }
 
   private static final long POLL_MILLIS = 250;

@@ -1,9 +1,9 @@
 package lab.run.actions;
 
-import kestrel.conformance.Json;
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import kestrel.conformance.Json;
 import kestrel.crypto.Hex;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.OperatorError;

@@ -1,13 +1,11 @@
 package lab.run.actions;
 
-import java.util.stream.Stream;
-import lab.ledger.Storage;
-import java.util.Map;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
+import java.util.Map;
+import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.OperatorError;
@@ -15,7 +13,7 @@ import lab.ledger.Accounts;
 import lab.ledger.Amounts;
 import lab.ledger.Call;
 import lab.ledger.Genesis;
-import lab.ledger.Staker;
+import lab.ledger.Storage;
 import lab.run.Action;
 import lab.run.LiveNode;
 import lab.run.actions.Seat.Standing;
@@ -57,19 +55,25 @@ final class Staking implements Action {
 
   /** Stakes more than any validator of the genesis has, and registers the key if it is new. */
   static Staking bond(Step step) {
-    Call bond = new Call.Bond(BigInteger.valueOf(Genesis.STAKE * step.options().count("stakes", 2)));
+    Call bond =
+        new Call.Bond(BigInteger.valueOf(Genesis.STAKE * step.options().count("stakes", 2)));
     boolean mustFinalize = mustFinalize(step);
-    return new Staking(step, Standing.SEATED, (turn, seat, voter) -> {
-      boolean isNew = seat.owner().read(Storage.votingKey(voter.key())).isEmpty();
-      Call call = isNew ? new Call.Batch(List.of(bond, registration(turn, seat, voter))) : bond;
-      seat.owner().send(call, mustFinalize);
-    });
+    return new Staking(
+        step,
+        Standing.SEATED,
+        (turn, seat, voter) -> {
+          boolean isNew = seat.owner().read(Storage.votingKey(voter.key())).isEmpty();
+          Call call = isNew ? new Call.Batch(List.of(bond, registration(turn, seat, voter))) : bond;
+          seat.owner().send(call, mustFinalize);
+        });
   }
 
   static Staking unbond(Step step) {
     boolean mustFinalize = mustFinalize(step);
     return new Staking(
-        step, Standing.UNSEATED, (_, seat, _) -> seat.owner().send(new Call.StepDown(), mustFinalize));
+        step,
+        Standing.UNSEATED,
+        (_, seat, _) -> seat.owner().send(new Call.StepDown(), mustFinalize));
   }
 
   /** The accounts of the node named by {@code from} register the target's keys instead. */
@@ -85,7 +89,9 @@ final class Staking implements Action {
 
   static Staking withdraw(Step step) {
     return new Staking(
-        step, Standing.WITHDRAWN, (_, seat, _) -> seat.owner().send(new Call.Unbond(Amounts.MAX), true));
+        step,
+        Standing.WITHDRAWN,
+        (_, seat, _) -> seat.owner().send(new Call.Unbond(Amounts.MAX), true));
   }
 
   static Staking await(Step step) {
@@ -96,14 +102,17 @@ final class Staking implements Action {
   public void begin(Turn turn) throws InterruptedException {
     Plan plan = turn.host().site().plan();
     List<Key> replaced = new ArrayList<>();
-    plan.members().stream().filter(node -> node.name().equals(from)).forEach(node -> replaced.addAll(node.keys()));
+    plan.members().stream()
+        .filter(node -> node.name().equals(from))
+        .forEach(node -> replaced.addAll(node.keys()));
     List<Map.Entry<LiveNode, Seat>> seats = new ArrayList<>();
     for (LiveNode node : turn.nodes()) {
       for (SigningKey voter : node.member().signers()) {
         if (!from.isEmpty() && replaced.isEmpty()) {
           throw new OperatorError(from + " has too few keys to be rotated to " + node.name());
         }
-        SigningKey account = Accounts.owner(plan.seed(), from.isEmpty() ? voter.key() : replaced.removeFirst());
+        SigningKey account =
+            Accounts.owner(plan.seed(), from.isEmpty() ? voter.key() : replaced.removeFirst());
         Seat seat = new Seat(new Signatory(turn, account, turn.host().nodes()), voter.key());
         change.make(turn, seat, voter);
         seats.add(Map.entry(node, seat));

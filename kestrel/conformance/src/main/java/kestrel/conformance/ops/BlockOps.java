@@ -1,19 +1,18 @@
 package kestrel.conformance.ops;
 
-import kestrel.protocol.stake.StatementSigner;
-import kestrel.execution.speculation.Candidates;
-import kestrel.execution.Authorship;
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import kestrel.chain.ImportResult;
 import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.crypto.SigningKey;
+import kestrel.execution.Authorship;
 import kestrel.execution.BuildResult;
 import kestrel.execution.Verdict;
 import kestrel.execution.host.CallTrace.Detail;
+import kestrel.execution.speculation.Candidates;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockFault;
 import kestrel.protocol.block.Body;
@@ -21,6 +20,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.stake.StatementSigner;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The ops of C4 that execute a block. */
@@ -53,7 +53,14 @@ record BlockOps(TargetChain chain, OpRequest request) {
         // The last attempt had no transactions, and failed before its root could matter.
         UnsealedHeader empty =
             new UnsealedHeader(
-                parent.hash(), parent.number() + 1, Hash.ZERO, Hash.ZERO, slot, (int) rank, null).with(turn.draw(), null);
+                    parent.hash(),
+                    parent.number() + 1,
+                    Hash.ZERO,
+                    Hash.ZERO,
+                    slot,
+                    (int) rank,
+                    null)
+                .with(turn.draw(), null);
         Block attempt = new Block(seal(empty, author), Body.EMPTY);
         yield traced(Results.rejected(none.cause()), attempt, author.key());
       }

@@ -1,10 +1,9 @@
 package kestrel.conformance.ops;
 
-import kestrel.crypto.SignatureScheme;
 import static kestrel.conformance.Json.object;
 
 import java.util.function.Function;
-import kestrel.crypto.Ed25519;
+import kestrel.crypto.SignatureScheme;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.DecodeException;
@@ -27,7 +26,8 @@ final class ByteOps {
   static ObjectNode verify(OpRequest request) {
     byte[] key = request.get("key").bytes();
     byte[] message = request.get("message").bytes();
-    SignatureScheme scheme = request.flag("sr25519") ? SignatureScheme.SR25519 : SignatureScheme.ED25519;
+    SignatureScheme scheme =
+        request.flag("sr25519") ? SignatureScheme.SR25519 : SignatureScheme.ED25519;
     return object().put("valid", scheme.verify(key, message, request.get("signature").bytes()));
   }
 

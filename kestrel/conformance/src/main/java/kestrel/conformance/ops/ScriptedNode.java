@@ -199,11 +199,13 @@ final class ScriptedNode {
   private static UnsealedHeader emptyBlock(Effect.Build build) {
     Header parent = build.parent();
     return new UnsealedHeader(
-        parent.hash(),
-        parent.number() + 1,
-        parent.stateRoot(),
-        Body.EMPTY.root(),
-        build.slot(),
-        build.rank(), null).with(null, parent.seed());
+            parent.hash(),
+            parent.number() + 1,
+            parent.stateRoot(),
+            Body.EMPTY.root(),
+            build.slot(),
+            build.rank(),
+            null)
+        .with(null, parent.seed());
   }
 }

@@ -80,7 +80,8 @@ final class TargetChain implements AutoCloseable {
 
   Key author(Header parent, long slot, long rank) {
     List<Key> authors =
-        AuthorSchedule.authors(store().genesis(), store().authorsAfter(parent.hash()), parent, slot);
+        AuthorSchedule.authors(
+            store().genesis(), store().authorsAfter(parent.hash()), parent, slot);
     if (rank >= authors.size()) {
       throw new IllegalArgumentException("there is no rank " + rank);
     }

@@ -1,6 +1,5 @@
 package kestrel.engine.consensus;
 
-import kestrel.engine.validator.KeyState;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -28,6 +27,7 @@ import kestrel.engine.validator.BlockAuthor;
 import kestrel.engine.validator.ChainProgress;
 import kestrel.engine.validator.HeartbeatPool;
 import kestrel.engine.validator.HeartbeatSender;
+import kestrel.engine.validator.KeyState;
 import kestrel.engine.validator.LocalValidators;
 import kestrel.engine.validator.SavedHeaders;
 import kestrel.engine.validator.ShadowVoter;

@@ -219,7 +219,8 @@ public final class HeaderAdmission {
 
   /** An author's blocks beyond its allowance go on waiting, unless they are needed or built on. */
   private void admit(Header header, LiveBlock parent) {
-    if (needed.contains(header.hash()) || isWithinAllowance(header, parent.header, parent.nextAuthors)) {
+    if (needed.contains(header.hash())
+        || isWithinAllowance(header, parent.header, parent.nextAuthors)) {
       makeLive(header, parent);
     } else {
       waiting.lookAgain(waiting.childrenOf(header.hash()));

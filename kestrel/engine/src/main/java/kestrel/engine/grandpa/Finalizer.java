@@ -71,7 +71,10 @@ public final class Finalizer {
   /** F8. */
   public void receive(ValidJustification valid, Hash genesisHash) {
     LiveBlock target = tree.live(valid.justification().target());
-    if (valid.setId() == checkpoint.setId() && target != null && target.isVotable() && valid.justification().staysOnChain(target.header, genesisHash)) {
+    if (valid.setId() == checkpoint.setId()
+        && target != null
+        && target.isVotable()
+        && valid.justification().staysOnChain(target.header, genesisHash)) {
       marks.putIfAbsent(target, valid.justification());
     }
   }

@@ -10,7 +10,6 @@ import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
-import kestrel.protocol.block.ValidatorSet;
 import org.jspecify.annotations.Nullable;
 
 /** B7: asks for a block when it is a key's turn, and seals it if it is still wanted when built. */
@@ -122,7 +121,11 @@ public final class BlockAuthor {
 
   private List<Key> authors(long slot, LiveBlock parent) {
     if (turns == null || turns.slot() != slot || !turns.parent().equals(parent.header)) {
-      turns = new Turns(slot, parent.header, AuthorSchedule.authors(genesis, parent.nextAuthors, parent.header, slot));
+      turns =
+          new Turns(
+              slot,
+              parent.header,
+              AuthorSchedule.authors(genesis, parent.nextAuthors, parent.header, slot));
     }
     return turns.authors();
   }

@@ -153,7 +153,8 @@ final class Story {
   /** The first slot after this one in which the member has this rank. */
   long slotWhere(int member, int rank, long after) {
     long slot = after + 1;
-    while (AuthorSchedule.authors(genesis, set, genesis, slot).indexOf(set.member(member)) != rank) {
+    while (AuthorSchedule.authors(genesis, set, genesis, slot).indexOf(set.member(member))
+        != rank) {
       slot++;
     }
     return slot;

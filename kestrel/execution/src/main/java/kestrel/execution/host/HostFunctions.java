@@ -1,12 +1,12 @@
 package kestrel.execution.host;
 
-import kestrel.crypto.SignatureScheme;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import kestrel.crypto.Blake2b;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
+import kestrel.crypto.SignatureScheme;
 import kestrel.execution.host.CallTrace.HostCall;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.sandbox.Abort;
@@ -109,15 +109,24 @@ public final class HostFunctions implements Host {
   }
 
   private int verify(
-      SignatureScheme scheme, int signatureAddress, long messageSpan, int keyAddress, Instance caller) {
+      SignatureScheme scheme,
+      int signatureAddress,
+      long messageSpan,
+      int keyAddress,
+      Instance caller) {
     boolean isEd25519 = scheme == SignatureScheme.ED25519;
     byte[] signature = caller.read(Instance.span(signatureAddress, Signature.BYTES));
     byte[] key = caller.read(Instance.span(keyAddress, Key.BYTES));
-long messageBytes = caller.measure(messageSpan);
+    long messageBytes = caller.measure(messageSpan);
     caller.charge(isEd25519 ? 250_000 + 10 * messageBytes : 300_000 + 20 * messageBytes);
     byte[] message = caller.read(messageSpan);
     boolean valid = signatures.verify(scheme, key, message, signature);
-    completed(isEd25519 ? HostFunction.VERIFY : HostFunction.VERIFY_SR25519, caller, signature, message, key);
+    completed(
+        isEd25519 ? HostFunction.VERIFY : HostFunction.VERIFY_SR25519,
+        caller,
+        signature,
+        message,
+        key);
     return valid ? 1 : 0;
   }
 

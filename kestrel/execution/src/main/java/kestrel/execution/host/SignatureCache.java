@@ -1,8 +1,7 @@
 package kestrel.execution.host;
 
-import kestrel.crypto.SignatureScheme;
-import kestrel.crypto.Ed25519;
 import kestrel.crypto.Hash;
+import kestrel.crypto.SignatureScheme;
 import kestrel.protocol.scale.ScaleWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +14,9 @@ public record SignatureCache(@Nullable TwoGenerationCache<Boolean> answers) {
     if (answers == null) {
       return scheme.verify(key, message, signature);
     }
-    Hash content = Hash.of(new ScaleWriter().u8(scheme.ordinal()).raw(key).raw(signature).raw(message).toBytes());
+    Hash content =
+        Hash.of(
+            new ScaleWriter().u8(scheme.ordinal()).raw(key).raw(signature).raw(message).toBytes());
     Boolean valid = answers.get(content);
     if (valid == null) {
       valid = scheme.verify(key, message, signature);

@@ -1,6 +1,5 @@
 package kestrel.execution.host;
 
-import kestrel.trie.Reading;
 import static kestrel.trie.State.KEY_ORDER;
 
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import kestrel.trie.Changes;
 import kestrel.trie.ProofBuilder;
+import kestrel.trie.Reading;
 import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
 

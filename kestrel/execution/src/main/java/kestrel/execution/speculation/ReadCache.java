@@ -1,15 +1,14 @@
 package kestrel.execution.speculation;
 
-import kestrel.trie.Reading;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import kestrel.execution.host.StorageKey;
 import kestrel.trie.Changes;
 import kestrel.trie.Lookup;
+import kestrel.trie.Reading;
 import kestrel.trie.State;
 import kestrel.trie.Subtree;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +30,8 @@ final class ReadCache implements State {
 
   ReadCache(State state, int transactions) {
     this.state = state;
-    this.readings = new ConcurrentHashMap<>(Math.min(KEYS_PER_TRANSACTION * transactions, MAX_KEYS));
+    this.readings =
+        new ConcurrentHashMap<>(Math.min(KEYS_PER_TRANSACTION * transactions, MAX_KEYS));
   }
 
   @Override

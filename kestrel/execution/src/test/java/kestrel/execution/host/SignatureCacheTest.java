@@ -1,8 +1,8 @@
 package kestrel.execution.host;
 
-import kestrel.crypto.SignatureScheme;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import kestrel.crypto.SignatureScheme;
 import kestrel.crypto.SigningKey;
 import org.junit.jupiter.api.Test;
 
@@ -18,9 +18,13 @@ class SignatureCacheTest {
       byte[] other = {(byte) (i / 2), 0};
       byte[] signature = secret.sign(message).toBytes();
       assertThat(signatures.verify(SignatureScheme.ED25519, key, message, signature)).isTrue();
-      assertThat(signatures.verify(SignatureScheme.ED25519, stranger, message, signature)).isFalse();
+      assertThat(signatures.verify(SignatureScheme.ED25519, stranger, message, signature))
+          .isFalse();
       assertThat(signatures.verify(SignatureScheme.ED25519, key, other, signature)).isFalse();
-      assertThat(signatures.verify(SignatureScheme.ED25519, key, message, secret.sign(other).toBytes())).isFalse();
+      assertThat(
+              signatures.verify(
+                  SignatureScheme.ED25519, key, message, secret.sign(other).toBytes()))
+          .isFalse();
     }
   }
 }

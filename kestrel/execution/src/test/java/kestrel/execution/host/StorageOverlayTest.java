@@ -1,8 +1,5 @@
 package kestrel.execution.host;
 
-import kestrel.execution.Scribe;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import static kestrel.execution.host.Storage.Meter.FREE;
 import static kestrel.trie.State.KEY_ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +9,9 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import kestrel.execution.Scribe;
 import kestrel.trie.KeyValue;
 import kestrel.trie.ProofBuilder;
 import kestrel.trie.State;
@@ -94,7 +94,8 @@ class StorageOverlayTest {
       byte[] key) {
     AtomicInteger skips = new AtomicInteger();
     byte[] expected = model.higherKey(key);
-    assertThat(overlay.nextKey(key, fuel -> skips.addAndGet((int) (fuel / 50_000)))).isEqualTo(expected);
+    assertThat(overlay.nextKey(key, fuel -> skips.addAndGet((int) (fuel / 50_000))))
+        .isEqualTo(expected);
     NavigableMap<byte[], byte[]> after = parent.tailMap(key, false);
     assertThat(skips).hasValue((expected == null ? after : after.headMap(expected)).size());
   }

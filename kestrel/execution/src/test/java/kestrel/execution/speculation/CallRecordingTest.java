@@ -1,7 +1,7 @@
 package kestrel.execution.speculation;
 
-import static kestrel.execution.host.Storage.Meter.FREE;
 import static java.util.Objects.requireNonNull;
+import static kestrel.execution.host.Storage.Meter.FREE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -59,7 +59,8 @@ class CallRecordingTest {
     Program another = Program.compile(Scribe.program());
     assertThat(copying.replay(another, Entry.DISPATCH, input, fuel, storage)).isNull();
     assertThat(copying.replay(PROGRAM, Entry.ADMIT, input, fuel, storage)).isNull();
-    assertThat(copying.replay(PROGRAM, Entry.DISPATCH, new byte[input.length], fuel, storage)).isNull();
+    assertThat(copying.replay(PROGRAM, Entry.DISPATCH, new byte[input.length], fuel, storage))
+        .isNull();
     assertThat(replays(copying, fuel - 1)).isFalse();
     assertThat(storage.get(Scribe.COPY, FREE)).isNull();
   }

@@ -1,6 +1,5 @@
 package kestrel.node.monitor;
 
-import kestrel.protocol.vote.Checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -13,6 +12,7 @@ import kestrel.node.service.Divergence;
 import kestrel.node.service.DivergenceService;
 import kestrel.node.service.ShadowRecord;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.vote.Checkpoint;
 import kestrel.rpc.json.Methods;
 import kestrel.store.api.Unexecuted;
 import org.jspecify.annotations.Nullable;

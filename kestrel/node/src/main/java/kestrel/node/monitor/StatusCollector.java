@@ -133,7 +133,8 @@ public record StatusCollector(
     Map<Key, Long> nextSlots = new HashMap<>();
     for (long ahead = 1; ahead <= SLOTS_LOOKED_AHEAD && !status.keys().isEmpty(); ahead++) {
       List<Key> authors =
-          AuthorSchedule.authors(chain.store().genesis(), status.finalized().set(), status.head(), slot + ahead);
+          AuthorSchedule.authors(
+              chain.store().genesis(), status.finalized().set(), status.head(), slot + ahead);
       nextSlots.putIfAbsent(authors.getFirst(), slot + ahead);
     }
     boolean signing = status.signing() && divergences.summary() == null;

@@ -1,6 +1,5 @@
 package kestrel.node.service;
 
-import kestrel.protocol.stake.StatementSigner;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import kestrel.chain.BlockImporter;
@@ -25,6 +24,7 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockFault;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.stake.StatementSigner;
 import kestrel.store.Store;
 import kestrel.store.api.StateGone;
 import kestrel.txpool.TransactionPool;
@@ -41,7 +41,7 @@ public final class BlockService {
   private final BlockImporter importer;
   private final RecentBlockCache blocks;
   private final TransactionPool pool;
-private final StatementSigner signer;
+  private final StatementSigner signer;
   private final BlockTimes times;
   private final Clock clock;
   private final Reasons reasons;
@@ -57,7 +57,7 @@ private final StatementSigner signer;
   public BlockService(
       Blockchain chain,
       TransactionPool pool,
-StatementSigner signer,
+      StatementSigner signer,
       Clock clock,
       Threads threads,
       Reasons reasons,
@@ -67,7 +67,7 @@ StatementSigner signer,
     this.blocks = chain.blocks();
     this.times = chain.times();
     this.pool = pool;
-this.signer = signer;
+    this.signer = signer;
     this.clock = clock;
     this.reasons = reasons;
     this.events = events;

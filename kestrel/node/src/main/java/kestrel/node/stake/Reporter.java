@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import kestrel.chain.Blockchain;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
@@ -17,7 +18,6 @@ import kestrel.protocol.stake.StatementSigner;
 import kestrel.store.api.StateGone;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.TransactionPool;
-import kestrel.chain.Blockchain;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,10 +58,14 @@ public final class Reporter {
       return;
     }
     try {
-      rulesAt.apply(finalized).ifPresentOrElse(rules -> {
-        reportPresence(rules, finalized, voting);
-        reportOffences(rules, finalized.number());
-      }, offences::clear);
+      rulesAt
+          .apply(finalized)
+          .ifPresentOrElse(
+              rules -> {
+                reportPresence(rules, finalized, voting);
+                reportOffences(rules, finalized.number());
+              },
+              offences::clear);
     } catch (StateGone _) {
       log.debug("Finality passed {} by before it was reported", finalized);
     }

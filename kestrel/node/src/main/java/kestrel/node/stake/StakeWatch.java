@@ -68,11 +68,13 @@ public final class StakeWatch {
 
   /** No header is fetched from below F, nor for the votes of a set that has ended. */
   private void forgetHopeless(Header finalized) {
-    incomplete.values().removeIf(evidence ->
-        evidence instanceof Equivocation.DoubleVote(Vote first, Vote second)
-            && (finalized.announcement() != null
-                || Math.max(first.ballot().target().number(), second.ballot().target().number())
-                    <= finalized.number()));
+    incomplete
+        .values()
+        .removeIf(evidence ->
+            evidence instanceof Equivocation.DoubleVote(Vote first, Vote second)
+                && (finalized.announcement() != null
+                    || Math.max(first.ballot().target().number(), second.ballot().target().number())
+                        <= finalized.number()));
   }
 
   private @Nullable Transaction reportOf(Equivocation evidence, Consensus consensus) {

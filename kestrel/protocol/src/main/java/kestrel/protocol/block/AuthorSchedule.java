@@ -13,8 +13,8 @@ public final class AuthorSchedule {
 
   /** The slot's authors by rank, drawn from the set last announced in the parent's ancestry. */
   public static List<Key> authors(Header genesis, ValidatorSet set, Header parent, long slot) {
-ScheduleSeed stated = parent.seed();
-Hash seed = stated == null ? genesis.hash() : stated.value();
+    ScheduleSeed stated = parent.seed();
+    Hash seed = stated == null ? genesis.hash() : stated.value();
     List<Key> remaining = new ArrayList<>(set.members());
     List<Key> authors = new ArrayList<>();
     for (int rank = 0; rank < Math.min(genesis.params().ranks(), set.size()); rank++) {

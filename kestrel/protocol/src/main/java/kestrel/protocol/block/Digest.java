@@ -1,6 +1,5 @@
 package kestrel.protocol.block;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.function.Function;
 import kestrel.crypto.Key;
@@ -8,6 +7,7 @@ import kestrel.crypto.Signature;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
+import org.jspecify.annotations.Nullable;
 
 /** The items that end a header (E4, X9). Each is a kind, an engine name and a payload. */
 final class Digest {

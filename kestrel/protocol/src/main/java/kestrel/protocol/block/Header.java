@@ -59,8 +59,16 @@ public final class Header implements Encodable {
     Digest.Turn turn = Digest.readSlot(in);
     Header header =
         new UnsealedHeader(
-                parentHash, number, stateRoot, bodyRoot, turn.slot(), turn.rank(), Digest.readEcho(in),
-                Digest.readDrawIfNext(in), Digest.readSeedIfNext(in), Digest.readAnnouncementIfNext(in))
+                parentHash,
+                number,
+                stateRoot,
+                bodyRoot,
+                turn.slot(),
+                turn.rank(),
+                Digest.readEcho(in),
+                Digest.readDrawIfNext(in),
+                Digest.readSeedIfNext(in),
+                Digest.readAnnouncementIfNext(in))
             .seal(Digest.readSeal(in));
     if (header.digest.size() != items) {
       throw new DecodeException("this digest cannot have " + items + " items");

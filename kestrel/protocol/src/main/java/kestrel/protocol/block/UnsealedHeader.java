@@ -17,8 +17,8 @@ public record UnsealedHeader(
     long slot,
     int rank,
     List<Challenge> echo,
-@Nullable Draw draw,
-@Nullable ScheduleSeed seed,
+    @Nullable Draw draw,
+    @Nullable ScheduleSeed seed,
     @Nullable ValidatorSet announcement) {
 
   /** With no echo, draw or seed. The echo is added at sealing, since execution never reads it. */

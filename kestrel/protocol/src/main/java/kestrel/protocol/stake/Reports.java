@@ -17,7 +17,8 @@ public final class Reports {
   }
 
   /** Each vote comes with its target's header, which shows the chain that it was cast on. */
-  public static Transaction votes(Vote first, Header firstTarget, Vote second, Header secondTarget) {
+  public static Transaction votes(
+      Vote first, Header firstTarget, Vote second, Header secondTarget) {
     return finish(
         start(1).put(first).bytes(firstTarget.encode()).put(second).bytes(secondTarget.encode()));
   }

@@ -1,7 +1,7 @@
 package kestrel.protocol.vote;
 
-import kestrel.crypto.Hash;
 import java.util.List;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
 import kestrel.protocol.block.BlockId;
