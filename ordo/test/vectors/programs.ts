@@ -137,6 +137,7 @@ function* numbers() {
 function* typing() {
   const valid = [
     "unreachable select drop",
+    "block i32 unreachable select i32.const 0 br_if 0 i32.eqz end drop",
     "unreachable i32.add drop",
     "unreachable i64.const 0 i32.const 0 select i64.eqz drop",
     "i32.const 1 block void i32.const 2 br 0 end drop",
@@ -171,6 +172,9 @@ function* typing() {
     "unreachable i32.const 0 i32.const 0 select i64.eqz drop",
     "unreachable local.tee 0 i64.eqz drop",
     "unreachable br_if 0 i32.eqz drop",
+    "unreachable select i32.const 0 br_if 0 i32.eqz drop",
+    "block i32 unreachable select i32.const 0 br_if 0 i64.eqz end drop",
+    "unreachable select local.tee 0 i64.eqz drop",
     "unreachable block void drop end",
     "block void unreachable i32.const 0 end",
     "block i32 unreachable br_table 1 0 1 end drop",
