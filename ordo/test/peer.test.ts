@@ -5,12 +5,12 @@ import { Duplex } from "node:stream";
 import { test } from "node:test";
 import { setImmediate as breathe } from "node:timers/promises";
 import type { TLSSocket } from "node:tls";
-import { genesisHeader, sealHeader, ZERO_HASH } from "../src/codec/block.js";
+import { sealHeader, ZERO_HASH } from "../src/codec/block.js";
 import { AddressBook, originOf } from "../src/network/addresses.js";
 import { frame } from "../src/network/link.js";
 import { Peer } from "../src/network/peer.js";
 import { Share, SHARES } from "../src/steps.js";
-import { FULL_PRESET } from "./program.js";
+import { FULL_PRESET, genesisHeader } from "./program.js";
 import { member, until } from "./testnet.js";
 
 function connect() {

@@ -2,14 +2,23 @@
 
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { Opening, Pair } from "../src/chain/genesis.js";
-import { genesisHeader, type Header, type Key } from "../src/codec/block.js";
-import { bytes, compact, encode, fromHex, toHex, u32, type Hex } from "../src/codec/scale.js";
+import { Header, Params, type Key } from "../src/codec/block.js";
+import {
+  bytes,
+  compact,
+  decode,
+  encode,
+  fromHex,
+  toHex,
+  u32,
+  type Hex,
+} from "../src/codec/scale.js";
 import { blake2b, type KeyPair } from "../src/crypto.js";
 import { CODE } from "../src/sandbox/overlay.js";
 import { trieInMemory } from "../src/trie/edit.js";
 import type { Nibbles } from "../src/trie/node.js";
 import { REPOSITORY } from "./process.js";
+import * as vector from "./vectors/vector.js";
 
 const ACCOUNT_PREFIX = "26aa394eea5630e07c48ae0c9558cef7b99d880ec681799c0cf30e8886371da9";
 
@@ -37,6 +46,14 @@ export function accountWith(balance: bigint): Buffer {
   return account;
 }
 
+export function genesisHeader(params: Params, root: Hex, set: Key[]): Header {
+  const items = [
+    vector.join(4, "TSRA", vector.bytes(encode(Params, params))),
+    vector.announcement(set.map(fromHex)),
+  ];
+  return decode(Header, vector.header(vector.filled(32), 0, fromHex(root), [], items));
+}
+
 /** Adds the shipped program to `pairs` if they have none, and writes them as a genesis file (X10). */
 export function writeGenesis(
   path: string,
@@ -49,8 +66,8 @@ export function writeGenesis(
   const header = genesisHeader(params, trieInMemory(pairs).root, set);
   const encoded = [...pairs.keys()]
     .sort()
-    .map((key) => encode(Pair, { key: Buffer.from(key, "hex"), value: pairs.get(key)! }));
-  writeFileSync(path, Buffer.concat([encode(Opening, header), ...encoded]));
+    .map((key) => [vector.bytes(vector.hex(key)), vector.bytes(pairs.get(key)!)]);
+  writeFileSync(path, vector.join("TSRG", vector.bytes(header.bytes), encoded));
   return header;
 }
 

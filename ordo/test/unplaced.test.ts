@@ -3,13 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { ChainStore } from "../src/chain/store.js";
-import {
-  genesisHeader,
-  sealHeader,
-  ZERO_CHALLENGE,
-  ZERO_HASH,
-  type Header,
-} from "../src/codec/block.js";
+import { sealHeader, ZERO_CHALLENGE, ZERO_HASH, type Header } from "../src/codec/block.js";
 import { PREVOTE, voteMessage } from "../src/codec/votes.js";
 import { Consensus, nothingSaved } from "../src/consensus/consensus.js";
 import { hashOf } from "../src/crypto.js";
@@ -17,7 +11,7 @@ import type { Peer } from "../src/network/peer.js";
 import { Sync } from "../src/network/sync.js";
 import type { Node } from "../src/node/node.js";
 import { Records } from "../src/node/records.js";
-import { FULL_PRESET } from "./program.js";
+import { FULL_PRESET, genesisHeader } from "./program.js";
 import { member } from "./testnet.js";
 
 const START = { wallMillis: 0, challenge: ZERO_CHALLENGE, isLaunch: false };
@@ -75,7 +69,7 @@ test("a vote for a long made-up chain is saved with little of it, and crowds out
     write: (_: unknown, __: string, { unplaced }: { unplaced: Header[] }) => {
       saved = unplaced.map(({ hash }) => hash);
     },
-    sync() {},
+    database: { async flush() {} },
   };
   await new Records(store as unknown as ChainStore).saveProgress(node);
   assert.ok(saved.length < 30, `${saved.length} were saved`);

@@ -2,81 +2,54 @@
 
 import { closeSync, openSync, readSync } from "node:fs";
 import { Header } from "../codec/block.js";
-import { bytes, checked, EMPTY, prefixed, Reader, struct, wrapped } from "../codec/scale.js";
+import { bytes, checked, prefixed, Reader, struct, wrapped } from "../codec/scale.js";
 import { MAX_KEY_BYTES, MAX_VALUE_BYTES } from "../sandbox/overlay.js";
 import { Program } from "../sandbox/program.js";
 import { finish } from "../steps.js";
 import { Edit, type Writes } from "../trie/edit.js";
-import type { Nibbles } from "../trie/node.js";
 import { EMPTY_ROOT, Trie, type Nodes } from "../trie/trie.js";
 import type { Database } from "./database.js";
 
 const GenesisHeader = checked(Header, ({ number }) => number === 0, "the header's number is not 0");
-export const Opening = prefixed("TSRG", wrapped(GenesisHeader));
-export const Pair = struct({ key: bytes(MAX_KEY_BYTES), value: bytes(MAX_VALUE_BYTES) });
+const Opening = prefixed("TSRG", wrapped(GenesisHeader));
+const Pair = struct({ key: bytes(MAX_KEY_BYTES), value: bytes(MAX_VALUE_BYTES) });
 
-const MAX_PAIR_BYTES = MAX_KEY_BYTES + MAX_VALUE_BYTES + 8;
 const BATCH_BYTES = 500_000;
+/** A batch, and the whole of a pair that starts at its end. */
+const WINDOW_BYTES = BATCH_BYTES + MAX_KEY_BYTES + MAX_VALUE_BYTES + 8;
 
-export class GenesisFile {
-  private reader: Reader;
-  /** Open until the file has been read to its end. */
-  private descriptor: number | undefined;
-
-  /** Takes the file's path, or its bytes. */
-  constructor(source: string | Buffer) {
-    this.reader = new Reader(typeof source === "string" ? EMPTY : source);
-    this.descriptor = typeof source === "string" ? openSync(source, "r") : undefined;
+function windowAt(path: string, position: number): Reader {
+  const [file, window] = [openSync(path, "r"), Buffer.allocUnsafe(WINDOW_BYTES)];
+  try {
+    return new Reader(window.subarray(0, readSync(file, window, { position })));
+  } finally {
+    closeSync(file);
   }
+}
 
-  readHeader(): Header {
-    return Opening.read(this.refilled());
-  }
+export function readGenesis(path: string): Header {
+  return Opening.read(windowAt(path, 0));
+}
 
-  /** Writes the pairs that follow the header to the database, as a trie. */
-  async loadState(header: Header, database: Database, nodes: Nodes): Promise<void> {
-    let state = new Trie(EMPTY_ROOT, nodes);
+/** Writes the pairs that follow the header to the database, as a trie. */
+export async function loadState(path: string, header: Header, database: Database, nodes: Nodes) {
+  let state = new Trie(EMPTY_ROOT, nodes);
+  let last: Buffer | undefined;
+  let position = Opening.write(header).length;
+  for (let window; (window = windowAt(path, position)).remaining > 0; position += window.offset) {
+    const batch: Writes = new Map();
+    while (window.remaining > 0 && window.offset < BATCH_BYTES) {
+      const { key, value } = Pair.read(window);
+      if (last && key.compare(last) <= 0) throw new Error("its keys do not ascend");
+      batch.set((last = key).toString("hex"), Buffer.from(value));
+    }
     // The keys ascend, so each batch rewrites only the right edge of the trie so far.
-    for (const batch of this.batches()) {
-      const { root, entries } = finish(new Edit(state).applying(batch));
-      entries.forEach((entry, hash) => database.put(hash, entry));
-      state = new Trie(root, nodes);
-      await database.keepUp();
-    }
-    if (state.root !== header.stateRoot) throw new Error("its pairs do not give its state root");
-    Program.inState(state);
-    await database.compact();
+    const { root, entries } = finish(new Edit(state).applying(batch));
+    entries.forEach((entry, hash) => database.put(hash, entry));
+    state = new Trie(root, nodes);
+    await database.keepUp();
   }
-
-  close(): void {
-    if (this.descriptor !== undefined) closeSync(this.descriptor);
-    this.descriptor = undefined;
-  }
-
-  private *batches(): Generator<Writes> {
-    let last: Nibbles | undefined;
-    while (this.refilled().remaining > 0) {
-      const batch: Writes = new Map();
-      for (let size = 0; size < BATCH_BYTES && this.refilled().remaining > 0;) {
-        const { key, value } = Pair.read(this.reader);
-        const nibbles = key.toString("hex");
-        if (last !== undefined && nibbles <= last) throw new Error("its keys do not ascend");
-        batch.set((last = nibbles), value);
-        size += key.length + value.length;
-      }
-      yield batch;
-    }
-  }
-
-  /** The reader, holding a whole pair unless the file ends first. */
-  private refilled(): Reader {
-    while (this.descriptor !== undefined && this.reader.remaining < MAX_PAIR_BYTES) {
-      const window = Buffer.allocUnsafe(2 * MAX_PAIR_BYTES);
-      const kept = this.reader.take(this.reader.remaining).copy(window);
-      const added = readSync(this.descriptor, window, kept, window.length - kept, null);
-      this.reader = new Reader(window.subarray(0, kept + added));
-      if (added === 0) this.close();
-    }
-    return this.reader;
-  }
+  if (state.root !== header.stateRoot) throw new Error("its pairs do not give its state root");
+  Program.inState(state);
+  await database.compact();
 }

@@ -13,7 +13,7 @@ import type { Update } from "../trie/edit.js";
 import { digest, fromBinary, type Binary } from "../trie/node.js";
 import { Nodes, Trie } from "../trie/trie.js";
 import { Database } from "./database.js";
-import { GenesisFile } from "./genesis.js";
+import { loadState, readGenesis } from "./genesis.js";
 
 /** Kept for a valid block: the last change block at or below it, and which code executed it. */
 const Verdict = struct({ change: Hash, executedBy: Hash });
@@ -30,52 +30,42 @@ export class ChainStore {
   private readonly nodes: Nodes;
   private readonly headers = new Recent<Header>(500_000, ({ bytes }) => 1000 + 4 * bytes.length);
   private readonly states = new Recent<Trie>(16);
-  private lastFinalized: Header;
+  finalized: Header;
 
   private constructor(
-    private readonly database: Database,
+    readonly database: Database,
     readonly genesis: Header,
     private readonly executedBy: Hash,
   ) {
     this.params = genesis.params!;
     this.nodes = new Nodes((hash) => this.entry(hash));
-    this.lastFinalized = this.read(Header, "finalized") ?? genesis;
+    this.finalized = this.read(Header, "finalized") ?? genesis;
   }
 
-  /** Loads the genesis file, given by its path or its bytes, unless the folder holds that chain. */
-  static async open(directory: string, genesis: string | Buffer, options: StoreOptions) {
-    const file = new GenesisFile(genesis);
-    let database: Database | undefined;
+  /** Loads the genesis file, unless the folder holds that chain. */
+  static async open(directory: string, file: string, { durable, executedBy }: StoreOptions) {
+    const database = await Database.open(directory, durable);
     try {
-      database = await Database.open(directory, options.durable);
-      return await ChainStore.load(database, file, options).catch((error: Error) => {
-        if (error instanceof DiskFault) throw error;
-        throw new Error(`cannot use the genesis file with ${directory}: ${error.message}`);
-      });
+      const store = new ChainStore(database, readGenesis(file), executedBy);
+      await store.load(file);
+      return store;
     } catch (error) {
-      await database?.close();
-      throw error;
-    } finally {
-      file.close();
+      await database.close();
+      if (error instanceof DiskFault) throw error;
+      throw new Error(`cannot use the genesis file with ${directory}: ${(error as Error).message}`);
     }
   }
 
-  private static async load(database: Database, file: GenesisFile, options: StoreOptions) {
-    const genesis = file.readHeader();
-    const store = new ChainStore(database, genesis, options.executedBy);
-    const held = store.read(Hash, "number/0");
-    if (held === genesis.hash) return store;
+  private async load(file: string): Promise<void> {
+    const { genesis, database } = this;
+    const held = this.read(Hash, "number/0");
+    if (held === genesis.hash) return;
     if (held) throw new Error(`the folder holds another chain, whose genesis is ${held}`);
-    await file.loadState(genesis, database, store.nodes);
+    await loadState(file, genesis, database, this.nodes);
     // These come last, so a load that was cut short starts again.
-    store.putValid({ header: genesis, body: [] }, new Map());
-    store.write(Hash, "number/0", genesis.hash);
-    await store.sync();
-    return store;
-  }
-
-  get finalized(): Header {
-    return this.lastFinalized;
+    this.putValid({ header: genesis, body: [] }, new Map());
+    this.write(Hash, "number/0", genesis.hash);
+    await database.flush();
   }
 
   header(hash: Hash): Header | undefined {
@@ -146,29 +136,15 @@ export class ChainStore {
     }
     for (const block of branch) this.write(Hash, `number/${block.number}`, block.hash);
     if (justification) this.write(Justification, `justification/${hash}`, justification);
-    this.lastFinalized = branch.at(0) ?? header;
-    this.write(Header, "finalized", this.lastFinalized);
-  }
-
-  /** Resolves once every earlier write is durable. */
-  sync(): Promise<void> {
-    return this.database.flush();
-  }
-
-  /** Waits for the disk if it has fallen behind. */
-  keepUp(): Promise<void> {
-    return this.database.keepUp();
-  }
-
-  close(): Promise<void> {
-    return this.database.close();
+    this.finalized = branch.at(0) ?? header;
+    this.write(Header, "finalized", this.finalized);
   }
 
   /** Callers keep records of their own, such as a snapshot of consensus, under `record/`. */
   read<T>(codec: Codec<T>, key: string): T | undefined {
     const stored = this.database.get(key);
     const value = stored && ifIntact(key, stored);
-    if (stored && !value) throw this.damage(`${key} fails its checksum`);
+    if (stored && !value) throw this.database.damage(`${key} fails its checksum`);
     return value && decode(codec, value);
   }
 
@@ -176,19 +152,15 @@ export class ChainStore {
     this.database.put(key, withChecksum(key, encode(codec, value)));
   }
 
-  damage(what: string): DiskFault {
-    return this.database.damage(what);
-  }
-
   private require<T>(codec: Codec<T>, key: string): T {
     const value = this.read(codec, key);
-    if (value === undefined) throw this.damage(`${key} is missing`);
+    if (value === undefined) throw this.database.damage(`${key} is missing`);
     return value;
   }
 
   private entry(hash: Binary): Buffer {
     const entry = this.database.get(hash);
     if (entry && digest(entry) === hash) return entry;
-    throw this.damage(`the trie entry ${toHex(fromBinary(hash))} is missing or altered`);
+    throw this.database.damage(`the trie entry ${toHex(fromBinary(hash))} is missing or altered`);
   }
 }

@@ -33,6 +33,11 @@ export const Params = struct({
   blockFuel: below48Bits,
 });
 
+/** For JSON from outside. It serves for keys too. */
+export function hashIn(value: unknown): Hash {
+  return scale.decode(Hash, scale.fromHex(value));
+}
+
 export function isValidSet(keys: Key[]): boolean {
   return keys.length >= 1 && keys.length <= 1000 && new Set(keys).size === keys.length;
 }
@@ -76,14 +81,11 @@ export interface UnsealedHeader extends Decoded<typeof Preamble> {
   readonly announcement: Key[] | null;
 }
 
-interface HeaderFields extends UnsealedHeader {
+export interface Header extends UnsealedHeader {
   /** Null only in genesis. */
   readonly seal: Buffer | null;
   /** Null except in genesis. */
   readonly params: Params | null;
-}
-
-export interface Header extends HeaderFields {
   readonly hash: Hash;
   readonly bytes: Buffer;
 }
@@ -98,7 +100,7 @@ export const Header: Codec<Header> = {
     const bytes = Buffer.from(reader.source.subarray(start, reader.offset));
     return { ...preamble, ...digest, bytes, hash: hashOf(bytes) };
   },
-  write: (writer, header) => writer.put(header.bytes),
+  write: (header) => header.bytes,
 };
 
 function readDigest(reader: scale.Reader) {
@@ -121,6 +123,8 @@ function readGenesisDigest(reader: scale.Reader) {
   return { slot: 0, rank: 0, announcement: AnnouncementItem.read(reader), seal: null, params };
 }
 
+type HeaderFields = Omit<Header, "hash" | "bytes">;
+
 /** The whole encoding of each digest item. */
 export function digestItems(header: HeaderFields): Buffer[] {
   const { params, echo, draw, seed, announcement, seal } = header;
@@ -135,8 +139,7 @@ export function digestItems(header: HeaderFields): Buffer[] {
 
 function encodeFields(header: HeaderFields): Buffer {
   const items = digestItems(header);
-  const count = scale.encode(scale.compact, items.length);
-  return Buffer.concat([scale.encode(Preamble, header), count, ...items]);
+  return Buffer.concat([Preamble.write(header), scale.compact.write(items.length), ...items]);
 }
 
 /** What a seal signs (E8). */
@@ -150,12 +153,6 @@ export function sealHeader(header: UnsealedHeader, author: Pick<KeyPair, "sign">
   return scale.decode(Header, encodeFields({ ...header, seal, params: null }));
 }
 
-export function genesisHeader(params: Params, stateRoot: Hash, set: Key[]): Header {
-  const preamble = { parentHash: ZERO_HASH, number: 0, stateRoot, bodyRoot: EMPTY_BODY_ROOT };
-  const digest = { slot: 0, rank: 0, announcement: set, seal: null, params };
-  return scale.decode(Header, encodeFields({ ...preamble, ...digest }));
-}
-
 /** Always with its length prefix, so that its hash is `hashOf(transaction)`. */
 export type Transaction = Buffer;
 export const Transaction: Codec<Transaction> = {
@@ -164,7 +161,7 @@ export const Transaction: Codec<Transaction> = {
     reader.skip(reader.compact());
     return reader.source.subarray(start, reader.offset);
   },
-  write: (writer, transaction) => writer.put(transaction),
+  write: (transaction) => transaction,
 };
 
 /** E5, from the transaction's hash. */

@@ -21,6 +21,13 @@ export function fromHex(text: unknown): Buffer {
   throw new Error("expected 0x hex");
 }
 
+/** For JSON from outside. */
+export function natural(value: unknown, below = 2 ** 53): number {
+  if (typeof value === "number" && Number.isInteger(value) && value >= 0 && value < below)
+    return value;
+  throw new Error(`expected a whole number below ${below}, and got ${value}`);
+}
+
 export function byteLength(parts: { length: number }[]): number {
   return parts.reduce((sum, { length }) => sum + length, 0);
 }
@@ -77,55 +84,16 @@ export function compactLength(value: number): number {
   return value < 2 ** 6 ? 1 : value < 2 ** 14 ? 2 : value < 2 ** 30 ? 4 : 5;
 }
 
-export class Writer {
-  private target = Buffer.allocUnsafe(128);
-  length = 0;
-
-  private reserve(length: number): number {
-    if (this.length + length > this.target.length) {
-      const larger = Buffer.allocUnsafe(2 * this.length + length);
-      this.target.copy(larger, 0, 0, this.length);
-      this.target = larger;
-    }
-    this.length += length;
-    return this.length - length;
-  }
-
-  put(bytes: Uint8Array): this {
-    const at = this.reserve(bytes.length);
-    this.target.set(bytes, at);
-    return this;
-  }
-
-  uint(value: number, size: number): this {
-    const at = this.reserve(size);
-    this.target.writeUIntLE(value, at, size);
-    return this;
-  }
-
-  compact(value: number): this {
-    const length = compactLength(value);
-    if (length === 5) return this.uint(3, 1).uint(value, 4);
-    return this.uint(4 * value + (length >> 1), length);
-  }
-
-  finish(): Buffer {
-    return this.target.subarray(0, this.length);
-  }
-}
-
 export interface Codec<T> {
   read(reader: Reader): T;
-  write(writer: Writer, value: T): void;
+  write(value: T): Buffer;
 }
 
 /** The type that a codec decodes to. */
 export type Decoded<C> = C extends Codec<infer T> ? T : never;
 
 export function encode<T>(codec: Codec<T>, value: T): Buffer {
-  const writer = new Writer();
-  codec.write(writer, value);
-  return writer.finish();
+  return codec.write(value);
 }
 
 export function decode<T>(codec: Codec<T>, source: Buffer, maxItems = Infinity): T {
@@ -147,7 +115,11 @@ export function tryDecode<T>(codec: Codec<T>, source: Buffer): T | undefined {
 function uint(size: number): Codec<number> {
   return {
     read: (reader) => reader.source.readUIntLE(reader.skip(size), size),
-    write: (writer, value) => writer.uint(value, size),
+    write(value) {
+      const bytes = Buffer.allocUnsafe(size);
+      bytes.writeUIntLE(value, 0, size);
+      return bytes;
+    },
   };
 }
 
@@ -158,28 +130,33 @@ export const u32 = uint(4);
 /** Exact below 2^53. Greater values are rounded, but still compare above every smaller one. */
 export const u64: Codec<number> = {
   read: (reader) => u32.read(reader) + u32.read(reader) * 2 ** 32,
-  write: (writer, value) => writer.uint(value % 2 ** 32, 4).uint(Math.floor(value / 2 ** 32), 4),
+  write: (value) => Buffer.concat([value % 2 ** 32, Math.floor(value / 2 ** 32)].map(u32.write)),
 };
 
 export const compact: Codec<number> = {
   read: (reader) => reader.compact(),
-  write: (writer, value) => writer.compact(value),
+  write(value) {
+    const length = compactLength(value);
+    if (length === 5) return Buffer.of(3, ...u32.write(value));
+    return u32.write(4 * value + (length >> 1)).subarray(0, length);
+  },
 };
 
-/** The same bytes under another type. `from` may refuse a value by calling `ensure`. */
+/** The same bytes under another type. */
 export function mapped<A, B>(codec: Codec<A>, from: (a: A) => B, to: (b: B) => A): Codec<B> {
   return {
     read: (reader) => from(codec.read(reader)),
-    write: (writer, value) => codec.write(writer, to(value)),
+    write: (value) => codec.write(to(value)),
   };
 }
 
 export function checked<T>(codec: Codec<T>, ok: (value: T) => boolean, problem: string): Codec<T> {
-  const check = (value: T) => {
+  function read(reader: Reader): T {
+    const value = codec.read(reader);
     ensure(ok(value), problem);
     return value;
-  };
-  return { read: (reader) => check(codec.read(reader)), write: codec.write };
+  }
+  return { read, write: codec.write };
 }
 
 export function ascending<T>(codec: Codec<T[]>): Codec<T[]> {
@@ -199,7 +176,7 @@ export function ranged(codec: Codec<number>, least: number, most: number): Codec
 export const bool = mapped(ranged(u8, 0, 1), Boolean, Number);
 
 export function fixed(length: number): Codec<Buffer> {
-  return { read: (reader) => reader.take(length), write: (writer, value) => writer.put(value) };
+  return { read: (reader) => reader.take(length), write: (value) => value };
 }
 
 export function fixedHex(length: number): Codec<Hex> {
@@ -210,7 +187,7 @@ export function bytes(most = Infinity): Codec<Buffer> {
   const length = ranged(compact, 0, most);
   return {
     read: (reader) => reader.take(length.read(reader)),
-    write: (writer, value) => writer.compact(value.length).put(value),
+    write: (value) => Buffer.concat([compact.write(value.length), value]),
   };
 }
 
@@ -218,11 +195,7 @@ export const text = mapped(bytes(), String, (value) => Buffer.from(value));
 
 /** `Bytes(T)` */
 export function wrapped<T>(codec: Codec<T>): Codec<T> {
-  return mapped(
-    bytes(),
-    (inner) => decode(codec, inner),
-    (value) => encode(codec, value),
-  );
+  return mapped(bytes(), (inner) => decode(codec, inner), codec.write);
 }
 
 /** Constant bytes, given one a character, and then T. */
@@ -237,17 +210,15 @@ export function prefixed<T>(prefix: string, codec: Codec<T>) {
       const next = reader.source.subarray(reader.offset, reader.offset + expected.length);
       return next.equals(expected) ? this.read(reader) : undefined;
     },
-    write: (writer: Writer, value: T) => codec.write(writer.put(expected), value),
+    write: (value: T) => Buffer.concat([expected, codec.write(value)]),
   };
 }
 
 export function option<T>(codec: Codec<T>): Codec<T | null> {
   return {
     read: (reader) => (bool.read(reader) ? codec.read(reader) : null),
-    write(writer, value) {
-      bool.write(writer, value !== null);
-      if (value !== null) codec.write(writer, value);
-    },
+    write: (value) =>
+      value === null ? Buffer.of(0) : Buffer.concat([Buffer.of(1), codec.write(value)]),
   };
 }
 
@@ -262,10 +233,7 @@ export function vec<T>(codec: Codec<T>, most = Infinity): Codec<T[]> {
       while (items.length < count) items.push(codec.read(reader));
       return items;
     },
-    write(writer, items) {
-      writer.compact(items.length);
-      for (const item of items) codec.write(writer, item);
-    },
+    write: (items) => Buffer.concat([compact.write(items.length), ...items.map(codec.write)]),
   };
 }
 
@@ -278,8 +246,6 @@ export function struct<T extends object>(fields: { [K in keyof T]: Codec<T[K]> }
       for (const name of names) value[name] = fields[name].read(reader);
       return value;
     },
-    write(writer, value) {
-      for (const name of names) fields[name].write(writer, value[name]);
-    },
+    write: (value) => Buffer.concat(names.map((name) => fields[name].write(value[name]))),
   };
 }

@@ -1,7 +1,7 @@
 /** Reading a request's fields (C1), and writing a result (C3). A bad field throws. */
 
-import { Hash, type Header } from "../codec/block.js";
-import { decode, fromHex, toHex } from "../codec/scale.js";
+import type { Header } from "../codec/block.js";
+import { toHex } from "../codec/scale.js";
 import type { TracedCall, Verdict } from "../chain/execution.js";
 
 export type Request = Record<string, unknown>;
@@ -11,18 +11,9 @@ export function listOf<T>(value: unknown, item: (value: unknown) => T): T[] {
   return value.map((each) => item(each));
 }
 
-export function natural(value: unknown): number {
-  if (Number.isSafeInteger(value) && (value as number) >= 0) return value as number;
-  throw new Error("expected a whole number from 0 to 2^53 - 1");
-}
-
 export function text(value: unknown): string {
   if (typeof value !== "string") throw new Error("expected a string");
   return value;
-}
-
-export function hashIn(value: unknown): Hash {
-  return decode(Hash, fromHex(value));
 }
 
 /** Somewhere to collect a trace, if the request asks for one. */

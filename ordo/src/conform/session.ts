@@ -1,67 +1,69 @@
 /** The operations on a chain (C4). */
 
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { Chain } from "../chain/chain.js";
 import type { TracedCall } from "../chain/execution.js";
 import { authorIfPasses } from "../chain/schedule.js";
 import { ChainStore } from "../chain/store.js";
-import { Block, bodyRoot, sealHeader, Transaction, Witness, ZERO_HASH } from "../codec/block.js";
-import type { Hash, Header, Key } from "../codec/block.js";
-import { decode, EMPTY, encode, fromHex, toHex, tryDecode } from "../codec/scale.js";
+import {
+  Block,
+  bodyRoot,
+  hashIn,
+  sealHeader,
+  Transaction,
+  Witness,
+  ZERO_HASH,
+} from "../codec/block.js";
+import type { Hash, Header } from "../codec/block.js";
+import { decode, EMPTY, encode, fromHex, natural, toHex, tryDecode } from "../codec/scale.js";
 import { KeyPair } from "../crypto.js";
 import { finish } from "../steps.js";
 import { Recording } from "../trie/proof.js";
 import { keyAfter } from "../trie/trie.js";
-import { hashIn, listOf, natural, result, text, traceFor, type Request } from "./request.js";
+import { listOf, result, text, traceFor, type Request } from "./request.js";
 
 const STORE_OPTIONS = { durable: false, executedBy: ZERO_HASH };
 
-interface Origin {
-  genesis: string | Buffer;
-  directory: string;
-  temporary: boolean;
-  pairs: Map<Key, KeyPair>;
-}
-
 /** One `init`, and all that follows it. */
 export class ChainSession {
-  private chain!: Chain;
+  chain!: Chain;
+  private readonly temporary = mkdtempSync(join(tmpdir(), "ordo-"));
+  private directory = join(this.temporary, "chain");
+  private file = join(this.temporary, "genesis");
+  private pairs: KeyPair[] = [];
   /** Blocks already seen to descend from F, so that a long branch is walked only once. */
   private readonly aboveFinalized = new Set<Hash>();
 
-  private constructor(private readonly origin: Origin) {}
-
-  static async open(request: Request): Promise<ChainSession> {
-    const genesis = request.genesis == null ? text(request.genesis_file) : fromHex(request.genesis);
-    const pairs = listOf(request.seeds, (seed) => new KeyPair(fromHex(seed)));
-    const temporary = request.dir == null;
-    const session = new ChainSession({
-      genesis,
-      temporary,
-      directory: temporary ? mkdtempSync(join(tmpdir(), "ordo-")) : text(request.dir),
-      pairs: new Map(pairs.map((pair) => [pair.key, pair])),
-    });
-    await session.openStore().catch((error) => {
-      session.removeTemporary();
-      throw error;
-    });
-    return session;
-  }
-
-  get store(): ChainStore {
+  private get store(): ChainStore {
+    if (!this.chain) throw new Error("there is no chain: the last init failed");
     return this.chain.store;
   }
 
-  async close(): Promise<void> {
-    await this.store.close().finally(() => this.removeTemporary());
+  async init(request: Request) {
+    if (request.genesis == null) this.file = text(request.genesis_file);
+    else writeFileSync(this.file, fromHex(request.genesis));
+    if (request.dir != null) this.directory = text(request.dir);
+    this.pairs = listOf(request.seeds, (seed) => new KeyPair(fromHex(seed)));
+    await this.open();
+    const { genesis, finalized } = this.store;
+    return { hash: genesis.hash, root: genesis.stateRoot, finalized: finalized.hash };
   }
 
   async reopen() {
-    await this.store.close();
-    await this.openStore();
+    await this.store.database.close();
+    await this.open();
     return {};
+  }
+
+  async close(): Promise<void> {
+    await this.chain?.store.database.close();
+    rmSync(this.temporary, { recursive: true, force: true });
+  }
+
+  private async open(): Promise<void> {
+    this.chain = new Chain(await ChainStore.open(this.directory, this.file, STORE_OPTIONS));
   }
 
   build(request: Request) {
@@ -71,9 +73,8 @@ export class ChainSession {
     const candidates = listOf(request.transactions, (it) => decode(Transaction, fromHex(it)));
     if (!parent) throw new Error("the parent is not known, or is below the last finalized block");
     if (slot <= parent.slot || slot >= 2 ** 48) throw new Error("the slot is out of range");
-    const pair = this.origin.pairs.get(
-      this.chain.authorOf({ parentHash: parent.hash, slot, rank }),
-    );
+    const author = this.chain.authorOf({ parentHash: parent.hash, slot, rank });
+    const pair = this.pairs.find(({ key }) => key === author);
     if (!pair) throw new Error("the author's seed was not given");
 
     const draft = finish(this.chain.building(parent, slot, rank, pair, candidates));
@@ -155,14 +156,5 @@ export class ChainSession {
     if (!ancestor || !store.isValid(hash)) return undefined;
     aboveFinalized.add(hash);
     return store.header(hash);
-  }
-
-  private async openStore(): Promise<void> {
-    const { directory, genesis } = this.origin;
-    this.chain = new Chain(await ChainStore.open(directory, genesis, STORE_OPTIONS));
-  }
-
-  private removeTemporary(): void {
-    if (this.origin.temporary) rmSync(this.origin.directory, { recursive: true, force: true });
   }
 }

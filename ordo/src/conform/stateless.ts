@@ -2,8 +2,8 @@
 
 import type { TracedCall } from "../chain/execution.js";
 import { executeWitness } from "../chain/witness.js";
-import { Block, Header, Witness } from "../codec/block.js";
-import { compact, decode, fromHex, toHex, tryDecode, type Codec } from "../codec/scale.js";
+import { Block, hashIn, Header, Witness } from "../codec/block.js";
+import { compact, decode, fromHex, natural, toHex, tryDecode, type Codec } from "../codec/scale.js";
 import { Heartbeat, Justification, Vote } from "../codec/votes.js";
 import { SCHEMES } from "../crypto.js";
 import { Message } from "../network/messages.js";
@@ -13,7 +13,7 @@ import { MAX_KEY_BYTES, MAX_VALUE_BYTES, Overlay } from "../sandbox/overlay.js";
 import { Program } from "../sandbox/program.js";
 import { trieInMemory, type Writes } from "../trie/edit.js";
 import { provenTrie } from "../trie/proof.js";
-import { hashIn, listOf, natural, result, text, traceFor, type Request } from "./request.js";
+import { listOf, result, text, traceFor, type Request } from "./request.js";
 
 const TYPES = new Map<unknown, Codec<unknown>>([
   ["compact", compact],

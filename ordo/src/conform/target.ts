@@ -1,86 +1,41 @@
 /** The conformance target (C1): one JSON request a line, and one answer for each. */
 
 import { once } from "node:events";
+import { createInterface } from "node:readline";
 import type { Readable, Writable } from "node:stream";
-import type { Request } from "./request.js";
+import { text, type Request } from "./request.js";
 import { runScript, type Script } from "./script.js";
 import { ChainSession } from "./session.js";
 import { STATELESS } from "./stateless.js";
 
-const ON_A_CHAIN = [
-  "build",
-  "import",
-  "finalize",
-  "reopen",
-  "read",
-  "keys",
-  "prove",
-  "witness",
-] as const;
-
-export class Target {
-  private session: ChainSession | undefined;
-
-  private readonly operations = new Map<unknown, (request: Request) => object>([
-    ...Object.entries(STATELESS),
-    ...ON_A_CHAIN.map((op) => [op, (request: Request) => this.chain()[op](request)] as const),
-    ["init", (request) => this.init(request)],
-    ["script", (request) => runScript(request as unknown as Script)],
-  ]);
-
-  async answer(line: string): Promise<string> {
-    try {
-      const request: Request = JSON.parse(line);
-      const operation = this.operations.get(request.op);
-      if (!operation) throw new Error("there is no such op");
-      const answer = await operation(request);
-      await this.session?.store.keepUp();
-      return JSON.stringify(answer);
-    } catch (error) {
-      return JSON.stringify({ error: error instanceof Error ? error.message : String(error) });
-    }
-  }
-
-  async close(): Promise<void> {
-    const { session } = this;
-    this.session = undefined;
-    await session?.close();
-  }
-
-  private async init(request: Request) {
-    await this.close();
-    this.session = await ChainSession.open(request);
-    const { genesis, finalized } = this.session.store;
-    return { hash: genesis.hash, root: genesis.stateRoot, finalized: finalized.hash };
-  }
-
-  private chain(): ChainSession {
-    if (!this.session) throw new Error("there is no chain: send init first");
-    return this.session;
-  }
-}
-
-/** Unlike node:readline, this reads no further ahead than its consumer. */
-async function* lines(input: Readable): AsyncGenerator<string> {
-  let line = "";
-  for await (const chunk of input.setEncoding("utf8") as AsyncIterable<string>) {
-    const [first, ...others] = chunk.split("\n");
-    line += first;
-    for (const next of others) {
-      yield line;
-      line = next;
-    }
-  }
-  if (line) yield line;
-}
+const ON_A_CHAIN = "init build import finalize reopen read keys prove witness".split(" ");
 
 export async function conform(input: Readable, output: Writable): Promise<void> {
-  const target = new Target();
-  try {
-    for await (const line of lines(input)) {
-      if (!output.write((await target.answer(line)) + "\n")) await once(output, "drain");
+  let session: ChainSession | undefined;
+
+  async function answer(request: Request): Promise<object> {
+    const op = text(request.op);
+    if (op === "script") return runScript(request as unknown as Script);
+    if (Object.hasOwn(STATELESS, op)) return STATELESS[op as keyof typeof STATELESS](request);
+    if (!ON_A_CHAIN.includes(op)) throw new Error("there is no such op");
+    if (op === "init") {
+      await session?.close();
+      session = new ChainSession();
     }
-  } finally {
-    await target.close();
+    if (!session) throw new Error("there is no chain: send init first");
+    const result = await session[op as "init"](request);
+    await session.chain.store.database.keepUp();
+    return result;
   }
+
+  for await (const line of createInterface({ input, crlfDelay: Infinity })) {
+    let result;
+    try {
+      result = await answer(JSON.parse(line));
+    } catch (error) {
+      result = { error: error instanceof Error ? error.message : String(error) };
+    }
+    if (!output.write(JSON.stringify(result) + "\n")) await once(output, "drain");
+  }
+  await session?.close();
 }

@@ -36,11 +36,11 @@ export const MAX_FOLDED = 256;
 function either<A, B>(a: Codec<A>, b: Codec<B>, isA: (value: A | B) => boolean): Codec<A | B> {
   return {
     read: (reader) => (bool.read(reader) ? b.read(reader) : a.read(reader)),
-    write(writer, value) {
-      bool.write(writer, !isA(value));
-      if (isA(value)) a.write(writer, value as A);
-      else b.write(writer, value as B);
-    },
+    write: (value) =>
+      Buffer.concat([
+        bool.write(!isA(value)),
+        isA(value) ? a.write(value as A) : b.write(value as B),
+      ]),
   };
 }
 
@@ -146,9 +146,9 @@ export const Message: Codec<Message> = {
     ensure(reader.source.length <= MAX_MESSAGE_BYTES[laneOf(tag)], "the message is too large");
     return { type: TYPES[tag], ...FIELDS[TYPES[tag]].read(reader) } as Message;
   },
-  write(writer, message) {
-    u8.write(writer, TYPES.indexOf(message.type));
-    (FIELDS[message.type] as Codec<object>).write(writer, message);
+  write(message) {
+    const fields = (FIELDS[message.type] as Codec<object>).write(message);
+    return Buffer.concat([u8.write(TYPES.indexOf(message.type)), fields]);
   },
 };
 

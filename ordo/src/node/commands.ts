@@ -4,7 +4,7 @@ import { once } from "node:events";
 import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
-import { GenesisFile } from "../chain/genesis.js";
+import { readGenesis } from "../chain/genesis.js";
 import { ChainStore } from "../chain/store.js";
 import type { Hash, Header } from "../codec/block.js";
 import { hashOf } from "../crypto.js";
@@ -43,7 +43,7 @@ function openSigning({ data, mirror, pairs, autoResume }: Config, genesis: Heade
 export async function init(config: Config): Promise<void> {
   const store = await openStore(config);
   report(`${config.data} holds the chain of genesis ${store.genesis.hash}`);
-  await store.close();
+  await store.database.close();
 }
 
 export async function run(config: Config): Promise<void> {
@@ -67,15 +67,14 @@ export async function run(config: Config): Promise<void> {
   await stopSignal;
   rpc.stop();
   await Promise.all([network.stop(), node.stop()]);
-  await store.close();
+  await store.database.close();
   await signing?.close();
   report("stopped");
 }
 
 export async function withLogs(config: Config, action: (logs: SigningFolder) => Promise<void>) {
   if (config.pairs.length === 0) throw new Error("the configuration has no validator keys");
-  const genesis = new GenesisFile(config.genesis);
-  const signing = await openSigning(config, genesis.readHeader()).finally(() => genesis.close());
+  const signing = await openSigning(config, readGenesis(config.genesis));
   await action(signing);
   for (const { key, trusted, retired } of signing.own) {
     report(`${key}: ${trusted ? "trusted" : "untrusted"}${retired ? ", retired" : ""}`);

@@ -57,7 +57,7 @@ export class Executor {
     else this.imported("imported", block.header, Math.round(performance.now() - startMillis));
     this.node.tree.add(block.header, rejection ? "rejected" : "valid");
     this.node.wake();
-    await this.node.store.keepUp();
+    await this.node.store.database.keepUp();
   }
 
   private async build(duty: Duty): Promise<void> {

@@ -60,7 +60,7 @@ export class Records {
   async saveFinalized(header: Header, justification: Justification, setId: number) {
     if (header.announcement) this.store.write(Hash, `record/end/${setId}`, header.hash);
     this.store.finalize(header.hash, justification);
-    await this.store.sync();
+    await this.store.database.flush();
   }
 
   /** Step 1 of S3. */
@@ -69,7 +69,7 @@ export class Records {
     const tips = [...tree.live.values()].filter(({ children }) => children.length === 0);
     const blocks = { tips: tips.map(({ header }) => header.hash), unplaced: unplaced(tree, votes) };
     this.store.write(Progress, "record/progress", { ...position, votes, ...blocks });
-    await this.store.sync();
+    await this.store.database.flush();
   }
 
   load(): Saved {
@@ -97,7 +97,7 @@ export class Records {
     let { id } = ValidatorSet.first(store.genesis);
     for (let change: Header | undefined = store.genesis; change.hash !== last.hash; id++) {
       change = this.endOf(id);
-      if (!change) throw store.damage(`the end of set ${id} is missing`);
+      if (!change) throw store.database.damage(`the end of set ${id} is missing`);
     }
     return new ValidatorSet(id, last.announcement!);
   }
@@ -115,7 +115,7 @@ export class Records {
   async saveDivergence(divergence: Divergence, justification: Justification): Promise<void> {
     this.store.write(Justification, "record/divergence/justification", justification);
     this.store.write(SavedDivergence, "record/divergence", divergence);
-    await this.store.sync();
+    await this.store.database.flush();
   }
 
   /** D4 */
@@ -125,7 +125,7 @@ export class Records {
 
   saveConflict(justification: Justification): Promise<void> {
     this.store.write(Justification, "record/conflict", justification);
-    return this.store.sync();
+    return this.store.database.flush();
   }
 
   clearDivergence(): void {

@@ -24,7 +24,7 @@ const RuntimeVersion = struct({
   apis: vec(struct({ id: fixedHex(8), version: u32 })),
   transactionVersion: u32,
   stateVersion: u8,
-  rest: { read: (reader) => reader.take(reader.remaining), write() {} },
+  rest: { read: (reader) => reader.take(reader.remaining), write: (rest: Buffer) => rest },
 });
 
 export function headerJson(header: Header) {

@@ -1,5 +1,6 @@
 /** What a program sees of the state: its parent's, under the writes made so far (H2, H3, H5). */
 
+import btree from "sorted-btree";
 import type { Writes } from "../trie/edit.js";
 import type { Nibbles } from "../trie/node.js";
 import type { Trie } from "../trie/trie.js";
@@ -16,8 +17,8 @@ export const toll = { freeNodes: 16 };
 export class Overlay {
   readonly writes: Writes = new Map();
   private readonly journal: { key: Nibbles; before: Buffer | null | undefined }[] = [];
-  /** The keys that `writes` sets, ascending. Most blocks never ask, so it is made on first use. */
-  private sorted: Nibbles[] | undefined;
+  /** The keys that `writes` sets, in order. */
+  private readonly present = new btree.default<Nibbles>();
 
   constructor(readonly parent: Trie) {}
 
@@ -61,28 +62,13 @@ export class Overlay {
   }
 
   firstSetAfter(after: Nibbles): Nibbles | undefined {
-    this.sorted ??= [...this.writes.keys()].filter((key) => this.writes.get(key)).sort();
-    return this.sorted.at(countUpTo(this.sorted, after));
+    return this.present.nextHigherKey(after);
   }
 
   private change(key: Nibbles, value: Buffer | null | undefined): void {
-    if (this.sorted && Boolean(value) !== Boolean(this.writes.get(key))) {
-      const place = countUpTo(this.sorted, key);
-      if (value) this.sorted.splice(place, 0, key);
-      else this.sorted.splice(place - 1, 1);
-    }
+    if (value) this.present.set(key, undefined);
+    else this.present.delete(key);
     if (value === undefined) this.writes.delete(key);
     else this.writes.set(key, value);
   }
-}
-
-/** How many of the sorted keys are at most `key`. */
-function countUpTo(sorted: Nibbles[], key: Nibbles): number {
-  let low = 0;
-  for (let high = sorted.length; low < high;) {
-    const middle = (low + high) >>> 1;
-    if (sorted[middle] <= key) low = middle + 1;
-    else high = middle;
-  }
-  return low;
 }

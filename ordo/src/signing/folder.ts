@@ -66,10 +66,7 @@ export class SigningFolder {
       throw new Error(`cannot lock ${options.folder}; is a node running? (${error.cause})`);
     });
     const folder = new SigningFolder(options, lock);
-    await folder.load().catch(async (error) => {
-      await lock.close();
-      throw error;
-    });
+    await folder.load();
     return folder;
   }
 

@@ -1,7 +1,7 @@
 /** What one key has signed (S1, S3), in memory and in the exchange format (S11). */
 
-import { Hash, Key } from "../codec/block.js";
-import { decode, fromHex } from "../codec/scale.js";
+import { hashIn, type Hash, type Key } from "../codec/block.js";
+import { natural } from "../codec/scale.js";
 import { PRECOMMIT, PREVOTE, PROPOSAL, type Ballot } from "../codec/votes.js";
 import { comparePositions, type Position } from "../consensus/set.js";
 
@@ -115,7 +115,7 @@ export class SigningLog {
   }
 
   static fromJSON(json: LogJson): SigningLog {
-    const log = new SigningLog(decode(Key, fromHex(json.key)));
+    const log = new SigningLog(hashIn(json.key));
     log.trusted = json.trusted === true;
     log.retired = json.retired === true;
     const slots = (json.slots ?? []).map((slot) => natural(slot, 2 ** 48));
@@ -123,7 +123,7 @@ export class SigningLog {
     log.votes = json.votes.map((vote) => ({
       ...position(vote),
       kind: natural(vote.kind, STAGES.length),
-      targetHash: decode(Hash, fromHex(vote.hash)),
+      targetHash: hashIn(vote.hash),
       targetNumber: natural(vote.number, 2 ** 32),
     }));
     log.raiseFloor(position(json.floor));
@@ -133,9 +133,4 @@ export class SigningLog {
 
 function position({ set, round }: LogJson["floor"]): Position {
   return { setId: natural(set, 2 ** 49), round: natural(round, 2 ** 48) };
-}
-
-function natural(value: number, below: number): number {
-  if (Number.isInteger(value) && value >= 0 && value < below) return value;
-  throw new Error(`a signing log has ${value} where a whole number below ${below} belongs`);
 }
