@@ -92,7 +92,7 @@ final class MerlinTranscript {
     private final byte[] zeros = new byte[getByteLength()];
 
     void xor(int index, int value) {
-      state[index / Long.BYTES] ^= (value & 0xffL) << Byte.SIZE * (index % Long.BYTES);
+      state[index / Long.BYTES] ^= (value & 0xffL) << (Byte.SIZE * (index % Long.BYTES));
     }
 
     /** The library keeps its permutation private, but absorbing a block of zeros is just that. */

@@ -37,7 +37,7 @@ class Sr25519Test {
   @Test
   void noBitOfASignatureCanBeChangedTheMarkerIncluded() {
     for (int bit = 0; bit < 8 * Signature.BYTES; bit++) {
-      byte[] signature = Hex.decode(BY_MESSAGE_LENGTH.get(0));
+      byte[] signature = Hex.decode(BY_MESSAGE_LENGTH.getOrDefault(0, ""));
       signature[bit / 8] ^= (byte) (1 << bit % 8);
       assertThat(Sr25519.verify(KEY, message(0), signature)).as("bit %d", bit).isFalse();
     }

@@ -87,7 +87,7 @@ public record Model(NavigableMap<byte[], byte[]> map) {
     List<Lookup> lookups = keys.stream().map(key -> Lookup.start(state, key)).toList();
     Lookup.finish(state, lookups);
     for (int i = 0; i < keys.size(); i++) {
-      assertThat(lookups.get(i).value()).isEqualTo(map.get(keys.get(i)));
+      assertThat(lookups.get(i).reading().value()).isEqualTo(map.get(keys.get(i)));
     }
   }
 
