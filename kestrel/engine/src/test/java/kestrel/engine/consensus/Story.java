@@ -172,7 +172,8 @@ final class Story {
             slot,
             rank,
             challenge.equals(Challenge.NONE) ? List.of() : List.of(challenge),
-null, null,
+            null,
+            null,
             announcement);
     Header header = seal(AuthorSchedule.authors(genesis, authors, genesis, slot).get(rank), fields);
     authorsAfter.put(header.hash(), announcement == null ? authors : announcement);

@@ -1,6 +1,7 @@
 package kestrel.execution.speculation;
 
 import static java.util.Objects.requireNonNull;
+import static kestrel.execution.host.Storage.Meter.FREE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -47,9 +48,9 @@ class SpeculatorTest {
   void aCallWhoseRecordingHasGoneStaleSeesTheBlocksOwnWrites(long fuel) {
     CallRecording stale = requireNonNull(explore(1).getFirst().dispatch());
     CallSession session = new CallSession(scout);
-    session.storage.set(Scribe.SOURCE, new byte[7]);
+    session.storage.set(Scribe.SOURCE, new byte[7], FREE);
     long used = session.call(Entry.DISPATCH, 0, stale.input(), fuel, stale).fuelUsed();
-    assertThat(session.storage.get(Scribe.COPY)).hasSize(2 + 7);
+    assertThat(session.storage.get(Scribe.COPY, FREE)).hasSize(2 + 7);
     assertThat(used).isLessThan(stale.result().fuelUsed());
   }
 
@@ -58,7 +59,7 @@ class SpeculatorTest {
     CallSession session = new CallSession(scout);
     session.call(Entry.DISPATCH, new byte[1], AMPLE_FUEL);
     assertThat(parent.batchSizes).containsExactly(2);
-    assertThat(session.storage.get(Scribe.COPY)).hasSize(2 + 40);
+    assertThat(session.storage.get(Scribe.COPY, FREE)).hasSize(2 + 40);
   }
 
   private List<SpeculatedTransaction> explore(int count) {
