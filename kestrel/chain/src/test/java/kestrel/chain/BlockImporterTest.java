@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
+import kestrel.execution.Authorship;
 import kestrel.execution.BlockExecutor;
 import kestrel.execution.BuildResult;
 import kestrel.execution.BuildResult.LeftOut;
@@ -144,7 +145,8 @@ class BlockImporterTest {
             return refused.get() && transaction.equals(barred);
           }
         };
-    BuildResult build = importer.build(genesis, 1, 0, AUTHOR, candidates, () -> false);
+    BuildResult build =
+        importer.build(genesis, new Authorship(1, 0, AUTHOR, null), candidates, () -> false);
     assertThat(((BuildResult.Draft) build).body().transactions())
         .containsExactly(Scribe.transaction(1));
   }
@@ -162,7 +164,10 @@ class BlockImporterTest {
     AtomicInteger polls = new AtomicInteger();
     BuildResult build =
         importer.build(
-            genesis, 1, 0, AUTHOR, Candidates.of(pool), () -> polls.incrementAndGet() > 2);
+            genesis,
+            new Authorship(1, 0, AUTHOR, null),
+            Candidates.of(pool),
+            () -> polls.incrementAndGet() > 2);
     assertThat(((BuildResult.Draft) build).body().transactions()).isEqualTo(transactions(2));
     assertThat(((BuildResult.Draft) build).leftOut()).isEmpty();
   }
@@ -268,7 +273,8 @@ class BlockImporterTest {
   }
 
   private BuildResult.Draft draft(List<Transaction> candidates) {
-    return (BuildResult.Draft) importer.build(genesis, 1, 0, AUTHOR, candidates);
+    return (BuildResult.Draft)
+        importer.build(genesis, new Authorship(1, 0, AUTHOR, null), candidates);
   }
 
   private static Block sealed(BuildResult.Draft draft) {
