@@ -273,8 +273,7 @@ class BlockImporterTest {
   }
 
   private BuildResult.Draft draft(List<Transaction> candidates) {
-    return (BuildResult.Draft)
-        importer.build(genesis, new Authorship(1, 0, AUTHOR, null), candidates);
+    return (BuildResult.Draft) importer.build(genesis, 1, 0, AUTHOR, candidates);
   }
 
   private static Block sealed(BuildResult.Draft draft) {

@@ -29,25 +29,11 @@ record Seat(Signatory owner, Key voter) {
     }
   }
 
-  private static final long POLL_MILLIS = 250;
-
-  /** Says whether it came to that in time. */
-  boolean await(Standing standing, long withinMillis) throws InterruptedException {
-    long untilMillis = System.currentTimeMillis() + withinMillis;
-    while (!is(standing)) {
-      if (System.currentTimeMillis() > untilMillis) {
-        return false;
-      }
-      Thread.sleep(POLL_MILLIS);
-    }
-    return true;
-  }
-
   private Optional<Staker> staker() throws InterruptedException {
     return owner.read(Storage.staker(owner.key().key())).map(Staker::decode);
   }
 
-  private boolean is(Standing standing) throws InterruptedException {
+  boolean is(Standing standing) throws InterruptedException {
     return switch (standing) {
       case ELECTED -> isIn(Storage.ELECTED);
       case SEATED -> isIn(Storage.VALIDATORS);

@@ -33,6 +33,8 @@ final class Staking implements Action {
   /** Without {@code within}, a step waits this long, and then goes on whatever has happened. */
   private static final int EPOCHS_WAITED = 8;
 
+  private static final long POLL_MILLIS = 250;
+
   private final Change change;
   private final Standing awaited;
   private final boolean isRequired;
@@ -118,14 +120,25 @@ final class Staking implements Action {
         seats.add(Map.entry(node, seat));
       }
     }
+    await(turn, seats, isRequired ? withinMillis : usualWaitMillis(plan));
+  }
+
+  /** All are watched together, since one may have come and gone while another is awaited. */
+  private void await(Turn turn, List<Map.Entry<LiveNode, Seat>> seats, long millis)
+      throws InterruptedException {
     long sinceMillis = System.currentTimeMillis();
-    long untilMillis = sinceMillis + (isRequired ? withinMillis : usualWaitMillis(plan));
-    for (Map.Entry<LiveNode, Seat> each : seats) {
-      if (each.getValue().await(awaited, untilMillis - System.currentTimeMillis())) {
-        turn.measure("waited_s", (System.currentTimeMillis() - sinceMillis) / 1e3);
-      } else if (isRequired) {
-        turn.miss(each.getKey(), "was not %s within %d ms".formatted(awaited, withinMillis));
+    while (!seats.isEmpty() && System.currentTimeMillis() < sinceMillis + millis) {
+      for (Map.Entry<LiveNode, Seat> each : List.copyOf(seats)) {
+        if (each.getValue().is(awaited)) {
+          seats.remove(each);
+          turn.measure("waited_s", (System.currentTimeMillis() - sinceMillis) / 1e3);
+        }
       }
+      Thread.sleep(POLL_MILLIS);
+    }
+    if (isRequired) {
+      seats.forEach(
+          each -> turn.miss(each.getKey(), "was not %s within %d ms".formatted(awaited, millis)));
     }
   }
 
