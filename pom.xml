@@ -21,6 +21,7 @@
     <module>kestrel/execution</module>
     <module>kestrel/chain</module>
     <module>kestrel/txpool</module>
+    <module>kestrel/wallet</module>
     <module>kestrel/statesync</module>
     <module>kestrel/rpc</module>
     <module>kestrel/conformance</module>
@@ -88,6 +89,11 @@
       <dependency>
         <groupId>org.tessera</groupId>
         <artifactId>kestrel-chain</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tessera</groupId>
+        <artifactId>kestrel-wallet</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

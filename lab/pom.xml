@@ -64,6 +64,10 @@
     </dependency>
     <dependency>
       <groupId>org.tessera</groupId>
+      <artifactId>kestrel-wallet</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
       <artifactId>kestrel-cli</artifactId>
     </dependency>
     <dependency>

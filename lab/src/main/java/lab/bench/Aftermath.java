@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import lab.ledger.Accounts;
-import lab.ledger.Call;
-import lab.ledger.Draft;
+import kestrel.wallet.Call;
+import kestrel.wallet.Draft;
 import lab.ledger.Program;
 import lab.ledger.TrafficMix;
 

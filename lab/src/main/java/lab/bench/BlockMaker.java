@@ -27,10 +27,10 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.Witness;
 import kestrel.store.Store;
-import lab.ledger.Call;
-import lab.ledger.Draft;
+import kestrel.wallet.Call;
+import kestrel.wallet.Draft;
 import lab.ledger.Program;
-import lab.ledger.Storage;
+import kestrel.wallet.StorageItem;
 import lab.ledger.TrafficMix;
 import me.tongfei.progressbar.ProgressBar;
 
@@ -151,7 +151,7 @@ final class BlockMaker implements AutoCloseable {
   }
 
   boolean hasAccount(Header at, Key account) {
-    return store.state(at.hash()).contains(Storage.account(account));
+    return store.state(at.hash()).contains(StorageItem.account(account));
   }
 
   long nonce(Header at, Key account) {
@@ -159,7 +159,7 @@ final class BlockMaker implements AutoCloseable {
   }
 
   boolean runs(Header at, Program program) {
-    return Arrays.equals(store.state(at.hash()).get(Storage.CODE.key()), program.code());
+    return Arrays.equals(store.state(at.hash()).get(StorageItem.CODE.key()), program.code());
   }
 
   /** Waits for every check. */

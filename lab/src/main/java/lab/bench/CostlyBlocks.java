@@ -14,9 +14,9 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import lab.bench.BlockMaker.Order;
 import lab.ledger.Accounts;
-import lab.ledger.Amounts;
-import lab.ledger.Call;
-import lab.ledger.Draft;
+import kestrel.wallet.Amounts;
+import kestrel.wallet.Call;
+import kestrel.wallet.Draft;
 import lab.ledger.OddSigners;
 import lab.ledger.Sender;
 

@@ -11,7 +11,7 @@ import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.wire.Announce;
-import lab.ledger.Storage;
+import kestrel.wallet.StorageItem;
 import lab.network.RpcClient;
 import lab.network.RpcFailure;
 import tools.jackson.databind.JsonNode;
@@ -21,7 +21,7 @@ final class Courier implements RpcClient.Listener {
   private record Read(JsonNode value, long answeredNanos) {}
 
   /** Its value starts with the block's slot, so no other block's state gives the same. */
-  private static final byte[] KEY = Storage.LAST_BLOCK.key();
+  private static final byte[] KEY = StorageItem.LAST_BLOCK.key();
 
   private final MeasuredNode node;
   private final LabPeer peer;

@@ -11,7 +11,7 @@ import kestrel.crypto.Hex;
 import kestrel.trie.State;
 import lab.ledger.Accounts;
 import lab.ledger.SkewedPicker;
-import lab.ledger.Storage;
+import kestrel.wallet.StorageItem;
 import lab.network.RpcClient;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -55,7 +55,7 @@ final class FinalizedReads {
         new SkewedPicker(workload.fillers(), 0.9, 200, new SplittableRandom(workload.seed()));
     Pace pace = new Pace(TimeUnit.SECONDS.toNanos(1) / READS_PER_SECOND);
     for (long count = 0; !stopped; count++) {
-      byte[] key = Storage.account(Accounts.filler(workload.seed(), accounts.next()));
+      byte[] key = StorageItem.account(Accounts.filler(workload.seed(), accounts.next()));
       long due = pace.await();
       Final at = finalized;
       CompletableFuture<JsonNode> value = rpc.call("state_getStorage", Hex.encode(key), at.hash);

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import lab.ledger.Accounts;
-import lab.ledger.Storage;
+import kestrel.wallet.StorageItem;
 import lab.network.NodeProcess;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -139,7 +139,7 @@ final class MeasuredJoin {
           i % 2 == 0
               ? users.key(random.nextInt(users.count()))
               : Accounts.filler(workload.seed(), random.nextInt(workload.fillers()));
-      requireSame("state_getStorage", Hex.encode(Storage.account(account)), hash);
+      requireSame("state_getStorage", Hex.encode(StorageItem.account(account)), hash);
     }
     report.put("reads_checked", READS);
   }

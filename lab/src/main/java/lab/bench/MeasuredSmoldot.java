@@ -22,7 +22,7 @@ import kestrel.trie.Changes;
 import kestrel.trie.State;
 import lab.Folders;
 import lab.Repository;
-import lab.ledger.Storage;
+import kestrel.wallet.StorageItem;
 import me.tongfei.progressbar.ProgressBar;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -74,7 +74,7 @@ final class MeasuredSmoldot {
 
   private static ObjectNode request(List<CallTrace> calls, State parent) {
     ObjectNode request =
-        Json.object().put("code", Hex.encode(requireNonNull(parent.get(Storage.CODE.key()))));
+        Json.object().put("code", Hex.encode(requireNonNull(parent.get(StorageItem.CODE.key()))));
     ArrayNode inputs = request.putArray("calls");
     calls.forEach(call -> inputs.addArray().add(call.entry()).add(Hex.encode(call.input())));
     ArrayNode pairs = request.putArray("pairs");

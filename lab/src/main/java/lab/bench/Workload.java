@@ -7,11 +7,11 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.store.StateLoader;
 import kestrel.trie.Changes;
-import lab.ledger.AccountState;
+import kestrel.wallet.AccountState;
 import lab.ledger.Accounts;
-import lab.ledger.Amounts;
+import kestrel.wallet.Amounts;
 import lab.ledger.Genesis;
-import lab.ledger.Storage;
+import kestrel.wallet.StorageItem;
 import lab.ledger.TrafficMix;
 import me.tongfei.progressbar.ProgressBar;
 
@@ -68,7 +68,7 @@ record Workload(long seed, int accounts) {
       for (int part = 0; part < parts; part++) {
         Changes.Builder changes = Changes.builder();
         for (int i = Math.min(AGED_PER_PART, accounts / ACCOUNTS_PER_AGED); i > 0; i--) {
-          byte[] key = Storage.account(Accounts.filler(seed, random.nextInt(fillers())));
+          byte[] key = StorageItem.account(Accounts.filler(seed, random.nextInt(fillers())));
           long free = random.nextLong(Amounts.MINIMUM_BALANCE, Genesis.STAKE);
           changes.put(key, random.nextInt(4) == 0 ? null : AccountState.funded(free, 0).encode());
         }

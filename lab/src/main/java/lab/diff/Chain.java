@@ -13,8 +13,8 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import lab.Dice;
-import lab.ledger.AccountState;
-import lab.ledger.Storage;
+import kestrel.wallet.AccountState;
+import kestrel.wallet.StorageItem;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -125,7 +125,7 @@ final class Chain {
 
   /** An absent account has nothing. */
   AccountState account(Branch branch, Key key) {
-    return read(branch, Storage.account(key))
+    return read(branch, StorageItem.account(key))
         .map(AccountState::decode)
         .orElse(new AccountState(0, BigInteger.ZERO, BigInteger.ZERO));
   }

@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import kestrel.crypto.Hash;
 import kestrel.crypto.SigningKey;
-import lab.ledger.Amounts;
-import lab.ledger.Call;
-import lab.ledger.Event;
-import lab.ledger.Storage;
+import kestrel.wallet.Amounts;
+import kestrel.wallet.Call;
+import kestrel.wallet.ProgramEvent;
+import kestrel.wallet.StorageItem;
 
 /**
  * The episode in which seats are won and lost in every way. A key that is rotated away or slashed
@@ -81,10 +81,10 @@ final class Elections {
     List<SigningKey> all = List.copyOf(running);
     running.clear();
     epochs(3);
-    note("stalled", stage.chain.read(branch, Storage.STALLED.key()).isPresent());
+    note("stalled", stage.chain.read(branch, StorageItem.STALLED.key()).isPresent());
     running.addAll(all);
     epochs(2);
-    note("secrets mixed", stage.chain.read(branch, Storage.MIX.key()).isPresent());
+    note("secrets mixed", stage.chain.read(branch, StorageItem.MIX.key()).isPresent());
   }
 
   private void epochs(int count) {
@@ -92,8 +92,8 @@ final class Elections {
       do {
         block(_ -> {});
       } while (branch.head().number() % Cast.EPOCH_BLOCKS != 0);
-      Event.decodeAll(stage.chain.read(branch, Storage.EVENTS.key()).orElseThrow()).stream()
-          .filter(event -> event.transaction() == Event.OF_BLOCK)
+      ProgramEvent.decodeAll(stage.chain.read(branch, StorageItem.EVENTS.key()).orElseThrow()).stream()
+          .filter(event -> event.transaction() == ProgramEvent.OF_BLOCK)
           .forEach(event -> stage.coverage.count("event: " + event.kind()));
     }
   }

@@ -6,9 +6,9 @@ import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleWriter;
 import lab.Dice;
-import lab.ledger.Call;
+import kestrel.wallet.Call;
 import lab.ledger.Sender;
-import lab.ledger.Storage;
+import kestrel.wallet.StorageItem;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -65,7 +65,7 @@ record Limits(Stage stage) {
   }
 
   private void countPrice(Branch branch, String when) {
-    boolean raised = stage.chain.read(branch, Storage.MULTIPLIER.key()).isPresent();
+    boolean raised = stage.chain.read(branch, StorageItem.MULTIPLIER.key()).isPresent();
     stage.coverage.count("price: " + (raised ? "raised " : "base ") + when);
   }
 

@@ -9,8 +9,8 @@ import java.util.function.Supplier;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Transaction;
-import lab.ledger.Call;
-import lab.ledger.Draft;
+import kestrel.wallet.Call;
+import kestrel.wallet.Draft;
 import lab.ledger.Sender;
 import org.jspecify.annotations.Nullable;
 

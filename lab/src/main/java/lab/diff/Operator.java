@@ -4,7 +4,7 @@ import java.math.BigInteger;
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.SigningKey;
-import lab.ledger.Call;
+import kestrel.wallet.Call;
 import lab.ledger.Genesis;
 import lab.ledger.Sender;
 

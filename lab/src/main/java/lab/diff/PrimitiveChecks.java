@@ -19,7 +19,7 @@ import lab.Dice;
 import lab.ledger.OddSigners;
 import lab.ledger.Program;
 import lab.ledger.Sender;
-import lab.ledger.Storage;
+import kestrel.wallet.StorageItem;
 import lab.wasm.Mutations;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -32,7 +32,7 @@ record PrimitiveChecks(Stage stage) {
   private static final int MAX_KEY_BYTES = 512;
 
   void play(Branch branch) {
-    byte[] key = Storage.account(stage.traffic.user().key());
+    byte[] key = StorageItem.account(stage.traffic.user().key());
     ObjectNode proving =
         Requests.at("prove", branch.head()).set("keys", Json.hexArray(List.of(key)));
     JsonNode proof =
@@ -64,7 +64,7 @@ record PrimitiveChecks(Stage stage) {
     input.u64(1).key(stage.traffic.user().key()).u64(1);
     input.list(Collections.nCopies(stage.dice.nextInt(520, 600), receipt), ScaleWriter::put);
     // An earlier block left more pages than this one needs.
-    KeyValue pages = new KeyValue(Storage.EVENT_PAGES.key(), new ScaleWriter().u32(3).toBytes());
+    KeyValue pages = new KeyValue(StorageItem.EVENT_PAGES.key(), new ScaleWriter().u32(3).toBytes());
     ObjectNode request =
         Json.request("call")
             .put("code", Hex.encode(Program.V1.code()))

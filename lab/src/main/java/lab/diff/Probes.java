@@ -12,8 +12,8 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import lab.Dice;
-import lab.ledger.Call;
-import lab.ledger.Storage;
+import kestrel.wallet.Call;
+import kestrel.wallet.StorageItem;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -124,12 +124,12 @@ final class Probes {
     List<byte[]> keys = new ArrayList<>();
     for (int i = 0; i < 4; i++) {
       Key mayfly = dice.oneOf(cast.mayflies).key();
-      keys.add(dice.nextBoolean() ? Storage.account(mayfly) : Storage.reapedNonce(mayfly));
-      keys.add(Storage.userData(dice.oneOf(cast.hoarders).key(), pairs.key()));
-      keys.add(dice.oneOf(List.of(Storage.values())).key());
-      keys.add(Storage.account(anySender(block)));
+      keys.add(dice.nextBoolean() ? StorageItem.account(mayfly) : StorageItem.reapedNonce(mayfly));
+      keys.add(StorageItem.userData(dice.oneOf(cast.hoarders).key(), pairs.key()));
+      keys.add(dice.oneOf(List.of(StorageItem.values())).key());
+      keys.add(StorageItem.account(anySender(block)));
     }
-    keys.add(Storage.blockHash(Math.max(0, block.header().number() - 1)));
+    keys.add(StorageItem.blockHash(Math.max(0, block.header().number() - 1)));
     return keys;
   }
 

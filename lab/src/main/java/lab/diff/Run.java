@@ -20,8 +20,8 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleReader;
 import lab.Dice;
-import lab.ledger.AccountState;
-import lab.ledger.Storage;
+import kestrel.wallet.AccountState;
+import kestrel.wallet.StorageItem;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -195,7 +195,7 @@ final class Run {
           targets
               .ask(
                   targets.first(),
-                  Requests.read(head, accounts.stream().map(Storage::account).toList()),
+                  Requests.read(head, accounts.stream().map(StorageItem::account).toList()),
                   new Subject.Whole())
               .path("values");
       for (int i = 0; i < accounts.size(); i++) {
@@ -214,7 +214,7 @@ final class Run {
 
   private long reapedNonce(Header head, Key account) {
     JsonNode value =
-        targets.agree(Requests.read(head, List.of(Storage.reapedNonce(account)))).at("/values/0");
+        targets.agree(Requests.read(head, List.of(StorageItem.reapedNonce(account)))).at("/values/0");
     return value.isNull() ? 0 : ScaleReader.decode(Json.bytes(value), ScaleReader::u32);
   }
 }

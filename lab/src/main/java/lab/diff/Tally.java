@@ -5,7 +5,7 @@ import java.util.List;
 import kestrel.conformance.Json;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Transaction;
-import lab.ledger.Event;
+import kestrel.wallet.ProgramEvent;
 import tools.jackson.databind.JsonNode;
 
 /** Counts what became of a block and its candidates, from the receipts and not from the plan. */
@@ -50,7 +50,7 @@ record Tally(Coverage coverage) {
       coverage.count("call: " + candidate.call().getClass().getSimpleName() + ", " + outcome);
     }
     if (outcome.equals(OUTCOMES.getFirst())) {
-      Event.kindsIn(Json.bytes(receipt.path("output")))
+      ProgramEvent.kindsIn(Json.bytes(receipt.path("output")))
           .forEach(kind -> coverage.count("event: " + kind));
     }
   }

@@ -5,11 +5,11 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Transaction;
-import lab.ledger.Call;
-import lab.ledger.LastBlock;
+import kestrel.wallet.Call;
+import kestrel.wallet.LastBlock;
 import lab.ledger.Program;
 import lab.ledger.Sender;
-import lab.ledger.Storage;
+import kestrel.wallet.StorageItem;
 import lab.wasm.Assembly;
 import lab.wasm.Boundaries;
 import lab.wasm.RandomProgram;
@@ -160,7 +160,7 @@ record Upgrades(Stage stage) {
   }
 
   private Program running(Branch branch) {
-    byte[] last = stage.chain.read(branch, Storage.LAST_BLOCK.key()).orElseThrow();
+    byte[] last = stage.chain.read(branch, StorageItem.LAST_BLOCK.key()).orElseThrow();
     return LastBlock.decode(last).programVersion() == 1 ? Program.V1 : Program.V2;
   }
 

@@ -1,5 +1,11 @@
 package lab.ledger;
 
+import kestrel.wallet.StorageItem;
+import kestrel.wallet.Registration;
+import kestrel.wallet.Staker;
+import kestrel.wallet.AccountState;
+import kestrel.wallet.Amounts;
+import kestrel.wallet.Call;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -61,11 +67,11 @@ public final class Genesis {
     this.validators = Accounts.validators(seed, validatorCount);
     this.users = Accounts.users(seed, userCount);
     List<Key> council = Accounts.council(seed).keys();
-    put(Storage.CODE.key(), Program.V1.code());
-    put(Storage.PARAMS.key(), params.encode());
-    put(Storage.COUNCIL.key(), new Call.SetCouncil(2, council).council());
+    put(StorageItem.CODE.key(), Program.V1.code());
+    put(StorageItem.PARAMS.key(), params.encode());
+    put(StorageItem.COUNCIL.key(), new Call.SetCouncil(2, council).council());
     put(
-        Storage.VALIDATORS.key(),
+        StorageItem.VALIDATORS.key(),
         new ScaleWriter().list(validators.keys(), ScaleWriter::key).toBytes());
     council.forEach(this::fund);
     for (int i = 0; i < validatorCount; i++) {
@@ -77,9 +83,9 @@ public final class Genesis {
     Key owner = Accounts.owner(seed, voter).key();
     Staker staker =
         new Staker(BigInteger.valueOf(stake), BigInteger.ZERO, voter, Staker.SERVING, 0, true);
-    put(Storage.account(owner), AccountState.funded(FUNDS, stake).encode());
-    put(Storage.staker(owner), staker.encode());
-    put(Storage.votingKey(voter), new Registration(owner, 0, 0, Staker.SERVING).encode());
+    put(StorageItem.account(owner), AccountState.funded(FUNDS, stake).encode());
+    put(StorageItem.staker(owner), staker.encode());
+    put(StorageItem.votingKey(voter), new Registration(owner, 0, 0, Staker.SERVING).encode());
   }
 
   /** The user's key of an account's nth stored item. Traffic goes back to the same keys. */
@@ -98,13 +104,13 @@ public final class Genesis {
       return this;
     }
     put(StakeRules.KEY, rules.encode());
-    put(Storage.MIN_STAKE.key(), new ScaleWriter().u64(STAKE / 2).u64(0).toBytes());
-    return put(Storage.VALIDATOR_COUNT.key(), new ScaleWriter().u32(seats).toBytes());
+    put(StorageItem.MIN_STAKE.key(), new ScaleWriter().u64(STAKE / 2).u64(0).toBytes());
+    return put(StorageItem.VALIDATOR_COUNT.key(), new ScaleWriter().u32(seats).toBytes());
   }
 
   /** The least number of blocks from scheduling an upgrade to enacting it. */
   public Genesis notice(int blocks) {
-    return put(Storage.NOTICE.key(), new ScaleWriter().u32(blocks).toBytes());
+    return put(StorageItem.NOTICE.key(), new ScaleWriter().u32(blocks).toBytes());
   }
 
   /** Adds {@link Accounts#filler} 0 to count - 1. Each takes 160 bytes of keys and values. */
@@ -123,7 +129,7 @@ public final class Genesis {
 
   /** Adds an account that holds {@link #FUNDS}, or replaces one. */
   public Genesis fund(Key account) {
-    return put(Storage.account(account), AccountState.funded(FUNDS, 0).encode());
+    return put(StorageItem.account(account), AccountState.funded(FUNDS, 0).encode());
   }
 
   /** Adds any pair, or replaces one. */
@@ -172,7 +178,7 @@ public final class Genesis {
         inOrder(new KeyOrder(owners, 0, i -> holder(i).toBytes()), itemsEach, this::items);
     Iterator<KeyValue> balances =
         inOrder(
-            new KeyOrder(accounts, PREFIX_BYTES, i -> Storage.account(holder(i))),
+            new KeyOrder(accounts, PREFIX_BYTES, i -> StorageItem.account(holder(i))),
             1,
             this::balance);
     return new Overlaid(chosen.values().iterator(), new Overlaid(storage, balances));
@@ -188,11 +194,11 @@ public final class Genesis {
         index < users.count() ? FUNDS : randomOf(index).nextLong(Amounts.MINIMUM_BALANCE, STAKE);
     long deposits = index < owners ? deposits(index) : 0;
     return List.of(
-        new KeyValue(Storage.account(holder(index)), AccountState.funded(free, deposits).encode()));
+        new KeyValue(StorageItem.account(holder(index)), AccountState.funded(free, deposits).encode()));
   }
 
   private long deposits(int index) {
-    int keyBytes = Storage.userData(Staker.NO_KEY, itemKey(0)).length;
+    int keyBytes = StorageItem.userData(Staker.NO_KEY, itemKey(0)).length;
     return Amounts.DEPOSIT_PER_BYTE
         * Arrays.stream(valueLengths(randomOf(index)))
             .mapToLong(length -> keyBytes + ScaleWriter.compactLength(length) + length)
@@ -212,7 +218,7 @@ public final class Genesis {
     for (int length : valueLengths(random)) {
       byte[] value = new byte[length];
       random.nextBytes(value);
-      byte[] key = Storage.userData(owner, itemKey(items.size()));
+      byte[] key = StorageItem.userData(owner, itemKey(items.size()));
       items.add(new KeyValue(key, new ScaleWriter().bytes(value).toBytes()));
     }
     return items;

@@ -1,5 +1,6 @@
 package lab.ledger;
 
+import kestrel.wallet.Draft;
 import java.util.function.Function;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;

@@ -1,5 +1,9 @@
 package lab.ledger;
 
+import kestrel.wallet.Amounts;
+import kestrel.wallet.Era;
+import kestrel.wallet.Draft;
+import kestrel.wallet.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

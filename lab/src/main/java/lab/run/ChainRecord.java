@@ -16,7 +16,7 @@ import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.vote.Justification;
-import lab.ledger.Storage;
+import kestrel.wallet.StorageItem;
 import lab.network.RpcClient;
 import lab.network.RpcFailure;
 import lab.record.Recorder;
@@ -161,8 +161,8 @@ final class ChainRecord {
 
   private boolean fetchBody(RpcClient rpc, Header header) {
     String at = header.hash().toString();
-    var events = rpc.call("state_getStorage", Hex.encode(Storage.EVENTS.key()), at);
-    var lastBlock = rpc.call("state_getStorage", Hex.encode(Storage.LAST_BLOCK.key()), at);
+    var events = rpc.call("state_getStorage", Hex.encode(StorageItem.EVENTS.key()), at);
+    var lastBlock = rpc.call("state_getStorage", Hex.encode(StorageItem.LAST_BLOCK.key()), at);
     JsonNode transactions = rpc.call("chain_getBlock", at).join().at("/block/extrinsics");
     if (!transactions.isArray()) {
       return false;

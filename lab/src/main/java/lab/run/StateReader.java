@@ -11,7 +11,7 @@ import kestrel.crypto.Key;
 import kestrel.protocol.block.BlockId;
 import lab.ledger.Accounts;
 import lab.ledger.Genesis;
-import lab.ledger.Storage;
+import kestrel.wallet.StorageItem;
 import lab.scenario.Member;
 import lab.scenario.Plan;
 import lab.scenario.Reads;
@@ -69,7 +69,7 @@ final class StateReader {
     switch (random.nextInt(7)) {
       case 0 -> ask.read(block.hash(), key());
       case 1 -> ask.proof(block.hash(), key());
-      case 2 -> ask.keys(block.hash(), Storage.userData(account()));
+      case 2 -> ask.keys(block.hash(), StorageItem.userData(account()));
       case 3 -> ask.version(block.hash());
       case 4 -> ask.body(block.hash());
       case 5 -> ask.blockHash(block.number());
@@ -80,7 +80,7 @@ final class StateReader {
   /** The same question goes to a second node now, and to a third some slots later. */
   private void askFinalized(LiveNode node, BlockId block) {
     byte[] key = key();
-    byte[] prefix = Storage.userData(account());
+    byte[] prefix = StorageItem.userData(account());
     Consumer<LiveNode> question =
         switch (random.nextInt(8)) {
           case 0 -> other -> ask(other).keys(block.hash(), prefix);
@@ -104,13 +104,13 @@ final class StateReader {
 
   private byte[] key() {
     if (random.nextDouble() < reads.absent()) {
-      return Storage.account(Accounts.filler(~host.site().plan().seed(), random.nextLong()));
+      return StorageItem.account(Accounts.filler(~host.site().plan().seed(), random.nextLong()));
     }
     return switch (random.nextInt(10)) {
-      case 0 -> Storage.FEE_TOTAL.key();
-      case 1 -> Storage.FEE_TOTALS.key();
-      case 2, 3 -> Storage.userData(account(), Genesis.itemKey(random.nextInt(3)));
-      default -> Storage.account(account());
+      case 0 -> StorageItem.FEE_TOTAL.key();
+      case 1 -> StorageItem.FEE_TOTALS.key();
+      case 2, 3 -> StorageItem.userData(account(), Genesis.itemKey(random.nextInt(3)));
+      default -> StorageItem.account(account());
     };
   }
 

@@ -15,7 +15,7 @@ import kestrel.crypto.Hex;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Justification;
-import lab.ledger.Storage;
+import kestrel.wallet.StorageItem;
 import lab.network.NodeProcess;
 import lab.network.RpcClient;
 import lab.network.RpcFailure;
@@ -36,7 +36,7 @@ public final class Watcher {
 
   /** Some change in every block, some in a few, and some never. */
   private static final List<String> FOLLOWED_KEYS =
-      Stream.of(Storage.NUMBER, Storage.FEE_TOTAL, Storage.UPGRADE_AT, Storage.COUNCIL)
+      Stream.of(StorageItem.NUMBER, StorageItem.FEE_TOTAL, StorageItem.UPGRADE_AT, StorageItem.COUNCIL)
           .map(item -> Hex.encode(item.key()))
           .toList();
 
@@ -194,9 +194,9 @@ public final class Watcher {
     CompletableFuture.allOf(
             ask.signingHistory(),
             ask.blockHash(before.number()),
-            ask.read(before.hash(), Storage.LAST_BLOCK.key()),
-            ask.read(before.hash(), Storage.FEE_TOTAL.key()),
-            ask.read(before.hash(), Storage.FEE_TOTALS.key()))
+            ask.read(before.hash(), StorageItem.LAST_BLOCK.key()),
+            ask.read(before.hash(), StorageItem.FEE_TOTAL.key()),
+            ask.read(before.hash(), StorageItem.FEE_TOTALS.key()))
         .join();
   }
 

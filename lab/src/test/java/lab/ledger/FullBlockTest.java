@@ -1,5 +1,8 @@
 package lab.ledger;
 
+import kestrel.wallet.ProgramEvent;
+import kestrel.wallet.StorageItem;
+import kestrel.wallet.LastBlock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -47,15 +50,15 @@ class FullBlockTest {
       assertThat(Block.decode(Json.bytes(built.path("block"))).body().size())
           .isEqualTo(TRANSACTIONS);
 
-      List<byte[]> keys = List.of(Storage.EVENTS.key(), Storage.LAST_BLOCK.key());
+      List<byte[]> keys = List.of(StorageItem.EVENTS.key(), StorageItem.LAST_BLOCK.key());
       JsonNode values =
           ordo.ask(
                   Json.request("read")
                       .put("at", built.path("hash").asString())
                       .set("keys", Json.hexArray(keys)))
               .path("values");
-      assertThat(Event.decodeAll(Json.bytes(values.get(0))))
-          .filteredOn(event -> event.kind() == Event.Kind.EXTRINSIC_SUCCESS)
+      assertThat(ProgramEvent.decodeAll(Json.bytes(values.get(0))))
+          .filteredOn(event -> event.kind() == ProgramEvent.Kind.EXTRINSIC_SUCCESS)
           .hasSize(TRANSACTIONS);
       assertThat(LastBlock.decode(Json.bytes(values.get(1))).slot()).isEqualTo(9);
     }

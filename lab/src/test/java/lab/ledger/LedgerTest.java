@@ -1,5 +1,7 @@
 package lab.ledger;
 
+import kestrel.wallet.Amounts;
+import kestrel.wallet.Call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;

@@ -150,7 +150,12 @@ final class Site implements AutoCloseable {
   private String outputOf(int exitCode, String... arguments) throws IOException {
     List<String> line = new ArrayList<>(List.of(arguments));
     line.addAll(List.of("--config", config()));
-    Process command = plan.client().start(line);
+    return outputOf(plan.client(), exitCode, line);
+  }
+
+  /** For a command that belongs to no node. */
+  static String outputOf(Client client, int exitCode, List<String> line) throws IOException {
+    Process command = client.start(line);
     String output = new String(command.getInputStream().readAllBytes(), UTF_8);
     assertThat(command.onExit().join().exitValue()).as("%s: %s", line, output).isEqualTo(exitCode);
     assertThat(output).doesNotContain("\tat ");

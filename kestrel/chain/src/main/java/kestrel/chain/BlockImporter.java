@@ -129,11 +129,7 @@ public final class BlockImporter {
 
   /** X8. The block may be one that is rejected. */
   public Witness witness(Block block, Key author) {
-    BlockContext context = contextOf(block);
-    ProofBuilder proof = new ProofBuilder(context.state());
-    proof.addValue(ProgramCache.CODE);
-    executor.trace(context, block, author, Detail.NOTHING, proof);
-    return new Witness(context.genesis(), context.parent(), block, author, proof.build());
+    return executor.witness(contextOf(block), block, author);
   }
 
   /** X7. A transaction that passes is also tried, for the block to come. */

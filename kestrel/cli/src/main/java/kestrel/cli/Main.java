@@ -1,5 +1,8 @@
 package kestrel.cli;
 
+import kestrel.wallet.Amounts;
+import java.math.BigInteger;
+import kestrel.crypto.Key;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import kestrel.protocol.Version;
@@ -24,6 +27,9 @@ import picocli.CommandLine.ScopeType;
       CheckpointCommand.class,
       StatusCommand.class,
       KeysCommand.class,
+ValidatorCommand.class,
+CouncilCommand.class,
+RehearseCommand.class,
       SwitchCommand.class,
       HistoryCommand.class,
       ExplainCommand.class,
@@ -49,7 +55,7 @@ public final class Main {
       System.exit(1);
     }
     System.exit(
-        new CommandLine(new Main()).setExecutionExceptionHandler(new PlainErrors()).execute(args));
+        new CommandLine(new Main()).registerConverter(Key.class, Key::fromHex).registerConverter(BigInteger.class, Amounts::parse).setExecutionExceptionHandler(new PlainErrors()).execute(args));
   }
 
   /** One wrong byte is a fork, and an operator or a later JDK may turn the flag on. */

@@ -29,10 +29,10 @@ final class RunningNode {
       description = "Or this one (${DEFAULT-VALUE}).")
   private String rpc = "127.0.0.1:9944";
 
-  JsonNode ask(String method) throws InterruptedException {
+  JsonNode ask(String method, Object... parameters) throws InterruptedException {
     String address = config == null ? rpc : Config.read(config, Map.of()).rpc().listen().toString();
     String body =
-        "{\"jsonrpc\": \"2.0\", \"id\": 1, \"method\": \"" + method + "\", \"params\": []}";
+        JsonMapper.shared().writeValueAsString(Map.of("jsonrpc", "2.0", "id", 1, "method", method, "params", parameters));
     try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       HttpRequest request =
           HttpRequest.newBuilder(URI.create("http://" + address.replaceFirst("^\\w+://", "")))

@@ -9,11 +9,11 @@ import org.junit.jupiter.api.Test;
 
 class SecretsTest {
   @Test
-  void onlyTheSignerAndTheConformanceTargetCanSign() {
+  void onlyTheSignerTheWalletAndTheConformanceTargetCanSign() {
     noClasses()
         .that()
         .resideOutsideOfPackages(
-            "kestrel.crypto..", "kestrel.signer..", "kestrel.conformance.ops..")
+            "kestrel.crypto..", "kestrel.signer..", "kestrel.wallet..", "kestrel.conformance.ops..")
         .should()
         .dependOnClassesThat()
         .areAssignableTo(SigningKey.class)
@@ -23,5 +23,17 @@ class SecretsTest {
                 .withImportOption(new ImportOption.DoNotIncludeTests())
                 .withImportOption(location -> !location.contains("-tests.jar"))
                 .importPackages("kestrel"));
+  }
+
+  @Test
+  void onlyCommandsUseTheWallet() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("kestrel.wallet..", "kestrel.cli..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("kestrel.wallet..")
+        .because("a node knows the program only through the spec, and holds no account's key")
+        .check(new ClassFileImporter().importPackages("kestrel"));
   }
 }

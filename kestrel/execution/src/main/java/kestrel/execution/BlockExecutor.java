@@ -206,6 +206,14 @@ public final class BlockExecutor {
     });
   }
 
+  /** X8. The block may be one that is rejected. */
+  public Witness witness(BlockContext context, Block block, Key author) {
+    ProofBuilder proof = new ProofBuilder(context.state());
+    proof.addValue(ProgramCache.CODE);
+    trace(context, block, author, Detail.NOTHING, proof);
+    return new Witness(context.genesis(), context.parent(), block, author, proof.build());
+  }
+
   public Program program(State state) {
     return programs.of(state);
   }

@@ -4,9 +4,9 @@ import java.util.Locale;
 import java.util.Optional;
 import kestrel.crypto.Key;
 import kestrel.protocol.scale.ScaleReader;
-import lab.ledger.LastBlock;
-import lab.ledger.Staker;
-import lab.ledger.Storage;
+import kestrel.wallet.LastBlock;
+import kestrel.wallet.Staker;
+import kestrel.wallet.StorageItem;
 
 /**
  * Where a voting key and the account that owns it stand, at the head of the first node to answer.
@@ -30,17 +30,17 @@ record Seat(Signatory owner, Key voter) {
   }
 
   private Optional<Staker> staker() throws InterruptedException {
-    return owner.read(Storage.staker(owner.key().key())).map(Staker::decode);
+    return owner.read(StorageItem.staker(owner.key().key())).map(Staker::decode);
   }
 
   boolean is(Standing standing) throws InterruptedException {
     return switch (standing) {
-      case ELECTED -> isIn(Storage.ELECTED);
-      case SEATED -> isIn(Storage.VALIDATORS);
-      case UNSEATED -> !isIn(Storage.VALIDATORS);
+      case ELECTED -> isIn(StorageItem.ELECTED);
+      case SEATED -> isIn(StorageItem.VALIDATORS);
+      case UNSEATED -> !isIn(StorageItem.VALIDATORS);
       case SLASHED -> staker().filter(staker -> staker.slashed().signum() > 0).isPresent();
       case FREE -> {
-        long slot = LastBlock.decode(owner.read(Storage.LAST_BLOCK.key()).orElseThrow()).slot();
+        long slot = LastBlock.decode(owner.read(StorageItem.LAST_BLOCK.key()).orElseThrow()).slot();
         yield staker().filter(staker -> staker.isFreeAt(slot)).isPresent();
       }
       case WITHDRAWN -> staker().isEmpty();
@@ -48,7 +48,7 @@ record Seat(Signatory owner, Key voter) {
     };
   }
 
-  private boolean isIn(Storage set) throws InterruptedException {
+  private boolean isIn(StorageItem set) throws InterruptedException {
     return owner
         .read(set.key())
         .map(bytes -> ScaleReader.decode(bytes, in -> in.list(ScaleReader::key)).contains(voter))

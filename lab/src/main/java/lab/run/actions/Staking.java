@@ -10,10 +10,10 @@ import kestrel.crypto.Key;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.OperatorError;
 import lab.ledger.Accounts;
-import lab.ledger.Amounts;
-import lab.ledger.Call;
+import kestrel.wallet.Amounts;
+import kestrel.wallet.Call;
 import lab.ledger.Genesis;
-import lab.ledger.Storage;
+import kestrel.wallet.StorageItem;
 import lab.run.Action;
 import lab.run.LiveNode;
 import lab.run.actions.Seat.Standing;
@@ -64,7 +64,7 @@ final class Staking implements Action {
         step,
         Standing.SEATED,
         (turn, seat, voter) -> {
-          boolean isNew = seat.owner().read(Storage.votingKey(voter.key())).isEmpty();
+          boolean isNew = seat.owner().read(StorageItem.votingKey(voter.key())).isEmpty();
           Call call = isNew ? new Call.Batch(List.of(bond, registration(turn, seat, voter))) : bond;
           seat.owner().send(call, mustFinalize);
         });

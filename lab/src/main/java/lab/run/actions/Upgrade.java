@@ -3,7 +3,7 @@ package lab.run.actions;
 import java.util.Locale;
 import kestrel.crypto.Hash;
 import lab.ledger.Accounts;
-import lab.ledger.Call;
+import kestrel.wallet.Call;
 import lab.ledger.Program;
 import lab.run.Action;
 import lab.run.Site;

@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import kestrel.crypto.Hex;
 import kestrel.protocol.wire.Address;
-import lab.ledger.Storage;
+import kestrel.wallet.StorageItem;
 import lab.run.Venue;
 import lab.scenario.Member;
 
@@ -79,8 +79,8 @@ record Sockets(Venue venue, Member victim, Random random, LongAdder blows) {
 
   /** Each asks for the program again and again, which is the largest value in the state. */
   void subscribeAndNeverRead() throws InterruptedException, IOException {
-    String code = "\"" + Hex.encode(Storage.CODE.key()) + "\"";
-    String events = "[\"" + Hex.encode(Storage.EVENTS.key()) + "\"]";
+    String code = "\"" + Hex.encode(StorageItem.CODE.key()) + "\"";
+    String events = "[\"" + Hex.encode(StorageItem.EVENTS.key()) + "\"]";
     keepOpening(
         200,
         100,

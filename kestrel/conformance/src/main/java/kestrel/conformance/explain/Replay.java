@@ -71,6 +71,16 @@ public final class Replay {
   }
 
   public List<String> against(UnaryOperator<JsonNode> other) {
+    List<String> differences = differencesFrom(other);
+    return differences.isEmpty()
+        ? List.of(
+            "The other client agrees with Kestrel on this witness. If its nodes accepted the"
+                + " block, suspect their caches or databases, or another version.")
+        : differences;
+  }
+
+  /** Empty if the other client agrees. */
+  public List<String> differencesFrom(UnaryOperator<JsonNode> other) {
     ObjectNode request = Json.request("execute_witness").put("trace", true);
     JsonNode theirs = other.apply(request.put("witness", Hex.encode(witness.encode())));
     if (theirs.has("error")) {
@@ -83,10 +93,7 @@ public final class Replay {
     JsonNode ours = Results.traced(witness.block().hash(), report);
     return FirstDifference.of(claim(OURS, ours), claim(THEIRS, theirs))
         .map(parting -> findings(parting.place(transactions), parting))
-        .orElse(
-            List.of(
-                "The other client agrees with Kestrel on this witness. If its nodes accepted the"
-                    + " block, suspect their caches or databases, or another version."));
+        .orElse(List.of());
   }
 
   /** Gives both clients each call with the pairs that it found, so neither can lack anything. */

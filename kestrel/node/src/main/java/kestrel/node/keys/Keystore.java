@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's seeds: those in its folder of encrypted keys, and those in its plain seed file. */
 public final class Keystore {
-  private static final Pattern SEED = Pattern.compile("0x\\p{XDigit}{64}");
   private static final Pattern KEY_FILE = Pattern.compile("0x[0-9a-f]{64}\\.pem");
 
   private final Config.Validator config;
@@ -102,23 +101,14 @@ public final class Keystore {
   /** Seeds, one a line, or one encrypted key under this node's password. */
   public List<byte[]> parse(String text, String source) {
     if (!KeyFile.looksLikeOne(text)) {
-      return parseLines(text, source);
+      return SecretInput.seeds(text, source);
     }
     return List.of(KeyFile.decrypt(text, password(false)).orElseThrow(() -> undecryptable(source)));
   }
 
-  private static List<byte[]> parseLines(String text, Object source) {
-    List<String> lines = text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
-    if (!lines.stream().allMatch(SEED.asMatchPredicate())) {
-      // The line may be most of a secret, so it is not quoted.
-      throw new OperatorError(source + ": each line must be 0x and 64 hex digits");
-    }
-    return lines.stream().map(Hex::decode).toList();
-  }
-
   private List<byte[]> plainSeeds() {
     Path file = config.seedFile();
-    return file == null ? List.of() : parseLines(readPrivate(file, "seed file"), file);
+    return file == null ? List.of() : SecretInput.seeds(SecretInput.read(file, "seed file"), file);
   }
 
   private void writePlain(Stream<byte[]> seeds) throws IOException {
@@ -149,7 +139,7 @@ public final class Keystore {
 
   /** The scheme has no checksum of its own; the public key in the file's name is one. */
   private byte[] decrypt(Key key, char[] secret) {
-    return KeyFile.decrypt(readPrivate(fileOf(key), "key"), secret)
+    return KeyFile.decrypt(SecretInput.read(fileOf(key), "key"), secret)
         .filter(seed -> Signer.keyOf(seed).equals(key))
         .orElseThrow(() -> undecryptable(fileOf(key)));
   }
@@ -161,45 +151,8 @@ public final class Keystore {
 
   private char[] password(boolean isNew) {
     if (password == null) {
-      Path file = config.passwordFile();
-      password =
-          file == null
-              ? ask(isNew)
-              : readPrivate(file, "password file").lines().findFirst().orElse("").toCharArray();
-    }
-    if (password.length == 0) {
-      throw new OperatorError("the keys' password is empty");
+      password = SecretInput.password(config.passwordFile(), isNew, "set validator.password_file");
     }
     return password;
-  }
-
-  private static char[] ask(boolean twice) {
-    Console console = System.console();
-    char[] typed =
-        console == null || !console.isTerminal()
-            ? null
-            : console.readPassword("Password of the keys: ");
-    if (console == null || typed == null) {
-      throw new OperatorError(
-          "no terminal to ask for the keys' password: set validator.password_file");
-    }
-    if (twice && !Arrays.equals(typed, console.readPassword("Once more: "))) {
-      throw new OperatorError("the two passwords differ");
-    }
-    return typed;
-  }
-
-  private static String readPrivate(Path file, String what) {
-    try {
-      String text = Files.readString(file);
-      Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
-      if (permissions.contains(PosixFilePermission.GROUP_READ)
-          || permissions.contains(PosixFilePermission.OTHERS_READ)) {
-        throw new OperatorError("other users can read the " + what + ". Run: chmod 600 " + file);
-      }
-      return text;
-    } catch (IOException e) {
-      throw new OperatorError("cannot read the " + what + " " + file, e);
-    }
   }
 }

@@ -1,5 +1,10 @@
 package kestrel.node.monitor;
 
+import kestrel.crypto.Hex;
+import kestrel.sandbox.WasmModule;
+import kestrel.rpc.json.RpcError;
+import kestrel.protocol.block.Block;
+import kestrel.chain.UpgradeRehearsal;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -50,12 +55,15 @@ public record OperatorMethods(
 
   record OwnKey(String key, boolean voting, boolean trusted, boolean contested) {}
 
+  record Rehearsed(List<String> witnesses, List<String> faults, List<String> changes) {}
+
   public void addTo(Methods methods) {
     methods.add("tessera_status", _ -> status());
     methods.add("tessera_finality", _ -> collector.finality());
     methods.add("tessera_shadow", _ -> shadow.summary());
     methods.addForOperator(
         "tessera_signingHistory", _ -> JsonMapper.shared().readTree(disk.history().toJson()));
+    methods.addForOperator("tessera_rehearse", arguments -> rehearse(arguments.parsed(0, Hash::fromHex), arguments.bytes(1)));
     methods.add(
         "tessera_blockTimes", arguments -> chain.times().of(arguments.parsed(0, Hash::fromHex)));
   }
@@ -76,6 +84,21 @@ public record OperatorMethods(
             .map(rules -> ":" + rules.lockEnd(finalized.header().slot()))
             .orElse("");
     return finalized.setId() + ":" + start.hash() + expiry;
+  }
+
+  private Rehearsed rehearse(Hash hash, byte[] code) {
+    Block block = chain.blocks().block(hash);
+    if (block == null || block.header().number() == 0 || !chain.store().hasState(block.header().parentHash())) {
+      throw RpcError.invalidParams("the state before that block is not kept");
+    }
+    if (!WasmModule.isValid(code)) {
+      throw RpcError.invalidParams("the code is not a valid program");
+    }
+    UpgradeRehearsal rehearsal = new UpgradeRehearsal(chain, block, code);
+    return new Rehearsed(
+        rehearsal.witnesses().stream().map(witness -> Hex.encode(witness.encode())).toList(),
+        rehearsal.faults(),
+        rehearsal.changes());
   }
 
   private Status status() {

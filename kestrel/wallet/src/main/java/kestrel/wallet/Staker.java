@@ -1,4 +1,4 @@
-package lab.ledger;
+package kestrel.wallet;
 
 import java.math.BigInteger;
 import kestrel.crypto.Key;
@@ -7,7 +7,7 @@ import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 
 /**
- * The value at {@link Storage#staker}.
+ * The value at {@link StorageItem#staker}.
  *
  * @param freeAt the slot from which the stake may be withdrawn, or {@link #SERVING}
  * @param incident 0, unless one of the account's keys has offended

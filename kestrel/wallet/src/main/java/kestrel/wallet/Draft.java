@@ -1,4 +1,4 @@
-package lab.ledger;
+package kestrel.wallet;
 
 import java.math.BigInteger;
 import kestrel.crypto.Hash;

@@ -1,11 +1,11 @@
-package lab.ledger;
+package kestrel.wallet;
 
 import java.math.BigInteger;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 
-/** The value at {@link Storage#account}. Stake and deposits are {@code reserved}. */
+/** The value at {@link StorageItem#account}. Stake and deposits are {@code reserved}. */
 public record AccountState(long nonce, BigInteger free, BigInteger reserved) implements Encodable {
   /** Reference counts that Polkadot's clients expect, and that never change here. */
   private static final byte[] COUNTS = new ScaleWriter().u32(0).u32(1).u32(0).toBytes();

@@ -1,4 +1,4 @@
-package lab.ledger;
+package kestrel.wallet;
 
 import java.math.BigInteger;
 import java.util.List;
@@ -135,12 +135,8 @@ public sealed interface Call extends Encodable {
   /** Names the sender's voting key, or replaces it. The proof is that key's consent. */
   record Register(Key key, Signature proof) implements Rare {
     public static Register of(Hash genesis, Key account, SigningKey voter) {
-      return new Register(voter.key(), voter.sign(claim(genesis, account)));
-    }
-
-    /** What a voting key signs to serve an account. */
-    public static byte[] claim(Hash genesis, Key account) {
-      return new ScaleWriter().ascii("tessera/owns").hash(genesis).key(account).toBytes();
+      byte[] claim = new ScaleWriter().ascii("tessera/owns").hash(genesis).key(account).toBytes();
+      return new Register(voter.key(), voter.sign(claim));
     }
 
     @Override

@@ -1,5 +1,6 @@
-package lab.ledger;
+package kestrel.wallet;
 
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
@@ -13,7 +14,25 @@ public final class Amounts {
   public static final long DEPOSIT_PER_BYTE = 1_000_000;
   public static final BigInteger MAX = BigInteger.ONE.shiftLeft(128).subtract(BigInteger.ONE);
 
+  private static final int DECIMALS = 12;
+
   private Amounts() {}
+
+  /**
+   * Reads a number of TSR, such as 1.5.
+   *
+   * @throws IllegalArgumentException unless it is a whole number of units that 128 bits can hold
+   */
+  public static BigInteger parse(String tokens) {
+    if (!tokens.matches("\\d{1,26}(\\.\\d{1," + DECIMALS + "})?")) {
+      throw new IllegalArgumentException(tokens + " is not an amount of TSR, such as 1000 or 0.5");
+    }
+    return new BigDecimal(tokens).movePointRight(DECIMALS).toBigIntegerExact();
+  }
+
+  public static String format(BigInteger amount) {
+    return new BigDecimal(amount, DECIMALS).stripTrailingZeros().toPlainString() + " TSR";
+  }
 
   public static ScaleWriter writeCompact(ScaleWriter out, BigInteger amount) {
     if (amount.bitLength() <= 30) {

@@ -1,4 +1,4 @@
-package lab.ledger;
+package kestrel.wallet;
 
 import kestrel.crypto.Key;
 import kestrel.protocol.scale.Encodable;
@@ -6,7 +6,7 @@ import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 
 /**
- * The value at {@link Storage#votingKey}.
+ * The value at {@link StorageItem#votingKey}.
  *
  * @param seen the last block that the key reported as final, or 0
  * @param since the block that gave it a seat, or 0

@@ -1,4 +1,4 @@
-package lab.ledger;
+package kestrel.wallet;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -6,11 +6,11 @@ import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 
 /**
- * One record of {@link Storage#EVENTS}.
+ * One record of {@link StorageItem#EVENTS}.
  *
  * @param transaction the index of the transaction that caused it, or {@link #OF_BLOCK}
  */
-public record Event(int transaction, Kind kind, byte[] fields) {
+public record ProgramEvent(int transaction, Kind kind, byte[] fields) {
   public static final int OF_BLOCK = -1;
 
   /** Each kind has two index bytes, here as one number, and fields of a known length. */
@@ -61,8 +61,8 @@ public record Event(int transaction, Kind kind, byte[] fields) {
     }
   }
 
-  public static List<Event> decodeAll(byte[] events) {
-    return ScaleReader.decode(events, in -> in.list(Event::read));
+  public static List<ProgramEvent> decodeAll(byte[] events) {
+    return ScaleReader.decode(events, in -> in.list(ProgramEvent::read));
   }
 
   /** The events that a dispatch which succeeded announces in its output. */
@@ -76,7 +76,7 @@ public record Event(int transaction, Kind kind, byte[] fields) {
     return kinds;
   }
 
-  private static Event read(ScaleReader in) {
+  private static ProgramEvent read(ScaleReader in) {
     int transaction = in.bool() ? OF_BLOCK : (int) in.u32();
     Kind kind = Kind.read(in);
     int start = in.position();
@@ -90,7 +90,7 @@ public record Event(int transaction, Kind kind, byte[] fields) {
       in.skip(3);
     }
     in.skip(kind.fieldBytes);
-    Event event = new Event(transaction, kind, in.since(start));
+    ProgramEvent event = new ProgramEvent(transaction, kind, in.since(start));
     in.expect(new byte[1], "an event with no topics");
     return event;
   }

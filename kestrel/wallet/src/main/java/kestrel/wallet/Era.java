@@ -1,4 +1,4 @@
-package lab.ledger;
+package kestrel.wallet;
 
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.BlockId;

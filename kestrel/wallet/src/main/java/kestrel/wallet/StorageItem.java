@@ -1,4 +1,4 @@
-package lab.ledger;
+package kestrel.wallet;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -8,7 +8,7 @@ import kestrel.crypto.Key;
 import kestrel.protocol.scale.ScaleWriter;
 
 /** Where the program keeps things. Each item is one key, or the prefix of a family of keys. */
-public enum Storage {
+public enum StorageItem {
   ACCOUNT("26aa394eea5630e07c48ae0c9558cef7b99d880ec681799c0cf30e8886371da9"),
   REAPED_NONCE("26aa394eea5630e07c48ae0c9558cef78b0c1418943b169d04c986128d8bfaf6"),
   BLOCK_HASH("26aa394eea5630e07c48ae0c9558cef7a44704b568d21667356a5a050c118746"),
@@ -32,13 +32,14 @@ public enum Storage {
   MIX("5f3e4907f716ac89b6347d15ececedca0069b9b1914889ea9e3512d2b51d0a04"),
   COUNCIL("82ee77b80d303881dd76a679995fd15daebd463ed9925c488c112434d61debc0"),
   NOTICE("82ee77b80d303881dd76a679995fd15ddcee47eef65f1bc00ab7a84865da4026"),
+  APPROVALS("82ee77b80d303881dd76a679995fd15d3c9c1284130706f5aea0c8b3d4c54d89"),
   UPGRADE_AT("82ee77b80d303881dd76a679995fd15d8fd67ef5ae5bdb5ba4cc9d6b38da65dc"),
   CODE(HexFormat.of().formatHex(":code".getBytes(US_ASCII))),
   NEXT_CODE(HexFormat.of().formatHex(":code:next".getBytes(US_ASCII)));
 
   private final byte[] prefix;
 
-  Storage(String hex) {
+  StorageItem(String hex) {
     this.prefix = HexFormat.of().parseHex(hex);
   }
 
@@ -69,6 +70,10 @@ public enum Storage {
 
   public static byte[] staker(Key account) {
     return STAKERS.hashed(account);
+  }
+
+  public static byte[] approval(Key member) {
+    return APPROVALS.hashed(member);
   }
 
   public static byte[] votingKey(Key key) {

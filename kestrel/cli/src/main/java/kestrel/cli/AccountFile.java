@@ -1,0 +1,59 @@
+package kestrel.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import kestrel.node.keys.SecretInput;
+import kestrel.protocol.OperatorError;
+import kestrel.signer.KeyFile;
+import kestrel.store.disk.DurableFiles;
+import kestrel.wallet.AccountKey;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that name an account's key. */
+final class AccountFile {
+  private static final String ADVICE = "give --password-file";
+
+  @Option(
+      names = "--account",
+      required = true,
+      paramLabel = "FILE",
+      description = "The account's key: encrypted PEM or, for test networks, a 0x seed.")
+  private Path file;
+
+  @Option(
+      names = "--password-file",
+      paramLabel = "FILE",
+      description = "Holds the key's password. By default it is asked for.")
+  private @Nullable Path passwordFile;
+
+  AccountKey create() throws IOException {
+    if (Files.exists(file)) {
+      throw new OperatorError(file + " exists, and may be the only copy of a key");
+    }
+    char[] password = SecretInput.password(passwordFile, true, ADVICE);
+    DurableFiles.writePrivate(file.toAbsolutePath(), KeyFile.encrypt(KeyFile.newSeed(), password));
+    return decrypt(SecretInput.read(file, "account's key"), password);
+  }
+
+  AccountKey open() {
+    String text = SecretInput.read(file, "account's key");
+    if (KeyFile.looksLikeOne(text)) {
+      return decrypt(text, SecretInput.password(passwordFile, false, ADVICE));
+    }
+    List<byte[]> seeds = SecretInput.seeds(text, file);
+    if (seeds.size() != 1) {
+      throw new OperatorError(file + " must hold exactly one key");
+    }
+    return new AccountKey(seeds.getFirst());
+  }
+
+  private AccountKey decrypt(String text, char[] password) {
+    return KeyFile.decrypt(text, password)
+        .map(AccountKey::new)
+        .orElseThrow(() ->
+            new OperatorError("cannot decrypt " + file + ": the password is wrong, or the file damaged"));
+  }
+}

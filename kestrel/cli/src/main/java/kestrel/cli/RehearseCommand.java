@@ -1,0 +1,99 @@
+package kestrel.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import kestrel.conformance.Json;
+import kestrel.conformance.compare.TargetProcess;
+import kestrel.conformance.explain.Replay;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import kestrel.protocol.OperatorError;
+import kestrel.protocol.block.Witness;
+import kestrel.wallet.StorageItem;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ExitCode;
+import tools.jackson.databind.JsonNode;
+
+/** {@code kestrel rehearse}. The node has the states, so it runs the blocks and gives witnesses. */
+@Command(
+    name = "rehearse",
+    description = {
+      "Runs the scheduled program on recent blocks, in a running Kestrel on this machine and in"
+          + " another client. It changes nothing.",
+      "Exits with 1 if the program aborts, or the clients differ."
+    })
+public final class RehearseCommand implements Callable<Integer> {
+  @Mixin private RunningNode node;
+
+  @Option(
+      names = "--against",
+      required = true,
+      paramLabel = "COMMAND",
+      description = "A shell command that starts a conformance target, such as 'ordo conform'.")
+  private String against;
+
+  @Option(names = "--code", paramLabel = "WASM", description = "Try this program instead.")
+  private @Nullable Path file;
+
+  @Option(names = "--blocks", paramLabel = "N", description = "How many (${DEFAULT-VALUE}).")
+  private int blocks = 20;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    RemoteBlock last = RemoteBlock.lastFinalized(node);
+    long first = Math.max(1, last.number() - blocks + 1);
+    if (first > last.number()) {
+      throw new OperatorError("there is no finalized block to rehearse");
+    }
+    byte[] code = codeAt(last);
+    System.out.printf("Rehearsing the program %s on blocks %d to %d.%n", Hash.of(code), first, last.number());
+    int failed = 0;
+    try (TargetProcess other = TargetProcess.start("'" + against + "'", against)) {
+      // Oldest first, since that state is the next to be pruned.
+      for (long number = first; number <= last.number(); number++) {
+        failed += passes(RemoteBlock.numbered(node, number), code, other) ? 0 : 1;
+      }
+    } catch (TargetProcess.Failure e) {
+      throw new OperatorError(e.getMessage() + ". It must speak spec/conformance.md.", e);
+    }
+    long period = last.period();
+    if (period > 0 && last.number() / period * period < first) {
+      System.out.printf(
+          "None of them held an election. Rehearse again just after block %d.%n", (last.number() / period + 1) * period);
+    }
+    System.out.println(
+        failed == 0
+            ? "Passed: nothing aborted, and the clients agree."
+            : "FAILED on " + failed + " blocks. Any member of the council can cancel the upgrade.");
+    return failed == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private byte[] codeAt(RemoteBlock block) throws IOException, InterruptedException {
+    return file != null
+        ? Files.readAllBytes(file)
+        : block
+            .read(StorageItem.NEXT_CODE.key())
+            .orElseThrow(() -> new OperatorError("no upgrade is scheduled. Name a program with --code."));
+  }
+
+  private boolean passes(RemoteBlock block, byte[] code, TargetProcess other)
+      throws InterruptedException {
+    JsonNode rehearsal = node.ask("tessera_rehearse", block.hash(), Hex.encode(code));
+    List<String> faults = new ArrayList<>();
+    rehearsal.required("faults").forEach(fault -> faults.add(fault.asString()));
+    for (JsonNode witness : rehearsal.required("witnesses")) {
+      faults.addAll(new Replay(Witness.decode(Json.bytes(witness))).differencesFrom(other::ask));
+    }
+    String prefix = "Block " + block.number() + ": ";
+    faults.forEach(fault -> System.out.println(prefix + fault));
+    rehearsal.required("changes").forEach(change -> System.out.println(prefix + change.asString()));
+    return faults.isEmpty();
+  }
+}

@@ -1,0 +1,62 @@
+package kestrel.cli;
+
+import kestrel.wallet.Era;
+import java.math.BigInteger;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
+import kestrel.protocol.OperatorError;
+import kestrel.protocol.block.Transaction;
+import kestrel.wallet.AccountKey;
+import kestrel.wallet.Call;
+import kestrel.wallet.Draft;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of every command that signs with an account's key. */
+final class SendOptions {
+  @Mixin private AccountFile account;
+  @Mixin private RunningNode node;
+
+  @Option(
+      names = "--offline",
+      paramLabel = "GENESIS:NONCE",
+      description =
+          "Asks no node, and prints the transaction for kestrel validator submit."
+              + " kestrel validator status prints the value.")
+  private @Nullable String offline;
+
+  @Option(
+      names = "--tip",
+      paramLabel = "TSR",
+      description = "Pays this much more, to go first when blocks are full.")
+  private BigInteger tip = BigInteger.ZERO;
+
+  void send(Call call) throws InterruptedException {
+    if (tip.bitLength() > 62) {
+      throw new OperatorError("no tip may be that large");
+    }
+    AccountKey key = account.open();
+    String terms = offline != null ? offline : termsOf(key.key(), node);
+    if (!terms.matches("0x\\p{XDigit}{64}:\\d{1,9}")) {
+      throw new OperatorError("--offline must be the genesis hash, a colon and the next nonce");
+    }
+    String[] parts = terms.split(":");
+    Hash genesis = Hash.fromHex(parts[0]);
+    Transaction transaction =
+        key.sign(new Draft(genesis, Era.immortal(genesis), Long.parseLong(parts[1]), tip.longValue(), call));
+    if (offline != null) {
+      System.out.println(Hex.encode(transaction.encode()));
+    } else {
+      new Submission(node, transaction).complete();
+    }
+  }
+
+  /** All that signing needs to know of the chain. */
+  static String termsOf(Key account, RunningNode node) throws InterruptedException {
+    return RemoteBlock.numbered(node, 0).hash()
+        + ":"
+        + node.ask("system_accountNextIndex", account.toString()).asLong();
+  }
+}

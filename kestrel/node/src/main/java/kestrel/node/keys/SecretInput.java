@@ -1,0 +1,72 @@
+package kestrel.node.keys;
+
+import java.io.Console;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import kestrel.crypto.Hex;
+import kestrel.protocol.OperatorError;
+import org.jspecify.annotations.Nullable;
+
+/** Takes secrets from an operator: out of files that only they can read, or at a terminal. */
+public final class SecretInput {
+  private static final Pattern SEED = Pattern.compile("0x\\p{XDigit}{64}");
+
+  private SecretInput() {}
+
+  public static String read(Path file, String what) {
+    try {
+      String text = Files.readString(file);
+      Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
+      if (permissions.contains(PosixFilePermission.GROUP_READ)
+          || permissions.contains(PosixFilePermission.OTHERS_READ)) {
+        throw new OperatorError("other users can read the " + what + ". Run: chmod 600 " + file);
+      }
+      return text;
+    } catch (IOException e) {
+      throw new OperatorError("cannot read the " + what + " " + file, e);
+    }
+  }
+
+  /** One a line. */
+  public static List<byte[]> seeds(String text, Object source) {
+    List<String> lines = text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
+    if (!lines.stream().allMatch(SEED.asMatchPredicate())) {
+      // The line may be most of a secret, so it is not quoted.
+      throw new OperatorError(source + ": each line must be 0x and 64 hex digits");
+    }
+    return lines.stream().map(Hex::decode).toList();
+  }
+
+  /** With no file it asks, and twice for a new one. The advice is for when there is no terminal. */
+  public static char[] password(@Nullable Path file, boolean isNew, String advice) {
+    char[] password =
+        file == null
+            ? ask(isNew, advice)
+            : read(file, "password file").lines().findFirst().orElse("").toCharArray();
+    if (password.length == 0) {
+      throw new OperatorError("the keys' password is empty");
+    }
+    return password;
+  }
+
+  private static char[] ask(boolean twice, String advice) {
+    Console console = System.console();
+    char[] typed =
+        console == null || !console.isTerminal()
+            ? null
+            : console.readPassword("Password of the keys: ");
+    if (console == null || typed == null) {
+      throw new OperatorError("no terminal to ask for the keys' password: " + advice);
+    }
+    if (twice && !Arrays.equals(typed, console.readPassword("Once more: "))) {
+      throw new OperatorError("the two passwords differ");
+    }
+    return typed;
+  }
+}

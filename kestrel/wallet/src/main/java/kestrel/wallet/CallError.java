@@ -1,0 +1,40 @@
+package kestrel.wallet;
+
+import java.util.Arrays;
+
+/** Why a call failed, in words for whoever sent it. */
+public enum CallError {
+  ABORTED(0, "it aborted, as an upgrade does whose code is not a valid program"),
+  INSUFFICIENT_BALANCE(0x0102, "the account has too little that is free"),
+  EXISTENTIAL_DEPOSIT(0x0103, "that is too little to open an account"),
+  EXPENDABILITY(0x0104, "the account would be left with less than the minimum"),
+  LOCKED(0x0600, "the stake is locked: step down, and wait for the lock to end"),
+  STAKE_TOO_SMALL(0x0601, "the stake would be too small"),
+  KEY_TAKEN(0x0602, "that voting key has been registered before: generate a new one"),
+  BAD_PROOF(0x0603, "the proof was made for another account or another chain"),
+  NO_KEY(0x0604, "the account has no voting key"),
+  EJECTED(0x0605, "one of the account's keys signed twice, so it can only withdraw"),
+  NOT_AUTHORIZED(0x0700, "the sender is not on the council, or too few members have approved"),
+  TOO_EARLY(0x0701, "that block gives less than the notice"),
+  BAD_COUNCIL(0x0702, "the members must differ, and the threshold be from 2 to their number"),
+  UNKNOWN(-1, "the program gave an error that this version does not know");
+
+  private final int index;
+  private final String explanation;
+
+  CallError(int index, String explanation) {
+    this.index = index;
+    this.explanation = explanation;
+  }
+
+  /** From an event of the kind {@link ProgramEvent.Kind#EXTRINSIC_FAILED}. */
+  public static CallError of(ProgramEvent failure) {
+    byte[] fields = failure.fields();
+    int index = fields[0] == 0 ? 0 : (fields[1] & 0xff) << 8 | (fields[2] & 0xff);
+    return Arrays.stream(values()).filter(each -> each.index == index).findAny().orElse(UNKNOWN);
+  }
+
+  public String explanation() {
+    return explanation;
+  }
+}

@@ -1,0 +1,155 @@
+package lab.operating;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import kestrel.crypto.Hex;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.stake.StakeRules;
+import lab.Repository;
+import lab.ledger.Accounts;
+import lab.ledger.Genesis;
+import lab.network.Client;
+import lab.wasm.Boundaries;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows docs/validating.md and docs/upgrading.md, beside an Ordo node with the first set's keys. */
+class StakingTest {
+  private static final int FIRST_SET = 7;
+  private static final int PATIENCE_POLLS = 200;
+  private static final String ORDO = Client.ORDO.conformCommand();
+
+  @TempDir private Path root;
+
+  @BeforeEach
+  void launch() throws IOException {
+    new Genesis(1, ChainParams.preset(System.currentTimeMillis(), 600), FIRST_SET, 10)
+        .elections(new StakeRules(4, 12), FIRST_SET + 1)
+        .notice(5)
+        .launch(root.resolve("genesis.bin"));
+  }
+
+  @Test
+  void aNewOperatorTakesASeatRotatesItsKeyLeavesAndGetsItsStakeBack() throws Exception {
+    try (Site network = network();
+        Site node = Site.withKeyFolder(root, "node", List.of(network), List.of())) {
+      String first = node.run("keys", "generate").strip();
+      String second = node.run("keys", "generate").strip();
+      List.of(network, node).forEach(Site::start);
+      String key = " --account " + root.resolve("account.pem") + " --password-file " + secret("password", "pass");
+      String account = away("validator new-account" + key);
+      String friend = " --account " + secret("friend", Hex.encode(Accounts.users(1, 1).secret(0)));
+      node.awaitFinality();
+      node.run(words("validator transfer " + account + " 2001" + friend));
+
+      // The account's machine needs no network.
+      String terms = status(node, account).replaceFirst("(?s).*--offline +", "").strip();
+      Path signed = secret("bond", away("validator bond 2000 --offline " + terms + key));
+      node.run("validator", "submit", signed.toString());
+      String forAnother = node.run("validator", "prove", first, "--key", first).strip();
+      assertThat(node.refusalOf(words("validator register " + forAnother + key))).contains("another account");
+      node.run(words("validator register " + node.run("validator", "prove", account, "--key", first).strip() + key));
+      awaitStanding(node, account, "validating");
+
+      node.run(words("validator rotate " + node.run("validator", "prove", account, "--key", second).strip() + key));
+      assertThat(awaitStanding(node, second, "validating")).contains(account, second, "2000 TSR");
+      assertThat(node.refusalOf(words("validator withdraw" + key))).contains("locked");
+      node.run(words("validator step-down" + key));
+      awaitStanding(node, account, "free");
+      node.run(words("validator withdraw" + key));
+      assertThat(status(node, account)).containsPattern("Free +200\\d\\.").containsPattern("Stake +0 TSR");
+    }
+  }
+
+  @Test
+  void anUpgradeNeedsTwoMembersAndIsRehearsedInBothClients() throws Exception {
+    try (Site network = network();
+        Site node = fullNode("node", network)) {
+      List.of(network, node).forEach(Site::start);
+      node.awaitFinality();
+      Path code = Repository.path("runtime", "build", "tessera-v2.wasm");
+      String schedule = "council schedule " + code + " --at 100000" + member(0);
+      assertThat(node.refusalOf(words(schedule))).contains("too few members");
+      node.run(words("council approve " + code + member(1)));
+      node.run(words(schedule));
+      assertThat(node.run("council", "status")).contains("after block 100000");
+
+      assertThat(node.run("rehearse", "--against", ORDO)).contains("Passed");
+      assertThat(node.refusalOf("rehearse", "--against", ORDO + " --plant wrong-root@1")).contains("Tessera_", "FAILED");
+      Path useless = Files.write(root.resolve("useless.wasm"), Boundaries.smallest().encode());
+      assertThat(node.refusalOf("rehearse", "--against", ORDO, "--code", useless.toString()))
+          .contains("allows no first block");
+
+      node.run(words("council cancel" + member(2)));
+      String two = "council replace --threshold 2 " + Accounts.council(1).key(0) + " " + Accounts.council(1).key(1);
+      node.run(words(two + " --approve" + member(1)));
+      node.run(words(two + member(0)));
+      assertThat(node.run("council", "status")).contains("No upgrade").doesNotContain(Accounts.council(1).key(2).toString());
+    }
+  }
+
+  @Test
+  void joiningRefusesACheckpointOnceItsLockHasPassed() throws Exception {
+    try (Site network = network();
+        Site trusted = fullNode("trusted", network);
+        Site joiner = fullNode("joiner", trusted)) {
+      List.of(network, trusted).forEach(Site::start);
+      trusted.awaitFinality();
+      String checkpoint = trusted.run("checkpoint").strip();
+      long number = trusted.await("tessera_status", _ -> true).at("/finalized/number").asLong();
+      trusted.await("tessera_status", status -> status.at("/finalized/number").asLong() >= number + 12);
+
+      assertThat(joiner.refusalOf("join", "--checkpoint", checkpoint)).contains("has expired");
+      assertThat(joiner.run("join", "--checkpoint", checkpoint, "--allow-expired")).contains("Ready to run");
+    }
+  }
+
+  private Site network() throws IOException {
+    List<byte[]> seeds = IntStream.range(0, FIRST_SET).mapToObj(Accounts.validators(1, FIRST_SET)::secret).toList();
+    return new Site(root, "network", Client.ORDO, seeds, List.of(), Map.of());
+  }
+
+  private Site fullNode(String name, Site boot) throws IOException {
+    return new Site(root, name, Client.KESTREL, List.of(), List.of(boot), Map.of());
+  }
+
+  private String member(int index) throws IOException {
+    return " --account " + secret("member" + index, Hex.encode(Accounts.council(1).secret(index)));
+  }
+
+  private Path secret(String name, String text) throws IOException {
+    Path file = Files.writeString(root.resolve(name), text + "\n");
+    return Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+  }
+
+  private static String status(Site node, String account) throws IOException {
+    return node.run("validator", "status", account);
+  }
+
+  private static String awaitStanding(Site node, String account, String standing) throws IOException {
+    String status = "";
+    for (int poll = 0; poll < PATIENCE_POLLS; poll++) {
+      status = status(node, account);
+      if (status.contains("Standing    " + standing)) {
+        return status;
+      }
+    }
+    throw new AssertionError("never " + standing + ": " + status);
+  }
+
+  private static String away(String line) throws IOException {
+    return Site.outputOf(Client.KESTREL, 0, List.of(words(line))).strip();
+  }
+
+  private static String[] words(String line) {
+    return line.split(" ");
+  }
+}
