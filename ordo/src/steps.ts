@@ -6,6 +6,18 @@ const SLICE_MILLIS = 8;
 /** On a crowded machine a job can seem long only because the process had to wait for a core. */
 const MAX_REST_MILLIS = 200;
 
+const PULSE_MILLIS = 50;
+const pulse = { atMillis: performance.now(), attentiveMillis: 0 };
+setInterval(() => {
+  pulse.attentiveMillis = attentiveMillis();
+  pulse.atMillis = performance.now();
+}, PULSE_MILLIS).unref();
+
+/** The clock for peers' timeouts. It stands still while this process is too late to read (N3). */
+export function attentiveMillis(): number {
+  return pulse.attentiveMillis + Math.min(performance.now() - pulse.atMillis, 1.5 * PULSE_MILLIS);
+}
+
 export type Steps<T> = Generator<void, T>;
 type Step<T> = IteratorResult<void, T>;
 
@@ -25,6 +37,8 @@ export class Share {
   private readonly queues = new Map<string, (() => void)[]>();
   /** When the jobs so far will have been paid for by resting. */
   private paidMillis = 0;
+  /** While more urgent work waits, it takes a quarter as much. */
+  isYielding = false;
 
   constructor(private readonly fraction: number) {}
 
@@ -36,7 +50,8 @@ export class Share {
 
   /** For work that could not be a job. */
   charge(millis: number): void {
-    const restMillis = Math.min(millis / this.fraction - millis, MAX_REST_MILLIS);
+    const fraction = this.isYielding ? this.fraction / 4 : this.fraction;
+    const restMillis = Math.min(millis / fraction - millis, MAX_REST_MILLIS);
     this.paidMillis = Math.max(this.paidMillis + millis, performance.now()) + restMillis;
   }
 

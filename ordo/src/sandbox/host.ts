@@ -21,7 +21,7 @@ function hash(machine: Machine, span: bigint, length: number): number {
 
 function verifying(scheme: keyof typeof SCHEMES, fuel: number, fuelPerByte: number) {
   /** A transaction's signature is checked by the pool, again after each block, and in its block. */
-  const verdicts = new Recent<boolean>(20_000);
+  const verdicts = new Recent<boolean>(40_000);
   return (machine: Machine, signatureAt: number, span: bigint, keyAt: number) => {
     const signature = machine.range(signatureAt, 64);
     const message = machine.span(span);

@@ -29,7 +29,7 @@ public final class StatusBeacon {
     return new Status(
         consensus.head().id(),
         consensus.checkpoint().header().id(),
-        context.settings.followsVotes() ? position : new Position(position.setId(), 0));
+        context.followsVotes() ? position : new Position(position.setId(), 0));
   }
 
   public void advance() {
