@@ -13,6 +13,7 @@ import { frame } from "./network/link.js";
 import { Network } from "./network/network.js";
 import { Executor } from "./node/executor.js";
 import { Node } from "./node/node.js";
+import { Reports } from "./node/reports.js";
 import { patch, type Plant } from "./patch.js";
 import { Signer } from "./signing/signer.js";
 import { finish } from "./steps.js";
@@ -89,6 +90,7 @@ export const MISBEHAVIOURS: Record<string, Plant> = {
 };
 
 function equivocateVotes(): void {
+  patch(Reports.prototype, "accuse", () => {});
   patch(Signer.prototype, "notice", () => false);
   patch(Node.prototype, "carryOut", (honest, { blocks, consensus }, effect) => {
     if (effect.type === "voted" && effect.vote.kind !== PROPOSAL && effect.vote.targetNumber > 0) {
@@ -106,6 +108,7 @@ function authorOf({ chain, consensus }: Node, header: Header) {
 }
 
 function equivocateBlocks(): void {
+  patch(Reports.prototype, "accuse", () => {});
   patch(BlockTree.prototype, "add", (honest, _, header, status) => honest(header, status, true));
   patch(Node.prototype, "carryOut", async (honest, node, effect) => {
     await honest(effect);

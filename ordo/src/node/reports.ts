@@ -60,7 +60,7 @@ export class Reports {
     this.accuse(first.key, encode(TwoVotes, { first, firstTarget, second, secondTarget }));
   }
 
-  private accuse(key: Key, evidence: Transaction): void {
+  accuse(key: Key, evidence: Transaction): void {
     if (this.finalized?.period === undefined || this.offences.has(key)) return;
     this.offer(key, evidence);
     if (this.offences.has(key)) report(`key ${key} has signed twice, and is being reported`);
