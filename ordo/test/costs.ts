@@ -142,6 +142,16 @@ function deepKeys(): string[] {
   return range(1023).map((depth) => ("0".repeat(depth) + "1").padEnd(1024, "0"));
 }
 
+/** The hashes of the counts, each under ten branches of its own, which is just free of toll (H5). */
+function combedKeys(): string[] {
+  return range(75_000).flatMap((count) => {
+    const key = H(uint(count, 4)).toString("hex");
+    const beside = (at: number) =>
+      key.slice(0, at) + (key[at] === "0" ? "1" : "0") + key.slice(at + 1);
+    return [key, ...range(10).map((i) => beside(8 + i))];
+  });
+}
+
 const folder = mkdtempSync(joinPath(tmpdir(), "ordo-costs-"));
 const author = new User("author");
 const isChosen = (name: string) => name.includes(process.argv[2] ?? "");
@@ -185,7 +195,7 @@ function show(name: string, { millis, fuel, receipts }: Json): void {
 
 async function anyProgram(): Promise<void> {
   if (!Object.keys(WASTES).some(isChosen)) return;
-  const pairs = new Map(range(KEYS).map((i) => [H(uint(i, 4)).toString("hex"), uint(i, 40)]));
+  const pairs = new Map(combedKeys().map((key, i) => [key, uint(i, 40)]));
   for (const key of deepKeys()) pairs.set(key, filled(40));
   pairs.set(join("code").toString("hex"), LARGEST).set(join(":code").toString("hex"), wasteful());
   const { build } = await chainOf("any", pairs);
