@@ -175,7 +175,7 @@ class NetworkedNodesTest {
             .toList();
     try (Blockchain chain = config.openChain()) {
       Store store = chain.store();
-      Key author = AuthorSchedule.authors(genesis, chain.checkpoint().set(), 1).getFirst();
+      Key author = AuthorSchedule.authors(genesis, chain.checkpoint().set(), genesis, 1).getFirst();
       State state =
           store.state(genesis.hash()).apply(Changes.builder().clear(Scribe.SOURCE).build());
       UnsealedHeader fields =
