@@ -9,6 +9,8 @@ import type { Node } from "./node.js";
 import type { Divergence } from "./records.js";
 import { describe, report } from "../report.js";
 
+const LAGGING_BLOCKS = 2;
+
 export class Executor {
   /** Why each rejected block was, in case it is later justified (D3). */
   readonly rejections = new WeakMap<TreeBlock, Divergence>();
@@ -29,6 +31,16 @@ export class Executor {
     const duty = consensus.duty?.built === undefined ? consensus.duty : undefined;
     if (duty && !(next && tree.isBetter(next.header, tree.head.header))) this.run(this.build(duty));
     else if (ready.length > 0) this.run(this.import(next ?? ready[0]));
+  }
+
+  /** N13: clients give way to a block in hand, and to finality that lags but has not stalled. */
+  get isPressed(): boolean {
+    return !!this.job || (this.isLagging && !this.node.consensus.isStalled);
+  }
+
+  private get isLagging(): boolean {
+    const { head, finalized } = this.node.tree;
+    return head.header.number >= finalized.header.number + LAGGING_BLOCKS;
   }
 
   private run(job: Promise<void>): void {
@@ -69,7 +81,8 @@ export class Executor {
     const startMillis = this.node.now();
     // A late block loses to a backup, and delays finality, so a slow author takes fewer.
     const endMillis = performance.now() + consensus.slots.T;
-    const candidates = pool.candidates(() => performance.now() > endMillis);
+    const most = this.mostTransactions();
+    const candidates = pool.candidates((taken) => taken >= most || performance.now() > endMillis);
     const { parent, slot, rank, signer } = duty;
     const draft = await inSlices(
       chain.building(parent.header, slot, rank, signer.pair, candidates),
@@ -81,6 +94,15 @@ export class Executor {
     }
     this.built = { draft, startMillis, endMillis: this.node.now() };
     duty.built = draft.header;
+  }
+
+  /** N13 */
+  private mostTransactions(): number {
+    const { tree, store, peers } = this.node;
+    const { number, hash } = tree.head.header;
+    const behind = [...peers].filter(({ status }) => status.headNumber < number);
+    if (!this.isLagging || 3 * behind.length < peers.size) return Infinity;
+    return Math.max(store.body(hash)!.length / 2, store.params.maxTransactions / 16);
   }
 
   /** Stores the block that was built last, now that it is sealed. */
@@ -97,13 +119,13 @@ export class Executor {
   }
 
   private imported(verb: string, header: Header, millis: number): void {
-    const { blocks, store, tree, pool, peerCount } = this.node;
+    const { blocks, store, tree, pool, peers } = this.node;
     blocks.note(header.hash, "imported");
     const transactions = store.body(header.hash)!.length;
     report(
       `${verb} ${describe(header)}, slot ${header.slot} rank ${header.rank}, ` +
         `${transactions} transactions in ${millis} ms; ` +
-        `final #${tree.finalized.header.number}, ${peerCount} peers, ${pool.entries.size} pooled`,
+        `final #${tree.finalized.header.number}, ${peers.size} peers, ${pool.entries.size} pooled`,
     );
   }
 }

@@ -19,6 +19,7 @@ import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.GetPeers;
 import kestrel.protocol.wire.Hello;
+import kestrel.protocol.wire.MemberMask;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Peers;
@@ -26,6 +27,7 @@ import kestrel.protocol.wire.Request;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Transactions;
 import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.Wants;
 import kestrel.transport.Identity;
 import kestrel.transport.Transport;
 import org.jspecify.annotations.Nullable;
@@ -78,11 +80,7 @@ final class LabPeer implements AutoCloseable {
 
   /** N6: by short ids, so the node must ask for whatever it has not pooled. */
   static Announce announcementOf(Block block) {
-    return new Announce(
-        block.header(),
-        block.body().transactions().stream()
-            .<Announce.Entry>map(each -> new Announce.ShortId(each.shortId()))
-            .toList());
+    return Announce.inShort(block);
   }
 
   synchronized void announce(Announce announcement) {
@@ -153,6 +151,7 @@ final class LabPeer implements AutoCloseable {
     node = peer;
     send(new Hello(Hello.VERSION, committee.genesis().hash(), "lab", "", List.of()));
     sendStatus();
+    send(new Wants(true, false, null, MemberMask.EVERYBODY));
   }
 
   private void hear(Message message) {

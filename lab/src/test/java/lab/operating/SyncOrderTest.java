@@ -25,6 +25,7 @@ import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.Wants;
 import kestrel.store.GenesisFile;
 import kestrel.transport.Identity;
 import kestrel.transport.Transport;
@@ -162,6 +163,7 @@ class SyncOrderTest {
               .send(
                   received.peer(),
                   new Status(status.finalized(), status.finalized(), status.position()));
+          peer.join().send(received.peer(), Wants.EVERYTHING);
         }
         default -> {}
       }

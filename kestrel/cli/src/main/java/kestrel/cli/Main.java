@@ -22,6 +22,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       ConformCommand.class,
       RunCommand.class,
+      SignerCommand.class,
+      IdentityCommand.class,
       InitCommand.class,
       JoinCommand.class,
       CheckpointCommand.class,

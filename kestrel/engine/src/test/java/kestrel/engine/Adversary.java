@@ -29,13 +29,17 @@ import kestrel.protocol.wire.GetMissing;
 import kestrel.protocol.wire.GetPeers;
 import kestrel.protocol.wire.GetWitness;
 import kestrel.protocol.wire.HaveTransactions;
+import kestrel.protocol.wire.MemberMask;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Peers;
 import kestrel.protocol.wire.Request;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Transactions;
 import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.WantEntries;
 import kestrel.protocol.wire.WantTransactions;
+import kestrel.protocol.wire.WantVotes;
+import kestrel.protocol.wire.Wants;
 
 /** Makes up costly messages, which build on the node's state and on each other. It has one key. */
 final class Adversary {
@@ -79,6 +83,10 @@ final class Adversary {
             () -> new Transactions(several(upTo(4096), this::anyTransaction)),
             () -> new Peers(several(upTo(128), this::anyAddress)),
             GetPeers::new,
+            () -> random.nextBoolean() ? Wants.EVERYTHING : Wants.NOTHING,
+            () -> new WantVotes(victim.position(), VoteKind.PREVOTE, MemberMask.EVERYBODY),
+            () -> new WantEntries(victim.head().hash()),
+            this::boast,
             () -> new GetBlocks(1, new GetBlocks.DownFrom(latest.hash()), upTo(256), true),
             () -> new GetMissing(1, victim.head().hash(), List.of(0)),
             () -> new GetWitness(1, victim.head().hash()));
@@ -129,7 +137,7 @@ final class Adversary {
         new UnsealedHeader(parent.hash(), parent.number() + 1, anyHash(), root, slot, rank, null);
     return new Announce(
         remember(fields.seal(key.sign(fields.sealMessage()))),
-        Collections.nCopies(copies, new Announce.ShortId(large.shortId())));
+        Collections.nCopies(copies, Announce.ShortId.of(latest.hash(), large)));
   }
 
   private Message voteForInventedChain() {
@@ -144,6 +152,14 @@ final class Adversary {
     BitSet own = new BitSet();
     own.set(bench.set.indexOf(key.key()));
     return Votes.of(ballot, bench.set.size(), own, own, List.of(key.sign(ballot.encode())));
+  }
+
+  /** Shows every member's vote for a made-up block, and sends none. */
+  private Message boast() {
+    BitSet all = new BitSet();
+    all.set(0, bench.set.size());
+    Ballot ballot = new Ballot(claimed, VoteKind.PRECOMMIT, new BlockId(anyHash(), 1));
+    return Votes.of(ballot, bench.set.size(), all, new BitSet(), List.of());
   }
 
   private Message swollen(long id) {

@@ -24,6 +24,7 @@ import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.scale.DecodeException;
@@ -98,7 +99,7 @@ final class CostFuzzer {
               ? bench.greetedPeer(Origin.named("shared"), bench.members.get(i))
               : bench.greetedPeer());
     }
-    bench.handle(new Event.Pooled(List.of(adversary.large), false));
+    bench.handle(new Event.Pooled(RankedTransaction.equally(List.of(adversary.large)), false));
   }
 
   /** Returns how many hostile messages the engine was given. */
