@@ -7,9 +7,9 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
-import lab.ledger.Accounts;
 import kestrel.wallet.Call;
 import kestrel.wallet.Draft;
+import lab.ledger.Accounts;
 import lab.ledger.Program;
 import lab.ledger.TrafficMix;
 

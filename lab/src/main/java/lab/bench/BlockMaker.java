@@ -29,8 +29,8 @@ import kestrel.protocol.block.Witness;
 import kestrel.store.Store;
 import kestrel.wallet.Call;
 import kestrel.wallet.Draft;
-import lab.ledger.Program;
 import kestrel.wallet.StorageItem;
+import lab.ledger.Program;
 import lab.ledger.TrafficMix;
 import me.tongfei.progressbar.ProgressBar;
 

@@ -12,11 +12,11 @@ import kestrel.crypto.SigningKey;
 import kestrel.execution.Receipt;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
-import lab.bench.BlockMaker.Order;
-import lab.ledger.Accounts;
 import kestrel.wallet.Amounts;
 import kestrel.wallet.Call;
 import kestrel.wallet.Draft;
+import lab.bench.BlockMaker.Order;
+import lab.ledger.Accounts;
 import lab.ledger.OddSigners;
 import lab.ledger.Sender;
 

@@ -8,10 +8,10 @@ import kestrel.protocol.block.ValidatorSet;
 import kestrel.store.StateLoader;
 import kestrel.trie.Changes;
 import kestrel.wallet.AccountState;
-import lab.ledger.Accounts;
 import kestrel.wallet.Amounts;
-import lab.ledger.Genesis;
 import kestrel.wallet.StorageItem;
+import lab.ledger.Accounts;
+import lab.ledger.Genesis;
 import lab.ledger.TrafficMix;
 import me.tongfei.progressbar.ProgressBar;
 

@@ -12,9 +12,9 @@ import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
-import lab.Dice;
 import kestrel.wallet.AccountState;
 import kestrel.wallet.StorageItem;
+import lab.Dice;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 

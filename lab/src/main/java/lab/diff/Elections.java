@@ -92,7 +92,8 @@ final class Elections {
       do {
         block(_ -> {});
       } while (branch.head().number() % Cast.EPOCH_BLOCKS != 0);
-      ProgramEvent.decodeAll(stage.chain.read(branch, StorageItem.EVENTS.key()).orElseThrow()).stream()
+      ProgramEvent.decodeAll(stage.chain.read(branch, StorageItem.EVENTS.key()).orElseThrow())
+          .stream()
           .filter(event -> event.transaction() == ProgramEvent.OF_BLOCK)
           .forEach(event -> stage.coverage.count("event: " + event.kind()));
     }

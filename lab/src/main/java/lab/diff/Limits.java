@@ -5,10 +5,10 @@ import java.util.function.LongFunction;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleWriter;
-import lab.Dice;
 import kestrel.wallet.Call;
-import lab.ledger.Sender;
 import kestrel.wallet.StorageItem;
+import lab.Dice;
+import lab.ledger.Sender;
 import tools.jackson.databind.JsonNode;
 
 /**

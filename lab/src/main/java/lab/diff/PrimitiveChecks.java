@@ -15,11 +15,11 @@ import kestrel.execution.Receipt;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.trie.KeyValue;
+import kestrel.wallet.StorageItem;
 import lab.Dice;
 import lab.ledger.OddSigners;
 import lab.ledger.Program;
 import lab.ledger.Sender;
-import kestrel.wallet.StorageItem;
 import lab.wasm.Mutations;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -64,7 +64,8 @@ record PrimitiveChecks(Stage stage) {
     input.u64(1).key(stage.traffic.user().key()).u64(1);
     input.list(Collections.nCopies(stage.dice.nextInt(520, 600), receipt), ScaleWriter::put);
     // An earlier block left more pages than this one needs.
-    KeyValue pages = new KeyValue(StorageItem.EVENT_PAGES.key(), new ScaleWriter().u32(3).toBytes());
+    KeyValue pages =
+        new KeyValue(StorageItem.EVENT_PAGES.key(), new ScaleWriter().u32(3).toBytes());
     ObjectNode request =
         Json.request("call")
             .put("code", Hex.encode(Program.V1.code()))

@@ -11,9 +11,9 @@ import kestrel.crypto.Key;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
-import lab.Dice;
 import kestrel.wallet.Call;
 import kestrel.wallet.StorageItem;
+import lab.Dice;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 

@@ -19,9 +19,9 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleReader;
-import lab.Dice;
 import kestrel.wallet.AccountState;
 import kestrel.wallet.StorageItem;
+import lab.Dice;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -214,7 +214,9 @@ final class Run {
 
   private long reapedNonce(Header head, Key account) {
     JsonNode value =
-        targets.agree(Requests.read(head, List.of(StorageItem.reapedNonce(account)))).at("/values/0");
+        targets
+            .agree(Requests.read(head, List.of(StorageItem.reapedNonce(account))))
+            .at("/values/0");
     return value.isNull() ? 0 : ScaleReader.decode(Json.bytes(value), ScaleReader::u32);
   }
 }

@@ -1,11 +1,5 @@
 package lab.ledger;
 
-import kestrel.wallet.StorageItem;
-import kestrel.wallet.Registration;
-import kestrel.wallet.Staker;
-import kestrel.wallet.AccountState;
-import kestrel.wallet.Amounts;
-import kestrel.wallet.Call;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -30,6 +24,12 @@ import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.stake.StakeRules;
 import kestrel.store.GenesisFile;
 import kestrel.trie.KeyValue;
+import kestrel.wallet.AccountState;
+import kestrel.wallet.Amounts;
+import kestrel.wallet.Call;
+import kestrel.wallet.Registration;
+import kestrel.wallet.Staker;
+import kestrel.wallet.StorageItem;
 import lab.Folders;
 
 /**
@@ -194,7 +194,8 @@ public final class Genesis {
         index < users.count() ? FUNDS : randomOf(index).nextLong(Amounts.MINIMUM_BALANCE, STAKE);
     long deposits = index < owners ? deposits(index) : 0;
     return List.of(
-        new KeyValue(StorageItem.account(holder(index)), AccountState.funded(free, deposits).encode()));
+        new KeyValue(
+            StorageItem.account(holder(index)), AccountState.funded(free, deposits).encode()));
   }
 
   private long deposits(int index) {

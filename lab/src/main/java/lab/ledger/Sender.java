@@ -1,12 +1,12 @@
 package lab.ledger;
 
-import kestrel.wallet.Draft;
 import java.util.function.Function;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SignatureScheme;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.block.Transaction;
+import kestrel.wallet.Draft;
 
 /** An account and a way to sign for it, which need not be RFC 8032's. */
 public record Sender(Key key, SignatureScheme scheme, Function<byte[], Signature> signer) {

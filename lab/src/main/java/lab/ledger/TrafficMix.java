@@ -1,9 +1,5 @@
 package lab.ledger;
 
-import kestrel.wallet.Amounts;
-import kestrel.wallet.Era;
-import kestrel.wallet.Draft;
-import kestrel.wallet.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -12,6 +8,10 @@ import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Transaction;
+import kestrel.wallet.Amounts;
+import kestrel.wallet.Call;
+import kestrel.wallet.Draft;
+import kestrel.wallet.Era;
 
 /**
  * Everyday traffic from the users of a {@link Genesis}: an endless, seeded sequence of transactions

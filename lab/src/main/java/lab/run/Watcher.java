@@ -36,7 +36,11 @@ public final class Watcher {
 
   /** Some change in every block, some in a few, and some never. */
   private static final List<String> FOLLOWED_KEYS =
-      Stream.of(StorageItem.NUMBER, StorageItem.FEE_TOTAL, StorageItem.UPGRADE_AT, StorageItem.COUNCIL)
+      Stream.of(
+              StorageItem.NUMBER,
+              StorageItem.FEE_TOTAL,
+              StorageItem.UPGRADE_AT,
+              StorageItem.COUNCIL)
           .map(item -> Hex.encode(item.key()))
           .toList();
 

@@ -44,7 +44,7 @@ public final class Boundaries {
   }
 
   /** A valid program that does nothing. */
-  static Assembly smallest() {
+  public static Assembly smallest() {
     return running(0, new Code());
   }
 

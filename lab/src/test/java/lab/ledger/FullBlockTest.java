@@ -1,8 +1,5 @@
 package lab.ledger;
 
-import kestrel.wallet.ProgramEvent;
-import kestrel.wallet.StorageItem;
-import kestrel.wallet.LastBlock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -14,6 +11,9 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
+import kestrel.wallet.LastBlock;
+import kestrel.wallet.ProgramEvent;
+import kestrel.wallet.StorageItem;
 import lab.network.Client;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -1,7 +1,5 @@
 package lab.ledger;
 
-import kestrel.wallet.Amounts;
-import kestrel.wallet.Call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
@@ -17,6 +15,8 @@ import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.protocol.scale.ScaleWriter;
+import kestrel.wallet.Amounts;
+import kestrel.wallet.Call;
 import org.junit.jupiter.api.Test;
 
 class LedgerTest {

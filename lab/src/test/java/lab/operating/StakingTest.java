@@ -21,7 +21,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/validating.md and docs/upgrading.md, beside an Ordo node with the first set's keys. */
+/**
+ * Follows docs/validating.md and docs/upgrading.md, beside an Ordo node with the first set's keys.
+ */
 class StakingTest {
   private static final int FIRST_SET = 7;
   private static final int PATIENCE_POLLS = 200;
@@ -44,7 +46,11 @@ class StakingTest {
       String first = node.run("keys", "generate").strip();
       String second = node.run("keys", "generate").strip();
       List.of(network, node).forEach(Site::start);
-      String key = " --account " + root.resolve("account.pem") + " --password-file " + secret("password", "pass");
+      String key =
+          " --account "
+              + root.resolve("account.pem")
+              + " --password-file "
+              + secret("password", "pass");
       String account = away("validator new-account" + key);
       String friend = " --account " + secret("friend", Hex.encode(Accounts.users(1, 1).secret(0)));
       node.awaitFinality();
@@ -55,17 +61,28 @@ class StakingTest {
       Path signed = secret("bond", away("validator bond 2000 --offline " + terms + key));
       node.run("validator", "submit", signed.toString());
       String forAnother = node.run("validator", "prove", first, "--key", first).strip();
-      assertThat(node.refusalOf(words("validator register " + forAnother + key))).contains("another account");
-      node.run(words("validator register " + node.run("validator", "prove", account, "--key", first).strip() + key));
+      assertThat(node.refusalOf(words("validator register " + forAnother + key)))
+          .contains("another account");
+      node.run(
+          words(
+              "validator register "
+                  + node.run("validator", "prove", account, "--key", first).strip()
+                  + key));
       awaitStanding(node, account, "validating");
 
-      node.run(words("validator rotate " + node.run("validator", "prove", account, "--key", second).strip() + key));
+      node.run(
+          words(
+              "validator rotate "
+                  + node.run("validator", "prove", account, "--key", second).strip()
+                  + key));
       assertThat(awaitStanding(node, second, "validating")).contains(account, second, "2000 TSR");
       assertThat(node.refusalOf(words("validator withdraw" + key))).contains("locked");
       node.run(words("validator step-down" + key));
       awaitStanding(node, account, "free");
       node.run(words("validator withdraw" + key));
-      assertThat(status(node, account)).containsPattern("Free +200\\d\\.").containsPattern("Stake +0 TSR");
+      assertThat(status(node, account))
+          .containsPattern("Free +200\\d\\.")
+          .containsPattern("Stake +0 TSR");
     }
   }
 
@@ -83,16 +100,23 @@ class StakingTest {
       assertThat(node.run("council", "status")).contains("after block 100000");
 
       assertThat(node.run("rehearse", "--against", ORDO)).contains("Passed");
-      assertThat(node.refusalOf("rehearse", "--against", ORDO + " --plant wrong-root@1")).contains("Tessera_", "FAILED");
+      assertThat(node.refusalOf("rehearse", "--against", ORDO + " --plant wrong-root@1"))
+          .contains("Tessera_", "FAILED");
       Path useless = Files.write(root.resolve("useless.wasm"), Boundaries.smallest().encode());
       assertThat(node.refusalOf("rehearse", "--against", ORDO, "--code", useless.toString()))
           .contains("allows no first block");
 
       node.run(words("council cancel" + member(2)));
-      String two = "council replace --threshold 2 " + Accounts.council(1).key(0) + " " + Accounts.council(1).key(1);
+      String two =
+          "council replace --threshold 2 "
+              + Accounts.council(1).key(0)
+              + " "
+              + Accounts.council(1).key(1);
       node.run(words(two + " --approve" + member(1)));
       node.run(words(two + member(0)));
-      assertThat(node.run("council", "status")).contains("No upgrade").doesNotContain(Accounts.council(1).key(2).toString());
+      assertThat(node.run("council", "status"))
+          .contains("No upgrade")
+          .doesNotContain(Accounts.council(1).key(2).toString());
     }
   }
 
@@ -105,15 +129,18 @@ class StakingTest {
       trusted.awaitFinality();
       String checkpoint = trusted.run("checkpoint").strip();
       long number = trusted.await("tessera_status", _ -> true).at("/finalized/number").asLong();
-      trusted.await("tessera_status", status -> status.at("/finalized/number").asLong() >= number + 12);
+      trusted.await(
+          "tessera_status", status -> status.at("/finalized/number").asLong() >= number + 12);
 
       assertThat(joiner.refusalOf("join", "--checkpoint", checkpoint)).contains("has expired");
-      assertThat(joiner.run("join", "--checkpoint", checkpoint, "--allow-expired")).contains("Ready to run");
+      assertThat(joiner.run("join", "--checkpoint", checkpoint, "--allow-expired"))
+          .contains("Ready to run");
     }
   }
 
   private Site network() throws IOException {
-    List<byte[]> seeds = IntStream.range(0, FIRST_SET).mapToObj(Accounts.validators(1, FIRST_SET)::secret).toList();
+    List<byte[]> seeds =
+        IntStream.range(0, FIRST_SET).mapToObj(Accounts.validators(1, FIRST_SET)::secret).toList();
     return new Site(root, "network", Client.ORDO, seeds, List.of(), Map.of());
   }
 
@@ -134,7 +161,8 @@ class StakingTest {
     return node.run("validator", "status", account);
   }
 
-  private static String awaitStanding(Site node, String account, String standing) throws IOException {
+  private static String awaitStanding(Site node, String account, String standing)
+      throws IOException {
     String status = "";
     for (int poll = 0; poll < PATIENCE_POLLS; poll++) {
       status = status(node, account);

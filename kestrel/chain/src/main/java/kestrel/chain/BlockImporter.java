@@ -17,7 +17,6 @@ import kestrel.execution.RuntimeVersion;
 import kestrel.execution.Validity;
 import kestrel.execution.host.BlockContext;
 import kestrel.execution.host.CallTrace.Detail;
-import kestrel.execution.host.ProgramCache;
 import kestrel.execution.speculation.Candidates;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Draw;
@@ -33,7 +32,6 @@ import kestrel.sandbox.Program;
 import kestrel.store.Store;
 import kestrel.store.api.StateGone;
 import kestrel.store.api.UnknownState;
-import kestrel.trie.ProofBuilder;
 import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
 

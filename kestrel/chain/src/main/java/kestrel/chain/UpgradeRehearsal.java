@@ -18,7 +18,6 @@ import kestrel.execution.Receipt;
 import kestrel.execution.Rule;
 import kestrel.execution.Verdict;
 import kestrel.execution.host.BlockContext;
-import kestrel.execution.host.CallTrace.Detail;
 import kestrel.execution.host.ProgramCache;
 import kestrel.execution.speculation.Candidates;
 import kestrel.protocol.block.Block;
@@ -28,7 +27,6 @@ import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.Witness;
 import kestrel.store.api.UnknownState;
 import kestrel.trie.Changes;
-import kestrel.trie.ProofBuilder;
 import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +55,8 @@ public final class UpgradeRehearsal {
     genesis = chain.store().genesis();
     author = chain.blocks().authorOf(header);
     State state = chain.store().state(parent.hash());
-    Verdict real = executor.executeQuickly(new BlockContext(genesis, parent, state), block, author).verdict();
+    Verdict real =
+        executor.executeQuickly(new BlockContext(genesis, parent, state), block, author).verdict();
 
     State upgraded = state.apply(Changes.builder().put(ProgramCache.CODE, code).build());
     BuildResult.Draft first =
@@ -119,13 +118,15 @@ public final class UpgradeRehearsal {
       if (now == Receipt.Outcome.ABORTED && now != before.get(transaction)) {
         faults.add("transaction " + transaction.hash() + " now aborts");
       } else if (now != before.get(transaction)) {
-        changes.merge(now == Receipt.Outcome.SUCCEEDED ? "now succeed" : "now fail", 1, Integer::sum);
+        changes.merge(
+            now == Receipt.Outcome.SUCCEEDED ? "now succeed" : "now fail", 1, Integer::sum);
       }
     }
     for (BuildResult.LeftOut out : draft.leftOut()) {
       changes.merge("left out, by rule " + out.rule() + ": " + out.reason(), 1, Integer::sum);
     }
-    if (draft.leftOut().stream().anyMatch(out -> out.rule() == Rule.END || out.reason().equals("aborted"))) {
+    if (draft.leftOut().stream()
+        .anyMatch(out -> out.rule() == Rule.END || out.reason().equals("aborted"))) {
       faults.add("admit or end aborts on this block's transactions");
     }
   }
@@ -136,7 +137,13 @@ public final class UpgradeRehearsal {
       return Header.genesis(header.params(), requireNonNull(header.announcement()), root);
     }
     return new UnsealedHeader(
-            header.parentHash(), header.number(), root, header.bodyRoot(), header.slot(), header.rank(), header.announcement())
+            header.parentHash(),
+            header.number(),
+            root,
+            header.bodyRoot(),
+            header.slot(),
+            header.rank(),
+            header.announcement())
         .with(header.draw(), header.seed())
         .seal(NO_SEAL);
   }

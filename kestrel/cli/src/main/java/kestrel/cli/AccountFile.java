@@ -54,6 +54,7 @@ final class AccountFile {
     return KeyFile.decrypt(text, password)
         .map(AccountKey::new)
         .orElseThrow(() ->
-            new OperatorError("cannot decrypt " + file + ": the password is wrong, or the file damaged"));
+            new OperatorError(
+                "cannot decrypt " + file + ": the password is wrong, or the file damaged"));
   }
 }

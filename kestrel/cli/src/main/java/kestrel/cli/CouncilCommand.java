@@ -25,21 +25,27 @@ public final class CouncilCommand {
     RemoteBlock block = RemoteBlock.lastFinalized(node);
     Call.SetCouncil council =
         block
-            .read(StorageItem.COUNCIL, in -> new Call.SetCouncil(in.u32(), in.list(ScaleReader::key)))
+            .read(
+                StorageItem.COUNCIL, in -> new Call.SetCouncil(in.u32(), in.list(ScaleReader::key)))
             .orElseThrow(() -> new OperatorError("this chain has no council"));
     System.out.printf(
         "As of finalized block %d, an upgrade needs %d of these members, and %d blocks' notice.%n",
-        block.number(), council.threshold(), block.read(StorageItem.NOTICE, ScaleReader::u32).orElse(0L));
+        block.number(),
+        council.threshold(),
+        block.read(StorageItem.NOTICE, ScaleReader::u32).orElse(0L));
     for (Key member : council.members()) {
       Optional<byte[]> approval = block.read(StorageItem.approval(member));
-      System.out.println(member + approval.map(hash -> "  approves " + Hex.encode(hash)).orElse(""));
+      System.out.println(
+          member + approval.map(hash -> "  approves " + Hex.encode(hash)).orElse(""));
     }
     Optional<byte[]> code = block.read(StorageItem.NEXT_CODE.key());
     System.out.println(
         code.isEmpty()
             ? "No upgrade is scheduled."
             : "The program %s is scheduled to run after block %d."
-                .formatted(Hash.of(code.get()), block.read(StorageItem.UPGRADE_AT, ScaleReader::u32).orElse(0L)));
+                .formatted(
+                    Hash.of(code.get()),
+                    block.read(StorageItem.UPGRADE_AT, ScaleReader::u32).orElse(0L)));
   }
 
   @Command(name = "approve", description = "Approves a program, in place of any earlier approval.")
@@ -51,7 +57,12 @@ public final class CouncilCommand {
   @Command(name = "schedule", description = "Schedules a program that enough others have approved.")
   void schedule(
       @Parameters(paramLabel = "WASM") Path code,
-      @Option(names = "--at", required = true, paramLabel = "BLOCK", description = "The last block of the old program.") long at,
+      @Option(
+              names = "--at",
+              required = true,
+              paramLabel = "BLOCK",
+              description = "The last block of the old program.")
+          long at,
       @Mixin SendOptions sender)
       throws IOException, InterruptedException {
     if (at >>> Integer.SIZE != 0) {
@@ -65,11 +76,19 @@ public final class CouncilCommand {
     sender.send(new Call.CancelUpgrade());
   }
 
-  @Command(name = "replace", description = "Replaces the council, once enough others have approved.")
+  @Command(
+      name = "replace",
+      description = "Replaces the council, once enough others have approved.")
   void replace(
       @Parameters(paramLabel = "MEMBER", arity = "2..16") List<Key> members,
-      @Option(names = "--threshold", required = true, paramLabel = "N", description = "How many must agree.") int threshold,
-      @Option(names = "--approve", description = "Only approves these members, in this order.") boolean approves,
+      @Option(
+              names = "--threshold",
+              required = true,
+              paramLabel = "N",
+              description = "How many must agree.")
+          int threshold,
+      @Option(names = "--approve", description = "Only approves these members, in this order.")
+          boolean approves,
       @Mixin SendOptions sender)
       throws InterruptedException {
     Call.SetCouncil council = new Call.SetCouncil(Integer.toUnsignedLong(threshold), members);

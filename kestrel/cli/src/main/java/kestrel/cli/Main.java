@@ -1,11 +1,11 @@
 package kestrel.cli;
 
-import kestrel.wallet.Amounts;
-import java.math.BigInteger;
-import kestrel.crypto.Key;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.math.BigInteger;
+import kestrel.crypto.Key;
 import kestrel.protocol.Version;
+import kestrel.wallet.Amounts;
 import picocli.AutoComplete.GenerateCompletion;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -29,9 +29,9 @@ import picocli.CommandLine.ScopeType;
       CheckpointCommand.class,
       StatusCommand.class,
       KeysCommand.class,
-ValidatorCommand.class,
-CouncilCommand.class,
-RehearseCommand.class,
+      ValidatorCommand.class,
+      CouncilCommand.class,
+      RehearseCommand.class,
       SwitchCommand.class,
       HistoryCommand.class,
       ExplainCommand.class,
@@ -57,7 +57,11 @@ public final class Main {
       System.exit(1);
     }
     System.exit(
-        new CommandLine(new Main()).registerConverter(Key.class, Key::fromHex).registerConverter(BigInteger.class, Amounts::parse).setExecutionExceptionHandler(new PlainErrors()).execute(args));
+        new CommandLine(new Main())
+            .registerConverter(Key.class, Key::fromHex)
+            .registerConverter(BigInteger.class, Amounts::parse)
+            .setExecutionExceptionHandler(new PlainErrors())
+            .execute(args));
   }
 
   /** One wrong byte is a fork, and an operator or a later JDK may turn the flag on. */

@@ -16,9 +16,9 @@ import kestrel.protocol.block.Witness;
 import kestrel.wallet.StorageItem;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ExitCode;
 import tools.jackson.databind.JsonNode;
 
 /** {@code kestrel rehearse}. The node has the states, so it runs the blocks and gives witnesses. */
@@ -53,7 +53,8 @@ public final class RehearseCommand implements Callable<Integer> {
       throw new OperatorError("there is no finalized block to rehearse");
     }
     byte[] code = codeAt(last);
-    System.out.printf("Rehearsing the program %s on blocks %d to %d.%n", Hash.of(code), first, last.number());
+    System.out.printf(
+        "Rehearsing the program %s on blocks %d to %d.%n", Hash.of(code), first, last.number());
     int failed = 0;
     try (TargetProcess other = TargetProcess.start("'" + against + "'", against)) {
       // Oldest first, since that state is the next to be pruned.
@@ -66,7 +67,8 @@ public final class RehearseCommand implements Callable<Integer> {
     long period = last.period();
     if (period > 0 && last.number() / period * period < first) {
       System.out.printf(
-          "None of them held an election. Rehearse again just after block %d.%n", (last.number() / period + 1) * period);
+          "None of them held an election. Rehearse again just after block %d.%n",
+          (last.number() / period + 1) * period);
     }
     System.out.println(
         failed == 0
@@ -80,7 +82,8 @@ public final class RehearseCommand implements Callable<Integer> {
         ? Files.readAllBytes(file)
         : block
             .read(StorageItem.NEXT_CODE.key())
-            .orElseThrow(() -> new OperatorError("no upgrade is scheduled. Name a program with --code."));
+            .orElseThrow(
+                () -> new OperatorError("no upgrade is scheduled. Name a program with --code."));
   }
 
   private boolean passes(RemoteBlock block, byte[] code, TargetProcess other)

@@ -40,6 +40,9 @@ record RemoteBlock(RunningNode node, String hash, long number) {
   /** Negative if the block does not hold it. */
   int indexOf(Transaction transaction) throws InterruptedException {
     JsonNode body = node.ask("chain_getBlock", hash).at("/block/extrinsics");
-    return body.valueStream().map(JsonNode::asString).toList().indexOf(Hex.encode(transaction.encode()));
+    return body.valueStream()
+        .map(JsonNode::asString)
+        .toList()
+        .indexOf(Hex.encode(transaction.encode()));
   }
 }

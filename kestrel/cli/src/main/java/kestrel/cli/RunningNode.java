@@ -32,7 +32,9 @@ final class RunningNode {
   JsonNode ask(String method, Object... parameters) throws InterruptedException {
     String address = config == null ? rpc : Config.read(config, Map.of()).rpc().listen().toString();
     String body =
-        JsonMapper.shared().writeValueAsString(Map.of("jsonrpc", "2.0", "id", 1, "method", method, "params", parameters));
+        JsonMapper.shared()
+            .writeValueAsString(
+                Map.of("jsonrpc", "2.0", "id", 1, "method", method, "params", parameters));
     try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       HttpRequest request =
           HttpRequest.newBuilder(URI.create("http://" + address.replaceFirst("^\\w+://", "")))

@@ -1,6 +1,5 @@
 package kestrel.cli;
 
-import kestrel.wallet.Era;
 import java.math.BigInteger;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
@@ -10,6 +9,7 @@ import kestrel.protocol.block.Transaction;
 import kestrel.wallet.AccountKey;
 import kestrel.wallet.Call;
 import kestrel.wallet.Draft;
+import kestrel.wallet.Era;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,7 +45,9 @@ final class SendOptions {
     String[] parts = terms.split(":");
     Hash genesis = Hash.fromHex(parts[0]);
     Transaction transaction =
-        key.sign(new Draft(genesis, Era.immortal(genesis), Long.parseLong(parts[1]), tip.longValue(), call));
+        key.sign(
+            new Draft(
+                genesis, Era.immortal(genesis), Long.parseLong(parts[1]), tip.longValue(), call));
     if (offline != null) {
       System.out.println(Hex.encode(transaction.encode()));
     } else {

@@ -18,15 +18,23 @@ import kestrel.wallet.StorageItem;
 record StakerStatus(RemoteBlock block, Key account) {
   List<String> lines() throws InterruptedException {
     BigInteger free =
-        block.read(StorageItem.account(account)).map(AccountState::decode).map(AccountState::free).orElse(BigInteger.ZERO);
+        block
+            .read(StorageItem.account(account))
+            .map(AccountState::decode)
+            .map(AccountState::free)
+            .orElse(BigInteger.ZERO);
     BigInteger least =
-        block.read(StorageItem.MIN_STAKE, Amounts::readU128).orElse(BigInteger.valueOf(Amounts.MINIMUM_STAKE));
+        block
+            .read(StorageItem.MIN_STAKE, Amounts::readU128)
+            .orElse(BigInteger.valueOf(Amounts.MINIMUM_STAKE));
     Staker staker = block.read(StorageItem.staker(account)).map(Staker::decode).orElse(null);
     BigInteger stake = staker == null ? BigInteger.ZERO : staker.stake();
     List<String> lines = new ArrayList<>();
     lines.add("Account     " + account);
     lines.add("Free        " + Amounts.format(free));
-    lines.add("Stake       %s (the least that may stand is %s)".formatted(Amounts.format(stake), Amounts.format(least)));
+    lines.add(
+        "Stake       %s (the least that may stand is %s)"
+            .formatted(Amounts.format(stake), Amounts.format(least)));
     if (staker != null && staker.incident() != 0) {
       lines.add("Slashed     " + Amounts.format(staker.slashed()) + " so far, for signing twice");
     }
@@ -35,7 +43,8 @@ record StakerStatus(RemoteBlock block, Key account) {
     } else if (staker.key().equals(Staker.NO_KEY)) {
       lines.add("Standing    " + withoutKey(staker));
     } else {
-      long seen = Registration.decode(block.read(StorageItem.votingKey(staker.key())).orElseThrow()).seen();
+      long seen =
+          Registration.decode(block.read(StorageItem.votingKey(staker.key())).orElseThrow()).seen();
       lines.add("Voting key  " + staker.key());
       lines.add("Reported    " + (seen == 0 ? "never" : "block " + seen));
       lines.add("Standing    " + withKey(staker, seen));
@@ -64,7 +73,12 @@ record StakerStatus(RemoteBlock block, Key account) {
     if (staker.freeAt() == Staker.SERVING) {
       return "leaving: keep the node running until the lock starts";
     }
-    long slot = block.read(StorageItem.LAST_BLOCK.key()).map(LastBlock::decode).map(LastBlock::slot).orElse(0L);
+    long slot =
+        block
+            .read(StorageItem.LAST_BLOCK.key())
+            .map(LastBlock::decode)
+            .map(LastBlock::slot)
+            .orElse(0L);
     if (staker.isFreeAt(slot)) {
       return "free: withdraw" + (staker.incident() == 0 ? ", or register a voting key" : "");
     }

@@ -37,7 +37,8 @@ record Submission(RunningNode node, Transaction transaction) {
     for (ProgramEvent event : ProgramEvent.decodeAll(events)) {
       if (event.transaction() == index && event.kind() == ProgramEvent.Kind.EXTRINSIC_FAILED) {
         throw new OperatorError(
-            "it failed in block %d: %s".formatted(block.number(), CallError.of(event).explanation()));
+            "it failed in block %d: %s"
+                .formatted(block.number(), CallError.of(event).explanation()));
       }
     }
     System.out.println("Done, in block " + block.number() + ".");

@@ -13,9 +13,9 @@ import kestrel.node.config.Config;
 import kestrel.node.keys.Keystore;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
-import kestrel.protocol.scale.DecodeException;
 import kestrel.store.GenesisFile;
 import kestrel.wallet.AccountKey;
 import kestrel.wallet.Amounts;
@@ -78,7 +78,8 @@ public final class ValidatorCommand {
       throw new OperatorError("name one of the node's keys with --key. See kestrel keys.");
     }
     Call.Register consent = consents.getFirst();
-    System.out.println(Hex.encode(new ScaleWriter().key(consent.key()).signature(consent.proof()).toBytes()));
+    System.out.println(
+        Hex.encode(new ScaleWriter().key(consent.key()).signature(consent.proof()).toBytes()));
   }
 
   @Command(
@@ -123,7 +124,11 @@ public final class ValidatorCommand {
       throws InterruptedException {
     RemoteBlock block = RemoteBlock.lastFinalized(node);
     Key account =
-        block.read(StorageItem.votingKey(key)).map(Registration::decode).map(Registration::owner).orElse(key);
+        block
+            .read(StorageItem.votingKey(key))
+            .map(Registration::decode)
+            .map(Registration::owner)
+            .orElse(key);
     new StakerStatus(block, account).lines().forEach(System.out::println);
   }
 

@@ -2,8 +2,8 @@ package lab.run.actions;
 
 import java.util.Locale;
 import kestrel.crypto.Hash;
-import lab.ledger.Accounts;
 import kestrel.wallet.Call;
+import lab.ledger.Accounts;
 import lab.ledger.Program;
 import lab.run.Action;
 import lab.run.Site;

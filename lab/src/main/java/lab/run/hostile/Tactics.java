@@ -33,9 +33,9 @@ import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Tag;
 import kestrel.protocol.wire.Transactions;
 import kestrel.protocol.wire.Votes;
-import lab.ledger.Accounts;
 import kestrel.wallet.Call;
 import kestrel.wallet.Draft;
+import lab.ledger.Accounts;
 import lab.run.Host;
 
 /** What one rogue sends in a tick, of which there are 20 a second. */

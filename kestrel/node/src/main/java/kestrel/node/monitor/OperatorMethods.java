@@ -1,24 +1,24 @@
 package kestrel.node.monitor;
 
-import kestrel.crypto.Hex;
-import kestrel.sandbox.WasmModule;
-import kestrel.rpc.json.RpcError;
-import kestrel.protocol.block.Block;
-import kestrel.chain.UpgradeRehearsal;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import kestrel.chain.Blockchain;
+import kestrel.chain.UpgradeRehearsal;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
 import kestrel.engine.consensus.ConsensusStatus;
 import kestrel.node.loop.EventLoop;
 import kestrel.node.service.DiskService;
 import kestrel.node.service.Divergence;
 import kestrel.node.service.DivergenceService;
 import kestrel.node.service.ShadowRecord;
+import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.rpc.json.Methods;
+import kestrel.rpc.json.RpcError;
+import kestrel.sandbox.WasmModule;
 import kestrel.store.api.Unexecuted;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -63,7 +63,9 @@ public record OperatorMethods(
     methods.add("tessera_shadow", _ -> shadow.summary());
     methods.addForOperator(
         "tessera_signingHistory", _ -> JsonMapper.shared().readTree(disk.history().toJson()));
-    methods.addForOperator("tessera_rehearse", arguments -> rehearse(arguments.parsed(0, Hash::fromHex), arguments.bytes(1)));
+    methods.addForOperator(
+        "tessera_rehearse",
+        arguments -> rehearse(arguments.parsed(0, Hash::fromHex), arguments.bytes(1)));
     methods.add(
         "tessera_blockTimes", arguments -> chain.times().of(arguments.parsed(0, Hash::fromHex)));
   }
@@ -88,7 +90,9 @@ public record OperatorMethods(
 
   private Rehearsed rehearse(Hash hash, byte[] code) {
     Block block = chain.blocks().block(hash);
-    if (block == null || block.header().number() == 0 || !chain.store().hasState(block.header().parentHash())) {
+    if (block == null
+        || block.header().number() == 0
+        || !chain.store().hasState(block.header().parentHash())) {
       throw RpcError.invalidParams("the state before that block is not kept");
     }
     if (!WasmModule.isValid(code)) {
