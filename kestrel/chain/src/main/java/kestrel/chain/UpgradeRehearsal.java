@@ -90,19 +90,19 @@ public final class UpgradeRehearsal {
 
   private BuildResult.@Nullable Draft build(
       BlockContext context, Authorship turn, List<Transaction> transactions) {
-    switch (executor.build(context, turn, Candidates.of(transactions), () -> false)) {
+    return switch (executor.build(context, turn, Candidates.of(transactions), () -> false)) {
       case BuildResult.NoBlock(Verdict.Rejected cause) -> {
         faults.add(
             "the new program allows no %s block, by rule %s: %s"
                 .formatted(witnesses.isEmpty() ? "first" : "second", cause.rule(), cause.detail()));
-        return null;
+yield null;
       }
       case BuildResult.Draft draft -> {
         Block block = new Block(draft.header().seal(NO_SEAL), draft.body());
         witnesses.add(executor.witness(context, block, author));
-        return draft;
-      }
-    }
+yield draft;
+}
+};
   }
 
   private void compare(Block block, Verdict real, BuildResult.Draft draft) {
