@@ -5,11 +5,11 @@ import { resolve } from "node:path";
 import { parseArgs } from "node:util";
 import { claimPorts } from "../clients/ports.js";
 import { Random } from "../clients/random.js";
-import { CLIENTS, ROOT } from "../clients/repository.js";
+import { CLIENTS, program, ROOT } from "../clients/repository.js";
 import { ATTACKS } from "./catalogue/index.js";
+import type { Measurements } from "./harness/honest-user.js";
 import { Network } from "./harness/network.js";
-import type { Attack } from "./harness/scene.js";
-import { FORMS, type Result, trial } from "./harness/trial.js";
+import { blockTrial, FORMS, type Result, trial } from "./harness/trial.js";
 import { seconds } from "./harness/verdict.js";
 
 const [BREACHED, CANNOT_TELL] = [1, 2];
@@ -44,7 +44,7 @@ function readArguments() {
   return { ...values, clients, attacks, form } as const;
 }
 
-function findAttack(name: string): Attack {
+function findAttack(name: string) {
   const attack = ATTACKS.find((each) => each.name === name);
   if (!attack) throw new Error(`there is no attack named ${name}. See bin/attack --list.`);
   return attack;
@@ -53,44 +53,56 @@ function findAttack(name: string): Attack {
 /** Short forms share a network for as long as it withstands them, since starting one is slow. */
 async function runAll(options: ReturnType<typeof readArguments>): Promise<Result[]> {
   const settings = {
-    ...FORMS[options.form],
     programs: resolve(options.programs),
+    code: program(1, `${resolve(options.programs)}/../`),
+    clients: options.clients,
+    isShort: options.short,
     firstPort: options.port ? Number(options.port) : await claimPorts(),
     random: new Random(options.seed),
     keep: options.keep,
   };
-  const results = [];
+  const results: Result[] = [];
   let network: Network | undefined;
   for (const [index, attack] of options.attacks.entries()) {
     console.log(`[${index + 1}/${options.attacks.length}] ${attack.name}: ${attack.summary}`);
-    network ??= await Network.start(settings);
-    const result = await trial(attack, network, options);
-    print(result);
-    results.push(result);
-    if (options.short && result.verdict === "withstood") continue;
-    await network.stop();
-    network = undefined;
+    const needsAnother = "build" in attack || Boolean(attack.elections) !== network?.hasElections;
+    if (needsAnother || !options.short || results.at(-1)?.verdict !== "withstood") {
+      await network?.stop();
+      network = undefined;
+    }
+    if ("build" in attack) {
+      results.push(await blockTrial(attack, settings));
+    } else {
+      const form = attack.elections ? "short" : options.form;
+      network ??= await Network.start({
+        ...settings,
+        ...FORMS[form],
+        hasElections: Boolean(attack.elections),
+      });
+      results.push(await trial(attack, network, { ...options, form }));
+    }
+    print(results.at(-1)!);
   }
   await network?.stop();
   return results;
 }
 
 function print({ name, verdict, staged, notStaged, breaches, measured }: Result): void {
-  const { lagSlots, kestrelVotes, payments } = measured;
   staged.forEach((line) => console.log(`  ${line}`));
   notStaged.forEach((line) => console.log(`  not staged on ${line}`));
   breaches.forEach((line) => console.log(`  breach: ${line}`));
-  console.log(
-    `  ${name} ${verdict.toUpperCase()}: lag ${lagSlots} slots, ` +
-      `${kestrelVotes.onTime} of ${kestrelVotes.due} votes on time, ` +
-      `p99 ${seconds(payments.p99Millis)} over ${payments.sent} payments`,
+  console.log(`  ${name} ${verdict.toUpperCase()}${measured ? `: ${describe(measured)}` : ""}`);
+}
+
+function describe({ lagSlots, kestrelVotes, payments }: Measurements): string {
+  return (
+    `lag ${lagSlots} slots, ${kestrelVotes.onTime} of ${kestrelVotes.due} votes on time, ` +
+    `p99 ${seconds(payments.p99Millis)} over ${payments.sent} payments`
   );
 }
 
-function toReport({ notStaged, measured, ...result }: Result) {
-  return {
-    ...result,
-    not_staged: notStaged,
+function toReport({ notStaged, measured, rows, ...result }: Result) {
+  const figures = measured && {
     finality_lag_slots: measured.lagSlots,
     kestrel_votes_due: measured.kestrelVotes.due,
     kestrel_votes_on_time: measured.kestrelVotes.onTime,
@@ -98,6 +110,14 @@ function toReport({ notStaged, measured, ...result }: Result) {
     payments_failed: measured.payments.failed,
     payments_p99_s: measured.payments.p99Millis / 1000,
   };
+  const blocks = rows?.map(({ diskBytes, worstMillis, transfers, ...row }) => ({
+    ...row,
+    worst_millis: worstMillis,
+    disk_bytes: diskBytes,
+    transfers_millis: transfers?.millis,
+    transfers_disk_bytes: transfers?.diskBytes,
+  }));
+  return { ...result, not_staged: notStaged, ...figures, blocks };
 }
 
 async function main(): Promise<number> {

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Measurements } from "./harness/honest-user.js";
-import { missedTargets, verdictOf, wrongOutcomes } from "./harness/verdict.js";
+import { excessCosts, missedTargets, verdictOf, wrongOutcomes } from "./harness/verdict.js";
 import { VoteTimes } from "./harness/votes.js";
 
 const SLOT_MILLIS = 6000;
@@ -22,6 +22,18 @@ test("each target is met at its limit, and missed just past it", () => {
   for (const miss of misses) {
     assert.equal(missedTargets({ ...BARELY_MET, ...miss }, SLOT_MILLIS).length, 1);
   }
+});
+
+test("a block may cost five blocks of transfers and a third of a slot, or under any program half", () => {
+  const transfers = { millis: 400, diskBytes: 10 };
+  const row = { block: "", client: "ordo", transactions: 1, fuel: 1, worstMillis: 0 } as const;
+  const excesses = (changes: object) =>
+    excessCosts({ ...row, millis: 2000, diskBytes: 50, transfers, ...changes }).length;
+  assert.equal(excesses({}), 0);
+  assert.equal(excesses({ diskBytes: 51 }), 1);
+  assert.equal(excesses({ millis: 2001 }), 2);
+  assert.equal(excesses({ millis: 3000, transfers: undefined }), 0);
+  assert.equal(excesses({ millis: 3001, transfers: undefined }), 1);
 });
 
 test("one lost payment is a breach, although the p99 is met", () => {

@@ -32,6 +32,15 @@ export interface Clock {
   slotMillis: number;
 }
 
+export function genesisHeader(validators: Person[], params: Hex, root: Hex): Hex {
+  const set = bytes(u8(1), vec(validators.map(({ id }) => join(id, u64(1)))), u32(0));
+  const digest = vec([
+    join(u8(4), stringToHex("TSRA"), bytes(params)),
+    join(u8(4), stringToHex("FRNK"), set),
+  ]);
+  return join(repeat(0, 32), compact(0), root, blake2AsHex(new Uint8Array()), digest);
+}
+
 /** Its root is smoldot's, so a node that accepts the file already agrees with smoldot once. */
 export async function makeGenesis(
   validators: Person[],
@@ -41,12 +50,7 @@ export async function makeGenesis(
   const [paramsKey, params] = stored("system.params", { ...PRESET, ...settings });
   const state: State = new Map([[paramsKey, params], [CODE, program(1)], ...pairs]);
   const root = await stateRoot(state);
-  const set = bytes(u8(1), vec(validators.map(({ id }) => join(id, u64(1)))), u32(0));
-  const digest = vec([
-    join(u8(4), stringToHex("TSRA"), bytes(params)),
-    join(u8(4), stringToHex("FRNK"), set),
-  ]);
-  const header = join(repeat(0, 32), compact(0), root, blake2AsHex(new Uint8Array()), digest);
+  const header = genesisHeader(validators, params, root);
   const records = [...state.keys()].sort().map((key) => join(bytes(key), bytes(state.get(key)!)));
   const file = records.reduce(
     (all, record) => `${all}${record.slice(2)}`,

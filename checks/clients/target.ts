@@ -1,5 +1,6 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { type Client, type Hex, launcher } from "./repository.js";
 
@@ -32,8 +33,11 @@ export class Target {
   private readonly exited;
   private readonly answers;
 
-  constructor(readonly client: Client) {
-    this.process = spawn(launcher(client), ["conform"], { stdio: ["pipe", "pipe", "inherit"] });
+  constructor(
+    readonly client: Client,
+    command = launcher(client),
+  ) {
+    this.process = spawn(command, ["conform"], { stdio: ["pipe", "pipe", "inherit"] });
     this.exited = once(this.process, "exit");
     this.answers = createInterface(this.process.stdout)[Symbol.asyncIterator]();
     // A target that has died is reported by `ask`, when no answer comes.
@@ -54,6 +58,13 @@ export class Target {
     if (answer.verdict !== "valid")
       throw new Error(`${this.client} built no block: ${answer.rule}`);
     return answer;
+  }
+
+  /** What it has sent to its disk so far, by Linux's count. */
+  bytesWritten(): number {
+    return Number(
+      /^write_bytes: (\d+)/m.exec(readFileSync(`/proc/${this.process.pid}/io`, "utf8"))![1],
+    );
   }
 
   async close(): Promise<void> {

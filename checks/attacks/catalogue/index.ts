@@ -1,4 +1,7 @@
 import { blockBomb } from "./block-bomb.js";
+import { costlyBlocks } from "./costly-blocks.js";
+import { costlyPrograms } from "./costly-programs.js";
+import { deepTrie } from "./deep-trie.js";
 import { decodeBomb } from "./decode-bomb.js";
 import { emptyBlocks } from "./empty-blocks.js";
 import { falseInvalid } from "./false-invalid.js";
@@ -33,4 +36,7 @@ export const ATTACKS = [
   emptyBlocks,
   smallSpam,
   poolSquat,
+  costlyBlocks,
+  deepTrie,
+  costlyPrograms,
 ];

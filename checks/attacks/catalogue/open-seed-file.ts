@@ -13,7 +13,7 @@ export const openSeedFile: Attack = {
   summary: "A node is started with a seed file that others can read",
   async run(scene: Scene) {
     const key = new Signer(scene.random.bytes(32));
-    const node = scene.network.addNode(scene.target.client, [key], 0o644);
+    const node = scene.network.addNode(scene.target.client, [key], { seedFileMode: 0o644 });
     const isDecided = () => node.exit !== null || node.ask("system_name");
     const decided = await waitFor(START_MILLIS, isDecided);
     const { exit } = node;

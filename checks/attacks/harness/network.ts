@@ -1,13 +1,14 @@
 import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { type Clock, makeGenesis } from "../../clients/genesis.js";
+import { type Clock, CODE, makeGenesis } from "../../clients/genesis.js";
 import type { Random } from "../../clients/random.js";
 import type { Client, Hex } from "../../clients/repository.js";
+import { elections } from "../../clients/stake.js";
 import { account, person } from "../../clients/wallet.js";
 import { unhex } from "../../history/scale.js";
 import { Signer, TSR } from "../protocol/transactions.js";
 import { firstAuthor } from "../protocol/wire.js";
-import { Node } from "./node.js";
+import { Node, type NodeSettings } from "./node.js";
 import type { Endpoint } from "./peer.js";
 import { currentSlot, waitFor } from "./time.js";
 
@@ -19,6 +20,8 @@ const MEMBERS = FOUNDERS.length * KEYS_PER_NODE + 1;
 const SPARE_SLOT = 4;
 const ACCOUNTS = 1000;
 const FUNDS = 10n ** 6n * TSR;
+export const MEMBER_STAKE = 1000n * TSR;
+export const TERMS = { period: 4, lock: 30, seats: MEMBERS, minStake: MEMBER_STAKE / 2n };
 const PORTS_PER_NODE = 3;
 const START_MILLIS = 120_000;
 /** Nodes have the subnets 127.1 and up, and everyone else those from here. */
@@ -27,6 +30,9 @@ const FIRST_OUTSIDE_SUBNET = 20;
 export interface NetworkSettings {
   /** The folder that holds `kestrel` and `ordo`. */
   programs: string;
+  /** The program that those were shipped with. */
+  code: Hex;
+  hasElections: boolean;
   firstPort: number;
   slotMillis: number;
   /** How long the nodes have to start before slot 0. */
@@ -43,6 +49,7 @@ export class Network {
   /** A member's key that no node holds. */
   readonly spareKey: Signer;
   private readonly started: Node[] = [];
+  private places = 0;
   private subnets = FIRST_OUTSIDE_SUBNET;
   private readonly destroyOnExit = () => this.destroy();
 
@@ -62,8 +69,19 @@ export class Network {
     const validators = Array.from({ length: MEMBERS }, () => person(random.bytes(32)));
     const accounts = Array.from({ length: ACCOUNTS }, () => new Signer(random.bytes(32)));
     const balances = accounts.map(({ id }) => account(id, FUNDS));
+    const stakes = settings.hasElections
+      ? elections(
+          TERMS,
+          validators.map((key) => [key, MEMBER_STAKE]),
+          FUNDS,
+        )
+      : [];
     const clock = { genesisMillis: Date.now() + leadMillis, slotMillis };
-    const genesis = await makeGenesis(validators, balances, clock);
+    const genesis = await makeGenesis(
+      validators,
+      [...balances, ...stakes, [CODE, settings.code]],
+      clock,
+    );
     const members = validators.map(({ seed }) => new Signer(seed));
 
     const network = new Network(settings, genesis.hash, clock, members, accounts);
@@ -79,10 +97,21 @@ export class Network {
     return network;
   }
 
-  addNode(client: Client, keys: Signer[], seedFileMode = 0o600): Node {
-    const index = this.started.length;
+  get hasElections(): boolean {
+    return this.settings.hasElections;
+  }
+
+  addNode(client: Client, keys: Signer[], changes: Partial<NodeSettings> = {}): Node {
+    const node = new Node(this.nodeSettings(client, keys, changes));
+    this.started.push(node);
+    return node;
+  }
+
+  /** Those of a node with an address and a folder of its own. */
+  nodeSettings(client: Client, keys: Signer[], changes: Partial<NodeSettings>): NodeSettings {
+    const index = this.places++;
     const name = `${client}-${index}`;
-    const node = new Node({
+    return {
       name,
       client,
       keys,
@@ -90,10 +119,9 @@ export class Network {
       home: `${this.folder}/${name}`,
       endpoint: this.endpoint(index),
       bootNodes: [...FOUNDERS.keys()].filter((i) => i !== index).map((i) => this.endpoint(i)),
-      seedFileMode,
-    });
-    this.started.push(node);
-    return node;
+      seedFileMode: 0o600,
+      ...changes,
+    };
   }
 
   /** Funded accounts that nobody has used. */

@@ -89,7 +89,7 @@ export class Node {
   }
 }
 
-function configure({ home, endpoint, bootNodes, keys, seedFileMode }: NodeSettings): void {
+export function configure({ home, endpoint, bootNodes, keys, seedFileMode }: NodeSettings): void {
   const address = ({ host, port }: Endpoint) => `"${host}:${port}"`;
   const lines = [
     `genesis = "../genesis.bin"`,

@@ -13,6 +13,10 @@ export interface Attack {
   oneTargetAtATime?: boolean;
   /** It stops finality itself, by means that no attacker has, so speed is not judged. */
   stallsFinality?: boolean;
+  /** It needs a network with stake and elections. Seats change hands, so speed is not judged. */
+  elections?: boolean;
+  /** It is made once, through Kestrel, whichever clients were chosen. */
+  once?: boolean;
   /** Attacks one node, and says what it did. */
   run(scene: Scene): Promise<string>;
 }

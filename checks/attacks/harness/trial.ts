@@ -2,11 +2,12 @@ import { once } from "node:events";
 import { Worker } from "node:worker_threads";
 import { Random } from "../../clients/random.js";
 import type { Client } from "../../clients/repository.js";
+import { Bench, type BenchSettings, type BlockAttack, type Cost, type Row } from "./bench.js";
 import type { Measurements, Plan } from "./honest-user.js";
 import type { Network } from "./network.js";
-import { type Attack, NotStaged, Scene } from "./scene.js";
+import { type Attack, megabytes, NotStaged, Scene } from "./scene.js";
 import { sleepUntil } from "./time.js";
-import { missedTargets, type Verdict, verdictOf, wrongOutcomes } from "./verdict.js";
+import { excessCosts, missedTargets, type Verdict, verdictOf, wrongOutcomes } from "./verdict.js";
 
 export const FORMS = {
   full: {
@@ -40,14 +41,17 @@ export interface Result {
   staged: string[];
   notStaged: string[];
   breaches: string[];
-  measured: Measurements;
+  /** By the honest user of a network. */
+  measured?: Measurements;
+  /** By an attack that needs no network. */
+  rows?: Row[];
 }
 
 /** Runs one attack on a node of each chosen client, while an honest user measures the network. */
 export async function trial(attack: Attack, network: Network, settings: TrialSettings) {
   const { slots, slotMillis } = FORMS[settings.form];
   const isShort = settings.form === "short";
-  const scenes = settings.clients.map((client) => {
+  const scenes = (attack.once ? ["kestrel"] : settings.clients).map((client) => {
     const target = network.nodes.find((node) => node.client === client)!;
     const random = new Random(`${settings.seed}/${attack.name}/${client}`);
     return new Scene(network, target, random, slots, isShort);
@@ -79,6 +83,39 @@ export async function trial(attack: Attack, network: Network, settings: TrialSet
   ];
   const verdict = verdictOf(breaches, notStaged);
   return { name: attack.name, verdict, staged, notStaged, breaches, measured } satisfies Result;
+}
+
+/** Has each chosen client import an attack's blocks. A short form asks only that all accept them. */
+export async function blockTrial(attack: BlockAttack, settings: BenchSettings): Promise<Result> {
+  const bench = new Bench(settings);
+  await attack.build(bench).finally(() => bench.close());
+  const { rows, notStaged } = bench;
+  const breaches = settings.isShort ? [] : rows.flatMap(excessCosts);
+  const staged = rows.map(describeRow);
+  return {
+    name: attack.name,
+    verdict: verdictOf(breaches, notStaged),
+    staged,
+    notStaged,
+    breaches,
+    rows,
+  };
+}
+
+function describeRow({
+  block,
+  client,
+  transactions,
+  fuel,
+  worstMillis,
+  transfers,
+  ...cost
+}: Row): string {
+  const costs = ({ millis, diskBytes }: Cost) =>
+    `${Math.round(millis)} ms, ${megabytes(diskBytes)}`;
+  const size = `${transactions} transactions, ${Math.round(fuel / 1e6)} M fuel`;
+  const beside = transfers ? `; transfers ${costs(transfers)}` : "";
+  return `${client}: ${block} (${size}): ${costs(cost)}, at worst ${Math.round(worstMillis)} ms${beside}`;
 }
 
 function honestPlan(attack: Attack, network: Network, { form, seed }: TrialSettings): Plan {

@@ -1,9 +1,11 @@
+import { type Row, SLOT_MILLIS } from "./bench.js";
 import type { Measurements } from "./honest-user.js";
 
 const MAX_LAG_SLOTS = 2;
 const MIN_ON_TIME = 0.99;
 /** At 6 s slots, 9 s. */
 const MAX_P99_SLOTS = 1.5;
+const MAX_TIMES_TRANSFERS = 5;
 
 export type Verdict = "withstood" | "breached" | "void";
 
@@ -26,6 +28,20 @@ export function missedTargets(measured: Measurements, slotMillis: number): strin
     missed.push(`honest payments had a p99 of ${seconds(payments.p99Millis)}`);
   }
   return missed;
+}
+
+/** Only a block of the shipped program has transfers to be compared with. */
+export function excessCosts({ block, client, millis, diskBytes, transfers }: Row): string[] {
+  const excesses = [];
+  if (millis > SLOT_MILLIS / (transfers ? 3 : 2)) excesses.push(seconds(millis));
+  if (transfers) {
+    const ratios = { time: millis / transfers.millis, disk: diskBytes / transfers.diskBytes };
+    for (const [resource, ratio] of Object.entries(ratios)) {
+      if (ratio > MAX_TIMES_TRANSFERS)
+        excesses.push(`${ratio.toFixed(1)} times the ${resource} of transfers`);
+    }
+  }
+  return excesses.map((excess) => `${client} took ${excess} for ${block}`);
 }
 
 /** A breach stands even if part of the attack could not be staged, often because of it. */
