@@ -4,14 +4,14 @@ import type { Call } from "@polkadot/types/interfaces";
 import { hexToU8a, stringToHex, u8aToHex } from "@polkadot/util";
 import type { Hex } from "./repository.js";
 import { bytes, join, u32, u64, u8 } from "./scale.js";
-import { account, type Person, person, stored, tx } from "./wallet.js";
+import { account, type Person, person, type Signatory, stored, tx } from "./wallet.js";
 
 export const SERVING = 2n ** 64n - 1n;
 
 /** An account, and the voting key that it registers. */
 export interface Staker {
   owner: Person;
-  key: Person;
+  key: Signatory;
 }
 
 export interface Terms {
@@ -21,7 +21,7 @@ export interface Terms {
   minStake: bigint;
 }
 
-export function stakerOf(key: Person): Staker {
+export function stakerOf(key: Signatory): Staker {
   return { owner: person(`owner of ${key.id}`), key };
 }
 
@@ -47,8 +47,8 @@ export function elections(terms: Terms, stakes: [Person, bigint][], free: bigint
   ];
 }
 
-function sign({ pair }: Person, purpose: string, ...parts: Hex[]): Hex {
-  return u8aToHex(pair.sign(hexToU8a(join(stringToHex(`tessera/${purpose}`), ...parts))));
+function sign(key: Signatory, purpose: string, ...parts: Hex[]): Hex {
+  return u8aToHex(key.sign(hexToU8a(join(stringToHex(`tessera/${purpose}`), ...parts))));
 }
 
 export function register(genesisHash: Hex, { owner, key }: Staker): Call {
@@ -59,7 +59,11 @@ function report(tag: number, ...fields: Hex[]): Hex {
   return bytes("0x0408", u8(tag), ...fields);
 }
 
-export function presence(genesisHash: Hex, key: Person, block: { number: number; hash: Hex }): Hex {
+export function presence(
+  genesisHash: Hex,
+  key: Signatory,
+  block: { number: number; hash: Hex },
+): Hex {
   const number = u32(block.number);
   return report(0, key.id, number, sign(key, "here", genesisHash, number, block.hash));
 }

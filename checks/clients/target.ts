@@ -32,6 +32,7 @@ export class Target {
   private readonly process;
   private readonly exited;
   private readonly answers;
+  private answeredBytes = 0;
 
   constructor(
     readonly client: Client,
@@ -48,6 +49,7 @@ export class Target {
     this.process.stdin.write(`${JSON.stringify({ op, ...fields })}\n`);
     const line = await this.answers.next();
     if (line.done) throw new Error(`${this.client} exited without answering ${op}`);
+    this.answeredBytes += line.value.length + 1;
     const answer = JSON.parse(line.value);
     if (answer.error) throw new Error(`${this.client} answered ${op} with: ${answer.error}`);
     return answer;
@@ -60,11 +62,10 @@ export class Target {
     return answer;
   }
 
-  /** What it has sent to its disk so far, by Linux's count. */
+  /** What it has written to files so far, by Linux's count. */
   bytesWritten(): number {
-    return Number(
-      /^write_bytes: (\d+)/m.exec(readFileSync(`/proc/${this.process.pid}/io`, "utf8"))![1],
-    );
+    const counts = readFileSync(`/proc/${this.process.pid}/io`, "utf8");
+    return Number(/^wchar: (\d+)/m.exec(counts)![1]) - this.answeredBytes;
   }
 
   async close(): Promise<void> {

@@ -11,9 +11,13 @@ import { type Hex, program } from "./repository.js";
 
 await cryptoWaitReady();
 
-export interface Person {
-  seed: Hex;
+export interface Signatory {
   id: Hex;
+  sign(message: Uint8Array): Uint8Array;
+}
+
+export interface Person extends Signatory {
+  seed: Hex;
   pair: KeyringPair;
 }
 
@@ -29,7 +33,7 @@ export function sr25519Person(name: string): Person {
 function withKey(name: string, type: "ed25519" | "sr25519"): Person {
   const seed = blake2AsHex(name);
   const pair = new Keyring({ type }).addFromSeed(hexToU8a(seed));
-  return { seed, id: u8aToHex(pair.publicKey), pair };
+  return { seed, id: u8aToHex(pair.publicKey), pair, sign: (message) => pair.sign(message) };
 }
 
 const registry = new TypeRegistry();

@@ -75,7 +75,7 @@ function plant({ lines }: Story, ...nodes: string[]): void {
 /** The model finds no flaw in the block that kestrel-0 stops at, and its author has a planted bug. */
 function haltAtPlantedBlock(story: Story, ...rejecters: string[]): void {
   const { hash } = story.diverge({});
-  const node = NODES[voters.indexOf(main[LAST].author)];
+  const node = NODES[voters.findIndex((one) => one === main[LAST].author)];
   assert.notEqual(node, "kestrel-0");
   for (const client of rejecters) {
     story.lines.execution.push({

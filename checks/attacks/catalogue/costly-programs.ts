@@ -10,7 +10,8 @@ import { type Bench, type BlockAttack, times } from "../harness/bench.js";
 import { Sr25519Signer } from "../protocol/signers.js";
 
 const OUTPUT_BYTES = 4096;
-const END_FUEL_PER_BYTE = 200;
+/** Enough of those outputs to double the limit of `end`. */
+const TRANSACTIONS = 500;
 /** What a transaction uses that only returns its output, and what it is allowed. */
 const IDLE_FUEL = 112_000;
 /** Left for each call's own costs, the growth of memory among them. */
@@ -87,15 +88,16 @@ export const costlyPrograms: BlockAttack = {
   name: "costly-programs",
   summary: "A valid program spends every unit of fuel on what costs most",
   async build(bench) {
-    const { transactions: count } = bench.size;
-    const scale = bench.settings.isShort ? 0.01 : 1;
+    const scale = bench.settings.isShort ? 0.001 : 1;
     const budgets = [
       PRESET.beginFuel,
-      PRESET.blockFuel - count * IDLE_FUEL,
-      PRESET.endFuel + END_FUEL_PER_BYTE * OUTPUT_BYTES * count,
+      PRESET.blockFuel - TRANSACTIONS * IDLE_FUEL,
+      2 * PRESET.endFuel,
     ];
     // The first transaction, the only one that is not empty, does all of the dispatches' work.
-    const transactions = times(count, (index) => hex(prefixed(Buffer.alloc(index === 0 ? 1 : 0))));
+    const transactions = times(TRANSACTIONS, (index) =>
+      hex(prefixed(Buffer.alloc(index === 0 ? 1 : 0))),
+    );
     for (const [name, workload] of Object.entries(WORKLOADS)) {
       const fuelOf = async (steps: number) => {
         const code = await assemble(bench, workload, [steps, 1, 1], 0);
@@ -110,7 +112,6 @@ export const costlyPrograms: BlockAttack = {
         bench.notStaged.push(`${name}: the program is not valid`);
         continue;
       }
-      // Reads find longer keys in a real state than in an empty one.
       const steps = budgets.map((fuel) =>
         Math.ceil((0.99 * scale * (fuel - MARGIN_FUEL)) / stepFuel),
       );

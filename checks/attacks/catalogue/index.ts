@@ -5,6 +5,9 @@ import { deepTrie } from "./deep-trie.js";
 import { decodeBomb } from "./decode-bomb.js";
 import { emptyBlocks } from "./empty-blocks.js";
 import { falseInvalid } from "./false-invalid.js";
+import { flashStake } from "./flash-stake.js";
+import { foreignEvidence } from "./foreign-evidence.js";
+import { forgedHistory } from "./forged-history.js";
 import { idleSockets } from "./idle-sockets.js";
 import { junkHeaders } from "./junk-headers.js";
 import { openSeedFile } from "./open-seed-file.js";
@@ -14,11 +17,13 @@ import { privateAddresses } from "./private-addresses.js";
 import { requestFlood } from "./request-flood.js";
 import { rivalBlocks } from "./rival-blocks.js";
 import { rpcFromAWebPage } from "./rpc-from-a-web-page.js";
+import { silentSeats } from "./silent-seats.js";
 import { smallSpam } from "./small-spam.js";
+import { stolenKey } from "./stolen-key.js";
 import { takePlaces } from "./take-places.js";
 import { twinKey } from "./twin-key.js";
 
-/** Those that leave a pool full come last, because short forms share a network. */
+/** Short forms share a network, so those that leave a pool or the seats full come last on theirs. */
 export const ATTACKS = [
   rpcFromAWebPage,
   idleSockets,
@@ -36,6 +41,11 @@ export const ATTACKS = [
   emptyBlocks,
   smallSpam,
   poolSquat,
+  foreignEvidence,
+  forgedHistory,
+  stolenKey,
+  flashStake,
+  silentSeats,
   costlyBlocks,
   deepTrie,
   costlyPrograms,

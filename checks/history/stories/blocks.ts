@@ -3,7 +3,7 @@
 import type { Genesis } from "../../clients/genesis.js";
 import type { Client } from "../../clients/repository.js";
 import { Target } from "../../clients/target.js";
-import type { Person } from "../../clients/wallet.js";
+import type { Person, Signatory } from "../../clients/wallet.js";
 import { blake256 } from "../crypto.js";
 import { type Header, readBlock, sealMessage } from "../formats.js";
 import { Key, keyOf } from "../ledger/state.js";
@@ -14,7 +14,7 @@ export interface StoryBlock extends Header {
   line: LineTypes["block"];
   header: Hex;
   transactions: Hex[];
-  author: Person;
+  author: Signatory;
   result: Result;
   echo?: Hex[];
   /** The values of the story's watched keys. */
@@ -81,8 +81,8 @@ export function transactionHash(transaction: Hex): Hex {
   return hex(blake256(unhex(transaction)));
 }
 
-function sign({ pair }: Person, message: Buffer): Buffer {
-  return Buffer.from(pair.sign(message));
+function sign(key: Signatory, message: Buffer): Buffer {
+  return Buffer.from(key.sign(message));
 }
 
 /** A block that no honest node would build: this one with changes, sealed by its author. */
@@ -113,7 +113,7 @@ export interface Position {
   round: number;
 }
 
-export function vote(voter: Person, kind: number, block: Header, { set, round }: Position): Hex {
+export function vote(voter: Signatory, kind: number, block: Header, { set, round }: Position): Hex {
   const message = concat(
     uint(1, kind),
     block.hash,
