@@ -1,5 +1,6 @@
 // Times blocks in the clients' conformance targets, with no network. One process builds each block,
-// and others, which have not seen its transactions, import and finalize it.
+// and others, which have not seen its transactions, import and finalize it: for each client, one that is
+// timed, and one whose writes are counted.
 
 import { createWriteStream, mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -7,7 +8,7 @@ import { pipeline } from "node:stream/promises";
 import { CODE, genesisHeader, PRESET } from "../../clients/genesis.js";
 import type { Random } from "../../clients/random.js";
 import type { Client } from "../../clients/repository.js";
-import { Outcome, Target } from "../../clients/target.js";
+import { type BuiltBlock, Outcome, Target } from "../../clients/target.js";
 import { account, person, stored } from "../../clients/wallet.js";
 import { blake256 } from "../../history/crypto.js";
 import { readBlock } from "../../history/formats.js";
@@ -44,7 +45,7 @@ export interface Cost {
   diskBytes: number;
 }
 
-/** A block's median cost to one client, beside that of the blocks of transfers just before it. */
+/** A block's cost to one client, beside that of the blocks of transfers just before it. */
 export interface Row extends Cost {
   block: string;
   client: Client;
@@ -67,6 +68,8 @@ export class Bench {
   genesis!: Hex;
   private readonly folder = mkdtempSync(`${tmpdir()}/tessera-attack-`);
   private readonly importers: Target[];
+  /** These reopen their databases after each block, so that none of its writes is put off. */
+  private readonly writers: Target[];
   private readonly nonces = new Map<Hex, number>();
   private readonly removeFolder = () =>
     rmSync(this.folder, { recursive: true, force: true, maxRetries: 5 });
@@ -81,6 +84,7 @@ export class Bench {
     const start = (client: Client) => new Target(client, `${programs}/${client}`);
     this.builder = start("ordo");
     this.importers = clients.map(start);
+    this.writers = clients.map(start);
     process.on("exit", this.removeFolder);
   }
 
@@ -110,7 +114,7 @@ export class Bench {
 
     const init = (target: Target) =>
       target.ask("init", { genesis_file: file, seeds: [validator.seed] });
-    await Promise.all([this.builder, ...this.importers].map(init));
+    await Promise.all(this.targets().map(init));
     this.genesis = this.head = hex(blake256(header));
     this.nonces.clear();
   }
@@ -157,9 +161,13 @@ export class Bench {
   }
 
   async close(): Promise<void> {
-    await Promise.all([this.builder, ...this.importers].map((target) => target.close()));
+    await Promise.all(this.targets().map((target) => target.close()));
     process.off("exit", this.removeFolder);
     this.removeFolder();
+  }
+
+  private targets(): Target[] {
+    return [this.builder, ...this.importers, ...this.writers];
   }
 
   private transfers(): Offer[] {
@@ -182,9 +190,9 @@ export class Bench {
       const costs = runs.map(({ costs }) => costs[index]);
       this.rows.push({
         ...{ block, client, transactions, fuel },
-        ...medianOf(costs),
+        ...typical(costs),
         worstMillis: Math.max(...costs.map(({ millis }) => millis)),
-        transfers: transfers && medianOf(runs.map((run) => run.transfers![index])),
+        transfers: transfers && typical(runs.map((run) => run.transfers![index])),
       });
     }
   }
@@ -199,18 +207,20 @@ export class Bench {
     await this.builder.ask("finalize", { hash });
     this.head = hash;
 
-    const costs: Cost[] = [];
+    const millis: number[] = [];
     for (const importer of this.importers) {
-      const [began, written] = [performance.now(), importer.bytesWritten()];
-      const { verdict, rule } = await importer.ask("import", { block });
-      if (verdict !== "valid")
-        throw new Error(`${importer.client} rejects Ordo's block by ${rule}`);
-      await importer.ask("finalize", { hash });
-      costs.push({
-        millis: performance.now() - began,
-        diskBytes: importer.bytesWritten() - written,
-      });
+      const began = performance.now();
+      await takeIn(importer, built);
+      millis.push(performance.now() - began);
     }
+    const costs = await Promise.all(
+      this.writers.map(async (writer, index): Promise<Cost> => {
+        const before = writer.bytesWritten();
+        await takeIn(writer, built);
+        await writer.ask("reopen", {});
+        return { millis: millis[index], diskBytes: writer.bytesWritten() - before };
+      }),
+    );
     const used = receipts.reduce((sum, one) => sum + one.admit_fuel + one.dispatch_fuel, 0);
     const body = new Set(
       Cursor.decode(unhex(block), readBlock)!.body!.map(({ bytes }) => hex(bytes)),
@@ -228,8 +238,14 @@ export function times<T>(count: number, make: (index: number) => T): T[] {
   return Array.from({ length: count }, (_, index) => make(index));
 }
 
-function medianOf(costs: Cost[]): Cost {
-  const median = (field: keyof Cost) =>
-    costs.map((cost) => cost[field]).sort((a, b) => a - b)[costs.length >> 1];
-  return { millis: median("millis"), diskBytes: median("diskBytes") };
+async function takeIn(target: Target, { block, hash }: BuiltBlock): Promise<void> {
+  const { verdict, rule } = await target.ask("import", { block });
+  if (verdict !== "valid") throw new Error(`${target.client} rejects Ordo's block by ${rule}`);
+  await target.ask("finalize", { hash });
+}
+
+/** The median time, and the least writing: a database's compactions come when they will. */
+function typical(costs: Cost[]): Cost {
+  const millis = costs.map((cost) => cost.millis).sort((a, b) => a - b)[costs.length >> 1];
+  return { millis, diskBytes: Math.min(...costs.map((cost) => cost.diskBytes)) };
 }
