@@ -1,9 +1,11 @@
 package kestrel.chain;
 
 import java.nio.file.Path;
+import java.util.Optional;
 import kestrel.engine.consensus.ConsensusStatus;
 import kestrel.execution.ExecutionOptions;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.store.Store;
 
@@ -32,6 +34,11 @@ public record Blockchain(
   public static Checkpoint checkpointOf(Store store) {
     Header finalized = store.finalized();
     return new Checkpoint(finalized, store.blocks().setId(), store.authorsAfter(finalized.hash()));
+  }
+
+  /** What the state of this block asks of nodes (X12). */
+  public Optional<StakeRules> stakeRules(Header at) {
+    return StakeRules.of(store.state(at.hash()).get(StakeRules.KEY));
   }
 
   /** S9, and never with less than this node has answered before, whatever its disk has lost. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -16,6 +17,8 @@ import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.signing.SigningResult;
+import kestrel.protocol.stake.Statement;
+import kestrel.protocol.stake.StatementSigner;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Heartbeat;
@@ -24,7 +27,7 @@ import kestrel.protocol.wire.Hello;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the secret keys, and signs only what their logs allow. One thread uses it at a time. */
-public final class Signer implements AutoCloseable {
+public final class Signer implements StatementSigner, AutoCloseable {
   private final Map<Key, SigningKey> secrets;
   private final SlashingProtection logs;
   private @Nullable SignerException failure;
@@ -98,6 +101,13 @@ public final class Signer implements AutoCloseable {
     return logs().stream()
         .map(log -> new Hello.Proof(log.key(), sign(log.key(), message)))
         .toList();
+  }
+
+  /** Any thread may ask for this, since it needs no log. */
+  @Override
+  public Optional<Signature> sign(Key key, Statement statement) {
+    return Optional.ofNullable(secrets.get(key))
+        .map(secret -> secret.sign(statement.message(logs.genesisHash())));
   }
 
   @Override

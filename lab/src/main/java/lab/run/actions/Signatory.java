@@ -1,7 +1,9 @@
 package lab.run.actions;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import kestrel.conformance.Json;
 import kestrel.crypto.Hex;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.OperatorError;
@@ -23,8 +25,9 @@ record Signatory(Action.Turn turn, SigningKey key, List<LiveNode> through) {
     turn.host().load().send(transaction, turn.step().name(), through, mustFinalize);
   }
 
-  JsonNode read(byte[] storageKey) throws InterruptedException {
-    return ask("state_getStorage", Hex.encode(storageKey));
+  Optional<byte[]> read(byte[] storageKey) throws InterruptedException {
+    JsonNode value = ask("state_getStorage", Hex.encode(storageKey));
+    return value.isNull() ? Optional.empty() : Optional.of(Json.bytes(value));
   }
 
   private JsonNode ask(String method, String argument) throws InterruptedException {

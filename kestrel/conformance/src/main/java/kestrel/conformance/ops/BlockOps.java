@@ -1,20 +1,26 @@
 package kestrel.conformance.ops;
 
 import java.util.List;
+import java.util.Optional;
+import kestrel.chain.ImportResult;
 import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.crypto.SigningKey;
+import kestrel.execution.Authorship;
 import kestrel.execution.BuildResult;
 import kestrel.execution.Verdict;
 import kestrel.execution.host.CallTrace.Detail;
+import kestrel.execution.speculation.Candidates;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.BlockFault;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.stake.StatementSigner;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The ops of C4 that execute a block. */
@@ -34,7 +40,10 @@ record BlockOps(TargetChain chain, OpRequest request) {
     SigningKey author = chain.secretOf(chain.author(parent, slot, rank));
     List<Transaction> candidates =
         request.get("transactions").byteStrings().stream().map(Transaction::decode).toList();
-    return switch (chain.importer().build(parent, slot, (int) rank, author.key(), candidates)) {
+    Hash genesis = chain.store().genesis().hash();
+    StatementSigner signer = (_, statement) -> Optional.of(author.sign(statement.message(genesis)));
+    Authorship turn = chain.importer().turn(parent, slot, (int) rank, author.key(), signer);
+    return switch (chain.importer().build(parent, turn, Candidates.of(candidates), () -> false)) {
       case BuildResult.Draft draft -> {
         Block block = chain.importer().adopt(draft, seal(draft.header(), author));
         ObjectNode answer = Results.result(block.hash(), draft.verdict());
@@ -44,7 +53,14 @@ record BlockOps(TargetChain chain, OpRequest request) {
         // The last attempt had no transactions, and failed before its root could matter.
         UnsealedHeader empty =
             new UnsealedHeader(
-                parent.hash(), parent.number() + 1, Hash.ZERO, Hash.ZERO, slot, (int) rank, null);
+                    parent.hash(),
+                    parent.number() + 1,
+                    Hash.ZERO,
+                    Hash.ZERO,
+                    slot,
+                    (int) rank,
+                    null)
+                .with(turn.draw(), null);
         Block attempt = new Block(seal(empty, author), Body.EMPTY);
         yield traced(Results.rejected(none.cause()), attempt, author.key());
       }
@@ -58,20 +74,18 @@ record BlockOps(TargetChain chain, OpRequest request) {
     } catch (DecodeException e) {
       return unexecuted("decode", String.valueOf(e.getMessage()));
     }
-    Header header = block.header();
-    Header parent = chain.extensible(header.parentHash());
-    if (parent == null) {
-      return unexecuted("parent", "it is not known, or is below the last finalized block");
-    }
-    if (!chain.passes(parent, header)) {
-      return unexecuted("header", "the number, slot, rank or seal is wrong");
-    }
-    if (!block.bodyMatches()) {
-      return unexecuted("body", "it does not give the header's body root");
-    }
-    Key author = chain.author(parent, header.slot(), header.rank());
-    Verdict verdict = chain.importer().importBlock(block, author);
-    return traced(Results.result(block.hash(), verdict), block, author);
+    ImportResult result =
+        chain.extensible(block.header().parentHash()) == null
+            ? new ImportResult.Orphaned()
+            : chain.importer().importBlock(block);
+    return switch (result) {
+      case ImportResult.Orphaned _ ->
+          unexecuted("parent", "it is not known, or is below the last finalized block");
+      case ImportResult.Refused(BlockFault fault) ->
+          unexecuted(fault == BlockFault.BODY ? "body" : "header", fault.explanation());
+      case ImportResult.Executed(Verdict verdict, Key author) ->
+          traced(Results.result(block.hash(), verdict), block, author);
+    };
   }
 
   ObjectNode witness() {

@@ -6,10 +6,12 @@ import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.BlockStatus;
+import kestrel.engine.api.Drop;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.engine.api.News;
 import kestrel.engine.api.Outbox;
+import kestrel.engine.api.Reasons;
 import kestrel.engine.api.SavedRounds;
 import kestrel.engine.api.ShadowVote;
 import kestrel.engine.api.StartState;
@@ -25,6 +27,7 @@ import kestrel.engine.validator.BlockAuthor;
 import kestrel.engine.validator.ChainProgress;
 import kestrel.engine.validator.HeartbeatPool;
 import kestrel.engine.validator.HeartbeatSender;
+import kestrel.engine.validator.KeyState;
 import kestrel.engine.validator.LocalValidators;
 import kestrel.engine.validator.SavedHeaders;
 import kestrel.engine.validator.ShadowVoter;
@@ -92,7 +95,7 @@ public final class Consensus {
     shadow = new ShadowVoter(votes);
     authoring = new BlockAuthor(genesis, tree, keys, heartbeats, outbox);
     finalizing = new Finalizer(checkpoint, tree, votes, outbox);
-    voting = new Voter(genesis.params(), tree, votes, keys, shadow);
+    voting = new Voter(genesis.params(), tree, votes, keys, shadow, outbox);
     votes(saved.votes());
     keys.repeatLoggedVotes();
   }
@@ -149,7 +152,7 @@ public final class Consensus {
 
   /** F8: it is ignored unless its target is live, so give it again once that is so. */
   public void justification(ValidJustification justification) {
-    finalizing.receive(justification);
+    finalizing.receive(justification, genesis().hash());
   }
 
   /**
@@ -168,6 +171,16 @@ public final class Consensus {
   /** Works out how another node's key should vote. It changes nothing that this node does. */
   public void shadow(Key key) {
     shadow.follow(key);
+  }
+
+  /** Has the reason for each vote and each thing dropped told to this listener. */
+  public void explainTo(Reasons listener) {
+    outbox.explainTo(listener);
+  }
+
+  /** For the parts of the engine around consensus, which drop things too. */
+  public void dropped(Drop reason, Object what) {
+    outbox.reasons().dropped(reason, what);
   }
 
   // Answers to effects.
@@ -220,7 +233,7 @@ public final class Consensus {
     if (block.announcement() != null) {
       votes.enterSet(checkpoint());
       heartbeats.clear();
-      voting = new Voter(genesis.params(), tree, votes, keys, shadow);
+      voting = new Voter(genesis.params(), tree, votes, keys, shadow, outbox);
       keys.repeatLoggedVotes();
     }
   }
@@ -458,6 +471,10 @@ public final class Consensus {
   public List<Header> liveAndDeadHeaders() {
     Stream<Header> live = tree.blocks().stream().skip(1).map(block -> block.header);
     return Stream.concat(live, placement.deadHeaders().stream()).toList();
+  }
+
+  public List<KeyState> keyStates() {
+    return keys.states();
   }
 
   /** Takes time in proportion to the tree and the set, so it is not for every input. */

@@ -9,14 +9,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.BlockStatus;
+import kestrel.engine.api.Drop;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.engine.api.News;
 import kestrel.engine.api.Outbox;
 import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.BlockFault;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
@@ -113,7 +116,11 @@ public final class HeaderAdmission {
   }
 
   public void receive(Header header) {
-    if (header.number() <= tree.finalized().number() || findHeader(header.hash()) != null) {
+    if (findHeader(header.hash()) != null) {
+      return;
+    }
+    if (header.number() <= tree.finalized().number()) {
+      outbox.reasons().dropped(Drop.HEADER_TOO_OLD, header);
       return;
     }
     waiting.add(header);
@@ -169,17 +176,18 @@ public final class HeaderAdmission {
   private void place(Header header, long nowMillis) {
     LiveBlock parent = tree.find(header.parentHash());
     if (header.number() <= tree.finalized().number()) {
-      leave(header);
+      drop(header, Drop.HEADER_TOO_OLD);
     } else if (isOnDeadFork(header)) {
-      leave(header);
+      drop(header, Drop.HEADER_ON_DEAD_FORK);
       dead.add(header);
       deadVersion++;
       waiting.lookAgain(waiting.childrenOf(header.hash()));
     } else if (parent == null) {
       noteMissingParent(header);
       admitWithParent(header, nowMillis);
-    } else if (!AuthorSchedule.passes(genesis, parent.nextAuthors, parent.header, header)) {
-      leave(header);
+    } else if (AuthorSchedule.faultOf(genesis, parent.nextAuthors, parent.header, header)
+        instanceof BlockFault fault) {
+      drop(header, Drop.of(fault));
     } else if (mustWaitForWindow(header, nowMillis)) {
       waiting.lookAgainAtWindow(header);
     } else {
@@ -211,7 +219,8 @@ public final class HeaderAdmission {
 
   /** An author's blocks beyond its allowance go on waiting, unless they are needed or built on. */
   private void admit(Header header, LiveBlock parent) {
-    if (needed.contains(header.hash()) || isWithinAllowance(header, parent.nextAuthors)) {
+    if (needed.contains(header.hash())
+        || isWithinAllowance(header, parent.header, parent.nextAuthors)) {
       makeLive(header, parent);
     } else {
       waiting.lookAgain(waiting.childrenOf(header.hash()));
@@ -230,18 +239,18 @@ public final class HeaderAdmission {
     if (mustWaitForWindow(header, nowMillis)) {
       waiting.lookAgainAtWindow(header);
     } else if (AuthorSchedule.passes(genesis, authors, parent, header)
-        && isWithinAllowance(header, authors)
+        && isWithinAllowance(header, parent, authors)
         && AuthorSchedule.passes(genesis, grandparent.nextAuthors, grandparent.header, parent)) {
       makeLive(header, makeLive(parent, grandparent));
     }
   }
 
-  private boolean isWithinAllowance(Header header, ValidatorSet authors) {
+  private boolean isWithinAllowance(Header header, Header parent, ValidatorSet authors) {
     List<LiveBlock> rivals = tree.inSlot(header.slot());
     if (rivals.size() < limits.blocksPerAuthor()) {
       return true;
     }
-    Key author = authorOf(header, authors);
+    Key author = AuthorSchedule.authorOf(genesis, authors, parent, header);
     return blocksBy(author, header.slot()).size() < limits.blocksPerAuthor()
         && (tree.finalized().nextAuthors.contains(author)
             || rivals.size() < limits.blocksPerAuthor() * ALLOWANCES_FOR_STRANGERS);
@@ -255,7 +264,7 @@ public final class HeaderAdmission {
     leave(header);
     LiveBlock block = tree.add(header, parent);
     if (block.isFresh) {
-      freshSeals.add(new Seal(authorOf(header, parent.nextAuthors), header));
+      freshSeals.add(new Seal(authorOf(header, parent), header));
     }
     waiting.lookAgain(waiting.childrenOf(header.hash()));
     if (whole) {
@@ -266,7 +275,7 @@ public final class HeaderAdmission {
 
   /** Evidence is kept for good, so it is not taken against keys that anyone could have made up. */
   private void reportIfSecond(Header header, LiveBlock parent) {
-    Key author = authorOf(header, parent.nextAuthors);
+    Key author = authorOf(header, parent);
     List<Header> earlier = blocksBy(author, header.slot());
     boolean isValidator = parent.isValid() || tree.finalized().nextAuthors.contains(author);
     if (earlier.size() == 1 && isValidator) {
@@ -278,13 +287,18 @@ public final class HeaderAdmission {
   private List<Header> blocksBy(Key author, long slot) {
     return tree.inSlot(slot).stream()
         .filter(block -> !block.isFinalized())
-        .filter(block -> authorOf(block.header, block.parent().nextAuthors).equals(author))
+        .filter(block -> authorOf(block.header, block.parent()).equals(author))
         .map(block -> block.header)
         .toList();
   }
 
-  private Key authorOf(Header header, ValidatorSet authors) {
-    return AuthorSchedule.authors(genesis, authors, header.slot()).get(header.rank());
+  private Key authorOf(Header header, LiveBlock parent) {
+    return AuthorSchedule.authorOf(genesis, parent.nextAuthors, parent.header, header);
+  }
+
+  private void drop(Header header, Drop reason) {
+    leave(header);
+    outbox.reasons().dropped(reason, header);
   }
 
   private void leave(Header header) {
@@ -314,8 +328,8 @@ public final class HeaderAdmission {
   }
 
   private void trim() {
-    waiting.trim(needed);
-    dead.trim(needed);
+    Stream.concat(waiting.trim(needed).stream(), dead.trim(needed).stream())
+        .forEach(header -> outbox.reasons().dropped(Drop.HEADER_NO_ROOM, header));
     deadVersion++;
     needOnly(List.copyOf(named));
     missingParents.clear();

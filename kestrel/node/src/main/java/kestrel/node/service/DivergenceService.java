@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import kestrel.chain.Blockchain;
+import kestrel.chain.ImportResult;
 import kestrel.conformance.Json;
 import kestrel.conformance.explain.DivergenceReport;
 import kestrel.crypto.Hash;
@@ -15,6 +16,9 @@ import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.execution.Verdict;
+import kestrel.node.loop.NodeThread;
+import kestrel.node.loop.Threads;
+import kestrel.protocol.LocalFault;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
@@ -33,11 +37,13 @@ public final class DivergenceService {
 
   private final Blockchain chain;
   private final Path evidenceFolder;
+  private final Threads threads;
   private volatile @Nullable Header suspected;
   private volatile Divergence.@Nullable Summary summary;
   private volatile @Nullable String conflict;
 
-  public DivergenceService(Blockchain chain, Path data) {
+  public DivergenceService(Blockchain chain, Path data, Threads threads) {
+    this.threads = threads;
     this.chain = chain;
     this.evidenceFolder = data.resolve("evidence");
     if (Files.exists(conflictFile())) {
@@ -69,7 +75,12 @@ public final class DivergenceService {
         alarm.rejected());
   }
 
+  /** It runs the program, so it is not for the thread that signs. */
   public void record(Effect.Diverged diverged) {
+    threads.executor(NodeThread.IMPORT).execute(() -> confirm(diverged));
+  }
+
+  private void confirm(Effect.Diverged diverged) {
     Verdict.Rejected verdict = rejectionOf(diverged.rejected());
     if (verdict == null) {
       throw new IllegalStateException(diverged.rejected() + " was rejected, but is valid now");
@@ -81,6 +92,8 @@ public final class DivergenceService {
             verdict.root(),
             diverged.justification(),
             diverged.signedBySetId());
+    // The next start needs the block, which may still be in the disk thread's queue.
+    chain.store().blocks().put(requireNonNull(chain.blocks().block(diverged.rejected().hash())));
     chain.store().saveDivergence(found.encode());
     report(found);
   }
@@ -103,6 +116,10 @@ public final class DivergenceService {
 
   /** One file for each offender, so that a validator cannot fill the disk by offending again. */
   public void keep(Equivocation evidence) {
+    threads.executor(NodeThread.FILES).execute(() -> write(evidence));
+  }
+
+  private void write(Equivocation evidence) {
     Path file = evidenceFolder.resolve(evidence.offender() + ".json");
     if (Files.exists(file)) {
       return;
@@ -168,8 +185,10 @@ public final class DivergenceService {
       hash = blocks.getFirst().header().parentHash();
     }
     for (Block block : blocks) {
-      Verdict verdict =
-          chain.importer().importBlock(block, chain.blocks().authorOf(block.header()));
+      ImportResult result = chain.importer().importBlock(block);
+      if (!(result instanceof ImportResult.Executed(Verdict verdict, _))) {
+        throw new LocalFault(block.header() + " cannot be executed again: " + result);
+      }
       if (verdict instanceof Verdict.Rejected rejected) {
         return rejected;
       }
