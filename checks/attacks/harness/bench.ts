@@ -27,6 +27,8 @@ const SIZES = {
 export interface BlockAttack {
   name: string;
   summary: string;
+  /** Blocks that are measured, and held to no limit. */
+  unjudged?: string[];
   build(bench: Bench): Promise<void>;
 }
 

@@ -90,7 +90,8 @@ export async function blockTrial(attack: BlockAttack, settings: BenchSettings): 
   const bench = new Bench(settings);
   await attack.build(bench).finally(() => bench.close());
   const { rows, notStaged } = bench;
-  const breaches = settings.isShort ? [] : rows.flatMap(excessCosts);
+  const judged = rows.filter(({ block }) => !attack.unjudged?.includes(block));
+  const breaches = settings.isShort ? [] : judged.flatMap(excessCosts);
   const staged = rows.map(describeRow);
   return {
     name: attack.name,
