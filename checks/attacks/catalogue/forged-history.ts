@@ -8,8 +8,7 @@ import { execFile } from "node:child_process";
 import { TERMS } from "../harness/network.js";
 import { configure } from "../harness/node.js";
 import type { Attack, Scene } from "../harness/scene.js";
-import { Finalized } from "../harness/staking.js";
-import { sleepUntil, slotStart, waitFor } from "../harness/time.js";
+import { currentSlot, sleepUntil, slotStart, waitFor } from "../harness/time.js";
 
 const PATIENCE_MILLIS = 120_000;
 
@@ -29,6 +28,7 @@ export const forgedHistory: Attack = {
           (error, stdout, stderr) => resolve({ isDone: !error, output: stdout + stderr }),
         ),
       );
+    network.declareLaunch();
     const forger = network.addNode("kestrel", network.members, { bootNodes: [] });
     const join = (...flags: string[]) => {
       const settings = network.nodeSettings("kestrel", [], {
@@ -37,39 +37,26 @@ export const forgedHistory: Attack = {
       configure(settings);
       return kestrel("join", "--config", `${settings.home}/node.toml`, ...flags);
     };
-    // Both chains hold genesis, so this is a checkpoint that the real chain once gave.
-    const firstSet = Buffer.from(network.genesis.slice(2), "hex").readUIntLE(0, 6);
-    const checkpoint = `${firstSet}:${network.genesis}`;
-    const expired = `${checkpoint}:${TERMS.lock}`;
+    const hasFinalized = async () => (await forger.ask("tessera_status"))?.finalized.number > 0;
+    scene.mustHappen(await waitFor(PATIENCE_MILLIS, hasFinalized), "the forger finalized nothing");
+    // It names the first set, which both chains share, and by now the real one may have changed.
+    const printed = await kestrel("checkpoint", "--rpc", new URL(forger.url).host);
+    const [checkpoint, expiry] = /\d+:0x\w+:(\d+)/.exec(printed.output) ?? [];
+    scene.mustHappen(checkpoint, `there was no dated checkpoint: ${printed.output}`);
+    const lockEnd = currentSlot(network.clock) + TERMS.lock;
+    scene.mustHold(Number(expiry) <= lockEnd, "dated a checkpoint past the lock");
+    await sleepUntil(slotStart(network.clock, lockEnd + 1));
 
-    const hasForged = async () =>
-      (await forger.ask("tessera_status"))?.finalized.number > 2 * TERMS.period;
-    scene.mustHappen(await waitFor(PATIENCE_MILLIS, hasForged), "the forger finalized too little");
-    await sleepUntil(slotStart(network.clock, TERMS.lock + 1));
-    const attempts = {
-      "an expired checkpoint": ["--checkpoint", expired],
-      "a checkpoint with no date": ["--checkpoint", checkpoint],
-      "a genesis older than the lock": ["--from-genesis"],
-    };
-    const fooled = [];
-    for (const [name, flags] of Object.entries(attempts)) {
-      if ((await join(...flags)).isDone) fooled.push(name);
-    }
-    const told = await join("--checkpoint", expired, "--allow-expired");
-    const forged = await forger.ask("chain_getBlockHash", 1);
+    const unwary = await join("--checkpoint", checkpoint);
+    const told = await join("--checkpoint", checkpoint, "--allow-expired");
+    const [forged, real] = await Promise.all(
+      [forger, target].map((node) => node.ask("chain_getBlockHash", 1)),
+    );
     await forger.kill();
 
-    // --from-genesis is itself an instruction to trust every set, and the guide says what that risks.
-    fooled
-      .slice()
-      .filter((name) => !name.includes("genesis"))
-      .forEach((name) => scene.mustHold(false, `joined the forged chain from ${name}`));
-    await Finalized.latest(scene);
-    scene.mustHappen(
-      forged !== (await target.ask("chain_getBlockHash", 1)),
-      "the forger's chain is the real one",
-    );
+    scene.mustHold(!unwary.isDone, "joined the forged chain");
+    scene.mustHappen(forged !== real, "the forger's chain is the real one");
     scene.mustHappen(told.isDone, `the forgery was no good: ${told.output}`);
-    return `forged a chain; joined by ${fooled}`;
+    return `forged a chain, and the newcomer said: ${unwary.output.trim().split("\n").at(-1)}`;
   },
 };

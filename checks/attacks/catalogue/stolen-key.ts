@@ -45,7 +45,11 @@ export const stolenKey: Attack = {
       scene.mustHappen(false, "a transaction of the thief's was lost");
     };
 
-    const theft = [call.stepDown(), call.unbond(MEMBER_STAKE), call.transferAll(accomplice.id)];
+    const theft = [
+      call.stepDown(),
+      call.unbond(MEMBER_STAKE),
+      call.transfer(accomplice.id, MEMBER_STAKE),
+    ];
     const impostor = Object.assign(new Signer(key.seed), { id: owner.id });
     const forged = await scene.submit(
       theft.map((action, nonce) => impostor.transaction(network.genesis, nonce, action)),

@@ -86,8 +86,7 @@ export class Network {
 
     const network = new Network(settings, genesis.hash, clock, members, accounts);
     writeFileSync(`${network.folder}/genesis.bin`, unhex(genesis.file));
-    // This folder says that the network is new (spec S2).
-    mkdirSync(`${network.folder}/genesis.bin.launch`);
+    network.declareLaunch();
     const unplaced = members.filter((key) => key !== network.spareKey);
     for (const client of FOUNDERS) {
       const keys = unplaced.splice(0, KEYS_PER_NODE);
@@ -99,6 +98,12 @@ export class Network {
 
   get hasElections(): boolean {
     return this.settings.hasElections;
+  }
+
+  /** Says that the network is new (spec S2), also to keys that have been told so before. */
+  declareLaunch(): void {
+    rmSync(`${this.folder}/genesis.bin.launch`, { recursive: true, force: true });
+    mkdirSync(`${this.folder}/genesis.bin.launch`);
   }
 
   addNode(client: Client, keys: Signer[], changes: Partial<NodeSettings> = {}): Node {

@@ -122,7 +122,8 @@ function describeRow({
 function honestPlan(attack: Attack, network: Network, { form, seed }: TrialSettings): Plan {
   const { genesis, clock, nodes, members } = network;
   const { paymentsPerSecond, patienceMillis } = FORMS[form];
-  const kestrels = nodes.filter(({ client }) => client === "kestrel");
+  // Votes are heard by their members' indices, which elections change.
+  const kestrels = nodes.filter(({ client }) => client === "kestrel" && !attack.elections);
   return {
     genesis,
     clock,
