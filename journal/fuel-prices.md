@@ -3,8 +3,8 @@
 The aim: 2,000 transfers fit a block with room to spare, and no valid block is more than about three
 times that work. The first holds. The second holds for every kind of block that we tried but two.
 
-`npm run fuel-prices -- CLIENT` in `checks/` fills blocks of the full preset with one kind of call, over
-100,000 accounts, and times `import` in a conformance target that has not seen the transactions. Each
+A script, since replaced by `bin/attack costly-blocks`, filled blocks of the full preset with one kind of call, over
+100,000 accounts, and timed `import` in a conformance target that has not seen the transactions. Each
 figure is the median of five blocks, with the worst in brackets. Fuel is exact, and the same on both
 clients. **Times are rough:** the machine (32 cores, AMD EPYC) was shared. The first run had it nearly to
 itself; the other two ran at a load average of 60 to 125, so only large ratios in them mean anything.
