@@ -15,16 +15,18 @@ import { Trie } from "./ledger/trie.js";
 import { noLines } from "./record.js";
 import { Cursor, type Hex, unhex } from "./scale.js";
 import { Builder, type StoryBlock, transactionHash } from "./stories/blocks.js";
-import { KEYS, Politics } from "./stories/politics.js";
+import { KEYS, Politics, type Temper } from "./stories/politics.js";
 
 const BLOCKS = 130;
-/** The seats that are taken at genesis, and that there are. */
-const SIZES = [
-  [1, 1],
-  [1, 3],
-  [4, 4],
-  [4, 7],
-  [10, 10],
+const TEMPERS: Temper[] = [
+  { period: 4, seated: 1, seats: 1, calm: 8, peace: 4 },
+  { period: 4, seated: 1, seats: 3, calm: 8, peace: 4 },
+  { period: 4, seated: 7, seats: 7, calm: 6, peace: 1 },
+  { period: 4, seated: 8, seats: 8, calm: 40, peace: 4 },
+  { period: 4, seated: 4, seats: 4, calm: 10, peace: 1 },
+  { period: 8, seated: 4, seats: 7, calm: 16, peace: 3 },
+  { period: 3, seated: 16, seats: 16, calm: 16, peace: 2 },
+  { period: 5, seated: 13, seats: 16, calm: 30, peace: 3 },
 ];
 const ROUNDS = Number(process.env.MODEL_ROUNDS ?? 1);
 
@@ -63,10 +65,9 @@ function replay(genesis: Genesis, blocks: StoryBlock[], offered: Hex[][] = []): 
 
 test("the model follows random stakers, offenders, councillors and crowds", async () => {
   const unseen = new Set([...Object.keys(EVENTS), ...Object.values(Failure), "a price", "a stall"]);
-  for (let run = 0; run < ROUNDS * SIZES.length; run++) {
+  for (let run = 0; run < ROUNDS * TEMPERS.length; run++) {
     const random = new Random(`politics ${run}`);
-    const [seated, seats] = SIZES[run % SIZES.length];
-    const politics = await Politics.begin(random, seated, seats);
+    const politics = await Politics.begin(random, TEMPERS[run % TEMPERS.length]);
     await builder.init(politics.genesis);
     const blocks: StoryBlock[] = [];
     const offered: Hex[][] = [];

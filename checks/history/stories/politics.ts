@@ -20,35 +20,54 @@ import { account, person, sr25519Person, stored, tx, Wallet } from "../../client
 import { concat, type Hex, uint, unhex, vec } from "../scale.js";
 import { reseal, type StoryBlock, vote } from "./blocks.js";
 
-const PERIOD = 4;
 const MAX_TRANSACTIONS = 64;
 const OTHER_CHAIN = blake2AsHex("another chain");
 
-export const KEYS = Array.from({ length: 120 }, (_, index) => person(`key ${index}`));
+export const KEYS = Array.from({ length: 200 }, (_, index) => person(`key ${index}`));
 const council = ["ann", "ben", "cy"].map(person);
 const users = [person("alice"), sr25519Person("carol")];
 /** Pays its fees, but cannot afford a large deposit. */
 const pauper = person("pauper");
 
+export interface Temper {
+  period: number;
+  /** The seats that are taken at genesis, and that there are. */
+  seated: number;
+  seats: number;
+  /** The mean blocks between one staker's acts, and between accusations. */
+  calm: number;
+  peace: number;
+}
+
+/** A third of the keys fall silent for a while in every 60 blocks, each for its own length of time. */
+function isResting({ id }: Staker["key"], number: number): boolean {
+  const [kind, phase, length] = unhex(id);
+  return kind % 3 === 0 && (number + phase) % 60 < 8 + (length % 24);
+}
+
 export class Politics {
   private readonly wallet: Wallet;
   private readonly traffic: Traffic;
+  private readonly newcomers: Set<Staker>;
   private readonly unusedKeys: typeof KEYS;
   private readonly running: Set<Staker["key"]>;
 
   private constructor(
     private readonly random: Random,
+    private readonly temper: Temper,
     readonly genesis: Genesis,
     private readonly stakers: Staker[],
   ) {
     this.wallet = new Wallet(genesis.hash);
     this.traffic = new Traffic(random, users);
+    this.newcomers = new Set(stakers.slice(temper.seated));
     this.unusedKeys = KEYS.slice(stakers.length);
     this.running = new Set(stakers.map(({ key }) => key));
   }
 
-  static async begin(random: Random, seated: number, seats: number): Promise<Politics> {
-    const stakers = KEYS.slice(0, seats + 3).map(stakerOf);
+  static async begin(random: Random, temper: Temper): Promise<Politics> {
+    const { period, seated, seats } = temper;
+    const stakers = KEYS.slice(0, seats + 6).map(stakerOf);
     const genesis = await makeGenesis(
       KEYS.slice(0, seated),
       [
@@ -59,14 +78,14 @@ export class Politics {
         stored("upgrade.council", { threshold: 2, members: council.map(({ id }) => id) }),
         stored("upgrade.notice", 3),
         ...elections(
-          { period: PERIOD, lock: 30, seats, minStake: 2n * STAKE },
+          { period, lock: 30, seats, minStake: 2n * STAKE },
           KEYS.slice(0, seated).map((key) => [key, BigInt(2 + random.below(2)) * STAKE]),
           RICH,
         ),
       ],
       { genesisMillis: 5000, slotMillis: 1000, maxTransactions: MAX_TRANSACTIONS },
     );
-    return new Politics(random, genesis, stakers);
+    return new Politics(random, temper, genesis, stakers);
   }
 
   /** For a child of the last of these blocks. Only reports can be refused, and they come first. */
@@ -77,7 +96,7 @@ export class Politics {
     const reports =
       number < 3 || isStalled ? [] : [...this.presences(chain), ...this.offences(chain)];
     const signed = [
-      ...this.stakers.flatMap((staker) => (random.below(8) ? [] : this.act(staker))),
+      ...this.stakers.flatMap((staker) => (random.below(this.temper.calm) ? [] : this.act(staker))),
       wallet.sign(random.pick(users), this.traffic.nextCall(), undefined, random.below(3) * 777),
       wallet.sign(random.pick([...council, users[0]]), this.councilCall(number)),
     ];
@@ -100,9 +119,11 @@ export class Politics {
 
   private presences(chain: StoryBlock[]): Hex[] {
     const { random } = this;
-    const named = () => chain.at(random.below(12) ? -1 : -1 - random.below(chain.length))!;
+    const oldest = this.temper.period + 16;
+    const named = () =>
+      chain.at(-random.pick([1, 1, 1, 1, 1, 2, oldest, oldest + 1])) ?? chain.at(-1)!;
     return [...this.running]
-      .filter(() => random.below(3) > 0)
+      .filter((key) => random.below(3) > 0 && !isResting(key, chain.length))
       .slice(-MAX_TRANSACTIONS / 2)
       .map((key) => presence(random.below(30) ? this.genesis.hash : OTHER_CHAIN, key, named()));
   }
@@ -110,7 +131,7 @@ export class Politics {
   /** One in six is an offence. The others only look like one. */
   private offences(chain: StoryBlock[]): Hex[] {
     const { random } = this;
-    if (random.below(2)) return [];
+    if (random.below(this.temper.peace)) return [];
     const { key } = random.pick(this.stakers);
     const first = reseal(chain.at(-1)!, { author: key });
     const second = reseal(first, { stateRoot: random.bytes(32) });
@@ -144,27 +165,34 @@ export class Politics {
 
   private act(staker: Staker): Hex[] {
     const { random, genesis, running } = this;
-    const amount = random.pick([0n, 5n, STAKE, STAKE, 2n * STAKE, 3n * STAKE, 2n * RICH]);
+    const amount = random.pick([0n, 0n, STAKE / 2n, STAKE, STAKE, 2n * RICH]);
     const rotate = () => {
       staker.key = this.unusedKeys.pop() ?? staker.key;
       running.add(staker.key);
-      return [tx.staking.bond(amount), register(genesis.hash, staker)];
+      const isNew = this.newcomers.delete(staker);
+      return [
+        ...(isNew ? [tx.staking.bond(BigInt(2 + random.below(3)) * STAKE)] : []),
+        register(genesis.hash, staker),
+      ];
     };
     const toggleNode = () => {
       if (!running.delete(staker.key)) running.add(staker.key);
       return [];
     };
-    const calls = random.pick<() => Call[]>([
-      rotate,
-      rotate,
-      () => (random.below(3) && running.has(staker.key) ? [] : toggleNode()),
-      () => [tx.staking.bond(amount)],
-      () => [tx.staking.unbond(amount)],
-      () => [tx.staking.unbond(amount)],
-      () => [register(genesis.hash, staker)],
-      () => [register(OTHER_CHAIN, { ...staker, key: pauper })],
-      () => (random.below(2) ? [] : [tx.staking.stepDown()]),
-    ])();
+    const calls =
+      this.newcomers.has(staker) && random.below(2)
+        ? rotate()
+        : random.pick<() => Call[]>([
+            rotate,
+            rotate,
+            () => (random.below(3) && running.has(staker.key) ? [] : toggleNode()),
+            () => [tx.staking.bond(amount)],
+            () => [tx.staking.unbond(amount)],
+            () => [tx.staking.unbond(amount)],
+            () => [register(genesis.hash, staker)],
+            () => [register(OTHER_CHAIN, { ...staker, key: pauper })],
+            () => (random.below(2) ? [] : [tx.staking.stepDown()]),
+          ])();
     return calls.map((call) => this.wallet.sign(staker.owner, call));
   }
 
