@@ -27,11 +27,13 @@ import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.GetJustifications;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Justifications;
+import kestrel.protocol.wire.MemberMask;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Request;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.Wants;
 import kestrel.transport.Identity;
 import kestrel.transport.Transport;
 import lab.record.Recorder;
@@ -97,6 +99,7 @@ final class ListeningPeer implements AutoCloseable {
         peers.put(peer, dialled);
         transport.send(peer, new Hello(Hello.VERSION, genesis.hash(), "lab", "", List.of()));
         report(peer);
+        transport.send(peer, new Wants(false, false, null, MemberMask.EVERYBODY));
       }
       case Event.DialFailed(Address address, _) -> undialled.add(address);
       case Event.Disconnected(PeerId peer, _, _) -> {

@@ -34,6 +34,7 @@ import kestrel.protocol.wire.Origin;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.Wants;
 
 /** One keyless engine that follows votes, whose peers are played by the test. */
 public final class PeerStory {
@@ -87,6 +88,11 @@ public final class PeerStory {
     nowMillis = endMillis;
   }
 
+  /** Time passes, and the engine hears nothing of it. */
+  void sleep(long millis) {
+    nowMillis += millis;
+  }
+
   public PeerId connect(Key identity, boolean dialled) {
     return connect(identity, Origin.named("host" + connections), dialled);
   }
@@ -114,6 +120,7 @@ public final class PeerStory {
     hear(peer, new Hello(Hello.VERSION, genesis.hash(), "test", "", proofs));
     verify();
     hear(peer, atGenesis);
+    hear(peer, Wants.EVERYTHING);
     return peer;
   }
 

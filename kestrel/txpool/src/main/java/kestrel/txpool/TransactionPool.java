@@ -11,6 +11,7 @@ import kestrel.execution.speculation.Candidates;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.store.api.StateGone;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionPool {
   /** Hears of every transaction that enters or leaves, in order to gossip it. */
   public interface Listener {
-    void added(Transaction transaction, boolean local);
+    /** It has entered, or has become ready or stopped being so. */
+    void ranked(RankedTransaction transaction, boolean local);
 
     void gone(Transaction transaction);
 
@@ -85,10 +87,10 @@ public final class TransactionPool {
     watchers.remove(transaction, watcher);
   }
 
-  /** Every ready transaction is on offer, so that no number of refusals leaves the block short. */
-  public synchronized Candidates candidates(Header parent, int batchSize) {
+  /** For a block of at most {@code count}. No number of refusals leaves it short of that. */
+  public synchronized Candidates candidates(Header parent, int count) {
     return new Selection(
-        queues.firsts(), batchSize, this::readyAfter, sender -> nonceAt(parent, sender));
+        queues.firsts(), count, this::readyAfter, sender -> nonceAt(parent, sender));
   }
 
   public synchronized int size() {
@@ -257,12 +259,12 @@ public final class TransactionPool {
         PooledTransaction entry =
             new PooledTransaction(
                 transaction, valid, limits.weightOf(transaction), arrivals++, now);
+        entry.isLocal = local;
         SubmitResult admission = queues.add(entry, valid.accountNonce());
         if (admission instanceof SubmitResult.Added) {
           doubts.pooled(transaction);
           endings.remove(transaction);
           watchers.noteClaim(entry);
-          listener.added(transaction, local);
         }
         yield admission;
       }
@@ -411,6 +413,8 @@ public final class TransactionPool {
   private void tell(Transaction transaction, TransactionStatus fate) {
     if (fate.isLast() || fate instanceof TransactionStatus.InBlock) {
       listener.gone(transaction);
+    } else if (queues.get(transaction.hash()) instanceof PooledTransaction entry) {
+      listener.ranked(entry.rank, entry.isLocal);
     }
     watchers.tell(transaction.hash(), fate);
   }

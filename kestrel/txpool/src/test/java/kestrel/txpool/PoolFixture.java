@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 
 /** A pool on a {@link ToyChain}, and the moves that tests make with it. */
@@ -21,8 +22,8 @@ abstract class PoolFixture implements TransactionPool.Listener {
   }
 
   @Override
-  public void added(Transaction transaction, boolean local) {
-    gossiped.add(transaction);
+  public void ranked(RankedTransaction ranked, boolean local) {
+    gossiped.add(ranked.transaction());
   }
 
   @Override
