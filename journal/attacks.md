@@ -22,3 +22,11 @@ whole subnet's places after eight newcomers have come, and after the attackers h
 The honest user runs in a thread of its own, so that signing tens of thousands of junk transactions cannot pass for a slow
 network. Attacks on both clients share one network, which halves the time. The price is that a missed target names no
 client, and `--client` is there to find out which.
+
+## The costliest blocks
+
+The toll on depth stopped the known attack, of paths 890 nodes long. What got through was the opposite: paths just short enough to pay no toll, made
+of full branches that no two of them share. A put there rewrites ten nodes of 530 bytes for the price of an ordinary one.
+
+Measuring a block's disk failed twice. Linux's count of dirtied pages, and then its count of bytes written, both gave Ordo 0 MB for most blocks and up to 67 MB
+for a few, because a database puts its writes off. A second process now imports each block and reopens its database, which would have spoiled the timing of the first.
