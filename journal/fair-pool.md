@@ -17,7 +17,9 @@ since it may empty the account. The program is opaque, so the pool cannot add up
 **The rules.** A transaction weighs its length, but at least an equal part of the pool, so one figure bounds count and bytes.
 
 1. What is behind a gap may fill a quarter of the pool, and goes first. Tips are ignored there: a gap that has stood for
-   three checks goes first, and then the sender that holds most. A wallet's own gaps close within moments.
+   three checks goes first, then a sender that has had nothing ready, and among equals the sender that holds most. A sender
+   that has had something ready, and so pays a fee, may wait ten checks, because a nonce that went astray is offered again
+   only after five slots. Without that rank, ever new small senders pushed out the accepted end of a wallet's run.
 2. A ready run is worth its lowest priority. The cheapest run loses its last transaction, and the largest among equals.
    A sender that holds less than the mean, rounded down to a power of two, is spared and is let in at any priority.
 3. The n-th replacement for a nonce must add n tenths.

@@ -16,8 +16,8 @@ final class EvictionOrder {
       Comparator.comparingLong(queue -> -queue.arrival);
 
   /** Priority plays no part, since a transaction that cannot run may promise any tip. */
-  private static final Comparator<SenderQueue> STUCK_THEN_LARGEST =
-      Comparator.<SenderQueue, Boolean>comparing(queue -> !queue.isStuck())
+  private static final Comparator<SenderQueue> WORST_PROSPECT_THEN_LARGEST =
+      Comparator.comparing(SenderQueue::prospect)
           .thenComparingLong(queue -> -queue.futureWeight)
           .thenComparing(LATEST_FIRST);
 
@@ -26,7 +26,7 @@ final class EvictionOrder {
           .thenComparingLong(queue -> -queue.weight)
           .thenComparing(LATEST_FIRST);
 
-  private final TreeSet<SenderQueue> withGaps = new TreeSet<>(STUCK_THEN_LARGEST);
+  private final TreeSet<SenderQueue> withGaps = new TreeSet<>(WORST_PROSPECT_THEN_LARGEST);
 
   /** The others, by the {@link #magnitude} of their weight, so that small ones can be skipped. */
   private final List<TreeSet<SenderQueue>> runs =
@@ -60,6 +60,13 @@ final class EvictionOrder {
 
   @Nullable SenderQueue firstWithAGap() {
     return withGaps.isEmpty() ? null : withGaps.first();
+  }
+
+  /** Whether a holder gives up room behind its gap to a claimant that needs this much more. */
+  static boolean yieldsGap(SenderQueue holder, SenderQueue claimant, long extra) {
+    int byProspect = holder.prospect().compareTo(claimant.prospect());
+    return byProspect < 0
+        || (byProspect == 0 && holder.futureWeight > claimant.futureWeight + extra);
   }
 
   /** Among the runs that are not {@linkplain #isSmall small}. */

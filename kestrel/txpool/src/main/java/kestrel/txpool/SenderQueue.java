@@ -5,6 +5,19 @@ import org.jspecify.annotations.Nullable;
 
 /** One sender's transactions. Those from {@code accountNonce} up to {@code firstGap} are ready. */
 final class SenderQueue {
+  /** How well a sender's gaps deserve room, least first. Only the last costs the sender a fee. */
+  enum Prospect {
+    STUCK,
+    UNKNOWN,
+    ADVANCING
+  }
+
+  /** A wallet's nonces arrive out of order by moments, not by blocks. */
+  private static final int CHECKS_IF_UNKNOWN = 3;
+
+  /** Long enough for peers to offer again a nonce that went astray (N9). */
+  private static final int CHECKS_IF_ADVANCING = 10;
+
   /** Lower for a sender that came earlier. */
   final long arrival;
 
@@ -16,6 +29,9 @@ final class SenderQueue {
 
   /** How many checks in a row have found the same gap. */
   int checksAtGap;
+
+  /** Whether any of its entries has been ready. */
+  boolean hasAdvanced;
 
   /** How many ready entries have each priority. */
   private final TreeMap<Long, Integer> priorities = new TreeMap<>(Long::compareUnsigned);
@@ -34,9 +50,11 @@ final class SenderQueue {
     return priorities.isEmpty() ? -1 : priorities.firstKey();
   }
 
-  /** A wallet's nonces arrive out of order by moments, not by blocks. */
-  boolean isStuck() {
-    return checksAtGap >= 3;
+  Prospect prospect() {
+    if (checksAtGap >= (hasAdvanced ? CHECKS_IF_ADVANCING : CHECKS_IF_UNKNOWN)) {
+      return Prospect.STUCK;
+    }
+    return hasAdvanced ? Prospect.ADVANCING : Prospect.UNKNOWN;
   }
 
   PooledTransaction last() {

@@ -123,7 +123,7 @@ final class SenderQueues {
   /** Call once for each check, so that a gap that stays can be told from one that is closing. */
   void ageGaps() {
     for (SenderQueue queue : queues.values()) {
-      if (queue.futureWeight > 0 && !queue.isStuck()) {
+      if (queue.futureWeight > 0 && queue.prospect() != SenderQueue.Prospect.STUCK) {
         order.remove(queue);
         queue.checksAtGap++;
         order.add(queue);
@@ -168,7 +168,7 @@ final class SenderQueues {
     long bound = Math.max(limits.futureWeight(), order.futureWeight() + own.futureWeight);
     while (isOverfull(own, extra) || order.futureWeight() + own.futureWeight + extra > bound) {
       SenderQueue other = order.firstWithAGap();
-      if (other != null && (other.isStuck() || other.futureWeight > own.futureWeight + extra)) {
+      if (other != null && EvictionOrder.yieldsGap(other, own, extra)) {
         evictFrom(other);
       } else if (!giveWay(own, entry)) {
         return "there is no room behind nonce gaps; no priority would do, so send nonce %d first"
@@ -288,6 +288,7 @@ final class SenderQueues {
         (next = queue.entries.get(queue.firstGap)) != null;
         queue.firstGap++) {
       queue.checksAtGap = 0;
+      queue.hasAdvanced = true;
       setReady(queue, next, true);
     }
   }

@@ -47,6 +47,31 @@ class FairnessTest extends PoolFixture {
   }
 
   @Test
+  void anAdvancingWalletKeepsItsGapAgainstEverNewSendersUntilPeersCouldHaveFilledIt() {
+    offer(sentBy(1, 0, 0));
+    IntStream.range(2, 12).forEach(nonce -> offer(sentBy(1, nonce, 0)));
+    extend(sentBy(1, 0, 0));
+    for (int sender = 10; sender < 90; sender++) {
+      pool.offer(sentBy(sender, 9, 127));
+      if (sender % 10 == 0) {
+        extend();
+      }
+    }
+    offer(sentBy(1, 12, 0), sentBy(1, 1, 0));
+    assertThat(candidates()).hasSize(12);
+  }
+
+  @Test
+  void oneFeeDoesNotHoldAGapForEver() {
+    offer(sentBy(1, 0, 0));
+    IntStream.range(2, 18).forEach(nonce -> offer(sentBy(1, nonce, 0)));
+    extend(sentBy(1, 0, 0));
+    IntStream.range(0, 9).forEach(_ -> extend());
+    IntStream.range(1, 17).forEach(nonce -> offer(sentBy(2, nonce, 0)));
+    assertThat(gossiped).doesNotContain(sentBy(1, 2, 0));
+  }
+
+  @Test
   void aRunIsWorthItsLowestPriorityAndLosesItsEnd() {
     offer(sentBy(1, 0, 1));
     IntStream.range(1, 32).forEach(nonce -> offer(sentBy(1, nonce, 127)));

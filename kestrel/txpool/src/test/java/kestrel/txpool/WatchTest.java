@@ -58,6 +58,19 @@ class WatchTest extends PoolFixture {
   }
 
   @Test
+  void aTransactionIsOnOfferAgainWhenItsRivalIsRetracted() {
+    Transaction dearer = sentBy(1, 0, 9);
+    watch(dearer);
+    Block lost = extend(rival);
+    pool.offer(sentBy(1, 1, 0));
+    assertThat(candidates()).doesNotContain(dearer);
+
+    pool.retract(lost, chain.genesis);
+    extend();
+    assertThat(candidates()).hasSize(2).startsWith(dearer);
+  }
+
+  @Test
   void theWatchOutlastsAnyWaitForTheForkOfARival() {
     List<TransactionStatus> fates = watch(own);
     pool.retract(extend(own), chain.genesis);
