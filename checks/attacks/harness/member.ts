@@ -1,12 +1,15 @@
 // What the attacks of a dishonest member share: waiting for its turn, and finding out what became
 // of its blocks.
 
-import type { Hex } from "../../history/scale.js";
+import { blake256 } from "../../history/crypto.js";
+import { type Hex, unhex } from "../../history/scale.js";
+import { bytes } from "../protocol/transactions.js";
 import * as wire from "../protocol/wire.js";
 import type { Peer } from "./peer.js";
 import type { Scene } from "./scene.js";
 import { sleepUntil, slotStart, waitFor } from "./time.js";
 
+const JUNK_BYTES = 20_000;
 const ANSWER_MILLIS = 10_000;
 /** So that the slot has begun by the target's clock too. */
 const MARGIN_MILLIS = 20;
@@ -19,6 +22,16 @@ export async function awaitTurn(scene: Scene): Promise<(bodyRoot: Buffer) => wir
   const head = (await target.ask("tessera_status"))?.head;
   scene.mustHappen(head, "the target did not name its head");
   return (bodyRoot) => wire.makeHeader(head, slot, bodyRoot, network.spareKey);
+}
+
+/** Seals a block whose body is one transaction of random bytes. */
+export function junkBlock(scene: Scene, seal: (bodyRoot: Buffer) => wire.Header): wire.Block {
+  const transaction = bytes(unhex(scene.random.bytes(JUNK_BYTES)));
+  return { header: seal(wire.bodyRoot([blake256(transaction)])), body: [transaction] };
+}
+
+export function announceWhole({ header, body }: wire.Block): Buffer {
+  return wire.announce(header, body.map(wire.wholeEntry));
 }
 
 /** Answers requests for these blocks, and tells of each that it serves. */

@@ -17,6 +17,7 @@ const KEYS_PER_NODE = 3;
 const MEMBERS = FOUNDERS.length * KEYS_PER_NODE + 1;
 /** The spare key is the one whose turn is this slot, so that an attack need not wait long for it. */
 const SPARE_SLOT = 4;
+const FAR_SLOTS = 10_000;
 const ACCOUNTS = 1000;
 const FUNDS = 10n ** 6n * TSR;
 const PORTS_PER_NODE = 3;
@@ -109,7 +110,17 @@ export class Network {
 
   /** The next slot, at least one whole slot away, in which the spare key's turn comes first. */
   nextSpareSlot(): number {
-    let slot = currentSlot(this.clock) + 2;
+    return this.spareSlotFrom(currentSlot(this.clock) + 2);
+  }
+
+  /** This many turns of the spare key, none of which comes while an attack runs. */
+  farSpareSlots(count: number): number[] {
+    let slot = currentSlot(this.clock) + FAR_SLOTS;
+    return Array.from({ length: count }, () => (slot = this.spareSlotFrom(slot + 1)));
+  }
+
+  private spareSlotFrom(first: number): number {
+    let slot = first;
     while (this.authorOf(slot) !== this.spareKey) slot++;
     return slot;
   }

@@ -196,6 +196,18 @@ export function getState(id: number, block: Hex): Buffer {
   return message(Tag.GetState, uint(4, id), block, vec([]), NONE, uint(4, 2 ** 32 - 1));
 }
 
+/** One member's prevote, in the round that this Status gives. */
+export function prevote(status: Buffer, target: BlockId, voter: Signer, members: Signer[]): Buffer {
+  const cursor = fieldsOf(status);
+  const [_blocks, set, round] = [cursor.take(72), cursor.take(8), cursor.take(8)];
+  const choice = concat(uint(1, 0), target.hash, uint(4, target.number));
+  const index = members.indexOf(voter);
+  const bitmap = Buffer.alloc(Math.ceil(members.length / 8));
+  bitmap[index >> 3] = 1 << (index % 8);
+  const signature = voter.sign(concat(choice, round, set));
+  return message(Tag.Votes, set, round, choice, bytes(bitmap), bytes(bitmap), vec([signature]));
+}
+
 export interface Vote {
   /** The set and the round. */
   position: string;

@@ -133,6 +133,11 @@ public final class Consensus {
     header(header);
   }
 
+  /** D3: an earlier run diverged, on a block that is still rejected. */
+  public void stayDiverged() {
+    finalizing.stayDiverged();
+  }
+
   /** The driver holds the body of a header that it has given. */
   public void body(Hash hash) {
     BlockStatus status = placement.statusOf(hash);
@@ -371,7 +376,11 @@ public final class Consensus {
 
   /** Once the node has diverged, no clock moves it (D3). */
   public Header head() {
-    return (isDiverged() ? progress.notedHead() : tree.head()).header;
+    return headBlock().header;
+  }
+
+  private LiveBlock headBlock() {
+    return isDiverged() ? progress.notedHead() : tree.head();
   }
 
   public Position position() {
@@ -398,7 +407,7 @@ public final class Consensus {
 
   /** The block of this number from F to the head. */
   public @Nullable Header headChainAt(long number) {
-    LiveBlock block = tree.head().ancestorAt(number);
+    LiveBlock block = headBlock().ancestorAt(number);
     return block.number() == number ? block.header : null;
   }
 
@@ -456,10 +465,13 @@ public final class Consensus {
     return block != null && block.status == BlockStatus.HEADER && isWorthExecuting(block);
   }
 
-  /** A member can seal any number of blocks for future slots, so those wait for a vote (F10). */
+  /**
+   * A member can seal, and vote for, any number of blocks of future slots, so those wait for an
+   * honest member's vote (F10).
+   */
   private boolean isWorthExecuting(LiveBlock block) {
     return block.header.slot() <= clock.slot() + 1
-        || placement.isNamedFromAbove(block)
+        || votes.hasHonestBacker(block)
         || finalizing.isMarkedFromAbove(block);
   }
 

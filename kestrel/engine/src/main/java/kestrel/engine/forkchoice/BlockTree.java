@@ -38,6 +38,7 @@ public final class BlockTree {
   private LiveBlock bestVotable;
   private boolean hasRejected;
   private long version;
+  private long headerBytes;
 
   public BlockTree(Checkpoint checkpoint, SlotClock clock, Freshness freshness) {
     this.clock = clock;
@@ -132,6 +133,11 @@ public final class BlockTree {
     return hasRejected;
   }
 
+  /** The encoded size of all its headers. */
+  long headerBytes() {
+    return headerBytes;
+  }
+
   /** Rises whenever a block becomes live or F moves. */
   long version() {
     return version;
@@ -183,6 +189,7 @@ public final class BlockTree {
     bodiless.clear();
     changeBlocks.clear();
     hasRejected = false;
+    headerBytes = 0;
     finalized = target;
     bestVotable = target;
     target.becomeFinalized();
@@ -224,6 +231,7 @@ public final class BlockTree {
 
   private void index(LiveBlock block) {
     version++;
+    headerBytes += block.header.encode().length;
     blocks.put(block.header.hash(), block);
     bySlot.computeIfAbsent(block.header.slot(), _ -> new ArrayList<>(1)).add(block);
     if (block.isVotable() && block.isBetterThan(bestVotable)) {

@@ -106,11 +106,6 @@ public final class HeaderAdmission {
     return taken;
   }
 
-  /** Whether a vote or a justification names this live block, or one above it. */
-  public boolean isNamedFromAbove(LiveBlock block) {
-    return named.stream().map(tree::find).anyMatch(tip -> tip != null && tip.isAtOrAbove(block));
-  }
-
   public long nextWindowMillis() {
     return waiting.nextWindowMillis();
   }
@@ -205,9 +200,14 @@ public final class HeaderAdmission {
 
   /** A member can seal blocks for any number of future slots, so there is a bound on them (F10). */
   private boolean mustWaitForWindow(Header header, long nowMillis) {
-    return tree.blocks().size() >= EngineLimits.CROWDED_TREE
-        && !needed.contains(header.hash())
-        && genesis.params().windowMillis(header.slot(), header.rank()) > nowMillis;
+    boolean isCrowded =
+        tree.blocks().size() >= EngineLimits.CROWDED_TREE
+            || tree.headerBytes() >= limits.headerBytes();
+    return isCrowded && !needed.contains(header.hash()) && isEarly(header, nowMillis);
+  }
+
+  private boolean isEarly(Header header, long nowMillis) {
+    return genesis.params().windowMillis(header.slot(), header.rank()) > nowMillis;
   }
 
   private void noteMissingParent(Header header) {
@@ -227,16 +227,19 @@ public final class HeaderAdmission {
     }
   }
 
-  /** A block within its own author's allowance brings in a parent that was one too many. */
+  /**
+   * A block within its own author's allowance brings in a parent that was one too many. An early
+   * one does not, since a member has no end of later slots.
+   */
   private void admitWithParent(Header header, long nowMillis) {
     Header parent = waiting.find(header.parentHash());
     LiveBlock grandparent = parent == null ? null : tree.find(parent.parentHash());
-    if (parent == null || grandparent == null || mustWaitForWindow(parent, nowMillis)) {
+    if (parent == null || grandparent == null) {
       return;
     }
     ValidatorSet authors =
         Objects.requireNonNullElse(parent.announcement(), grandparent.nextAuthors);
-    if (mustWaitForWindow(header, nowMillis)) {
+    if (isEarly(header, nowMillis)) {
       waiting.lookAgainAtWindow(header);
     } else if (AuthorSchedule.passes(genesis, authors, parent, header)
         && isWithinAllowance(header, parent, authors)

@@ -59,6 +59,11 @@ public final class Finalizer {
     return diverged;
   }
 
+  /** D3: an earlier run diverged, on a block that is still rejected. */
+  public void stayDiverged() {
+    diverged = true;
+  }
+
   /** Whether the block will still be live once the F that is being written has moved. */
   public boolean willStayLive(LiveBlock block) {
     return pending == null || block.isAtOrAbove(pending);

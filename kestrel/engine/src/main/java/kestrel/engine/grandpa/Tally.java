@@ -47,6 +47,10 @@ public final class Tally {
     return voters.get(member);
   }
 
+  int voterCount() {
+    return voters.cardinality();
+  }
+
   BitSet equivocators() {
     return (BitSet) equivocators.clone();
   }

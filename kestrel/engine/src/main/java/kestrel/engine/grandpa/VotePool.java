@@ -3,6 +3,7 @@ package kestrel.engine.grandpa;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
@@ -20,6 +21,7 @@ import kestrel.engine.api.Outbox;
 import kestrel.engine.api.SavedRounds;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.HeaderAdmission;
+import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.vote.Ballot;
@@ -126,10 +128,15 @@ public final class VotePool {
       makeRoomForRound();
     }
     Round round = rounds.computeIfAbsent(ballot.position().round(), _ -> new Round());
+    boolean wasCredible = isCredible(ballot.position().round());
     Vote earlier = round.tally(ballot.kind()).add(set.indexOf(vote.voter()), vote);
     round.view = null;
     round.hasOwnVote |= own;
-    placement.need(ballot.target().hash());
+    if (!wasCredible && isCredible(ballot.position().round())) {
+      needOnlyWhatIsNamed();
+    } else if (wasCredible) {
+      placement.need(ballot.target().hash());
+    }
     outbox.tell(new News.VoteHeld(vote, own));
     if (earlier != null) {
       outbox.ask(new Effect.Equivocated(new Equivocation.DoubleVote(earlier, vote)));
@@ -162,11 +169,14 @@ public final class VotePool {
 
   /** Every block that a held vote names. */
   public List<BlockId> named() {
-    return rounds().stream()
-        .flatMap(round -> targets(round).stream())
-        .map(target -> target.ballot().target())
-        .distinct()
-        .toList();
+    return namedIn(_ -> true);
+  }
+
+  /** Whether more than f members name this block or a descendant, in one round and kind. */
+  public boolean hasHonestBacker(LiveBlock block) {
+    return rounds.values().stream()
+        .flatMap(round -> round.tallies.values().stream())
+        .anyMatch(tally -> hasHonestVoter(tally) && backers(tally, block) > set.tolerated());
   }
 
   public SavedRounds save(long lastRound) {
@@ -236,6 +246,40 @@ public final class VotePool {
   }
 
   private void needOnlyWhatIsNamed() {
-    placement.needOnly(named().stream().map(BlockId::hash).toList());
+    placement.needOnly(namedIn(this::isCredible).stream().map(BlockId::hash).toList());
+  }
+
+  private List<BlockId> namedIn(LongPredicate which) {
+    return rounds().stream()
+        .filter(which::test)
+        .flatMap(round -> targets(round).stream())
+        .map(target -> target.ballot().target())
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * A member has no end of later rounds, and so could exempt any number of blocks from the limits.
+   */
+  private boolean isCredible(long number) {
+    Round round = requireNonNull(rounds.get(number));
+    return number <= position.round() + 1
+        || round.hasOwnVote
+        || round.tallies.values().stream().anyMatch(this::hasHonestVoter);
+  }
+
+  private boolean hasHonestVoter(Tally tally) {
+    return tally.voterCount() > set.tolerated();
+  }
+
+  private int backers(Tally tally, LiveBlock block) {
+    BitSet members = new BitSet();
+    for (TargetVotes target : tally.targets()) {
+      if (tree.live(target.ballot().target()) instanceof LiveBlock named
+          && named.isAtOrAbove(block)) {
+        members.or(target.members());
+      }
+    }
+    return members.cardinality();
   }
 }

@@ -12,6 +12,7 @@ import kestrel.engine.api.EngineLimits;
 import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Equivocation;
+import kestrel.protocol.vote.VoteKind;
 import org.junit.jupiter.api.Test;
 
 class BlocksTest {
@@ -154,5 +155,63 @@ class BlocksTest {
         .filteredOn(h -> story.node.findHeader(h.hash()) != null)
         .hasSizeBetween(1, 20);
     assertThat(story.node.missingHeaders()).containsExactly(absent.id());
+  }
+
+  @Test
+  void anEarlyChildBringsInNoSurplusRivalUntilItsWindow() {
+    Story story = new Story(4);
+    story.atSlot(1);
+    Header surplus =
+        Stream.generate(() -> story.valid(story.block(story.genesis, 1)))
+            .limit(5)
+            .toList()
+            .getLast();
+    Header child = story.valid(story.block(surplus, 50));
+    assertThat(story.node.statusOf(surplus.hash())).isEqualTo(BlockStatus.WAITING);
+
+    story.atSlot(50);
+    assertThat(story.node.head()).isEqualTo(child);
+  }
+
+  @Test
+  void aVoteOfAFarRoundBringsInNoSurplusRivalUntilAnHonestMemberIsThere() {
+    Story story = new Story(4);
+    story.atSlot(1);
+    Header surplus =
+        Stream.generate(() -> story.valid(story.block(story.genesis, 1)))
+            .limit(5)
+            .toList()
+            .getLast();
+    story.send(story.votes(VoteKind.PREVOTE, 9, surplus, 1));
+    assertThat(story.node.statusOf(surplus.hash())).isEqualTo(BlockStatus.WAITING);
+
+    story.send(story.votes(VoteKind.PREVOTE, 9, story.genesis, 2));
+    assertThat(story.node.statusOf(surplus.hash())).isEqualTo(BlockStatus.VALID);
+  }
+
+  @Test
+  void bodiesOfTheFutureAreWantedOnlyAsFarAsAnHonestMemberBacksThem() {
+    Story story = new Story(4);
+    story.atSlot(1);
+    Header first = story.headerOnly(story.block(story.genesis, 50));
+    Header second = story.headerOnly(story.block(first, 51));
+    story.prevote(second, 1);
+    assertThat(story.node.missingBodies(10)).isEmpty();
+
+    story.prevote(first, 2);
+    assertThat(story.node.missingBodies(10)).containsExactly(first);
+  }
+
+  @Test
+  void headersOfTheFutureAreBoundedInBytes() {
+    Story story = new Story(new EngineLimits(4000, 4, 4), 4);
+    story.atSlot(1);
+    for (int slot = 50; slot < 250; slot++) {
+      story.headerOnly(story.block(story.genesis, slot));
+    }
+    assertThat(story.node.status().tips()).hasSizeBetween(1, 20);
+
+    Header timely = story.valid(story.block(story.genesis, 1));
+    assertThat(story.node.head()).isEqualTo(timely);
   }
 }
