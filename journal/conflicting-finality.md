@@ -15,4 +15,6 @@ At most eight answers are examined in a slot, on a thread of their own, so a for
 
 **The node carries on, and `/health` stays at 200.** Validators who have left can sign a rival of an old block at no cost. If that took every node out of service, the alarm would be a way to halt the network.
 
-**What remains.** A peer that is ahead, on a chain that has since elected other members, is dropped for a forgery by sync, perhaps before it has been asked. The simulator drives the engine alone, and so does not run the watch.
+**A rival is no forger.** A peer that is ahead, on a chain that has since elected other members, shows justifications that fail here. Sync used to drop it, perhaps before it had been asked for proof. It now does so only if the justification names a quorum of our own members.
+
+**What remains.** The simulator drives the engine alone, and so does not run the watch.

@@ -17,5 +17,5 @@ finalized block is off the pivot's chain must prove it from the checkpoint, or i
 **Two things that were wrong besides.** A checkpoint at or below the node's own set was accepted unread, whatever its hash. And a peer whose justifications failed was
 disconnected as a liar, which is just how a peer on a rival chain with another set looks. It now stays connected for the comparison.
 
-**What remains.** The join sees 12 peers, and a diverged Kestrel that was restarted accepts no connection. So the first defence is the checkpoint, which
+**What remains.** The join sees 12 peers, and none of them may be a Kestrel that has diverged. So the first defence is the checkpoint, which
 `kestrel checkpoint` refuses to print from a node that has diverged. A checkpoint taken after the bad block is the operator's decision to accept it.

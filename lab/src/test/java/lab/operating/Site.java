@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.wire.Address;
 import lab.ledger.Genesis;
@@ -115,6 +116,19 @@ final class Site implements AutoCloseable {
       }
     }
     throw new AssertionError(plan.name() + " kept answering " + method + " with " + answer);
+  }
+
+  /** Waits until the log has all of these. */
+  void awaitLog(String... phrases) throws IOException, InterruptedException {
+    long end = System.nanoTime() + PATIENCE.toNanos();
+    while (!Stream.of(phrases).allMatch(log()::contains) && System.nanoTime() < end) {
+      Thread.sleep(200);
+    }
+    assertThat(log()).contains(phrases);
+  }
+
+  private String log() throws IOException {
+    return Files.readString(folder.resolve("node.log"));
   }
 
   String page(String path) throws IOException, InterruptedException {

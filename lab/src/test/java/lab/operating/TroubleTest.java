@@ -9,10 +9,12 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import kestrel.crypto.Hash;
+import lab.Folders;
 import lab.ledger.Accounts;
 import lab.network.Client;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** What real nodes say when their disk, their files or their network cannot be relied on. */
 class TroubleTest {
@@ -38,9 +40,14 @@ class TroubleTest {
       halted.await("tessera_status", status -> status.get("divergence").isObject());
       ordo.awaitFinality();
 
-      assertThat(halted.refusalOf("checkpoint")).contains("do not join now");
-      assertThat(fullNode("new", ordo, halted).refusalOf("join", "--from-genesis"))
-          .contains("a quorum finalized #3", "rejects by rule", halted.plan.listen().toString());
+      for (String joiner : List.of("before-restart", "after-restart")) {
+        halted.await("tessera_status", status -> status.get("divergence").isObject());
+        assertThat(halted.refusalOf("checkpoint")).contains("do not join now");
+        assertThat(fullNode(joiner, ordo, halted).refusalOf("join", "--from-genesis"))
+            .contains("a quorum finalized #3", "rejects by rule", halted.plan.listen().toString());
+        halted.stop();
+        halted.start();
+      }
     }
   }
 
@@ -114,6 +121,55 @@ class TroubleTest {
       assertThat(node.await("tessera_status", _ -> true).get("alarm").asBoolean()).isTrue();
       assertThat(node.page("/health")).contains("conflicting-finality.json");
       assertThat(node.page("/metrics")).contains("kestrel_conflicting_finality 1");
+    }
+  }
+
+  @Test
+  void aLaunchNeedsTheOperatorsWordAndIsNotRepeatedWhenAnImageBringsThatBack() throws Exception {
+    Site.writeGenesis(root);
+    Path word = root.resolve("genesis.bin.launch");
+    Files.delete(word);
+    try (Site site = new Site(root, "only", Client.KESTREL, ALL_KEYS, List.of(), Map.of())) {
+      site.run("init", "--launch");
+      site.start();
+      site.awaitFinality();
+      site.stop();
+      assertThat(word).doesNotExist();
+      assertThat(site.refusalOf("init", "--launch")).contains("cannot be launched");
+
+      Folders.delete(site.folder.resolve("data"));
+      Files.createDirectory(word);
+      site.start();
+      JsonNode keys = site.await("tessera_status", _ -> true).get("keys");
+      assertThat(keys.findValuesAsString("trusted")).containsOnly("false");
+    }
+  }
+
+  @Test
+  void aWrongClockAndAKeyInUseElsewhereAreLoggedAndShownByHealth() throws Exception {
+    Site.writeGenesis(root);
+    Path offset = Files.writeString(root.resolve("offset"), "0");
+    try (Site first = validator("first", Map.of());
+        Site node =
+            new Site(
+                root,
+                "node",
+                Client.KESTREL,
+                List.of(),
+                List.of(first),
+                Map.of("test.clock_offset_file", offset.toString()));
+        Site twin = new Site(root, "twin", Client.KESTREL, ALL_KEYS, List.of(first), Map.of())) {
+      List.of(first, node).forEach(Site::start);
+      node.awaitFinality();
+      Files.writeString(offset, "-3600000");
+      node.awaitLog("The clock jumped by -", "behind most peers'", "ms ahead of the clock");
+      assertThat(node.page("/health")).contains("wrong_clock");
+      node.awaitFinality();
+
+      twin.start();
+      twin.awaitLog("KEY IN USE ELSEWHERE");
+      twin.await("tessera_status", _ -> true);
+      assertThat(twin.page("/health")).contains("\"ready\":false", "\"condition\":\"contested\"");
     }
   }
 

@@ -54,6 +54,11 @@ public final class Engine {
     protocol.restore(addresses);
   }
 
+  /** Before the first event: the node is still diverged (D3), and will only answer its peers. */
+  public void restoreDivergence() {
+    consensus.stayDiverged();
+  }
+
   public List<Effect> handle(Event event, long timerMillis) {
     boolean isDue = !hasStarted || timerMillis >= consensus.wakeMillis();
     consensus.tick(timerMillis);

@@ -37,6 +37,7 @@ import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Announce;
@@ -188,10 +189,12 @@ public final class MessageRouter {
             consensus.heartbeats(heartbeats.checked(check, result.good()));
             yield result.good() == check.heartbeats().size();
           }
-          case SignatureCheck.OfJustification _ -> {
+          case SignatureCheck.OfJustification check -> {
             sync.justifications.checked(result.justification());
             sync.lookAgain();
-            yield result.justification() != null;
+            // Other signers may be a rival chain's set, and the peer must stay to prove it (D4).
+            yield result.justification() != null
+                || !ValidJustification.hasQuorum(check.justification(), check.set());
           }
         };
     if (!allGood) {

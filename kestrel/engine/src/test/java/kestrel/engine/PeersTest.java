@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Justification;
+import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.Answer;
 import kestrel.protocol.wire.GetJustifications;
 import kestrel.protocol.wire.GetPeers;
@@ -15,6 +21,7 @@ import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Justifications;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +56,16 @@ class PeersTest {
     bench.verify();
 
     assertThat(bench.punished()).containsExactly(thief);
+  }
+
+  @Test
+  void aJustificationByARivalSetIsNoForgeryButOneThatNamesOurMembersFalselyIs() {
+    List<Key> rivals = List.of(PeerStory.identity(1), PeerStory.identity(2), PeerStory.identity(3));
+    showJustificationBy(rivals);
+    assertThat(bench.punished()).isEmpty();
+
+    PeerId forger = showJustificationBy(bench.set.members());
+    assertThat(bench.punished()).containsExactly(forger);
   }
 
   @Test
@@ -130,5 +147,25 @@ class PeersTest {
     assertThat(bench.take(Effect.Serve.class))
         .extracting(serve -> serve.query().request().id())
         .containsExactly(3L);
+  }
+
+  private PeerId showJustificationBy(List<Key> signers) {
+    Header header = bench.blockOfSlotOne().header();
+    Signature blank = Signature.fromBytes(new byte[Signature.BYTES]);
+    Ballot ballot = new Ballot(bench.firstRound, VoteKind.PRECOMMIT, header.id());
+    List<Justification.Precommit> precommits =
+        signers.stream()
+            .map(key -> Justification.Precommit.of(new Vote(ballot, key, blank)))
+            .toList();
+    Justification justification = new Justification(1, header.id(), precommits, List.of());
+
+    PeerId peer = bench.greetedPeer();
+    bench.hear(peer, new Status(header.id(), header.id(), bench.firstRound));
+    bench.pass(PeerStory.SLOT_MILLIS / 3);
+    long id = bench.sentTo(peer, GetJustifications.class).getFirst().id();
+    bench.hear(
+        peer, new Justifications(id, List.of(new Justifications.Item(header, justification))));
+    bench.verify();
+    return peer;
   }
 }

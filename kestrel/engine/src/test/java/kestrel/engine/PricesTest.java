@@ -31,7 +31,9 @@ class PricesTest {
     flood(flooder);
     bench.hear(neighbour, bench.atGenesis);
 
-    assertThat(paused()).containsOnly(flooder);
+    List<Effect.Pause> pauses = bench.take(Effect.Pause.class);
+    assertThat(pauses).extracting(Effect.Pause::peer).containsOnly(flooder);
+    assertThat(pauses.getLast().millis()).isGreaterThan(5 * PeerStory.SLOT_MILLIS);
     bench.pass(1000);
     assertThat(bench.dropped()).isEmpty();
   }
@@ -69,7 +71,7 @@ class PricesTest {
     PeerId peer = bench.greetedPeer();
     bench.hear(peer, new GetJustifications(1, 0));
     bench.take(Effect.Serve.class);
-    bench.handle(new Event.Served(peer, (256 + 100) << 20));
+    bench.handle(new Event.Served(peer, (192 + 56) << 20));
     bench.hear(peer, new GetJustifications(2, 0));
 
     bench.pass(990);

@@ -59,8 +59,11 @@ final class EngineRecovery {
 
   private static boolean isLaunch(Config config, Store store, Signer signer) {
     List<Key> keys = signer.logs().stream().map(SigningLog::key).toList();
+    // The launch folder may have come back unused, as with a machine's or a container's image.
     boolean isLaunch =
-        new Launch(config.genesis()).claim(keys, config.data()) && store.finalized().number() == 0;
+        new Launch(config.genesis()).claim(keys, config.data())
+            && store.finalized().number() == 0
+            && !signer.hasEverSigned();
     if (isLaunch) {
       log.info("This start launches a new network, so every signing log is trusted");
     }

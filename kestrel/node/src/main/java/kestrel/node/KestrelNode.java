@@ -19,7 +19,6 @@ import kestrel.rpc.json.Service;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.transport.Identity;
-import kestrel.transport.Traffic;
 import kestrel.transport.Transport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -86,20 +85,15 @@ public final class KestrelNode {
     NodeWiring node = new NodeWiring(config, world);
     files.push(node::stopped);
 
-    Traffic traffic = new Traffic();
-    if (node.startedDiverged()) {
-      node.idle();
-    } else {
-      Transport transport = new Transport(identity, config.network().listen(), node::post);
-      listeners.push(transport);
-      traffic = transport.traffic();
-      node.run(transport);
-    }
+    Transport transport = new Transport(identity, config.network().listen(), node::post);
+    listeners.push(transport);
+    node.run(transport);
     Service rpc = node.rpc();
     surroundings.moreMethods().accept(rpc.methods(), node::post);
     StatusCollector status = node.collector();
     listeners.push(
-        new MonitorServer(config.http(), rpc.access(), status::take, status.activity(), traffic));
+        new MonitorServer(
+            config.http(), rpc.access(), status::take, status.activity(), transport.traffic()));
     listeners.push(new RpcServer(config.rpc().listen(), rpc, threads.executor(NodeThread.RPC)));
     logStart(finalized, signer);
   }

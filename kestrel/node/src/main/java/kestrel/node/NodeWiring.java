@@ -52,7 +52,7 @@ final class NodeWiring {
   private final EventLoop loop;
   private final Activity activity = new Activity();
   private final DivergenceService divergences;
-  private final boolean startedDiverged;
+
   private final ShadowRecord shadow;
   private final SavedAddresses addresses;
   private final PoolService transactions;
@@ -71,7 +71,9 @@ final class NodeWiring {
     engine.consensus().explainTo(activity);
     loop = new EventLoop(engine, clock, threads);
     divergences = new DivergenceService(chain, config.data(), threads);
-    startedDiverged = divergences.stillDiverged();
+    if (divergences.stillDiverged()) {
+      engine.restoreDivergence();
+    }
     shadow = startShadowing(world.signer());
     addresses = new SavedAddresses(config.data(), threads.executor(NodeThread.FILES));
     engine.restore(addresses.read());
@@ -84,7 +86,8 @@ final class NodeWiring {
     boolean caughtUp = engine.consensus().isCaughtUp() && chain.highest().isReachedBy(finalized);
     view =
         new ChainView(
-            chain.store(), new ChainHead(finalized, finalized, caughtUp, startedDiverged));
+            chain.store(),
+            new ChainHead(finalized, finalized, caughtUp, engine.consensus().isDiverged()));
     TransactionPool pool = transactions.pool();
     collector =
         new StatusCollector(
@@ -95,11 +98,6 @@ final class NodeWiring {
         new ChainApi(
             view, chain.importer(), pool, Version.NUMBER, operator::peers, config.rpc().limits());
     operator.addTo(api.methods());
-  }
-
-  /** D3: the block of an earlier divergence has been executed again, and is still rejected. */
-  boolean startedDiverged() {
-    return startedDiverged;
   }
 
   /** Starts the engine, on a network that reports to {@link #post}. */
@@ -141,11 +139,6 @@ final class NodeWiring {
           stake.handled(consensus, clock.timerMillis());
           conflicts.handled(event, consensus, clock.timerMillis());
         });
-  }
-
-  /** Only answers questions. */
-  void idle() {
-    loop.idle();
   }
 
   void post(Event event) {

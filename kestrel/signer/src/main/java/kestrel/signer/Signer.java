@@ -63,6 +63,11 @@ public final class Signer implements StatementSigner, AutoCloseable {
     return logs.history();
   }
 
+  /** Whether a log or the mirror knows of any vote or seal on this chain. */
+  public boolean hasEverSigned() {
+    return logs.hasEverSigned();
+  }
+
   /** What opening the logs found that the operator should hear of. */
   public List<String> warnings() {
     return logs.warnings();

@@ -146,6 +146,12 @@ public final class SlashingProtection implements KeyLogs {
     }
   }
 
+  /** Opening has raised the mirror to the logs. */
+  boolean hasEverSigned() {
+    return keys.stream()
+        .anyMatch(key -> mirrored(key).isAheadOf(Watermark.NONE) || mirror.sealedSlot(key) > 0);
+  }
+
   Hash genesisHash() {
     return genesisHash;
   }

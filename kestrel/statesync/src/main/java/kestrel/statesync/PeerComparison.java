@@ -106,10 +106,11 @@ final class PeerComparison {
   /** A Kestrel that has diverged (D3) stays just below the block, and can serve its witness. */
   private void executeWhereItStands(SyncPeers.Peer peer, Header pivot) throws InterruptedException {
     long first = Math.max(peer.status().finalized().number(), trusted.header().number()) + 1;
-    long last = Math.min(peer.status().head().number() + 1, pivot.number());
-    if (last - first >= BLOCKS_TRIED) {
-      execute(peer, last);
-      last = first + BLOCKS_TRIED - 1;
+    // Its head is no bound, since one that restarts diverged gives F as its head.
+    long last = Math.min(first + BLOCKS_TRIED - 1, pivot.number());
+    long afterHead = Math.min(peer.status().head().number() + 1, pivot.number());
+    if (afterHead > last) {
+      execute(peer, afterHead);
     }
     for (long number = first; number <= last; number++) {
       if (!execute(peer, number)) {

@@ -9,7 +9,7 @@ public enum Budget {
   WORK(100_000_000, 2_000_000_000, 200, 400),
 
   /** Bytes of answers, with the work of making them. A peer in debt waits for its next answer. */
-  ANSWERS(100 << 20, 256 << 20, 120, 160),
+  ANSWERS(56 << 20, 192 << 20, 100, 280),
 
   /** Transactions, and their KiB, that did not enter the pool. Those beyond it are dropped. */
   REFUSALS(500, 16_384, 400, 1600),

@@ -67,11 +67,6 @@ public final class EventLoop {
     });
   }
 
-  /** Only answers questions, for a node that has started diverged (D3). */
-  public void idle() {
-    begin(_ -> {});
-  }
-
   private void begin(Consumer<Event> handle) {
     threads.after(
         NodeThread.CONSENSUS,

@@ -100,7 +100,7 @@ public record StatusCollector(
   }
 
   private Condition condition(ConsensusStatus status, long slot) {
-    if (status.diverged() || divergences.summary() != null) {
+    if (status.diverged()) {
       return Condition.DIVERGED;
     }
     if (activity.hasMetLocalFault()) {
@@ -137,14 +137,14 @@ public record StatusCollector(
               chain.store().genesis(), status.finalized().set(), status.head(), slot + ahead);
       nextSlots.putIfAbsent(authors.getFirst(), slot + ahead);
     }
-    boolean signing = status.signing() && divergences.summary() == null;
+
     return status.keys().stream()
         .map(key ->
             new Overview.Duty(
                 key.key().toString(),
                 key.member(),
                 key.trusted(),
-                key.voting() && signing,
+                key.voting() && status.signing(),
                 key.contested(),
                 nextSlots.get(key.key())))
         .toList();

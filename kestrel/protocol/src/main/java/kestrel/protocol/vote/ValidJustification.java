@@ -49,7 +49,8 @@ public final class ValidJustification {
     return setId;
   }
 
-  private static boolean hasQuorum(Justification justification, ValidatorSet set) {
+  /** Whether it names t members of the set and nobody else, whatever the signatures. */
+  public static boolean hasQuorum(Justification justification, ValidatorSet set) {
     Set<Key> voters = new HashSet<>();
     for (Justification.Precommit precommit : justification.precommits()) {
       if (!set.contains(precommit.voter()) || !voters.add(precommit.voter())) {
