@@ -36,8 +36,8 @@ and pacing that did not cure it. A profile of allocation named the dialler, whic
 bin/mvn -pl kestrel/consensus -am -Dtest=CostFuzzerTest -Dsurefire.failIfNoSpecifiedTests=false -Dfuzz.runs=80 -Dfuzz.slots=30 test
 ```
 
-The short form failed, as it should, with the check of a body's size removed, and with unasked answers decoded. It did **not**
-fail with the defences against planted headers removed, which `bin/attack junk-headers` covers. It does not see work that allocates
+The short form failed, as it should, with the check of a body's size removed, and with unasked answers decoded. Chance did **not**
+find planted headers, so the test now also plays that attack from a script. The fuzzer does not see work that allocates
 nothing, such as checking a signature, and it has no disk, no heartbeats and no change of set.
 
 **Not covered.** The simulator counts peers in debt but does not pause them. In 2,000 runs there were none.

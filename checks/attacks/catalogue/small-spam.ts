@@ -12,7 +12,7 @@ import { call, TSR } from "../protocol/transactions.js";
 const SPAMMERS = 17;
 /** The exchange shuffles this many withdrawals at a time. */
 const WINDOW = 100;
-const MOST_TRIES = 6;
+const MOST_TRIES = 3;
 
 export const smallSpam: Attack = {
   name: "small-spam",

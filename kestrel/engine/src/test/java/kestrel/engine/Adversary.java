@@ -95,6 +95,14 @@ final class Adversary {
     return () -> (random.nextBoolean() ? first : second).get();
   }
 
+  /** In turn, a dead header, and a child of it that claims a far number. */
+  Message plantedHeader() {
+    long next = finalized().number() + 1;
+    return new Announce(
+        latest.number() == next ? unsealed(latest.hash(), next + 4000) : unsealed(anyHash(), next),
+        null);
+  }
+
   Message answer(Request request) {
     if (request instanceof GetBlocks get && get.start() instanceof GetBlocks.DownFrom(Hash top)) {
       List<Blocks.Item> chain = new ArrayList<>();

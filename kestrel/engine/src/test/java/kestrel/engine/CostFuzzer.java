@@ -120,6 +120,27 @@ final class CostFuzzer {
     return inputs;
   }
 
+  /**
+   * Chance seldom plays this, whose cost comes late: strangers each leave dead headers with far-off
+   * children, and another then sends only Status.
+   */
+  void plantHeadersAndThenSendStatus() {
+    for (int visit = 0; visit < 20; visit++) {
+      repeat(1000, Origin.named("planter" + visit), adversary::plantedHeader);
+    }
+    repeat(1000, Origin.named("idler"), () -> bench.atGenesis);
+  }
+
+  private void repeat(int times, Origin origin, Supplier<Message> tactic) {
+    Rogue rogue = new Rogue(bench.greetedPeer(origin));
+    rogues.put(0, rogue);
+    meter("a connection", 1024, () -> {});
+    for (int left = times; left > 0 && isRead(rogue); left--) {
+      send(rogue, tactic.get());
+    }
+    hangUp(rogue, false);
+  }
+
   private void attack() {
     int who = random.nextInt(ROGUES);
     if (rogues.containsKey(who) && random.nextInt(10) == 0) {

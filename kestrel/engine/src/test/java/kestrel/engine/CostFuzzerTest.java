@@ -1,6 +1,7 @@
 package kestrel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -17,5 +18,10 @@ class CostFuzzerTest {
 
     System.out.println(inputs + " hostile messages in " + runs + " runs");
     assertThat(inputs).isGreaterThan(1000 * runs);
+  }
+
+  @Test
+  void plantedHeadersMakeNoLaterInputCostly() {
+    assertThatCode(new CostFuzzer(0)::plantHeadersAndThenSendStatus).doesNotThrowAnyException();
   }
 }

@@ -165,7 +165,9 @@ class GossipTest {
       bench.hear(alice, bench.atGenesis);
     }
 
-    assertThat(bench.take(Effect.Pause.class)).extracting(Effect.Pause::peer).containsOnly(alice);
+    List<Effect.Pause> pauses = bench.take(Effect.Pause.class);
+    assertThat(pauses).extracting(Effect.Pause::peer).containsOnly(alice);
+    assertThat(pauses.getLast().millis()).isGreaterThan(5 * PeerStory.SLOT_MILLIS);
   }
 
   @Test

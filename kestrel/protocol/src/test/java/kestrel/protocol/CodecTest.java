@@ -3,6 +3,7 @@ package kestrel.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
@@ -19,6 +20,8 @@ import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.StateNodes;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -79,6 +82,16 @@ class CodecTest {
     Ballot ballot = new Ballot(new Position(3, 2), VoteKind.PRECOMMIT, new BlockId(Hash.ZERO, 9));
     assertThat(Hex.encode(ballot.encode()))
         .isEqualTo("0x01" + "00".repeat(32) + "09000000" + "0200000000000000" + "0300000000000000");
+  }
+
+  @Test
+  void noMessageHasMoreItemsThanTheLimitHoweverManyBytesComeWithThem() {
+    byte[] most =
+        new StateNodes(1, Collections.nCopies(Message.MAX_LIST_ITEMS, new byte[16])).encode();
+    byte[] more =
+        new StateNodes(1, Collections.nCopies(Message.MAX_LIST_ITEMS + 1, new byte[16])).encode();
+    assertThat(Message.decode(most)).isInstanceOf(StateNodes.class);
+    assertThatThrownBy(() -> Message.decode(more)).hasMessageContaining("too many items");
   }
 
   private static Header child(long slot, int rank) {

@@ -59,6 +59,18 @@ class SignerTest {
   }
 
   @Test
+  void aSlotAtOrBelowTheFloorIsRefusedAfterAPowerCutToo() throws Exception {
+    Machine machine = Machine.trusted();
+    machine.start().carryOut(List.of(new SigningRequest.Trust(KEY, Position.ZERO, 9)));
+
+    Signer signer = machine.start();
+    for (long slot : List.of(8, 9)) {
+      assertThatThrownBy(() -> signer.carryOut(seal(slot, 0))).hasMessageContaining("(S4)");
+    }
+    assertThat(signer.carryOut(seal(10, 0)).sealed()).hasSize(1);
+  }
+
+  @Test
   void anOldLogThatLacksOnlyASealIsUntrusted() throws Exception {
     Machine machine = Machine.trusted();
     MemoryDisk old = machine.logDisk.copy();

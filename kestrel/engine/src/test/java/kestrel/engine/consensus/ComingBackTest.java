@@ -30,6 +30,23 @@ class ComingBackTest {
   }
 
   @Test
+  void aKeyWithoutItsLogLetsTheSlotsThatItMayHaveAuthoredGoBy() {
+    Story story = new Story(4, 0);
+    long slot = story.slotWhere(0, 0, 10);
+    story.loseLogs();
+    story.restart();
+    int rank = story.slotWhere(0, 0, slot - 4) == slot - 3 ? 1 : 0;
+    story.now = Story.PARAMS.windowMillis(slot - 3, rank);
+    story.finalizeBy(story.valid(story.block(story.genesis, slot - 3, rank, null)), 1, 2, 3);
+    assertThat(story.isVoting()).isTrue();
+    story.atSlot(slot);
+    assertThat(story.sealed).isEmpty();
+
+    story.atSlot(story.slotWhere(0, 0, slot));
+    assertThat(story.sealed).hasSize(1);
+  }
+
+  @Test
   void aRestartHoldsTheLoggedVoteAgainThoughItWasSignedAfterTheLastPersist() {
     Story story = new Story(4, 0);
     story.nextBlock();
