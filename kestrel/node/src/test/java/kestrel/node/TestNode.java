@@ -75,12 +75,7 @@ final class TestNode {
               new NodeWorld(threads, threads, chain, signer, identity(), challenge, random));
       TestWires wires = new TestWires(network, this, wiring::post);
       life = new Life(threads, chain, wiring, wires, new DirectClient(wiring.rpc()));
-      if (wiring.startedDiverged()) {
-        wires.cut();
-        wiring.idle();
-      } else {
-        wiring.run(wires);
-      }
+      wiring.run(wires);
     } catch (SignerException e) {
       throw new AssertionError("a node starts after any crash", e);
     }
