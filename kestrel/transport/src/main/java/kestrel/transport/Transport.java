@@ -63,6 +63,7 @@ public final class Transport implements PeerNetwork, AutoCloseable {
   private final Consumer<Event> events;
   private final SslContext listenerTls;
   private final SslContext diallerTls;
+  private final Channel listener;
   private final InetSocketAddress bound;
   private long connectionsMade;
 
@@ -84,12 +85,13 @@ public final class Transport implements PeerNetwork, AutoCloseable {
             .childHandler(onOpen(this::accept))
             .bind(listen.host(), listen.port())
             .awaitUninterruptibly();
+    this.listener = binding.channel();
     if (!binding.isSuccess()) {
       close();
       throw new IOException(
           "cannot listen for peers at " + listen + ": " + describe(binding.cause()));
     }
-    this.bound = (InetSocketAddress) binding.channel().localAddress();
+    this.bound = (InetSocketAddress) listener.localAddress();
   }
 
   public int port() {
@@ -154,6 +156,8 @@ public final class Transport implements PeerNetwork, AutoCloseable {
 
   @Override
   public void close() {
+    // A connection accepted while the loop stops would be logged with a stack trace.
+    listener.close().awaitUninterruptibly();
     group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     worker.shutdownNow();
   }

@@ -63,12 +63,12 @@ public final class RpcServer implements AutoCloseable {
                 })
             .bind(address.host(), address.port())
             .awaitUninterruptibly();
+    listener = bound.channel();
     if (!bound.isSuccess()) {
       close();
       throw new IOException(
           "cannot serve RPC on " + address + ": " + bound.cause().getMessage(), bound.cause());
     }
-    listener = bound.channel();
   }
 
   public int port() {
@@ -77,6 +77,8 @@ public final class RpcServer implements AutoCloseable {
 
   @Override
   public void close() {
+    // A connection accepted while the loop stops would be logged with a stack trace.
+    listener.close().awaitUninterruptibly();
     loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
