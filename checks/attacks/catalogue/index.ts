@@ -8,6 +8,7 @@ import { falseInvalid } from "./false-invalid.js";
 import { flashStake } from "./flash-stake.js";
 import { foreignEvidence } from "./foreign-evidence.js";
 import { forgedHistory } from "./forged-history.js";
+import { futureChain } from "./future-chain.js";
 import { idleSockets } from "./idle-sockets.js";
 import { junkHeaders } from "./junk-headers.js";
 import { openSeedFile } from "./open-seed-file.js";
@@ -16,6 +17,7 @@ import { poolSquat } from "./pool-squat.js";
 import { privateAddresses } from "./private-addresses.js";
 import { requestFlood } from "./request-flood.js";
 import { rivalBlocks } from "./rival-blocks.js";
+import { rivalsWithChildren } from "./rivals-with-children.js";
 import { rpcFromAWebPage } from "./rpc-from-a-web-page.js";
 import { silentSeats } from "./silent-seats.js";
 import { smallSpam } from "./small-spam.js";
@@ -36,6 +38,8 @@ export const ATTACKS = [
   blockBomb,
   oversizedBody,
   rivalBlocks,
+  rivalsWithChildren,
+  futureChain,
   twinKey,
   falseInvalid,
   emptyBlocks,
