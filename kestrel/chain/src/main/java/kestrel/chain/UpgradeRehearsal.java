@@ -95,14 +95,14 @@ public final class UpgradeRehearsal {
         faults.add(
             "the new program allows no %s block, by rule %s: %s"
                 .formatted(witnesses.isEmpty() ? "first" : "second", cause.rule(), cause.detail()));
-yield null;
+        yield null;
       }
       case BuildResult.Draft draft -> {
         Block block = new Block(draft.header().seal(NO_SEAL), draft.body());
         witnesses.add(executor.witness(context, block, author));
-yield draft;
-}
-};
+        yield draft;
+      }
+    };
   }
 
   private void compare(Block block, Verdict real, BuildResult.Draft draft) {
