@@ -211,7 +211,7 @@ describe("a network of four", { concurrency }, () => {
     "equivocate-blocks": /rejected #/,
     "bad-block": /rejected #/,
     "forge-justification": /bad justification/,
-    "withhold-bodies": /rank [12]/,
+    "withhold-bodies": /rank [1-3]/,
   };
   for (const [plant, sign] of Object.entries(SIGNS)) {
     it(`carries on past a member that does ${plant}`, async (context) => {

@@ -17,7 +17,7 @@ const ACCOUNT_PREFIX = "26aa394eea5630e07c48ae0c9558cef7b99d880ec681799c0cf30e88
 export const FULL_PRESET = {
   genesisMillis: 0,
   slotMillis: 6000,
-  ranks: 3,
+  ranks: 6,
   maxTransactions: 2000,
   maxBodyBytes: 2_097_152,
   beginFuel: 100e6,

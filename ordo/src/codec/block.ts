@@ -24,7 +24,7 @@ export type Params = Decoded<typeof Params>;
 export const Params = struct({
   genesisMillis: below48Bits,
   slotMillis: ranged(u32, 60, Infinity),
-  ranks: ranged(u8, 1, 3),
+  ranks: ranged(u8, 1, 6),
   maxTransactions: ranged(u32, 0, 65_535),
   maxBodyBytes: ranged(u32, 1, 2 ** 24),
   beginFuel: below48Bits,

@@ -49,10 +49,6 @@ export class Clock {
     return this.slotsSince(0);
   }
 
-  isEarly({ slot, rank }: Pick<Header, "slot" | "rank">): boolean {
-    return this.now < this.slots.window(slot, rank);
-  }
-
   /** Whenever F is loaded or moves. */
   follow(finalized: Header): void {
     if (finalized.number === 0) return;

@@ -15,6 +15,7 @@ import { Rounds } from "./rounds.js";
 import { ValidatorSet, type Position } from "./set.js";
 import { Slots, STALL_SLOTS } from "./slots.js";
 import { BlockTree, type Status, type TreeBlock } from "./tree.js";
+import { Turns } from "./turns.js";
 
 /** What sets one start apart from another (S2). */
 export interface Start {
@@ -50,6 +51,7 @@ export class Consensus {
   readonly slots: Slots;
   readonly clock: Clock;
   readonly challenge: Challenge;
+  readonly turns: Turns;
   readonly tree: BlockTree;
   /** In ascending key order. */
   readonly signers: Signer[];
@@ -74,7 +76,8 @@ export class Consensus {
     this.clock = new Clock(this.slots, start.wallMillis);
     this.challenge = start.challenge;
     this.signers = signers.toSorted((a, b) => (a.key < b.key ? -1 : 1));
-    this.tree = new BlockTree(genesis, this.clock, saved.finalized, saved.set.keys);
+    this.turns = new Turns(this.clock, () => this.set.t);
+    this.tree = new BlockTree(genesis, this.clock, this.turns, saved.finalized, saved.set.keys);
     this.rounds = new Rounds(this.tree, saved.set, saved.round);
     this.heartbeats = new Heartbeats(this.clock, saved.set);
     this.startKeys(start.isLaunch);
@@ -122,19 +125,11 @@ export class Consensus {
     return this.signers.filter(({ key, contested }) => !contested && this.set.has(key));
   }
 
-  /** How long until a window opens, half of the slot has passed, or a round's wait ends. */
-  get restMillis(): number {
-    const { slots, slot, clock, wakeTimer = -Infinity } = this;
-    const windows = [1, 2, 3].map((rank) => slots.window(slot, rank) - clock.now);
-    const waits = [2, 4].map((periods) => wakeTimer + periods * slots.T - clock.timer);
-    const rests = [...windows, ...waits, slots.half - clock.millisIntoSlot];
-    return Math.min(...rests.filter((millis) => millis > 0));
-  }
-
   /** Returns false for a bad signature. */
   takeVote(vote: Vote): boolean {
     if (!this.rounds.wants(vote)) return true;
     if (!verify(vote.key, voteMessage(vote), vote.signature)) return false;
+    this.turns.hear(vote.key);
     this.hold(vote);
     return true;
   }

@@ -4,7 +4,6 @@
  * not. Inputs may arrive during such a wait (F10), but only rules move F and the position.
  */
 
-import { authors } from "../chain/schedule.js";
 import { sealHeader, ZERO_CHALLENGE, type Header, type Key } from "../codec/block.js";
 import { PRECOMMIT, PREVOTE, PROPOSAL } from "../codec/votes.js";
 import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
@@ -109,9 +108,10 @@ function author(node: Consensus): Firing | undefined {
   if (node.duty?.built) return seal(node, node.duty);
   const { slot, tree } = node;
   if (node.duty?.slot === slot || slot <= tree.head.header.slot) return undefined;
-  for (const [rank, key] of authors(node.genesis, tree.head.nextAuthors, slot).entries()) {
+  const authors = tree.authorsOn(tree.head);
+  for (const key of node.turns.order(authors)) {
     const signer = node.signers.find((own) => own.key === key);
-    const duty = signer && { signer, parent: tree.head, slot, rank };
+    const duty = signer && { signer, parent: tree.head, slot, rank: authors.indexOf(key) };
     if (duty && mayAuthor(node, duty)) {
       node.duty = duty;
       return [{ type: "build", duty }];
@@ -120,19 +120,30 @@ function author(node: Consensus): Firing | undefined {
 }
 
 function mayAuthor(node: Consensus, duty: Duty): boolean {
-  const { tree, clock } = node;
+  const { tree } = node;
   const head = tree.head.header;
   const isRival = (block: TreeBlock) => {
     const { header } = block;
     const isBetter = header.slot === duty.slot && tree.isBetter(header, head);
-    return isBetter && !clock.isEarly(header) && block.isReady;
+    return isBetter && !tree.isEarly(block) && block.isReady;
   };
   return (
     head.slot < duty.slot &&
-    !clock.isEarly(duty) &&
     maySeal(node, duty) &&
+    isTurnOf(node, duty) &&
     ![...tree.unexecuted].some(isRival)
   );
+}
+
+/** Backups wait longer for a block that is on its way, and while finality lags. */
+function isTurnOf({ tree, clock, slots }: Consensus, { signer, parent, slot }: Duty): boolean {
+  const turn = tree.turnOf(signer.key, parent);
+  const isAwaited = ({ header, status, author }: TreeBlock) =>
+    header.slot === slot && status === "header" && tree.turnOf(author, parent) < turn;
+  const widths = parent.children.some(isAwaited) ? turn + 1 : turn;
+  const isLagging = parent.header.number > tree.finalized.header.number + 1;
+  const lagMillis = isLagging ? Math.floor((turn * slots.millis) / 3) : 0;
+  return clock.millisIntoSlot >= Math.max(widths * slots.width, lagMillis);
 }
 
 /** S4 */
@@ -237,6 +248,9 @@ function* vote(node: Consensus, signers: Signer[], kind: number, target: TreeBlo
   }
   yield* saveLogs(node);
   const votes = signers.filter(({ voting }) => voting).map((signer) => signer.sign(ballot));
-  for (const signed of votes) node.hold(signed);
+  for (const signed of votes) {
+    node.turns.hear(signed.key);
+    node.hold(signed);
+  }
   for (const signed of votes) yield { type: "voted", vote: signed };
 }

@@ -1,4 +1,4 @@
-/** Slots and windows (B1), and the timer unit T (F1). */
+/** Slots (B1), their windows (B8), and the timer unit T (F1). */
 
 import type { Params } from "../codec/block.js";
 
@@ -8,11 +8,13 @@ export const STALL_SLOTS = 5;
 export class Slots {
   readonly millis: number;
   readonly half: number;
+  readonly width: number;
   readonly T: number;
 
   constructor(private readonly params: Params) {
     this.millis = params.slotMillis;
     this.half = Math.floor(this.millis / 2);
+    this.width = Math.floor(this.millis / Math.max(params.ranks, 3));
     this.T = Math.floor(this.millis / 6);
   }
 
@@ -25,7 +27,7 @@ export class Slots {
     return Math.floor((now - this.params.genesisMillis) / this.millis);
   }
 
-  window(slot: number, rank: number): number {
-    return this.start(slot) + Math.floor((rank * this.millis) / 3);
+  window(slot: number, turn: number): number {
+    return this.start(slot) + turn * this.width;
   }
 }

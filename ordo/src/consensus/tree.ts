@@ -1,9 +1,10 @@
 /** The blocks above F: where each header belongs (B4), its status (B5) and fork choice (B6). */
 
-import { authorIfPasses } from "../chain/schedule.js";
+import { authorIfPasses, authors } from "../chain/schedule.js";
 import type { Challenge, Hash, Header, Key } from "../codec/block.js";
 import type { Justification } from "../codec/votes.js";
 import type { Clock } from "./clock.js";
+import type { Turns } from "./turns.js";
 
 export type Status = "header" | "whole" | "valid" | "rejected";
 
@@ -81,10 +82,12 @@ export class BlockTree {
   private mayPlace = false;
   /** No valid block that is early can become the head before this time. */
   private nextWindowMillis = Infinity;
+  private chosenInSlot?: number;
 
   constructor(
     private readonly genesis: Header,
     private readonly clock: Clock,
+    private readonly turns: Turns,
     finalized: Header,
     set: Key[],
   ) {
@@ -205,24 +208,49 @@ export class BlockTree {
 
   /** Chooses the head again if time has made a block early, or no longer so, and notes a change. */
   keepTime(): void {
-    const isHeadEarly = this.head !== this.finalized && this.clock.isEarly(this.head.header);
-    if (isHeadEarly || this.clock.now >= this.nextWindowMillis) this.chooseHead();
+    const { now, slot } = this.clock;
+    const mayChange = slot !== this.chosenInSlot || now >= this.nextWindowMillis;
+    if (mayChange || this.isEarly(this.head)) this.chooseHead();
     if (this.head === this.notedHead) return;
     this.notedHead = this.head;
     this.headAtTimer = this.clock.timer;
     this.clock.meet(this.head.header);
+    this.turns.keepTime();
   }
 
   private chooseHead(): void {
+    this.turns.keepTime();
+    this.chosenInSlot = this.clock.slot;
     this.nextWindowMillis = Infinity;
     this.head = this.bestValidFrom(this.finalized);
   }
 
+  /** The current slot's authors for a child of `parent`, by rank. */
+  authorsOn(parent: TreeBlock): Key[] {
+    return authors(this.genesis, parent.nextAuthors, this.clock.slot);
+  }
+
+  /** B8, in the current slot. */
+  turnOf(author: Key, parent: TreeBlock): number {
+    return this.turns.order(this.authorsOn(parent)).indexOf(author);
+  }
+
+  /** A block of another slot has no turn, but is early exactly until that slot starts. */
+  private opensMillis({ header: { slot }, author, parent }: TreeBlock): number {
+    return this.clock.slots.window(
+      slot,
+      slot === this.clock.slot ? this.turnOf(author, parent!) : 0,
+    );
+  }
+
+  isEarly(block: TreeBlock): boolean {
+    return block !== this.finalized && this.clock.now < this.opensMillis(block);
+  }
+
   /** Whether a block is not early. If it is, `keepTime` looks again when its window opens. */
-  private hasOpened({ header }: TreeBlock): boolean {
-    if (!this.clock.isEarly(header)) return true;
-    const opens = this.clock.slots.window(header.slot, header.rank);
-    this.nextWindowMillis = Math.min(this.nextWindowMillis, opens);
+  private hasOpened(block: TreeBlock): boolean {
+    if (!this.isEarly(block)) return true;
+    this.nextWindowMillis = Math.min(this.nextWindowMillis, this.opensMillis(block));
     return false;
   }
 

@@ -25,7 +25,7 @@ export class Executor {
     const ready = [...tree.unexecuted].filter(({ status, parent }) => {
       return status === "whole" && parent!.status === "valid";
     });
-    const next = tree.best(ready, ({ header }) => !consensus.clock.isEarly(header));
+    const next = tree.best(ready, (block) => !tree.isEarly(block));
     const duty = consensus.duty?.built === undefined ? consensus.duty : undefined;
     if (duty && !(next && tree.isBetter(next.header, tree.head.header))) this.run(this.build(duty));
     else if (ready.length > 0) this.run(this.import(next ?? ready[0]));

@@ -26,7 +26,7 @@ import { describe, report } from "../report.js";
 
 export const CLIENT = { name: "ordo", version: "1.0.0" };
 
-/** So that a jump of the wall clock is soon noticed. */
+/** So that the end of a wait, or a jump of the wall clock, is soon noticed. */
 const LONGEST_REST_MILLIS = 50;
 
 interface Events {
@@ -139,7 +139,10 @@ export class Node extends EventEmitter<Events> {
         this.now();
       }
       clearTimeout(this.timer);
-      const sleepMillis = Math.min(this.consensus.restMillis, LONGEST_REST_MILLIS);
+      const { slots, clock } = this.consensus;
+      const toNextWindow = slots.width - (clock.millisIntoSlot % slots.width);
+      const toNextSlot = slots.millis - clock.millisIntoSlot;
+      const sleepMillis = Math.min(toNextWindow, toNextSlot, LONGEST_REST_MILLIS);
       this.timer = setTimeout(() => this.wake(), sleepMillis);
       this.publish();
       this.executor.startNext();

@@ -133,7 +133,7 @@ function* genesisHeaders() {
   const allowed = {
     genesis_millis: [0, 2 ** 48 - 1],
     slot_millis: [60, 2 ** 32 - 1],
-    ranks: [1, 3],
+    ranks: [1, 6],
     max_transactions: [0, 65_535],
     max_body_bytes: [1, 2 ** 24],
     begin_fuel: [0, 2 ** 48 - 1],

@@ -12,6 +12,7 @@ import { programs } from "./programs.js";
 import { restarts } from "./restarts.js";
 import { signatures } from "./signatures.js";
 import { proofs, tries } from "./tries.js";
+import { turns } from "./turns.js";
 import { toLine, type Vector } from "./vector.js";
 import { witnesses } from "./witnesses.js";
 
@@ -29,6 +30,7 @@ export const FILES: Record<string, () => Iterable<Vector>> = {
   finality,
   restarts,
   clocks,
+  turns,
   messages,
 };
 

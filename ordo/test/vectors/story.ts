@@ -6,7 +6,7 @@
 import { toHex } from "../../src/codec/scale.js";
 import { KeyPair } from "../../src/crypto.js";
 import { announcement, compact, FULL_PRESET, H, header, join, paramsItem } from "./vector.js";
-import { echo, preDigest, range, seal, uint, vec, type Vector } from "./vector.js";
+import { echo, preDigest, range, seal, uint, vec, type Params, type Vector } from "./vector.js";
 
 export const SLOT = FULL_PRESET.slot_millis;
 export const T = SLOT / 6;
@@ -104,9 +104,9 @@ export class Story {
   private readonly steps: object[] = [];
   private readonly states: object[] = [{ signed: [] }];
 
-  constructor(size = 4) {
+  constructor(size = 4, params: Partial<Params> = {}) {
     const [set, root] = [range(size), H("state")];
-    const items = [paramsItem(FULL_PRESET), announcement(set.map(keyOf))];
+    const items = [paramsItem({ ...FULL_PRESET, ...params }), announcement(set.map(keyOf))];
     const bytes = header(Buffer.alloc(32), 0, root, [], items);
     this.genesis = { hash: H(bytes), number: 0, bytes, root, set };
     this.firstSetId = this.genesis.hash.readUIntLE(0, 6);

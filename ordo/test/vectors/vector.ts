@@ -62,7 +62,7 @@ export function announcement(keys: Buffer[], weight = 1, delay = 0, tag = 1): Bu
   return join(4, "FRNK", bytes(tag, vec(members), uint(delay, 4)));
 }
 
-/** X9 */
+/** X9, but with three ranks, so that a set of four has a member that is no author. */
 export const FULL_PRESET = {
   genesis_millis: 1_800_000_000_000,
   slot_millis: 6000,

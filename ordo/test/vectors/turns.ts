@@ -1,0 +1,223 @@
+/** Scripts about six ranks, and the order in which they take turns (B7, B8). A width is T here. */
+
+import { authored, PROPOSAL, SLOT, Story, T, timeOf, unknown } from "./story.js";
+import type { Block } from "./story.js";
+import { FULL_PRESET, range, type Vector } from "./vector.js";
+
+const MEMBERS = range(7);
+
+/** Prevotes that decide nothing, by all but the authors of those ranks in `slot`. Five are t. */
+function allBut(s: Story, slot: number, ranks: number[], round = 1) {
+  const silent = ranks.map((rank) => s.author(slot, rank));
+  const members = MEMBERS.filter((member) => !silent.includes(member));
+  return s.prevotes(members, round, unknown("elsewhere"));
+}
+
+/** Keys that vote in no early round, and seal no slot before this one. */
+const sealing = (slot: number, ...own: number[]) => ({
+  own,
+  log: { floor: 9, lastSlot: slot - 1 },
+});
+
+/** Gives the block of each rank in slot 2. */
+type Telling = (s: Story, genesis: Block, ...ranked: Block[]) => Story;
+
+/** The block becomes the head exactly as the window of that turn opens. */
+function opens(s: Story, block: Block, turn: number): Story {
+  s.valid(block).tick(2, turn * T - 1, { head: s.genesis });
+  return s.tick(2, turn * T, { head: block });
+}
+
+const STORIES: Record<string, Telling> = {
+  "B8: with nobody heard, the sixth rank has the last window": (s, _, ...ranked) =>
+    opens(s.tick(1), ranked[5], 5),
+
+  "B2: there is no seventh rank": (s, genesis) =>
+    s.tick(3).give(s.child(genesis, 2, { rank: 6 }), "valid", { head: genesis }),
+
+  "B8: a heard author goes before two that were not": (s, _, ...ranked) =>
+    opens(s.tick(1).votes(allBut(s, 2, [0, 1])), ranked[2], 0),
+
+  "B8: the authors not heard go last, in order of rank": (s, _, first, __, third) => {
+    s.tick(1).votes(allBut(s, 2, [0, 2]));
+    return opens(s, third, 5).give(first, "valid", { head: first });
+  },
+
+  "B8: a lower rank wins only once its window opens": (s, _, first, second) => {
+    s.tick(1)
+      .votes(allBut(s, 2, [0]))
+      .valid(first, second);
+    return s.tick(2, 5 * T - 1, { head: second }).tick(2, 5 * T, { head: first });
+  },
+
+  "B8: with fewer than t heard, all count as heard": (s, _, ...ranked) =>
+    opens(s.tick(1).votes(allBut(s, 2, [0, 1, 2])), ranked[3], 3),
+
+  "B8: a vote of the current slot comes too late": (s, _, first) => {
+    s.tick(1)
+      .votes(allBut(s, 2, [0]))
+      .tick(2);
+    return opens(s.votes(allBut(s, 2, [])), first, 5);
+  },
+
+  "B8: a vote of two slots ago is forgotten, also if it comes again": (s, _, first) => {
+    s.tick(0)
+      .votes(allBut(s, 2, []))
+      .tick(1)
+      .votes(allBut(s, 2, []));
+    return opens(s.votes(allBut(s, 2, [0], 2)), first, 5);
+  },
+
+  "B8: a slot that is skipped hears nobody": (s, _, __, second) =>
+    opens(s.tick(0).votes(allBut(s, 2, [0])), second, 1),
+
+  "B8: a proposal is heard, if it is held": (s, genesis, first) => {
+    const author = s.author(2);
+    s.tick(1).votes(allBut(s, 2, [0]));
+    return opens(s.votes(s.cast(PROPOSAL, [author], author + 7, genesis)), first, 0);
+  },
+
+  "B8: a vote that is not held is not heard": (s, genesis, first) => {
+    const author = s.author(2);
+    s.tick(1)
+      .votes(allBut(s, 2, [0]))
+      .votes(s.prevotes([author], 1, genesis, 1));
+    return opens(s.votes(s.cast(PROPOSAL, [author], author + 8, genesis)), first, 5);
+  },
+
+  "B8: a node hears its own new vote": (s, genesis) => {
+    const [own, a] = [s.author(2, 1), s.child(genesis, 1)];
+    const [later, sooner] = [0, 1].map((rank) => s.child(a, 2, { rank }));
+    s.start({ own: [own] })
+      .tick(1)
+      .give(a, "valid", { signed: s.prevotes([own], 1, a) });
+    s.votes(allBut(s, 2, [0, 1, 2])).valid(later, sooner);
+    return s.tick(2, 0, { head: sooner });
+  },
+
+  "C5: reloaded votes are not heard": (s, _, __, second) => {
+    s.tick(1)
+      .votes(allBut(s, 2, [0]))
+      .restart(timeOf(1, T), {});
+    return opens(s, second, 1);
+  },
+
+  "B8: after a jump back, all are heard": (s, genesis, _, second) => {
+    s.tick(1)
+      .votes(allBut(s, 2, [0]))
+      .valid(second)
+      .tick(2, 0, { head: second });
+    return s.tick(3).jump(2, 0, { head: genesis }).tick(2, T, { head: second });
+  },
+
+  "B8: a slot that comes again starts its hearing afresh": (s, _, __, second) => {
+    s.tick(1)
+      .votes(allBut(s, 2, [0]))
+      .tick(2)
+      .jump(1);
+    return opens(s, second, 1);
+  },
+
+  "B8: every window of an earlier slot is open": (s, _, first) =>
+    s
+      .tick(1)
+      .votes(allBut(s, 2, [0]))
+      .valid(first)
+      .tick(2, T)
+      .tick(3, 0, { head: first }),
+
+  "B7: a heard backup signs as the slot starts": (s, _, ...ranked) => {
+    s.start(sealing(2, s.author(2, 2)));
+    return s
+      .tick(1)
+      .votes(allBut(s, 2, [0, 1]))
+      .tick(2, 0, authored(ranked[2]));
+  },
+
+  "B7: of several keys the earliest turn signs": (s, _, __, second) => {
+    s.start(sealing(2, s.author(2), s.author(2, 1)));
+    return s
+      .tick(1)
+      .votes(allBut(s, 2, [0]))
+      .tick(2, 5 * T, authored(second));
+  },
+
+  "B7: a header of an earlier turn, though of a higher rank, costs a width": (s, _, ...ranked) => {
+    s.start(sealing(2, s.author(2)));
+    s.tick(1)
+      .votes(allBut(s, 2, [0, 1]))
+      .give(ranked[5], "header");
+    return s.tick(2, 5 * T - 1).tick(2, 5 * T, authored(ranked[0]));
+  },
+
+  "B7: a header of a later turn, though of a lower rank, costs nothing": (s, _, first, second) => {
+    s.start(sealing(2, s.author(2, 1)));
+    return s
+      .tick(1)
+      .votes(allBut(s, 2, [0]))
+      .give(first, "header")
+      .tick(2, 0, authored(second));
+  },
+
+  "B7: two headers cost one width, and their rejection ends it": (s, _, first, second, third) => {
+    s.start(sealing(2, s.author(2, 2)));
+    s.tick(2)
+      .give(first, "header")
+      .give(second, "header")
+      .tick(2, 2 * T);
+    return s.give(first, "rejected").give(second, "rejected", authored(third));
+  },
+
+  "B7: a header on another parent costs nothing": (s, genesis, first) => {
+    const a = s.child(genesis, 1);
+    s.start(sealing(2, s.author(2, 1)));
+    s.tick(1).valid(a).give(first, "header");
+    return s.tick(2, T, authored(s.child(a, 2, { rank: 1 })));
+  },
+
+  "B7: while finality lags, turns are a third of a slot apart": (s, genesis) => {
+    const [a, b] = s.chain(genesis, 1, 2);
+    s.start(sealing(3, s.author(3, 2)));
+    s.tick(2)
+      .valid(a, b)
+      .tick(3, 4 * T - 1);
+    return s.tick(3, 4 * T, authored(s.child(b, 3, { rank: 2 })));
+  },
+
+  "B7: the fourth turn waits for finality": (s, genesis) => {
+    const [a, b] = s.chain(genesis, 1, 2);
+    const precommits = s.precommits(MEMBERS, 1, a);
+    s.start(sealing(3, s.author(3, 3)));
+    s.tick(2)
+      .valid(a, b)
+      .tick(3, SLOT - 1);
+    return s.justify(s.justification(1, a, precommits), authored(s.child(b, 3, { rank: 3 })));
+  },
+};
+
+/** A width is rounded down before it is multiplied. */
+function* widths() {
+  for (const [ranks, slotMillis, rank, millis] of [
+    [2, 6000, 1, 2000],
+    [3, 6002, 2, 4000],
+    [5, 6004, 4, 4800],
+    [6, 65, 5, 50],
+  ]) {
+    const s = new Story(7, { ranks, slot_millis: slotMillis });
+    const block = s.child(s.genesis, 1, { rank });
+    const tick = FULL_PRESET.genesis_millis + slotMillis + millis;
+    s.valid(block)
+      .step({ tick: tick - 1 }, { head: s.genesis })
+      .step({ tick }, { head: block });
+    yield s.told(`B8: the last window of ${ranks} in a slot of ${slotMillis} ms`);
+  }
+}
+
+export function* turns(): Iterable<Vector> {
+  for (const [name, write] of Object.entries(STORIES)) {
+    const s = new Story(MEMBERS.length, { ranks: 6 });
+    const ranked = range(6).map((rank) => s.child(s.genesis, 2, { rank }));
+    yield write(s, s.genesis, ...ranked).told(name);
+  }
+  yield* widths();
+}
