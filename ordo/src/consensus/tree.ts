@@ -227,7 +227,7 @@ export class BlockTree {
 
   /** The current slot's authors for a child of `parent`, by rank. */
   authorsOn(parent: TreeBlock): Key[] {
-    return authors(this.genesis, parent.nextAuthors, this.clock.slot);
+    return authors(this.genesis, parent.nextAuthors, parent.header, this.clock.slot);
   }
 
   /** B8, in the current slot. */

@@ -17,10 +17,12 @@ import type { BlockTree } from "../consensus/tree.js";
 import { Pool } from "../pool/pool.js";
 import type { SigningFolder } from "../signing/folder.js";
 import { Signer } from "../signing/signer.js";
+import { SHARES } from "../steps.js";
 import { Blocks } from "./blocks.js";
 import type { Config } from "./config.js";
 import { Executor } from "./executor.js";
 import { Records, type Divergence } from "./records.js";
+import { Reports } from "./reports.js";
 import { Time } from "./time.js";
 import { describe, report } from "../report.js";
 
@@ -50,8 +52,10 @@ export class Node extends EventEmitter<Events> {
   readonly pool: Pool;
   readonly blocks = new Blocks(this);
   readonly executor = new Executor(this);
+  private readonly reports = new Reports(this);
   divergence?: Divergence;
-  peerCount = 0;
+  /** The network keeps this. */
+  peers: ReadonlySet<{ status: { headNumber: number } }> = new Set();
 
   /** What listeners were last told. */
   readonly told: { head: Header; finalized: Header; voting: number; alarm: boolean };
@@ -79,7 +83,11 @@ export class Node extends EventEmitter<Events> {
     const start = { wallMillis: this.time.wall, challenge: toHex(randomBytes(16)), isLaunch };
     this.consensus = new Consensus(store.genesis, this.records.load(), active, start);
     this.tree = this.consensus.tree;
-    this.tree.admits = (block, parent) => this.blocks.admits(block, parent);
+    this.tree.admits = (block, parent) => {
+      const isAdmitted = this.blocks.admits(block, parent);
+      if (isAdmitted) this.reports.noteSeal(block);
+      return isAdmitted;
+    };
     const { head, finalized } = this.tree;
     this.told = { head: head.header, finalized: finalized.header, voting: 0, alarm: false };
     this.pool = new Pool(this.chain, head.header);
@@ -146,6 +154,7 @@ export class Node extends EventEmitter<Events> {
       this.timer = setTimeout(() => this.wake(), sleepMillis);
       this.publish();
       this.executor.startNext();
+      SHARES.clients.isYielding = this.executor.isPressed;
     } while (this.hasInput);
     this.firing = undefined;
   }
@@ -204,6 +213,7 @@ export class Node extends EventEmitter<Events> {
       this.emit("finalized", enacted, justification);
     }
     this.reportChanges();
+    this.reports.review();
     this.emit("changed");
   }
 

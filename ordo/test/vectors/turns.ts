@@ -2,7 +2,7 @@
 
 import { authored, PROPOSAL, SLOT, Story, T, timeOf, unknown } from "./story.js";
 import type { Block } from "./story.js";
-import { FULL_PRESET, range, type Vector } from "./vector.js";
+import { FULL_PRESET, H, range, type Vector } from "./vector.js";
 
 const MEMBERS = range(7);
 
@@ -125,6 +125,19 @@ const STORIES: Record<string, Telling> = {
       .valid(first)
       .tick(2, T)
       .tick(3, 0, { head: first }),
+
+  "B8: each parent's seed gives its own turns": (s, genesis) => {
+    const silent = s.author(2);
+    const seed = range(99)
+      .map((i) => H(i))
+      .find((it) => s.author(2, 2, MEMBERS, it) === silent)!;
+    const a = s.child(genesis, 1, { seed });
+    const fourth = s.child(a, 2, { rank: 3 });
+    s.tick(1)
+      .votes(allBut(s, 2, [0]))
+      .valid(a, fourth);
+    return s.tick(2, 2 * T - 1, { head: a }).tick(2, 2 * T, { head: fourth });
+  },
 
   "B7: a heard backup signs as the slot starts": (s, _, ...ranked) => {
     s.start(sealing(2, s.author(2, 2)));

@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
+import kestrel.crypto.SignatureScheme;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleWriter;
@@ -32,8 +33,17 @@ public record Draft(Hash genesis, Era era, long nonce, long tip, Call call) {
   }
 
   public Transaction withSignature(Key sender, Signature signature) {
+    return withSignature(sender, SignatureScheme.ED25519, signature);
+  }
+
+  public Transaction withSignature(Key sender, SignatureScheme scheme, Signature signature) {
     ScaleWriter out =
-        new ScaleWriter().u8(SIGNED_VERSION_4).u8(0).key(sender).u8(0).signature(signature);
+        new ScaleWriter()
+            .u8(SIGNED_VERSION_4)
+            .u8(0)
+            .key(sender)
+            .bool(scheme == SignatureScheme.SR25519)
+            .signature(signature);
     return Transaction.ofContent(writeTerms(out).put(call).toBytes());
   }
 

@@ -24,6 +24,7 @@ import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.scale.DecodeException;
@@ -98,7 +99,7 @@ final class CostFuzzer {
               ? bench.greetedPeer(Origin.named("shared"), bench.members.get(i))
               : bench.greetedPeer());
     }
-    bench.handle(new Event.Pooled(List.of(adversary.large), false));
+    bench.handle(new Event.Pooled(RankedTransaction.equally(List.of(adversary.large)), false));
   }
 
   /** Returns how many hostile messages the engine was given. */
@@ -246,14 +247,15 @@ final class CostFuzzer {
   /** An honest author's block, whose body must be fetched, and a round of votes for it. */
   private void extendChain(long slot) {
     int rank =
-        AuthorSchedule.authors(bench.genesis, bench.set, slot)
+        AuthorSchedule.authors(bench.genesis, bench.set, bench.genesis, slot)
                 .getFirst()
                 .equals(adversary.key.key())
             ? 1
             : 0;
     SigningKey author =
         bench.members.get(
-            bench.set.indexOf(AuthorSchedule.authors(bench.genesis, bench.set, slot).get(rank)));
+            bench.set.indexOf(
+                AuthorSchedule.authors(bench.genesis, bench.set, bench.genesis, slot).get(rank)));
     Body body = new Body(List.of(Transaction.ofContent(tip.encode())));
     UnsealedHeader fields =
         new UnsealedHeader(tip.hash(), slot, Hash.ZERO, body.root(), slot, rank, null);

@@ -10,11 +10,11 @@ import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.PeerSummary;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.wire.Announce;
-import kestrel.protocol.wire.Blocks;
 import kestrel.protocol.wire.GetBlocks;
 import kestrel.protocol.wire.GetMissing;
 import kestrel.protocol.wire.HaveTransactions;
@@ -35,10 +35,7 @@ class GossipTest {
   private final PeerId alice = bench.greetedPeer();
   private final PeerId bob = bench.greetedPeer();
   private final Block block = bench.blockOfSlotOne(FIRST, SECOND);
-  private final Announce inShort =
-      new Announce(
-          block.header(),
-          List.of(new Announce.ShortId(FIRST.shortId()), new Announce.ShortId(SECOND.shortId())));
+  private final Announce inShort = Announce.inShort(block);
 
   @Test
   void aVoteIsCheckedOnceAndSentOnlyToThoseWhoLackIt() {
@@ -78,7 +75,7 @@ class GossipTest {
 
   @Test
   void anAnnouncedBlockIsFilledFromThePoolAndRelayedBeforeItIsExecuted() {
-    bench.handle(new Event.Pooled(List.of(FIRST), false));
+    bench.handle(new Event.Pooled(RankedTransaction.equally(List.of(FIRST)), false));
     bench.pass(1000);
     bench.hear(alice, inShort);
     GetMissing request = bench.sentTo(alice, GetMissing.class).getFirst();
@@ -88,7 +85,7 @@ class GossipTest {
     assertThat(bench.take(Effect.Store.class)).containsExactly(new Effect.Store(block));
     assertThat(bench.sentTo(alice, Announce.class)).isEmpty();
     assertThat(bench.sentTo(bob, Announce.class).getFirst().entries())
-        .containsExactly(new Announce.ShortId(FIRST.shortId()), new Announce.Whole(SECOND));
+        .containsExactly(Announce.ShortId.of(block.hash(), FIRST), new Announce.Whole(SECOND));
   }
 
   @Test
@@ -97,9 +94,9 @@ class GossipTest {
     bench.hear(bob, inShort);
     assertThat(bench.sentTo(bob, Request.class)).isEmpty();
 
-    bench.pass(500);
-    long id = bench.sentTo(bob, GetBlocks.class).getFirst().id();
-    bench.hear(bob, new Blocks(id, List.of(new Blocks.Item(block.header(), block.body(), null))));
+    bench.pass(1000);
+    long id = bench.sentTo(bob, GetMissing.class).getFirst().id();
+    bench.hear(bob, new Missing(id, block.body().transactions()));
 
     assertThat(bench.take(Effect.Store.class)).containsExactly(new Effect.Store(block));
   }
@@ -140,6 +137,8 @@ class GossipTest {
                   .toList()));
     }
 
+    bench.handle(new Event.Admitted(40_000));
+
     assertThat(bench.take(Effect.Admit.class))
         .flatExtracting(Effect.Admit::transactions)
         .hasSize(16_384);
@@ -148,6 +147,7 @@ class GossipTest {
   @Test
   void aBodyThatNobodyHadIsAskedForAgainInTheNextSlot() {
     bench.hear(alice, new Announce(block.header(), null));
+    bench.pass(500);
     for (PeerId peer : List.of(alice, bob)) {
       bench.hear(peer, bench.sentTo(peer, GetBlocks.class).getFirst().emptyAnswer());
     }

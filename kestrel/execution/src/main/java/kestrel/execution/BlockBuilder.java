@@ -5,7 +5,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import kestrel.crypto.Key;
 import kestrel.execution.BuildResult.LeftOut;
 import kestrel.execution.host.BlockContext;
 import kestrel.execution.speculation.Candidates;
@@ -18,16 +17,12 @@ import kestrel.protocol.block.UnsealedHeader;
 /** Builds one block by X5. */
 final class BlockBuilder {
   private final BlockContext context;
-  private final long slot;
-  private final int rank;
-  private final Key author;
+  private final Authorship turn;
   private final List<LeftOut> leftOut = new ArrayList<>();
 
-  BlockBuilder(BlockContext context, long slot, int rank, Key author) {
+  BlockBuilder(BlockContext context, Authorship turn) {
     this.context = context;
-    this.slot = slot;
-    this.rank = rank;
-    this.author = author;
+    this.turn = turn;
   }
 
   /** Each attempt takes a new session, and has half the candidates of the last at most. */
@@ -38,17 +33,19 @@ final class BlockBuilder {
       BooleanSupplier stop) {
     BlockRun run;
     try {
-      run = new BlockRun(context, slot, author, sessions.get());
+      run = new BlockRun(context, turn, sessions.get());
     } catch (Rejection rejection) {
       return new BuildResult.NoBlock(rejection.verdict());
     }
-    while (!run.isFull() && !stop.getAsBoolean() && trials.hasNext()) {
+    int room = candidates.limit();
+    while (room > 0 && !run.isFull() && !stop.getAsBoolean() && trials.hasNext()) {
       SpeculatedTransaction candidate = trials.next();
       if (candidates.isPassedOver(candidate.transaction())) {
         continue;
       }
       try {
         run.include(candidate);
+        room--;
       } catch (Rejection rejection) {
         leaveOut(candidate.transaction(), rejection);
         candidates.leftOut(candidate.transaction());
@@ -78,13 +75,14 @@ final class BlockBuilder {
     Verdict.Valid verdict = ended.verdict();
     UnsealedHeader header =
         new UnsealedHeader(
-            parent.hash(),
-            parent.number() + 1,
-            verdict.root(),
-            body.root(),
-            slot,
-            rank,
-            verdict.announcement());
+                parent.hash(),
+                parent.number() + 1,
+                verdict.root(),
+                body.root(),
+                turn.slot(),
+                turn.rank(),
+                verdict.announcement())
+            .with(turn.draw(), ended.seed());
     return new BuildResult.Draft(header, body, verdict, leftOut, ended.state());
   }
 }

@@ -3,6 +3,8 @@ package kestrel.execution;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static kestrel.sandbox.Code.code;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleWriter;
@@ -10,6 +12,8 @@ import kestrel.sandbox.Code;
 import kestrel.sandbox.HostFunction;
 import kestrel.sandbox.Instance;
 import kestrel.sandbox.ModuleSource;
+import kestrel.trie.KeyValue;
+import kestrel.trie.State;
 
 /**
  * A small program for tests. Admit stores a key for each transaction, and then refuses a long one.
@@ -35,6 +39,14 @@ public final class Scribe {
 
   public static Transaction transaction(int number) {
     return Transaction.ofContent(new ScaleWriter().u32(number).toBytes());
+  }
+
+  /** Keys that each extend the last by a zero byte, so that the nth has n nodes on its path. */
+  public static State comb(byte[] first, int keys) {
+    return State.of(
+        IntStream.range(0, keys)
+            .mapToObj(more -> new KeyValue(Arrays.copyOf(first, first.length + more), new byte[1]))
+            .toList());
   }
 
   public static byte[] program() {

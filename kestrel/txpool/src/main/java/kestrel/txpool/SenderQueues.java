@@ -11,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import org.jspecify.annotations.Nullable;
 
@@ -300,6 +301,11 @@ final class SenderQueues {
 
   private void setReady(SenderQueue queue, PooledTransaction entry, boolean ready) {
     queue.setReady(entry, ready);
+    entry.rank =
+        ready
+            ? new RankedTransaction(
+                entry.transaction, queue.worth(), entry.nonce - queue.accountNonce)
+            : RankedTransaction.notReady(entry.transaction);
     tell.accept(
         entry.transaction, ready ? new TransactionStatus.Ready() : new TransactionStatus.Future());
   }

@@ -9,10 +9,11 @@ import kestrel.crypto.Key;
 import kestrel.execution.Validity;
 import kestrel.execution.speculation.Candidates;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
-import kestrel.store.api.PrunedState;
-import kestrel.store.api.UnknownState;
+import kestrel.store.api.StateGone;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +26,16 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionPool {
   /** Hears of every transaction that enters or leaves, in order to gossip it. */
   public interface Listener {
-    void added(Transaction transaction, boolean local);
+    /** It has entered, or has become ready or stopped being so. */
+    void ranked(RankedTransaction transaction, boolean local);
 
     void gone(Transaction transaction);
 
     /** Called outside the lock, with any answer but added or known. */
     void refused(SubmitResult admission);
+
+    /** Called outside the lock when finality has discarded the head's state: move the head on. */
+    void headLost();
   }
 
   private static final int CHECKS_PER_HEAD = 8_192;
@@ -82,10 +87,10 @@ public final class TransactionPool {
     watchers.remove(transaction, watcher);
   }
 
-  /** Every ready transaction is on offer, so that no number of refusals leaves the block short. */
-  public synchronized Candidates candidates(Header parent, int batchSize) {
+  /** For a block of at most {@code count}. No number of refusals leaves it short of that. */
+  public synchronized Candidates candidates(Header parent, int count) {
     return new Selection(
-        queues.firsts(), batchSize, this::readyAfter, sender -> nonceAt(parent, sender));
+        queues.firsts(), count, this::readyAfter, sender -> nonceAt(parent, sender));
   }
 
   public synchronized int size() {
@@ -130,6 +135,12 @@ public final class TransactionPool {
     // Blocks are retracted newest first, and must return oldest first, or nonces would leave gaps.
     endings.takeFrom(block.header().number()).forEach(each -> doubt(each.transaction(), true));
     block.body().transactions().reversed().forEach(each -> doubt(each, true));
+  }
+
+  /** The same, for a block whose body is gone. Those who watch its transactions are told so. */
+  synchronized void retractLost(Header block, Header parent) {
+    watchers.dropAllIn(block.hash());
+    retract(new Block(block, Body.EMPTY), parent);
   }
 
   /** Call for each finalized block in order, once it has been enacted. */
@@ -182,7 +193,10 @@ public final class TransactionPool {
       A answer;
       try {
         answer = ask.apply(at);
-      } catch (UnknownState | PrunedState gone) {
+      } catch (StateGone gone) {
+        if (at.equals(head())) {
+          listener.headLost();
+        }
         if (at.equals(head())) {
           throw gone;
         }
@@ -245,12 +259,12 @@ public final class TransactionPool {
         PooledTransaction entry =
             new PooledTransaction(
                 transaction, valid, limits.weightOf(transaction), arrivals++, now);
+        entry.isLocal = local;
         SubmitResult admission = queues.add(entry, valid.accountNonce());
         if (admission instanceof SubmitResult.Added) {
           doubts.pooled(transaction);
           endings.remove(transaction);
           watchers.noteClaim(entry);
-          listener.added(transaction, local);
         }
         yield admission;
       }
@@ -399,6 +413,8 @@ public final class TransactionPool {
   private void tell(Transaction transaction, TransactionStatus fate) {
     if (fate.isLast() || fate instanceof TransactionStatus.InBlock) {
       listener.gone(transaction);
+    } else if (queues.get(transaction.hash()) instanceof PooledTransaction entry) {
+      listener.ranked(entry.rank, entry.isLocal);
     }
     watchers.tell(transaction.hash(), fate);
   }

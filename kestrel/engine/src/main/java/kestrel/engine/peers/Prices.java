@@ -24,7 +24,10 @@ import kestrel.protocol.wire.StateNodes;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Transactions;
 import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.WantEntries;
 import kestrel.protocol.wire.WantTransactions;
+import kestrel.protocol.wire.WantVotes;
+import kestrel.protocol.wire.Wants;
 import kestrel.protocol.wire.WitnessAnswer;
 
 /**
@@ -85,7 +88,8 @@ public final class Prices {
   /** A Status sets off a look at every peer, and addresses one at the whole address book. */
   private static long itemsIn(Message message) {
     return switch (message) {
-      case Status _ -> 100;
+      case Status _, Wants _ -> 100;
+      case WantVotes _, WantEntries _ -> 2000;
       case GetPeers _, Peers _ -> 1000;
       case Hello hello -> hello.proofs().size();
       case Announce announce -> announce.entries() == null ? 0 : announce.entries().size();

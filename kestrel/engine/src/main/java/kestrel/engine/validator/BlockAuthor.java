@@ -10,7 +10,6 @@ import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
-import kestrel.protocol.block.ValidatorSet;
 import org.jspecify.annotations.Nullable;
 
 /** B7: asks for a block when it is a key's turn, and seals it if it is still wanted when built. */
@@ -26,7 +25,7 @@ public final class BlockAuthor {
   /** The last build that gave no block, which would give none again. */
   private Effect.@Nullable Build failed;
 
-  private record Turns(long slot, ValidatorSet set, List<Key> authors) {}
+  private record Turns(long slot, Header parent, List<Key> authors) {}
 
   private @Nullable Turns turns;
 
@@ -95,11 +94,13 @@ public final class BlockAuthor {
     if (keys.isEmpty() || head.header.slot() >= slot) {
       return false;
     }
-    List<Key> authors = authors(slot, head.nextAuthors);
+    List<Key> authors = authors(slot, head);
     for (int rank = 0; rank < authors.size(); rank++) {
       if (genesis.params().windowMillis(slot, rank) <= nowMillis
           && keys.mayAuthor(authors.get(rank), slot)) {
-        Effect.Build build = new Effect.Build(head.header, slot, rank, authors.get(rank));
+        Effect.Build build =
+            new Effect.Build(
+                head.header, slot, rank, authors.get(rank), genesis.params().maxTransactions());
         if (build.equals(failed) || !isOpen(slot)) {
           return false;
         }
@@ -120,9 +121,13 @@ public final class BlockAuthor {
                 rival -> rival.isBetterThan(head) && rival.isReady() && !tree.isEarly(rival));
   }
 
-  private List<Key> authors(long slot, ValidatorSet set) {
-    if (turns == null || turns.slot() != slot || !turns.set().equals(set)) {
-      turns = new Turns(slot, set, AuthorSchedule.authors(genesis, set, slot));
+  private List<Key> authors(long slot, LiveBlock parent) {
+    if (turns == null || turns.slot() != slot || !turns.parent().equals(parent.header)) {
+      turns =
+          new Turns(
+              slot,
+              parent.header,
+              AuthorSchedule.authors(genesis, parent.nextAuthors, parent.header, slot));
     }
     return turns.authors();
   }

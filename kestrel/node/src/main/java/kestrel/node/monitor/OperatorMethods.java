@@ -5,15 +5,14 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import kestrel.chain.Blockchain;
 import kestrel.crypto.Hash;
-import kestrel.engine.api.Event;
 import kestrel.engine.consensus.ConsensusStatus;
-import kestrel.node.loop.Clock;
 import kestrel.node.loop.EventLoop;
 import kestrel.node.service.DiskService;
 import kestrel.node.service.Divergence;
 import kestrel.node.service.DivergenceService;
 import kestrel.node.service.ShadowRecord;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.vote.Checkpoint;
 import kestrel.rpc.json.Methods;
 import kestrel.store.api.Unexecuted;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +21,10 @@ import tools.jackson.databind.json.JsonMapper;
 /** The {@code tessera_} methods of R1, which are about this node rather than the chain. */
 public record OperatorMethods(
     EventLoop loop,
-    DiskService writes,
-    DivergenceService disagreements,
+    DiskService disk,
+    DivergenceService divergences,
     Blockchain chain,
-    StatusCollector overviews,
+    StatusCollector collector,
     ShadowRecord shadow) {
   record Status(
       String client,
@@ -53,36 +52,35 @@ public record OperatorMethods(
 
   public void addTo(Methods methods) {
     methods.add("tessera_status", _ -> status());
-    methods.add("tessera_finality", _ -> overviews.finality());
+    methods.add("tessera_finality", _ -> collector.finality());
     methods.add("tessera_shadow", _ -> shadow.summary());
     methods.addForOperator(
-        "tessera_signingHistory", _ -> JsonMapper.shared().readTree(writes.history().toJson()));
+        "tessera_signingHistory", _ -> JsonMapper.shared().readTree(disk.history().toJson()));
     methods.add(
         "tessera_blockTimes", arguments -> chain.times().of(arguments.parsed(0, Hash::fromHex)));
-  }
-
-  public void addClockSkipping(Methods methods, Clock clock) {
-    methods.addForOperator(
-        "test_skipClock",
-        arguments -> {
-          clock.skip(arguments.number(0, Integer.MAX_VALUE));
-          loop.post(new Event.Tick());
-          return null;
-        });
   }
 
   public int peers() {
     return loop.ask(engine -> engine.peers().size());
   }
 
-  /** N11, as {@code kestrel join} takes it: a set's id, and the block that announced the set. */
-  private String checkpointOf(long setId) {
-    return setId + ":" + requireNonNull(chain.store().blocks().endOfSet(setId - 1)).hash();
+  /**
+   * N11, as {@code kestrel join} takes it: a set's id, the block that announced the set and, if
+   * stake is locked, the first slot in which a member could have its stake back.
+   */
+  private String checkpointOf(Checkpoint finalized) {
+    Header start = requireNonNull(chain.store().blocks().endOfSet(finalized.setId() - 1));
+    String expiry =
+        chain
+            .stakeRules(finalized.header())
+            .map(rules -> ":" + rules.lockEnd(finalized.header().slot()))
+            .orElse("");
+    return finalized.setId() + ":" + start.hash() + expiry;
   }
 
   private Status status() {
     ConsensusStatus now = loop.ask(engine -> engine.consensus().status());
-    Divergence.Summary divergence = disagreements.summary();
+    Divergence.Summary divergence = divergences.summary();
     return new Status(
         "kestrel",
         chain.isCaughtUp(now),
@@ -91,11 +89,11 @@ public record OperatorMethods(
         now.position().setId(),
         now.position().round(),
         peers(),
-        disagreements.isAlarmed() || disagreements.conflict() != null,
+        divergences.isAlarmed() || divergences.conflict() != null,
         divergence,
-        overviews.warnings().clockReport(),
-        disagreements.conflict(),
-        checkpointOf(now.finalized().setId()),
+        collector.warnings().clockReport(),
+        divergences.conflict(),
+        checkpointOf(now.finalized()),
         chain.store().blocks().unexecuted().orElse(null),
         now.keys().stream()
             .map(key ->

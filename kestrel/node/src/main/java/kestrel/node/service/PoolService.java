@@ -6,29 +6,26 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import kestrel.chain.BlockImporter;
 import kestrel.chain.Blockchain;
+import kestrel.chain.ChainHead;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Event;
 import kestrel.execution.Validity;
-import kestrel.node.config.Config;
-import kestrel.node.loop.NodeThreads;
+import kestrel.node.loop.NodeThread;
+import kestrel.node.loop.Threads;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
+import kestrel.txpool.PoolLimits;
+import kestrel.txpool.PoolMaintainer;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.TransactionPool;
 import kestrel.txpool.TransactionValidator;
 
 /** Joins the pool to gossip: peers' transactions go in, and what enters or leaves is reported. */
 public final class PoolService implements TransactionPool.Listener {
-  private static final int MAX_WAITING_BYTES = 8 << 20;
-
-  /** What checking any transaction costs, counted as if it were this much longer. */
-  private static final int OVERHEAD_BYTES = 256;
-
-  private static final int BATCH = 64;
 
   private enum Change {
     SUBMITTED,
@@ -36,59 +33,60 @@ public final class PoolService implements TransactionPool.Listener {
     GONE
   }
 
-  private record Note(Change change, Transaction transaction) {}
+  private record Note(Change change, RankedTransaction transaction) {}
 
   private final TransactionPool pool;
+  private final PoolMaintainer maintainer;
+  private final Runnable checkSoon;
   private final Activity activity;
   private final Executor admitting;
-  private final Semaphore room = new Semaphore(MAX_WAITING_BYTES);
   private final Queue<Note> notes = new ConcurrentLinkedQueue<>();
   private final Runnable reportSoon;
   private final Consumer<Event> events;
 
   public PoolService(
       Blockchain chain,
-      Config config,
-      NodeThreads workers,
+      PoolLimits limits,
+      Threads threads,
       Activity activity,
       Consumer<Event> events) {
     this.activity = activity;
     this.events = events;
-    this.admitting = workers.pool("admit", Math.clamp(config.threads() / 2, 1, 8));
-    this.reportSoon = workers.coalescing("pool-news", this::report);
+    this.admitting = threads.executor(NodeThread.ADMIT);
+    this.reportSoon = threads.coalescing(NodeThread.POOL_NEWS, this::report);
     this.pool =
-        new TransactionPool(
-            new Program(chain.importer()), config.pool(), chain.store().finalized(), this);
+        new TransactionPool(new Program(chain.importer()), limits, chain.store().finalized(), this);
+    this.maintainer =
+        new PoolMaintainer(chain, pool, limits, threads.executor(NodeThread.POOL_LOAD));
+    this.checkSoon = threads.coalescing(NodeThread.POOL_CHECK, maintainer::check);
+  }
+
+  /** Moves the pool to this head, which is slow after a reorg. */
+  public void follow(ChainHead head) {
+    maintainer.follow(head);
+    checkSoon.run();
   }
 
   public TransactionPool pool() {
     return pool;
   }
 
-  /** What there is no room for is dropped. Peers offer it again while it is pooled (N9). */
   public void admit(List<Transaction> transactions) {
-    for (int start = 0; start < transactions.size(); start += BATCH) {
-      List<Transaction> batch =
-          transactions.subList(start, Math.min(start + BATCH, transactions.size()));
-      int bytes = batch.stream().mapToInt(each -> OVERHEAD_BYTES + each.encodedLength()).sum();
-      if (room.tryAcquire(bytes)) {
-        admitting.execute(() -> {
-          batch.forEach(pool::offer);
-          room.release(bytes);
-        });
-      }
-    }
+    admitting.execute(() -> {
+      transactions.forEach(pool::offer);
+      events.accept(new Event.Admitted(transactions.size()));
+    });
   }
 
   @Override
-  public void added(Transaction transaction, boolean local) {
+  public void ranked(RankedTransaction transaction, boolean local) {
     notes.add(new Note(local ? Change.SUBMITTED : Change.RELAYED, transaction));
     reportSoon.run();
   }
 
   @Override
   public void gone(Transaction transaction) {
-    notes.add(new Note(Change.GONE, transaction));
+    notes.add(new Note(Change.GONE, RankedTransaction.notReady(transaction)));
     reportSoon.run();
   }
 
@@ -97,16 +95,21 @@ public final class PoolService implements TransactionPool.Listener {
     activity.refused(admission);
   }
 
+  @Override
+  public void headLost() {
+    maintainer.overtakeFinality();
+  }
+
   /** One event for each run of like changes, so that a full block does not become 2,000 events. */
   private void report() {
     for (Note first; (first = notes.peek()) != null; ) {
-      List<Transaction> run = new ArrayList<>();
+      List<RankedTransaction> run = new ArrayList<>();
       for (Note next; (next = notes.peek()) != null && next.change() == first.change(); ) {
         run.add(notes.remove().transaction());
       }
       events.accept(
           first.change() == Change.GONE
-              ? new Event.Unpooled(run)
+              ? new Event.Unpooled(run.stream().map(RankedTransaction::transaction).toList())
               : new Event.Pooled(run, first.change() == Change.SUBMITTED));
     }
   }
