@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import kestrel.chain.Blockchain;
 import kestrel.crypto.Key;
 import kestrel.protocol.OperatorError;
@@ -13,6 +14,7 @@ import kestrel.rpc.json.RpcAccess;
 import kestrel.rpc.json.RpcLimits;
 import kestrel.store.Store;
 import kestrel.store.api.StoreOptions;
+import kestrel.transport.Identity;
 import kestrel.txpool.PoolLimits;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -29,11 +31,11 @@ public record Config(
     Rpc rpc,
     Address http,
     Validator validator,
+    Serving serving,
     List<Key> shadowed,
     Storage storage,
     PoolLimits pool,
-    int threads,
-    Test test) {
+    int threads) {
 
   private static final TomlMapper TOML = new TomlMapper();
 
@@ -79,13 +81,14 @@ public record Config(
     }
   }
 
-  /** With neither a folder of keys nor a seed file, the node is a full node. */
+  /** With no folder of keys, seed file or signer, the node is a full node. */
   public record Validator(
       @Nullable Path keys,
       @Nullable Path passwordFile,
       @Nullable Path seedFile,
       Path mirror,
-      boolean autoResume) {
+      boolean autoResume,
+      @Nullable SignerContact signer) {
     static Validator from(TomlTable table, Path data) {
       Path chosen = table.optionalPath("mirror");
       Path mirror = chosen != null ? chosen : defaultMirror();
@@ -98,7 +101,8 @@ public record Config(
           table.optionalPath("password_file"),
           table.optionalPath("seed_file"),
           mirror,
-          table.flag("auto_resume", true));
+          table.flag("auto_resume", true),
+          SignerContact.from(table));
     }
 
     private static Path defaultMirror() {
@@ -106,6 +110,40 @@ public record Config(
       return state == null || state.isEmpty()
           ? Path.of(System.getProperty("user.home"), ".local/state/kestrel/mirror")
           : Path.of(state, "kestrel/mirror");
+    }
+  }
+
+  /** G1: the signer that holds a node's keys. */
+  public record SignerContact(Address address, Key identity) {
+    static @Nullable SignerContact from(TomlTable table) {
+      Address address = table.optionalAddress("signer");
+      Key identity = table.optionalKey("signer_identity");
+      if (address == null && identity == null) {
+        return null;
+      }
+      if (address == null || identity == null) {
+        throw table.wrong("signer", "and validator.signer_identity go together");
+      }
+      if (table.optionalPath("keys") != null || table.optionalPath("seed_file") != null) {
+        throw table.wrong("signer", "takes the place of keys and seed_file: remove those");
+      }
+      return new SignerContact(address, identity);
+    }
+  }
+
+  /** For {@code kestrel signer}: whom it serves. A node's own file lists none. */
+  public record Serving(
+      Address listen, List<Key> nodes, boolean failOver, @Nullable Path identityFile) {
+    static Serving from(TomlTable table) {
+      List<Key> nodes = table.keys("nodes");
+      if (nodes.size() > 2 || nodes.stream().distinct().count() < nodes.size()) {
+        throw table.wrong("nodes", "must be one identity, or two different ones");
+      }
+      return new Serving(
+          table.address("listen", "127.0.0.1:30444"),
+          nodes,
+          table.flag("fail_over", false),
+          table.optionalPath("identity_file"));
     }
   }
 
@@ -122,42 +160,21 @@ public record Config(
     }
   }
 
-  /** For fault tests and benchmarks only. */
-  public record Test(
-      long clockOffsetMillis,
-      @Nullable Path clockOffsetFile,
-      long challenge,
-      boolean clockSkips,
-      int rowBytes) {
-    static Test from(TomlTable table, Address rpc) {
-      if (!table.text("plant", "").isEmpty()) {
-        throw table.wrong("plant", "is for Ordo only: Kestrel ships with no planted bugs");
-      }
-      boolean clockSkips = table.flag("clock_skips", false);
-      if (clockSkips && !rpc.host().equals("127.0.0.1")) {
-        throw table.wrong(
-            "clock_skips", "lets any client move the clock, so RPC must be on 127.0.0.1");
-      }
-      long challenge = table.wideNumber("challenge", 0);
-      if (challenge != 0 && !clockSkips) {
-        throw table.wrong(
-            "challenge", "lets old blocks pass for new, so it needs test.clock_skips");
-      }
-      return new Test(
-          table.wideNumber("clock_offset_millis", 0),
-          table.optionalPath("clock_offset_file"),
-          challenge,
-          clockSkips,
-          table.number("row_bytes", StoreOptions.defaults().rowBytes(), 0, 1 << 20));
-    }
-  }
-
   /**
    * @param overrides values from the command line, by dotted name, such as {@code rpc.listen}
    */
   public static Config read(Path file, Map<String, String> overrides) {
     ObjectNode tree = parse(file);
     overrides.forEach((name, value) -> override(tree, name, value));
+    return from(file, tree);
+  }
+
+  /** Ordo's settings are a part of Kestrel's, but for its {@code [test]} table. */
+  public static Config readOrdos(Path file) {
+    return from(file, parse(file).without("test"));
+  }
+
+  private static Config from(Path file, ObjectNode tree) {
     TomlTable root = new TomlTable(file, "", tree);
     Config config = from(root);
     root.refuseUnknown();
@@ -169,20 +186,34 @@ public record Config(
     return network.followVotes() || !shadowed.isEmpty();
   }
 
+  public boolean isSigner() {
+    return !serving.nodes().isEmpty();
+  }
+
+  /** N1. It is made if there is none. */
+  public Identity identity() throws IOException {
+    Path file = Objects.requireNonNullElse(serving.identityFile(), data.resolve("identity"));
+    Files.createDirectories(file.getParent());
+    return Identity.loadOrCreate(file);
+  }
+
   public Path chainFolder() {
     return data.resolve("chain");
   }
 
   /** Loads the genesis state if the folder is new. */
   public Blockchain openChain() {
-    return Blockchain.of(Store.open(chainFolder(), genesis, storeOptions()), data, threads);
+    return openChain(storeOptions());
+  }
+
+  public Blockchain openChain(StoreOptions options) {
+    return Blockchain.of(Store.open(chainFolder(), genesis, options), data, threads);
   }
 
   public StoreOptions storeOptions() {
     return StoreOptions.defaults()
         .withCacheBytes(storage.cacheBytes())
         .withDirectReads(storage.directReads())
-        .withRowBytes(test().rowBytes())
         .withThreads(threads())
         .withHistoryBlocks(storage.archive() ? StoreOptions.ARCHIVE : storage.keptBlocks());
   }
@@ -193,20 +224,20 @@ public record Config(
 
   private static Config from(TomlTable root) {
     Path data = root.path("data");
-    Rpc rpc = Rpc.from(root.table("rpc"));
+
     return new Config(
         root.text("name", "node"),
         root.path("genesis"),
         data,
         Network.from(root.table("network")),
-        rpc,
+        Rpc.from(root.table("rpc")),
         root.table("http").address("listen", "127.0.0.1:9615"),
         Validator.from(root.table("validator"), data),
+        Serving.from(root.table("signer")),
         root.table("shadow").keys("keys"),
         Storage.from(root.table("storage")),
         poolLimits(root.table("pool")),
-        root.number("threads", Runtime.getRuntime().availableProcessors(), 1, 1_024),
-        Test.from(root.table("test"), rpc.listen()));
+        root.number("threads", Runtime.getRuntime().availableProcessors(), 1, 1_024));
   }
 
   private static PoolLimits poolLimits(TomlTable table) {
