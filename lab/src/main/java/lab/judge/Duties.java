@@ -69,7 +69,7 @@ final class Duties {
     for (Header block : history.finalizedChain()) {
       for (; slot <= block.slot(); slot++) {
         List<Key> authors = AuthorSchedule.authors(history.genesis(), set, parent, slot);
-        long deadline = params.windowMillis(slot, 1);
+        long deadline = params.thirdsMillis(slot, 1);
         judge(
             "blocks",
             authors.getFirst(),

@@ -54,8 +54,8 @@ public record Scenario(
     static Chain read(Section in) {
       ChainParams preset = ChainParams.preset(0, in.count("slot_millis", DEFAULT_SLOT_MILLIS));
       int ranks = in.count("ranks", preset.ranks());
-      if (preset.slotMillis() < 60 || ranks < 1 || ranks > 3) {
-        throw in.wrong("slot_millis", "must be at least 60, and ranks from 1 to 3");
+      if (preset.slotMillis() < 60 || ranks < 1 || ranks > ChainParams.MAX_RANKS) {
+        throw in.wrong("slot_millis", "must be at least 60, and ranks from 1 to 6");
       }
       ChainParams params =
           new ChainParams(

@@ -1,5 +1,6 @@
 package kestrel.engine.consensus;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import kestrel.engine.api.Reasons;
 import kestrel.engine.api.SavedRounds;
 import kestrel.engine.api.ShadowVote;
 import kestrel.engine.api.StartState;
+import kestrel.engine.forkchoice.AuthorTurns;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.Freshness;
 import kestrel.engine.forkchoice.HeaderAdmission;
@@ -61,6 +63,7 @@ public final class Consensus {
   private final ChainProgress progress;
   private final HeartbeatSender beating;
   private final Outbox outbox = new Outbox();
+  private final AuthorTurns turns;
   private final BlockTree tree;
   private final HeaderAdmission placement;
   private final VotePool votes;
@@ -83,7 +86,8 @@ public final class Consensus {
     clock = new SlotClock(genesis.params(), start.startedMillis());
     clock.follow(checkpoint.header());
     freshness = new Freshness(start.challenge());
-    tree = new BlockTree(checkpoint, clock, freshness);
+    turns = new AuthorTurns(genesis, clock, this::threshold);
+    tree = new BlockTree(checkpoint, clock, turns, freshness);
     progress = new ChainProgress(tree, clock, start.launch() && clock.slot() < 0);
     placement = new HeaderAdmission(genesis, limits, tree, outbox);
     votes = new VotePool(checkpoint.set(), saved.position(), limits, tree, placement, outbox);
@@ -93,10 +97,10 @@ public final class Consensus {
     keys = new LocalValidators(start, clock, tree, progress, votes, heartbeats, writes);
     beating = new HeartbeatSender(start, clock, tree, progress, votes, heartbeats, keys);
     shadow = new ShadowVoter(votes);
-    authoring = new BlockAuthor(genesis, tree, keys, heartbeats, outbox);
+    authoring = new BlockAuthor(genesis, tree, turns, keys, heartbeats, outbox);
     finalizing = new Finalizer(checkpoint, tree, votes, outbox);
     voting = new Voter(genesis.params(), tree, votes, keys, shadow, outbox);
-    votes(saved.votes());
+    hold(saved.votes(), false);
     keys.repeatLoggedVotes();
   }
 
@@ -110,6 +114,11 @@ public final class Consensus {
   /** The wall clock has been set, and is now this far ahead of the timer. */
   public void wallClockMoved(long offsetMillis) {
     clock.setWallOffset(offsetMillis);
+  }
+
+  /** Whether peers are asked for votes (N3), as they are at first. */
+  public void followVotes(boolean follows) {
+    turns.setFollowsVotes(follows);
   }
 
   /** N12: has a member key beat with this fold. Says whether there is such a key. */
@@ -143,7 +152,7 @@ public final class Consensus {
   }
 
   public void votes(List<Vote> batch) {
-    hold(batch, false);
+    hear(hold(batch, false));
   }
 
   public void heartbeats(List<Heartbeat> batch) {
@@ -207,7 +216,7 @@ public final class Consensus {
   public void signed(SigningResult signatures) {
     writes.signed();
     hold(signatures.repeated(), true);
-    hold(signatures.cast(), true);
+    hear(hold(signatures.cast(), true));
     heartbeats(signatures.heartbeats());
     for (Header header : signatures.sealed()) {
       placement.need(header.hash());
@@ -298,13 +307,26 @@ public final class Consensus {
     return block != null;
   }
 
-  private void hold(List<Vote> batch, boolean own) {
+  /** Returns those that are newly held. */
+  private List<Vote> hold(List<Vote> batch, boolean own) {
+    List<Vote> held = new ArrayList<>();
     for (Vote vote : batch) {
       if (!isDiverged() && votes.hold(vote, own)) {
         keys.noteHeld(vote);
         shadow.noteHeld(vote);
+        held.add(vote);
       }
     }
+    return held;
+  }
+
+  /** A vote from the node's own disk says nothing of who is running now, and is not heard (B8). */
+  private void hear(List<Vote> held) {
+    held.forEach(vote -> turns.noteVoteOf(vote.voter()));
+  }
+
+  private int threshold() {
+    return votes.set().threshold();
   }
 
   // Outputs.

@@ -33,13 +33,15 @@ public final class BlockTree {
   private final List<LiveBlock> changeBlocks = new ArrayList<>();
   private final Deque<LiveBlock> executable = new ArrayDeque<>();
   private final SlotClock clock;
+  private final AuthorTurns turns;
   private final Freshness freshness;
   private LiveBlock finalized;
   private LiveBlock bestVotable;
   private boolean hasRejected;
   private long version;
 
-  public BlockTree(Checkpoint checkpoint, SlotClock clock, Freshness freshness) {
+  public BlockTree(Checkpoint checkpoint, SlotClock clock, AuthorTurns turns, Freshness freshness) {
+    this.turns = turns;
     this.clock = clock;
     this.freshness = freshness;
     finalized = new LiveBlock(checkpoint.header(), checkpoint.set());
@@ -80,15 +82,15 @@ public final class BlockTree {
   }
 
   public boolean isEarly(LiveBlock block) {
-    return !block.isFinalized() && clock.isEarly(block.header);
+    return !block.isFinalized() && turns.opensMillis(block) > clock.nowMillis();
   }
 
-  /** When, on the timer, a valid block next stops being early. */
+  /** When, on the timer, a valid block may next stop being early. */
   public long nextOpeningMillis() {
     long earliest = Long.MAX_VALUE;
     for (LiveBlock tip : validTips) {
       for (LiveBlock block = tip; isEarly(block); block = block.parent()) {
-        earliest = Math.min(earliest, clock.timerAt(clock.opensMillis(block.header)));
+        earliest = Math.min(earliest, clock.timerAt(turns.opensMillis(block)));
       }
     }
     return earliest;

@@ -207,7 +207,7 @@ public final class HeaderAdmission {
   private boolean mustWaitForWindow(Header header, long nowMillis) {
     return tree.blocks().size() >= EngineLimits.CROWDED_TREE
         && !needed.contains(header.hash())
-        && genesis.params().windowMillis(header.slot(), header.rank()) > nowMillis;
+        && genesis.params().slotStartMillis(header.slot()) > nowMillis;
   }
 
   private void noteMissingParent(Header header) {

@@ -13,6 +13,7 @@ public final class SlotClock {
   private final ChainParams params;
   private long timerMillis;
   private long wallOffsetMillis;
+  private Runnable changed = () -> {};
 
   /** The chain clock read this when the timer read that. */
   private record Setting(long chainMillis, long timerMillis) {}
@@ -59,13 +60,9 @@ public final class SlotClock {
     return finalizedMillis > wallMillis();
   }
 
-  /** B4. */
-  boolean isEarly(Header header) {
-    return opensMillis(header) > nowMillis();
-  }
-
-  long opensMillis(Header header) {
-    return params.windowMillis(header.slot(), header.rank());
+  /** Has this run whenever the time has been moved, by any means. */
+  void onChange(Runnable listener) {
+    changed = listener;
   }
 
   /** The whole slots' time that has passed since the timer read this. */
@@ -75,10 +72,12 @@ public final class SlotClock {
 
   public void tick(long newTimerMillis) {
     timerMillis = newTimerMillis;
+    changed.run();
   }
 
   public void setWallOffset(long offsetMillis) {
     wallOffsetMillis = offsetMillis;
+    changed.run();
   }
 
   /** F has been loaded, or has moved. */
@@ -91,6 +90,7 @@ public final class SlotClock {
     if (isFirst || !isLed() || finalizedMillis > chainMillis()) {
       leadTo(finalized.slot());
     }
+    changed.run();
   }
 
   /**
@@ -98,12 +98,17 @@ public final class SlotClock {
    */
   public void followHead(Header head) {
     if (isLed() && head.slot() < slot() - HEAD_LAG_SLOTS) {
-      setting = new Setting(opensMillis(head), timerMillis);
+      set(params.windowMillis(head.slot(), head.rank()));
     }
   }
 
   public void leadTo(long slot) {
-    setting = new Setting(params.slotStartMillis(slot), timerMillis);
+    set(params.slotStartMillis(slot));
+  }
+
+  private void set(long chainMillis) {
+    setting = new Setting(chainMillis, timerMillis);
+    changed.run();
   }
 
   /** It runs slow, so that true time overtakes a chain that went into the future. */

@@ -94,9 +94,7 @@ final class WaitingHeaders {
   }
 
   long nextWindowMillis() {
-    return early.isEmpty()
-        ? Long.MAX_VALUE
-        : params.windowMillis(early.first().slot(), early.first().rank());
+    return early.isEmpty() ? Long.MAX_VALUE : params.slotStartMillis(early.first().slot());
   }
 
   boolean isOverfull() {

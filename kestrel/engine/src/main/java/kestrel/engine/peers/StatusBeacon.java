@@ -33,6 +33,7 @@ public final class StatusBeacon {
   }
 
   public void advance() {
+    context.consensus.followVotes(context.followsVotes());
     Status status = standing();
     if (!status.equals(sent)) {
       boolean mayWait =

@@ -1,12 +1,12 @@
 package kestrel.engine.validator;
 
 import java.util.List;
-import kestrel.crypto.Key;
+import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Outbox;
+import kestrel.engine.forkchoice.AuthorTurns;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.LiveBlock;
-import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class BlockAuthor {
   private final Header genesis;
   private final BlockTree tree;
+  private final AuthorTurns turns;
   private final LocalValidators keys;
   private final HeartbeatPool heartbeats;
   private final Outbox outbox;
@@ -25,19 +26,17 @@ public final class BlockAuthor {
   /** The last build that gave no block, which would give none again. */
   private Effect.@Nullable Build failed;
 
-  private record Turns(long slot, Header parent, List<Key> authors) {}
-
-  private @Nullable Turns turns;
-
   public BlockAuthor(
       Header genesis,
       BlockTree tree,
+      AuthorTurns turns,
       LocalValidators keys,
       HeartbeatPool heartbeats,
       Outbox outbox) {
     this.heartbeats = heartbeats;
     this.genesis = genesis;
     this.tree = tree;
+    this.turns = turns;
     this.keys = keys;
     this.outbox = outbox;
   }
@@ -77,16 +76,18 @@ public final class BlockAuthor {
     building = null;
   }
 
-  /** When the next window opens, in this slot or the next. */
+  /** When an author may next begin, in this slot or the next. */
   public long nextWindowMillis(long nowMillis) {
     ChainParams params = genesis.params();
     long slot = params.slotAt(nowMillis);
-    for (int rank = 1; slot >= 0 && rank < params.ranks(); rank++) {
-      if (params.windowMillis(slot, rank) > nowMillis) {
-        return params.windowMillis(slot, rank);
-      }
+    long next = params.slotStartMillis(Math.max(slot + 1, 0));
+    LiveBlock head = tree.head();
+    int count = head.header.slot() < slot ? turns.after(head).size() : 0;
+    for (int turn = 0; turn < count; turn++) {
+      long due = dueMillis(slot, turn, head);
+      next = due > nowMillis ? Math.min(next, due) : next;
     }
-    return params.slotStartMillis(Math.max(slot + 1, 0));
+    return next;
   }
 
   private boolean build(long slot, long nowMillis) {
@@ -94,13 +95,13 @@ public final class BlockAuthor {
     if (keys.isEmpty() || head.header.slot() >= slot) {
       return false;
     }
-    List<Key> authors = authors(slot, head);
-    for (int rank = 0; rank < authors.size(); rank++) {
-      if (genesis.params().windowMillis(slot, rank) <= nowMillis
-          && keys.mayAuthor(authors.get(rank), slot)) {
+    List<AuthorTurns.Turn> order = turns.after(head);
+    for (int turn = 0; turn < order.size(); turn++) {
+      AuthorTurns.Turn next = order.get(turn);
+      if (keys.mayAuthor(next.author(), slot) && dueMillis(slot, turn, head) <= nowMillis) {
         Effect.Build build =
             new Effect.Build(
-                head.header, slot, rank, authors.get(rank), genesis.params().maxTransactions());
+                head.header, slot, next.rank(), next.author(), genesis.params().maxTransactions());
         if (build.equals(failed) || !isOpen(slot)) {
           return false;
         }
@@ -112,6 +113,23 @@ public final class BlockAuthor {
     return false;
   }
 
+  /**
+   * A backup waits longer when there is a sign that the network is slow, since a rival block would
+   * slow it further: an earlier author's body is on its way, or finality lags.
+   */
+  private long dueMillis(long slot, int turn, LiveBlock head) {
+    ChainParams params = genesis.params();
+    boolean isBodyComing =
+        head.children.stream()
+            .anyMatch(child ->
+                child.header.slot() == slot
+                    && child.status == BlockStatus.HEADER
+                    && turns.turnOf(child) < turn);
+    long due = params.windowMillis(slot, isBodyComing ? turn + 1 : turn);
+    boolean isLagging = head.number() > tree.finalized().number() + 1;
+    return isLagging ? Math.max(due, params.thirdsMillis(slot, turn)) : due;
+  }
+
   /** Only a block with its body silences a backup, or a bare header could empty a slot. */
   private boolean isOpen(long slot) {
     LiveBlock head = tree.head();
@@ -119,16 +137,5 @@ public final class BlockAuthor {
         && tree.inSlot(slot).stream()
             .noneMatch(
                 rival -> rival.isBetterThan(head) && rival.isReady() && !tree.isEarly(rival));
-  }
-
-  private List<Key> authors(long slot, LiveBlock parent) {
-    if (turns == null || turns.slot() != slot || !turns.parent().equals(parent.header)) {
-      turns =
-          new Turns(
-              slot,
-              parent.header,
-              AuthorSchedule.authors(genesis, parent.nextAuthors, parent.header, slot));
-    }
-    return turns.authors();
   }
 }

@@ -63,10 +63,24 @@ class BlocksTest {
     Header early = story.valid(story.block(story.genesis, 1, 1, null));
     assertThat(story.node.statusOf(early.hash())).isEqualTo(BlockStatus.VALID);
     assertThat(story.node.head()).isEqualTo(story.genesis);
-    assertThat(story.node.wakeMillis()).isEqualTo(story.now + Story.SLOT / 3);
+    assertThat(story.node.wakeMillis()).isEqualTo(story.now + Story.SLOT / 6);
 
     story.at(story.node.wakeMillis());
     assertThat(story.node.head()).isEqualTo(early);
+  }
+
+  @Test
+  void aBackupGoesFirstIfTheAuthorBeforeItDidNotVoteInTheLastSlot() {
+    for (boolean firstVoted : List.of(true, false)) {
+      Story story = new Story(4);
+      long slot = story.slotWhere(3, 0, 1);
+      story.atSlot(slot - 1);
+      story.prevote(story.genesis, firstVoted ? new int[] {0, 1, 2, 3} : new int[] {0, 1, 2});
+      story.atSlot(slot);
+      Header backup = story.valid(story.block(story.genesis, slot, 1, null));
+
+      assertThat(story.node.head()).isEqualTo(firstVoted ? story.genesis : backup);
+    }
   }
 
   @Test

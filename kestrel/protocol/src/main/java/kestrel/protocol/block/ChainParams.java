@@ -18,12 +18,14 @@ public record ChainParams(
     long blockFuel)
     implements Encodable {
 
+  public static final int MAX_RANKS = 6;
+
   /** The full preset of X9, with a chosen start and slot length. */
   public static ChainParams preset(long genesisMillis, long slotMillis) {
     return new ChainParams(
         genesisMillis,
         slotMillis,
-        3,
+        MAX_RANKS,
         2000,
         2 << 20,
         100_000_000,
@@ -36,7 +38,7 @@ public record ChainParams(
     return new ChainParams(
         in.u64Within(48, "genesis_millis"),
         within(in.u32(), 60, 0xffff_ffffL, "slot_millis"),
-        (int) within(in.u8(), 1, 3, "ranks"),
+        (int) within(in.u8(), 1, MAX_RANKS, "ranks"),
         (int) within(in.u32(), 0, Body.MAX_TRANSACTIONS, "max_transactions"),
         (int) within(in.u32(), 1, 1 << 24, "max_body_bytes"),
         in.u64Within(48, "begin_fuel"),
@@ -57,9 +59,14 @@ public record ChainParams(
     return slot > never / slotMillis ? never : genesisMillis + slot * slotMillis;
   }
 
-  /** When an author of this rank may begin. */
-  public long windowMillis(long slot, int rank) {
-    return slotStartMillis(slot) + rank * slotMillis / 3;
+  /** When the window of this turn opens (B8). */
+  public long windowMillis(long slot, int turn) {
+    return slotStartMillis(slot) + turn * (slotMillis / Math.max(ranks, 3));
+  }
+
+  /** So many thirds into a slot. */
+  public long thirdsMillis(long slot, int thirds) {
+    return slotStartMillis(slot) + thirds * slotMillis / 3;
   }
 
   /** The current slot, which is negative before genesis. */

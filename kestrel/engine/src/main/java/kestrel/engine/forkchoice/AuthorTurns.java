@@ -1,0 +1,97 @@
+package kestrel.engine.forkchoice;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntSupplier;
+import kestrel.crypto.Key;
+import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.Header;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The order in which a slot's authors may build: first those that voted during the slot before, so
+ * that a dead author costs no time (B8). The order is this node's own opinion. It decides when a
+ * block stops being early, and never whether it is valid.
+ */
+public final class AuthorTurns {
+
+  /** One author of the current slot. */
+  public record Turn(int rank, Key author) {}
+
+  private record Order(Header parent, List<Turn> turns) {}
+
+  private final Header genesis;
+  private final SlotClock clock;
+  private final IntSupplier threshold;
+
+  private long slot;
+  private Set<Key> hearing = new HashSet<>();
+
+  /** Null while all count as heard. */
+  private @Nullable Set<Key> heard;
+
+  private @Nullable Order lastOrder;
+  private boolean followsVotes = true;
+
+  public AuthorTurns(Header genesis, SlotClock clock, IntSupplier threshold) {
+    this.genesis = genesis;
+    this.clock = clock;
+    this.threshold = threshold;
+    this.slot = clock.slot();
+    clock.onChange(this::followClock);
+  }
+
+  public void noteVoteOf(Key voter) {
+    hearing.add(voter);
+  }
+
+  /** A node that hears no votes cannot know the order, and so takes every window to be open. */
+  public void setFollowsVotes(boolean follows) {
+    followsVotes = follows;
+  }
+
+  /** The current slot's authors for a child of this block, earliest first. */
+  public List<Turn> after(LiveBlock parent) {
+    if (lastOrder == null || !lastOrder.parent.equals(parent.header)) {
+      List<Key> authors = AuthorSchedule.authors(genesis, parent.nextAuthors, parent.header, slot);
+      List<Turn> voters = new ArrayList<>();
+      List<Turn> others = new ArrayList<>();
+      for (int rank = 0; rank < authors.size(); rank++) {
+        Key author = authors.get(rank);
+        (heard == null || heard.contains(author) ? voters : others).add(new Turn(rank, author));
+      }
+      voters.addAll(others);
+      lastOrder = new Order(parent.header, List.copyOf(voters));
+    }
+    return lastOrder.turns;
+  }
+
+  /** The place in that order of a live block of the current slot. */
+  public int turnOf(LiveBlock block) {
+    List<Turn> turns = after(block.parent());
+    int turn = 0;
+    while (turns.get(turn).rank != block.header.rank()) {
+      turn++;
+    }
+    return turn;
+  }
+
+  /** When a live block's window opens. For another slot than this one, its start will do. */
+  long opensMillis(LiveBlock block) {
+    int turn = followsVotes && block.header.slot() == slot ? turnOf(block) : 0;
+    return genesis.params().windowMillis(block.header.slot(), turn);
+  }
+
+  private void followClock() {
+    long current = clock.slot();
+    if (current != slot) {
+      boolean isTelling = current == slot + 1 && hearing.size() >= threshold.getAsInt();
+      heard = isTelling ? hearing : null;
+      hearing = new HashSet<>();
+      lastOrder = null;
+      slot = current;
+    }
+  }
+}
