@@ -1,13 +1,14 @@
 import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { type Clock, makeGenesis } from "../../clients/genesis.js";
+import { type Clock, CODE, makeGenesis } from "../../clients/genesis.js";
 import type { Random } from "../../clients/random.js";
 import type { Client, Hex } from "../../clients/repository.js";
+import { elections } from "../../clients/stake.js";
 import { account, person } from "../../clients/wallet.js";
 import { unhex } from "../../history/scale.js";
 import { Signer, TSR } from "../protocol/transactions.js";
 import { firstAuthor } from "../protocol/wire.js";
-import { Node } from "./node.js";
+import { Node, type NodeSettings } from "./node.js";
 import type { Endpoint } from "./peer.js";
 import { currentSlot, waitFor } from "./time.js";
 
@@ -17,8 +18,11 @@ const KEYS_PER_NODE = 3;
 const MEMBERS = FOUNDERS.length * KEYS_PER_NODE + 1;
 /** The spare key is the one whose turn is this slot, so that an attack need not wait long for it. */
 const SPARE_SLOT = 4;
+const FAR_SLOTS = 10_000;
 const ACCOUNTS = 1000;
 const FUNDS = 10n ** 6n * TSR;
+export const MEMBER_STAKE = 1000n * TSR;
+export const TERMS = { period: 4, lock: 30, seats: MEMBERS, minStake: MEMBER_STAKE / 2n };
 const PORTS_PER_NODE = 3;
 const START_MILLIS = 120_000;
 /** Nodes have the subnets 127.1 and up, and everyone else those from here. */
@@ -27,6 +31,9 @@ const FIRST_OUTSIDE_SUBNET = 20;
 export interface NetworkSettings {
   /** The folder that holds `kestrel` and `ordo`. */
   programs: string;
+  /** The program that those were shipped with. */
+  code: Hex;
+  hasElections: boolean;
   firstPort: number;
   slotMillis: number;
   /** How long the nodes have to start before slot 0. */
@@ -43,6 +50,7 @@ export class Network {
   /** A member's key that no node holds. */
   readonly spareKey: Signer;
   private readonly started: Node[] = [];
+  private places = 0;
   private subnets = FIRST_OUTSIDE_SUBNET;
   private readonly destroyOnExit = () => this.destroy();
 
@@ -62,14 +70,24 @@ export class Network {
     const validators = Array.from({ length: MEMBERS }, () => person(random.bytes(32)));
     const accounts = Array.from({ length: ACCOUNTS }, () => new Signer(random.bytes(32)));
     const balances = accounts.map(({ id }) => account(id, FUNDS));
+    const stakes = settings.hasElections
+      ? elections(
+          TERMS,
+          validators.map((key) => [key, MEMBER_STAKE]),
+          FUNDS,
+        )
+      : [];
     const clock = { genesisMillis: Date.now() + leadMillis, slotMillis };
-    const genesis = await makeGenesis(validators, balances, clock);
+    const genesis = await makeGenesis(
+      validators,
+      [...balances, ...stakes, [CODE, settings.code]],
+      clock,
+    );
     const members = validators.map(({ seed }) => new Signer(seed));
 
     const network = new Network(settings, genesis.hash, clock, members, accounts);
     writeFileSync(`${network.folder}/genesis.bin`, unhex(genesis.file));
-    // This folder says that the network is new (spec S2).
-    mkdirSync(`${network.folder}/genesis.bin.launch`);
+    network.declareLaunch();
     const unplaced = members.filter((key) => key !== network.spareKey);
     for (const client of FOUNDERS) {
       const keys = unplaced.splice(0, KEYS_PER_NODE);
@@ -79,10 +97,27 @@ export class Network {
     return network;
   }
 
-  addNode(client: Client, keys: Signer[], seedFileMode = 0o600): Node {
-    const index = this.started.length;
+  get hasElections(): boolean {
+    return this.settings.hasElections;
+  }
+
+  /** Says that the network is new (spec S2), also to keys that have been told so before. */
+  declareLaunch(): void {
+    rmSync(`${this.folder}/genesis.bin.launch`, { recursive: true, force: true });
+    mkdirSync(`${this.folder}/genesis.bin.launch`);
+  }
+
+  addNode(client: Client, keys: Signer[], changes: Partial<NodeSettings> = {}): Node {
+    const node = new Node(this.nodeSettings(client, keys, changes));
+    this.started.push(node);
+    return node;
+  }
+
+  /** Those of a node with an address and a folder of its own. */
+  nodeSettings(client: Client, keys: Signer[], changes: Partial<NodeSettings>): NodeSettings {
+    const index = this.places++;
     const name = `${client}-${index}`;
-    const node = new Node({
+    return {
       name,
       client,
       keys,
@@ -90,10 +125,9 @@ export class Network {
       home: `${this.folder}/${name}`,
       endpoint: this.endpoint(index),
       bootNodes: [...FOUNDERS.keys()].filter((i) => i !== index).map((i) => this.endpoint(i)),
-      seedFileMode,
-    });
-    this.started.push(node);
-    return node;
+      seedFileMode: 0o600,
+      ...changes,
+    };
   }
 
   /** Funded accounts that nobody has used. */
@@ -109,7 +143,17 @@ export class Network {
 
   /** The next slot, at least one whole slot away, in which the spare key's turn comes first. */
   nextSpareSlot(): number {
-    let slot = currentSlot(this.clock) + 2;
+    return this.spareSlotFrom(currentSlot(this.clock) + 2);
+  }
+
+  /** This many turns of the spare key, none of which comes while an attack runs. */
+  farSpareSlots(count: number): number[] {
+    let slot = currentSlot(this.clock) + FAR_SLOTS;
+    return Array.from({ length: count }, () => (slot = this.spareSlotFrom(slot + 1)));
+  }
+
+  private spareSlotFrom(first: number): number {
+    let slot = first;
     while (this.authorOf(slot) !== this.spareKey) slot++;
     return slot;
   }

@@ -39,6 +39,7 @@ public final class BlockTree {
   private LiveBlock bestVotable;
   private boolean hasRejected;
   private long version;
+  private long headerBytes;
 
   public BlockTree(Checkpoint checkpoint, SlotClock clock, AuthorTurns turns, Freshness freshness) {
     this.turns = turns;
@@ -134,6 +135,11 @@ public final class BlockTree {
     return hasRejected;
   }
 
+  /** The encoded size of all its headers. */
+  long headerBytes() {
+    return headerBytes;
+  }
+
   /** Rises whenever a block becomes live or F moves. */
   long version() {
     return version;
@@ -185,6 +191,7 @@ public final class BlockTree {
     bodiless.clear();
     changeBlocks.clear();
     hasRejected = false;
+    headerBytes = 0;
     finalized = target;
     bestVotable = target;
     target.becomeFinalized();
@@ -226,6 +233,7 @@ public final class BlockTree {
 
   private void index(LiveBlock block) {
     version++;
+    headerBytes += block.header.encode().length;
     blocks.put(block.header.hash(), block);
     bySlot.computeIfAbsent(block.header.slot(), _ -> new ArrayList<>(1)).add(block);
     if (block.isVotable() && block.isBetterThan(bestVotable)) {
