@@ -7,6 +7,7 @@ import { STALL_SLOTS } from "../consensus/slots.js";
 import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
 import { Recent } from "../recent.js";
+import { sample } from "./addresses.js";
 import { frame, type Frames } from "./link.js";
 import type { Message } from "./messages.js";
 import type { Peer } from "./peer.js";
@@ -15,6 +16,7 @@ import type { Sync } from "./sync.js";
 import type { TransactionGossip } from "./transactions.js";
 
 const REMEMBERED_ANNOUNCES = 16;
+const AUTHOR_PEERS = 8;
 
 /** A short id, and then its check. */
 export function entryOf(block: Hash, transaction: Hash): string {
@@ -42,9 +44,13 @@ export class Announces {
     if (header.slot < this.node.consensus.slot - STALL_SLOTS) return;
     const full = this.announced.obtain(header.hash, () => this.compact(header, body));
     const bare = body.length > 0 ? frame({ type: "announce", header, entries: null }) : full;
+    // The author's own block is not yet in its tree. Its peers can have had entries from nobody else.
+    const unasked = this.node.tree.get(header.hash)
+      ? []
+      : sample(this.peers.connected, AUTHOR_PEERS);
     for (const peer of this.peers.connected) {
       if (peer.status.head === header.hash || peer.announced.includes(header.hash)) continue;
-      peer.send(peer.wants.entries ? full : bare);
+      peer.send(peer.wants.entries || unasked.includes(peer) ? full : bare);
     }
   }
 
