@@ -52,11 +52,7 @@ could never have followed the third, which the network chose. So each origin may
 
 ## Left
 
-- With as many funded accounts as the pool has places, spam behind gaps can still crowd out a wallet's
-  transactions that are not yet ready.
-- Eight accounts that each tip on a `transferAll` every slot, with 33 MB behind them that can never pay, hold an
-  untipped wallet to 230 transactions a block: 1,610 of 4,000 got in within 8 slots. Behind gaps, as much spam let all 4,000
-  in within 4 slots. X11 allows a pool to spare senders that hold less than the mean, which should help. Ordo does not yet.
+- Two kinds of spam still slowed a wallet, until [the pool was changed again](ordo-overload.md).
 - A private address is never barred for an offence, and pays only in turns.
 - Callers from many addresses can fill the places that a node would have used for dialling out.
 - V8 could check the types in function bodies, and save over 100 lines. It was not tried, since it
