@@ -117,8 +117,8 @@ class DurabilityTest {
   }
 
   @Test
-  void theThreadThatSignsTakesNoLockOfThePools() {
-    validator.threads().stick(DISK);
+  void theThreadThatSignsTakesNoLockOfAPoolThatHasFallenBehind() {
+    validator.threads().stick(DISK, NodeThread.POOL_FOLLOW);
     while (validator.durable().number() < 4) {
       network.runUntil(() -> validator.threads().isDue(DISK));
       synchronized (validator.pool()) {

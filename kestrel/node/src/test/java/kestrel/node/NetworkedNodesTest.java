@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.chain.Blockchain;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
@@ -144,6 +145,23 @@ class NetworkedNodesTest {
   }
 
   @Test
+  void aValidatorThatSignsTwoBlocksForASlotLeavesOneProof() throws IOException {
+    TestNode node = network.start();
+    Header genesis = network.genesis;
+    Key author = AuthorSchedule.authors(genesis, node.chain().checkpoint().set(), 1).getFirst();
+    SigningKey key = keys().get(node.chain().checkpoint().set().indexOf(author));
+    List<Header> rivals =
+        Stream.of(Hash.ZERO, genesis.hash())
+            .map(root -> new UnsealedHeader(genesis.hash(), 1, root, Body.EMPTY.root(), 1, 0, null))
+            .map(fields -> fields.seal(key.sign(fields.sealMessage())))
+            .toList();
+    rivals.forEach(node::engineHears);
+    network.runSlots(1);
+    assertThat(Files.readString(node.config.data().resolve("evidence/" + author + ".json")))
+        .contains(rivals.stream().map(header -> Hex.encode(header.encode())).toList());
+  }
+
+  @Test
   void aNodeThatRejectsAFinalizedBlockStopsAndReportsItEvenAfterARestart() {
     TestNode liar = network.add(Map.of());
     Header wrong = finalizeAWrongRoot(liar.config);
@@ -164,15 +182,19 @@ class NetworkedNodesTest {
     }
   }
 
+  /** In the order of the set. */
+  private static List<SigningKey> keys() {
+    return IntStream.range(0, 4)
+        .mapToObj(TestNetwork::seed)
+        .map(SigningKey::fromSeed)
+        .sorted(Comparator.comparing(SigningKey::key))
+        .toList();
+  }
+
   /** Writes into a node's store what a quorum with a bug would have finalized. */
   private Header finalizeAWrongRoot(Config config) {
     Header genesis = network.genesis;
-    List<SigningKey> keys =
-        IntStream.range(0, 4)
-            .mapToObj(TestNetwork::seed)
-            .map(SigningKey::fromSeed)
-            .sorted(Comparator.comparing(SigningKey::key))
-            .toList();
+    List<SigningKey> keys = keys();
     try (Blockchain chain = config.openChain()) {
       Store store = chain.store();
       Key author = AuthorSchedule.authors(genesis, chain.checkpoint().set(), genesis, 1).getFirst();

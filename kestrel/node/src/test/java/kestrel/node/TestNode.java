@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import kestrel.chain.Blockchain;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.engine.api.Event;
 import kestrel.node.config.Config;
 import kestrel.node.loop.SteppedThreads;
 import kestrel.node.monitor.Overview;
@@ -134,8 +135,13 @@ final class TestNode {
         .loop()
         .ask(engine -> {
           engine.consensus().header(header);
-          return engine.consensus().settle(threads().timerMillis());
+          return header;
         });
+    // An event that changes nothing, but has consensus look at what it was given.
+    life()
+        .wiring()
+        .post(new Event.WallClockMoved(threads().wallMillis() - threads().timerMillis()));
+    threads().runAll();
   }
 
   /** F as the store has it, whoever has heard. */

@@ -20,6 +20,15 @@ class WatchTest extends PoolFixture {
   }
 
   @Test
+  void aTransactionWhoseRetractedBlockIsLostIsDropped() {
+    List<TransactionStatus> fates = watch(own);
+    Block block = extend(own);
+    pool.retractLost(block.header(), chain.genesis);
+    assertThat(fates)
+        .endsWith(new TransactionStatus.Retracted(block.hash()), new TransactionStatus.Dropped());
+  }
+
+  @Test
   void invalidWaitsUntilTheRivalIsFinalized() {
     List<TransactionStatus> fates = watch(own);
     Block before = extend();
