@@ -72,12 +72,12 @@ public final class JoinCommand implements Callable<Integer> {
                 + " that you trust, or --from-genesis, with which validators who have left could"
                 + " lead this node onto a forged chain.");
       }
-      ValidatorSetProof trail =
+      ValidatorSetProof setProof =
           new ValidatorSetProof(store.genesis().hash(), peers, Blockchain.checkpointOf(store));
       if (checkpoint != null) {
-        trust(store, trail, checkpoint);
+        trust(store, setProof, checkpoint);
       }
-      new StateSync(store, peers, trail, Pacing.USUAL).run();
+      new StateSync(store, peers, setProof, Pacing.USUAL).run();
       new HighestFinalized(config.data(), store).update();
       store
           .blocks()
@@ -88,7 +88,7 @@ public final class JoinCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void trust(Store store, ValidatorSetProof trail, String checkpoint)
+  private void trust(Store store, ValidatorSetProof setProof, String checkpoint)
       throws InterruptedException {
     if (!checkpoint.matches("\\d{1,15}:0x\\p{XDigit}{64}(:\\d{1,15})?")) {
       throw new OperatorError(
@@ -104,13 +104,13 @@ public final class JoinCommand implements Callable<Integer> {
       refuseUnlessAllowed("has expired");
     }
     Header own = store.blocks().endOfSet(setId - 1);
-    if (setId <= trail.last().setId() && (own == null || !own.hash().equals(hash))) {
+    if (setId <= setProof.last().setId() && (own == null || !own.hash().equals(hash))) {
       throw new OperatorError(
           "the checkpoint is not on the chain that this node holds. Check the genesis file, or"
               + " use a later checkpoint or an empty data folder.");
     }
-    trail.trust(setId, hash);
-    if (!expires && trail.last().header().seed() != null) {
+    setProof.trust(setId, hash);
+    if (!expires && setProof.last().header().seed() != null) {
       refuseUnlessAllowed("does not say when it expires");
     }
   }

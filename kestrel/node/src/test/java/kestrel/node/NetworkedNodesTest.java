@@ -148,7 +148,8 @@ class NetworkedNodesTest {
   void aValidatorThatSignsTwoBlocksForASlotLeavesOneProof() throws IOException {
     TestNode node = network.start();
     Header genesis = network.genesis;
-    Key author = AuthorSchedule.authors(genesis, node.chain().checkpoint().set(), 1).getFirst();
+    Key author =
+        AuthorSchedule.authors(genesis, node.chain().checkpoint().set(), genesis, 1).getFirst();
     SigningKey key = keys().get(node.chain().checkpoint().set().indexOf(author));
     List<Header> rivals =
         Stream.of(Hash.ZERO, genesis.hash())

@@ -10,7 +10,7 @@ import kestrel.txpool.TransactionPool;
 /** The methods that wallets and indexers use. The node adds its operator's methods to these. */
 public final class ChainApi {
   private final Methods methods = new Methods();
-  private final Subscriptions feeds;
+  private final Subscriptions subscriptions;
 
   public ChainApi(
       ChainView view,
@@ -20,8 +20,8 @@ public final class ChainApi {
       IntSupplier peers,
       RpcLimits limits) {
     StateMethods state = new StateMethods(view, importer, limits.answerBytes());
-    feeds = new Subscriptions(view, state);
-    feeds.addTo(methods);
+    subscriptions = new Subscriptions(view, state);
+    subscriptions.addTo(methods);
     state.addTo(methods);
     new BlockMethods(view).addTo(methods);
     new PoolMethods(view, pool).addTo(methods);
@@ -50,6 +50,6 @@ public final class ChainApi {
    * Brings every subscriber up to the view. It reads state, so keep it off the consensus thread.
    */
   public void tellSubscribers() {
-    feeds.advance();
+    subscriptions.advance();
   }
 }

@@ -90,9 +90,9 @@ final class PeerComparison {
   }
 
   private void refuseIfProven(SyncPeers.Peer peer, Header pivot) throws InterruptedException {
-    ValidatorSetProof trail = new ValidatorSetProof(genesis.hash(), peer.source(), trusted);
-    trail.extend();
-    Header theirs = trail.last().header();
+    ValidatorSetProof setProof = new ValidatorSetProof(genesis.hash(), peer.source(), trusted);
+    setProof.extend();
+    Header theirs = setProof.last().header();
     Header level = descend(peer.source(), theirs, Math.min(theirs.number(), pivot.number()));
     if (level != null && !theirs.equals(trusted.header()) && isOffChain(level.id())) {
       throw new OperatorError(

@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Brings a store to a recent finalized block, carrying on from any attempt that was cut short. */
-public record StateSync(Store store, SyncPeers source, ValidatorSetProof trail, Pacing pacing) {
+public record StateSync(Store store, SyncPeers source, ValidatorSetProof setProof, Pacing pacing) {
   private static final Logger log = LoggerFactory.getLogger(StateSync.class);
   private static final long PAUSE_MILLIS = 2_000;
   private static final List<Gap> NEW_SWEEP = List.of(Gap.ALL);
@@ -45,18 +45,18 @@ public record StateSync(Store store, SyncPeers source, ValidatorSetProof trail, 
 
   /** Returns once the store is at a proven block, or at once if peers know of no later one. */
   public void run() throws InterruptedException {
-    PeerComparison comparison = new PeerComparison(store.genesis(), source, trail.last());
-    trail.extend();
-    if (trail.proven().isEmpty()) {
+    PeerComparison comparison = new PeerComparison(store.genesis(), source, setProof.last());
+    setProof.extend();
+    if (setProof.proven().isEmpty()) {
       return;
     }
-    comparison.check(trail.proven());
+    comparison.check(setProof.proven());
     try (StateLoader loader = store.loader(true)) {
       FinalHeader pivot = fetch(loader, firstPlan(loader));
       List<FinalHeader> proven = provenBelow(pivot);
       proven.add(pivot);
       // A fetch may take long, and move on to a later pivot.
-      comparison.check(trail.proven());
+      comparison.check(setProof.proven());
       store.join(loader, proven);
     }
   }
@@ -74,7 +74,7 @@ public record StateSync(Store store, SyncPeers source, ValidatorSetProof trail, 
   }
 
   private Plan atLatest(List<Gap> pending) {
-    FinalHeader latest = trail.proven().getLast();
+    FinalHeader latest = setProof.proven().getLast();
     log.info("Fetching the state of {}", latest.header());
     return new Plan(latest, pending);
   }
@@ -108,7 +108,7 @@ public record StateSync(Store store, SyncPeers source, ValidatorSetProof trail, 
   /** The sweep goes on from where it is, or its last keys might never have a turn. */
   private Plan afterExpiry(FinalHeader pivot, List<Gap> left) throws InterruptedException {
     log.warn("No peer serves the state of {} now. What has been fetched is kept.", pivot.header());
-    trail.extend();
+    setProof.extend();
     return atLatest(left);
   }
 
@@ -121,7 +121,7 @@ public record StateSync(Store store, SyncPeers source, ValidatorSetProof trail, 
   }
 
   private List<FinalHeader> provenBelow(FinalHeader pivot) {
-    List<FinalHeader> proven = new ArrayList<>(trail.proven());
+    List<FinalHeader> proven = new ArrayList<>(setProof.proven());
     proven.removeIf(block -> block.header().number() >= pivot.header().number());
     return proven;
   }

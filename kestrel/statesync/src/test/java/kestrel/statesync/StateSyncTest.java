@@ -76,10 +76,10 @@ class StateSyncTest {
   @Test
   void aCheckpointStandsInForTheSetsBeforeIt() throws InterruptedException {
     try (Store store = open()) {
-      ValidatorSetProof trail =
+      ValidatorSetProof setProof =
           new ValidatorSetProof(GENESIS.hash(), this::honest, Checkpoint.genesis(GENESIS));
-      trail.trust(FIRST_SET + 1, change.hash());
-      new StateSync(store, this::honest, trail, HASTY).run();
+      setProof.trust(FIRST_SET + 1, change.hash());
+      new StateSync(store, this::honest, setProof, HASTY).run();
       assertThat(store.blocks().justification(change.hash())).isNull();
     }
     assertJoined();

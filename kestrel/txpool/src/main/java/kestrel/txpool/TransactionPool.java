@@ -32,7 +32,7 @@ public final class TransactionPool {
     void gone(Transaction transaction);
 
     /** Called outside the lock, with any answer but added or known. */
-    void refused(SubmitResult admission);
+    void refused(SubmitResult result);
 
     /** Called outside the lock when finality has discarded the head's state: move the head on. */
     void headLost();
@@ -43,7 +43,7 @@ public final class TransactionPool {
   private static final int HEADS_BEHIND_A_GAP = 256;
   private static final int HEADS_READY = 1_024;
 
-  private final TransactionValidator judge;
+  private final TransactionValidator validator;
   private final PoolLimits limits;
   private final Listener listener;
   private final SenderQueues queues;
@@ -61,8 +61,8 @@ public final class TransactionPool {
   private long suspectBefore;
 
   public TransactionPool(
-      TransactionValidator judge, PoolLimits limits, Header finalized, Listener listener) {
-    this.judge = judge;
+      TransactionValidator validator, PoolLimits limits, Header finalized, Listener listener) {
+    this.validator = validator;
     this.limits = limits;
     this.listener = listener;
     this.head = finalized;
@@ -166,14 +166,14 @@ public final class TransactionPool {
       retry(transaction);
     }
     for (PooledTransaction entry : due()) {
-      atHead(at -> judgeAgain(at, entry), finding -> update(entry, finding));
+      atHead(at -> validateAgain(at, entry), finding -> update(entry, finding));
     }
   }
 
   private record Finding(boolean valid, long accountNonce) {}
 
-  private Finding judgeAgain(Header at, PooledTransaction entry) {
-    return judge.validate(at, entry.transaction) instanceof Validity.Valid valid
+  private Finding validateAgain(Header at, PooledTransaction entry) {
+    return validator.validate(at, entry.transaction) instanceof Validity.Valid valid
         ? new Finding(true, valid.accountNonce())
         : new Finding(false, nonceAt(at, entry.sender));
   }
@@ -183,7 +183,7 @@ public final class TransactionPool {
   }
 
   private long nonceAt(Header at, Key account) {
-    return judge.nonce(at, account).orElse(0);
+    return validator.nonce(at, account).orElse(0);
   }
 
   /** Asks outside the lock and uses the answer inside it, starting again if the head has moved. */
@@ -210,11 +210,11 @@ public final class TransactionPool {
     }
   }
 
-  private SubmitResult reported(SubmitResult admission) {
-    if (!(admission instanceof SubmitResult.Added || admission instanceof SubmitResult.Known)) {
-      listener.refused(admission);
+  private SubmitResult reported(SubmitResult result) {
+    if (!(result instanceof SubmitResult.Added || result instanceof SubmitResult.Known)) {
+      listener.refused(result);
     }
-    return admission;
+    return result;
   }
 
   private SubmitResult admit(
@@ -228,18 +228,16 @@ public final class TransactionPool {
       }
     }
     return atHead(
-        at -> judge.validate(at, transaction),
+        at -> validator.validate(at, transaction),
         validity -> watched(transaction, add(transaction, validity, local), watcher));
   }
 
   private SubmitResult watched(
-      Transaction transaction,
-      SubmitResult admission,
-      @Nullable Consumer<TransactionStatus> watcher) {
+      Transaction transaction, SubmitResult result, @Nullable Consumer<TransactionStatus> watcher) {
     if (watcher != null) {
       watch(transaction.hash(), watcher);
     }
-    return admission;
+    return result;
   }
 
   private boolean knows(Hash transaction) {
@@ -260,13 +258,13 @@ public final class TransactionPool {
             new PooledTransaction(
                 transaction, valid, limits.weightOf(transaction), arrivals++, now);
         entry.isLocal = local;
-        SubmitResult admission = queues.add(entry, valid.accountNonce());
-        if (admission instanceof SubmitResult.Added) {
+        SubmitResult result = queues.add(entry, valid.accountNonce());
+        if (result instanceof SubmitResult.Added) {
           doubts.pooled(transaction);
           endings.remove(transaction);
           watchers.noteClaim(entry);
         }
-        yield admission;
+        yield result;
       }
     };
   }
@@ -306,23 +304,23 @@ public final class TransactionPool {
   }
 
   private void retry(Transaction transaction) {
-    SubmitResult admission = admit(transaction, false, null);
+    SubmitResult result = admit(transaction, false, null);
     Watchers.Claim claim;
     synchronized (this) {
       claim = watchers.claimOf(transaction.hash());
     }
     atHead(
         at -> claim != null && claim.nonce() < nonceAt(at, claim.sender()),
-        nonceIsUsed -> retried(transaction, admission, nonceIsUsed));
+        nonceIsUsed -> retried(transaction, result, nonceIsUsed));
   }
 
   /** Says whether the transaction is still in doubt. */
-  private boolean retried(Transaction transaction, SubmitResult admission, boolean nonceIsUsed) {
+  private boolean retried(Transaction transaction, SubmitResult result, boolean nonceIsUsed) {
     // One that has entered the pool or the head's chain, even a moment ago, is no longer here.
     if (!doubts.contains(transaction)) {
       return false;
     }
-    boolean full = admission instanceof SubmitResult.Full;
+    boolean full = result instanceof SubmitResult.Full;
     if (full) {
       doubts.renewPatience();
     }

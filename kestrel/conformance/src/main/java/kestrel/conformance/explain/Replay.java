@@ -60,14 +60,14 @@ public final class Replay {
   /** Compares with the result that a node wrote down, which has no host calls. */
   public List<String> againstRecord(JsonNode recorded) {
     JsonNode now = Results.traced(witness.block().hash(), executor.execute(witness, Detail.CALLS));
-    Optional<FirstDifference> parting =
+    Optional<FirstDifference> difference =
         FirstDifference.of(claim("the report", recorded), claim("this build", now));
-    if (parting.isEmpty()) {
+    if (difference.isEmpty()) {
       return List.of("That is what the node recorded, call for call.");
     }
     String advice =
         "The node recorded something else. If this build has a fix, start the node with it.";
-    return findings(advice, parting.get());
+    return findings(advice, difference.get());
   }
 
   public List<String> against(UnaryOperator<JsonNode> other) {
@@ -82,7 +82,7 @@ public final class Replay {
     }
     JsonNode ours = Results.traced(witness.block().hash(), report);
     return FirstDifference.of(claim(OURS, ours), claim(THEIRS, theirs))
-        .map(parting -> findings(parting.place(transactions), parting))
+        .map(difference -> findings(difference.place(transactions), difference))
         .orElse(
             List.of(
                 "The other client agrees with Kestrel on this witness. If its nodes accepted the"
@@ -104,11 +104,11 @@ public final class Replay {
       pairs.forEach(pair -> given.add(Json.hexArray(List.of(pair.key(), pair.value()))));
       CallTrace ours =
           executor.call(code, call.entry(), call.input(), call.fuelLimit(), State.of(pairs), true);
-      Optional<FirstDifference> parting =
+      Optional<FirstDifference> difference =
           FirstDifference.of(claim(OURS, Results.call(ours)), claim(THEIRS, other.apply(request)));
-      if (parting.isPresent()) {
+      if (difference.isPresent()) {
         String name = FirstDifference.nameOf(Results.call(call), transactions);
-        return findings("The first differing call is " + name + ".", parting.get());
+        return findings("The first differing call is " + name + ".", difference.get());
       }
     }
     return List.of(
@@ -131,9 +131,9 @@ public final class Replay {
     return values.entrySet().stream().map(e -> new KeyValue(e.getKey(), e.getValue())).toList();
   }
 
-  private static List<String> findings(String headline, FirstDifference parting) {
+  private static List<String> findings(String headline, FirstDifference difference) {
     List<String> lines = new ArrayList<>(List.of(headline));
-    lines.addAll(parting.details(Json.object()));
+    lines.addAll(difference.details(Json.object()));
     return lines;
   }
 

@@ -27,6 +27,12 @@ public enum Drop {
   /** A whole future round went, because too many were held or no peer is in it (F10). */
   ROUND_NO_ROOM,
 
+  /** Its slot is far from this node's, so one of the two clocks is wrong, or it is old (S7). */
+  HEARTBEAT_FAR_SLOT,
+  HEARTBEAT_NOT_A_MEMBER,
+  /** It is held already, or a later one of that member is (S7). */
+  HEARTBEAT_SURPLUS,
+
   /** Finality discarded its parent before it had been executed. */
   BLOCK_ORPHANED,
   /** Finality discarded its parent while this node was building it. */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
+import kestrel.engine.api.Drop;
 import kestrel.engine.api.News;
 import kestrel.engine.api.Outbox;
 import kestrel.engine.forkchoice.SlotClock;
@@ -16,6 +17,7 @@ import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Heartbeat;
+import org.jspecify.annotations.Nullable;
 
 /** S7: the latest heartbeats of each member of the current set. */
 public final class HeartbeatPool {
@@ -49,16 +51,31 @@ public final class HeartbeatPool {
     this.outbox = outbox;
   }
 
+  /** Whoever is told no drops the heartbeat, so the reason is noted here. */
   public boolean wouldHold(Heartbeat heartbeat) {
+    Drop reason = reasonToDrop(heartbeat);
+    if (reason != null) {
+      outbox.reasons().dropped(reason, heartbeat);
+    }
+    return reason == null;
+  }
+
+  private @Nullable Drop reasonToDrop(Heartbeat heartbeat) {
     Beat beat = heartbeat.beat();
+    if (!isNear(beat)) {
+      return Drop.HEARTBEAT_FAR_SLOT;
+    }
+    if (!votes.set().contains(heartbeat.member())) {
+      return Drop.HEARTBEAT_NOT_A_MEMBER;
+    }
     List<Held> held = byMember.get(heartbeat.member());
-    return isNear(beat)
-        && votes.set().contains(heartbeat.member())
-        && (held == null
+    boolean isNew =
+        held == null
             || beat.slot() > slotOf(held)
             || (beat.slot() == slotOf(held)
                 && held.size() < PER_MEMBER
-                && !beat.equals(held.getFirst().beat())));
+                && !beat.equals(held.getFirst().beat()));
+    return isNew ? null : Drop.HEARTBEAT_SURPLUS;
   }
 
   public void hold(Heartbeat heartbeat) {

@@ -112,9 +112,9 @@ public final class Activity implements Reasons {
     }
   }
 
-  public void refused(SubmitResult admission) {
-    log.debug("The pool refused a transaction: {}", admission);
-    switch (admission) {
+  public void refused(SubmitResult result) {
+    log.debug("The pool refused a transaction: {}", result);
+    switch (result) {
       case SubmitResult.Refused _ -> poolRefusals.labelValues("refused").inc();
       case SubmitResult.Outbid _ -> poolRefusals.labelValues("outbid").inc();
       case SubmitResult.Full _ -> poolRefusals.labelValues("full").inc();

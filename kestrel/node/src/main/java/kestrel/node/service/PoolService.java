@@ -91,8 +91,8 @@ public final class PoolService implements TransactionPool.Listener {
   }
 
   @Override
-  public void refused(SubmitResult admission) {
-    activity.refused(admission);
+  public void refused(SubmitResult result) {
+    activity.refused(result);
   }
 
   @Override
