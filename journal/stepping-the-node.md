@@ -30,4 +30,4 @@ So the simulator keeps its own carrying out of effects. It finds faults in the p
 and leaving the pool on a deleted fork. Each failed a test. The test that was written for the second passed at first, because
 its pool was never behind and so took no lock. It now holds the pool back too.
 
-**Coverage.** `bin/mvn -pl kestrel/node -am -Dcoverage verify` reports it: COVERAGE.
+**Coverage.** `bin/mvn -pl kestrel/node -am -Dcoverage verify` reports it.
