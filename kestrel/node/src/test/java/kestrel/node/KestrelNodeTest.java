@@ -22,12 +22,13 @@ import java.util.concurrent.FutureTask;
 import kestrel.chain.Blockchain;
 import kestrel.node.config.Config;
 import kestrel.node.keys.Keystore;
+import kestrel.node.signer.SignerProcess;
 import kestrel.protocol.block.Header;
 import kestrel.store.disk.DurableFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The node on this machine's own threads, files and ports. */
+/** A node or a signer on this machine's own threads, files and ports. */
 class KestrelNodeTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -40,14 +41,9 @@ class KestrelNodeTest {
     Config config = configure();
     new Keystore(config).add(List.of(TestNetwork.seed(0)));
     KestrelNode node = new KestrelNode(config);
-    FutureTask<Boolean> running =
-        new FutureTask<>(() -> {
-          node.run();
-          return true;
-        });
-    Thread.ofPlatform().daemon().start(running);
+    Future<Boolean> running = inBackground(node::run);
     try {
-      awaitHealth(config, running);
+      awaitHealth(config, 200, running);
       assertThat(get(config, "/status.json").body()).contains(TestNetwork.key(0).toString());
       assertThat(get(config, "/metrics").body())
           .containsPattern("kestrel_finalized_number [1-9]")
@@ -77,6 +73,45 @@ class KestrelNodeTest {
     }
   }
 
+  @Test
+  void aSignerIsNotReadyUntilOneOfItsNodesHasCome() throws Exception {
+    TestNetwork.writeGenesis(folder, 1, 0);
+    String listen = configure().network().listen().toString();
+    Config config =
+        Config.read(
+            folder.resolve("node.toml"),
+            Map.of("signer.listen", listen, "signer.nodes", "['" + TestNetwork.key(1) + "']"));
+    new Keystore(config).add(List.of(TestNetwork.seed(0)));
+    SignerProcess signer = new SignerProcess(config);
+    Future<Boolean> running = inBackground(signer::run);
+    try {
+      awaitHealth(config, 503, running);
+      assertThat(get(config, "/status.json").body()).contains(TestNetwork.key(1).toString());
+      assertThat(get(config, "/metrics").body())
+          .contains(
+              "kestrel_signer_keys 1",
+              "kestrel_signer_untrusted_keys 0",
+              "kestrel_signer_present_nodes 0");
+    } finally {
+      signer.stop();
+      assertThat(running).succeedsWithin(PATIENCE);
+    }
+  }
+
+  private interface Work {
+    void run() throws Exception;
+  }
+
+  private static Future<Boolean> inBackground(Work work) {
+    FutureTask<Boolean> running =
+        new FutureTask<>(() -> {
+          work.run();
+          return true;
+        });
+    Thread.ofPlatform().daemon().start(running);
+    return running;
+  }
+
   private Config configure() throws IOException {
     DurableFiles.writePrivate(folder.resolve("password"), "secret\n");
     try (ServerSocket peers = new ServerSocket(0);
@@ -97,18 +132,18 @@ class KestrelNodeTest {
     }
   }
 
-  private void awaitHealth(Config config, Future<?> running) throws Exception {
+  private void awaitHealth(Config config, int status, Future<?> running) throws Exception {
     Instant deadline = Instant.now().plus(PATIENCE);
-    while (!isHealthy(config)) {
+    while (!healthIs(config, status)) {
       assertThat(running).isNotDone();
       assertThat(Instant.now()).isBefore(deadline);
       Thread.sleep(100);
     }
   }
 
-  private boolean isHealthy(Config config) throws Exception {
+  private boolean healthIs(Config config, int status) throws Exception {
     try {
-      return get(config, "/health").statusCode() == 200;
+      return get(config, "/health").statusCode() == status;
     } catch (ConnectException notListeningYet) {
       return false;
     }

@@ -1,0 +1,84 @@
+package kestrel.node.keys;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
+import kestrel.node.config.Config;
+import kestrel.protocol.OperatorError;
+import kestrel.signer.Signer;
+import kestrel.store.disk.DurableFiles;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KeystoreTest {
+  private static final byte[] FIRST = Hash.of(new byte[1]).toBytes();
+  private static final byte[] SECOND = Hash.of(new byte[2]).toBytes();
+  private static final String PLAIN = "seed_file = 'seeds'";
+  private static final String ENCRYPTED = "keys = 'keys', password_file = 'password'";
+
+  @TempDir Path folder;
+
+  @Test
+  void aSeedFileKeepsEachSeedOnceUntilItIsRemoved() throws IOException {
+    keystore(PLAIN).add(List.of(FIRST, SECOND));
+    keystore(PLAIN).add(List.of(FIRST));
+    assertThat(keystore(PLAIN).seeds()).containsExactly(FIRST, SECOND);
+    keystore(PLAIN).remove(List.of(Signer.keyOf(FIRST)));
+    assertThat(keystore(PLAIN).keys()).containsExactly(Signer.keyOf(SECOND));
+  }
+
+  @Test
+  void aSeedFileThatOthersCanReadIsRefused() throws IOException {
+    keystore(PLAIN).add(List.of(FIRST));
+    Files.setPosixFilePermissions(
+        folder.resolve("seeds"), PosixFilePermissions.fromString("rw-r-----"));
+    assertThatThrownBy(keystore(PLAIN)::seeds).hasMessageContaining("chmod 600");
+  }
+
+  @Test
+  void aMalformedSeedIsNotQuoted() throws IOException {
+    Keystore keystore = keystore(PLAIN);
+    String almost = Hex.encode(FIRST).substring(0, 60);
+    assertThatThrownBy(() -> keystore.parse(almost, "input"))
+        .isInstanceOf(OperatorError.class)
+        .hasMessageNotContaining(almost);
+  }
+
+  @Test
+  void anEncryptedKeyIsListedWithoutItsPasswordAndUsedOnlyWithIt() throws IOException {
+    Key key = Signer.keyOf(FIRST);
+    DurableFiles.writePrivate(folder.resolve("password"), "right\n");
+    keystore(ENCRYPTED).add(List.of(FIRST));
+    String file = Files.readString(folder.resolve("keys/" + key + ".pem"));
+    assertThat(keystore(ENCRYPTED).parse(file, "input")).containsExactly(FIRST);
+
+    DurableFiles.writePrivate(folder.resolve("password"), "wrong\n");
+    Keystore locked = keystore(ENCRYPTED);
+    assertThat(locked.isEncrypted(key)).isTrue();
+    assertThatThrownBy(locked::seeds).hasMessageContaining("the password is wrong");
+    assertThatThrownBy(() -> locked.add(List.of(SECOND)))
+        .hasMessageContaining("the password is wrong");
+    locked.remove(List.of(key));
+    assertThat(locked.keys()).isEmpty();
+  }
+
+  @Test
+  void aConfigurationWithNoPlaceForKeysTakesNone() throws IOException {
+    assertThatThrownBy(keystore("")::prepareToAdd).hasMessageContaining("set validator.keys");
+  }
+
+  private Keystore keystore(String settings) throws IOException {
+    String text = "genesis = 'genesis.bin'\ndata = 'data'\nvalidator = { " + settings + " }";
+    return new Keystore(
+        Config.read(Files.writeString(folder.resolve("node.toml"), text), Map.of()));
+  }
+}
