@@ -122,12 +122,14 @@ final class CostFuzzer {
 
   /**
    * Chance seldom plays this, whose cost comes late: strangers each leave dead headers with far-off
-   * children, and another then sends only Status.
+   * children, finality takes those parents away, and another stranger then sends only Status.
    */
   void plantHeadersAndThenSendStatus() {
     for (int visit = 0; visit < 20; visit++) {
       repeat(1000, Origin.named("planter" + visit), adversary::plantedHeader);
     }
+    extendChain(1);
+    meter("the passing of time", 0, () -> bench.pass(1000));
     repeat(1000, Origin.named("idler"), () -> bench.atGenesis);
   }
 
