@@ -37,6 +37,10 @@ The miss in the last row (run 4673) took 11.5 slots. The chain was in the future
 The fourth was five slots ahead of them and built its own fork. One member's heartbeats cannot move the others' clocks, since it might be faulty,
 so they had to wait for its blocks' windows. We have kept the promise as it is, so long campaigns will report such runs.
 
+At `41cd72d`, run 2814 of 3,000 took 16 slots in the same way, with no member at fault. The node that was seven slots ahead had the longer fork, so
+no other's block became its head, and its chain clock was never set back. The others kept moving to its old blocks, which were not fresh for them.
+A cure needs a rule that takes a led node back when more than f members are behind it, by evidence that a stranger cannot replay. We have not built one.
+
 A chain that is in the future and then stalls for longer than its lead has blocks in the slots ahead already. By reading, no key can then author until the wall clock has passed them.
 
 ## Planted bugs
