@@ -6,8 +6,24 @@
 
   <groupId>org.tessera</groupId>
   <artifactId>tessera</artifactId>
-  <version>0.1.0</version>
+  <version>${revision}</version>
   <packaging>pom</packaging>
+
+  <description>Kestrel, a validator node for the Tessera network, and the lab that tests it</description>
+
+  <licenses>
+    <license>
+      <name>Apache-2.0</name>
+      <url>https://www.apache.org/licenses/LICENSE-2.0</url>
+      <distribution>repo</distribution>
+    </license>
+  </licenses>
+
+  <developers>
+    <developer>
+      <name>The Kestrel maintainers</name>
+    </developer>
+  </developers>
 
   <modules>
     <module>kestrel/crypto</module>
@@ -31,6 +47,8 @@
   </modules>
 
   <properties>
+    <!-- The version of every module, and the one that the node reports. -->
+    <revision>0.2.0</revision>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- A fixed date, so that the same sources give the same jars. -->

@@ -40,7 +40,7 @@ finality unsafe.
 ## Measured on a real network
 
 Both designs are in the tree, as `ranks = 1` and `ranks = 3`. They ran side by side at `12849f2` with one seed: 54 validators, 35% Kestrel, in
-three regions, at 300 tx/s (`three-regions-small`, [details](../docs/network.md)).
+three regions, at 300 tx/s (`three-regions-small`, [details](../docs/results/network.md)).
 
 | p99 from submit to finalized | One author | Three |
 |---|---|---|

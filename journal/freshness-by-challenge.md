@@ -46,3 +46,8 @@ chain, so a finalized slot leads the clock, which then runs slow until true time
 - We first moved a led clock by whole slots. A node 500 ms slow then saw one block finalized "early", and ran 5.5 s fast.
 - We first let more than a third of the heartbeats justify a far slot. That is exactly four of ten.
 - A foreign vote was to renew the challenge each time. It is not needed: an earlier run is covered by the first challenge, and a twin that is running now gives itself away by naming a fresh block.
+
+## What it costs
+
+A key that has restarted authors nothing until it is voting, or hears a quorum's heartbeats. So a side of a partition on which every node has restarted makes no blocks, which
+one scenario had relied on. Asking only for a third of the heartbeats would mend that, but four of ten nodes restarted an hour ahead would then seal in the future, and blocks that cannot be finalized are worth little.

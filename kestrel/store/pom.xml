@@ -7,7 +7,7 @@
   <parent>
     <groupId>org.tessera</groupId>
     <artifactId>tessera</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 

@@ -1,6 +1,7 @@
 package lab;
 
 import kestrel.cli.PlainErrors;
+import kestrel.protocol.Version;
 import lab.bench.BenchCommand;
 import lab.diff.DiffCommand;
 import lab.judge.JudgeCommand;
@@ -17,7 +18,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "lab",
     description = "Runs, tests and measures Tessera networks.",
-    version = "lab 0.1.0",
+    versionProvider = Main.VersionLine.class,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
@@ -32,6 +33,13 @@ import picocli.CommandLine.ScopeType;
       SimCommand.class,
     })
 public final class Main {
+  static final class VersionLine implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"lab " + Version.NUMBER};
+    }
+  }
+
   private Main() {}
 
   public static void main(String[] args) {
