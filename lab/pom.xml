@@ -7,7 +7,7 @@
   <parent>
     <groupId>org.tessera</groupId>
     <artifactId>tessera</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
     <relativePath>../pom.xml</relativePath>
   </parent>
 
@@ -61,6 +61,10 @@
     <dependency>
       <groupId>org.tessera</groupId>
       <artifactId>kestrel-node</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
+      <artifactId>kestrel-wallet</artifactId>
     </dependency>
     <dependency>
       <groupId>org.tessera</groupId>

@@ -1,5 +1,6 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { type Client, type Hex, launcher } from "./repository.js";
 
@@ -31,9 +32,13 @@ export class Target {
   private readonly process;
   private readonly exited;
   private readonly answers;
+  private answeredBytes = 0;
 
-  constructor(readonly client: Client) {
-    this.process = spawn(launcher(client), ["conform"], { stdio: ["pipe", "pipe", "inherit"] });
+  constructor(
+    readonly client: Client,
+    command = launcher(client),
+  ) {
+    this.process = spawn(command, ["conform"], { stdio: ["pipe", "pipe", "inherit"] });
     this.exited = once(this.process, "exit");
     this.answers = createInterface(this.process.stdout)[Symbol.asyncIterator]();
     // A target that has died is reported by `ask`, when no answer comes.
@@ -44,6 +49,7 @@ export class Target {
     this.process.stdin.write(`${JSON.stringify({ op, ...fields })}\n`);
     const line = await this.answers.next();
     if (line.done) throw new Error(`${this.client} exited without answering ${op}`);
+    this.answeredBytes += line.value.length + 1;
     const answer = JSON.parse(line.value);
     if (answer.error) throw new Error(`${this.client} answered ${op} with: ${answer.error}`);
     return answer;
@@ -54,6 +60,12 @@ export class Target {
     if (answer.verdict !== "valid")
       throw new Error(`${this.client} built no block: ${answer.rule}`);
     return answer;
+  }
+
+  /** What it has written to files so far, by Linux's count. */
+  bytesWritten(): number {
+    const counts = readFileSync(`/proc/${this.process.pid}/io`, "utf8");
+    return Number(/^wchar: (\d+)/m.exec(counts)![1]) - this.answeredBytes;
   }
 
   async close(): Promise<void> {

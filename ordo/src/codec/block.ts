@@ -24,7 +24,7 @@ export type Params = Decoded<typeof Params>;
 export const Params = struct({
   genesisMillis: below48Bits,
   slotMillis: ranged(u32, 60, Infinity),
-  ranks: ranged(u8, 1, 3),
+  ranks: ranged(u8, 1, 6),
   maxTransactions: ranged(u32, 0, 65_535),
   maxBodyBytes: ranged(u32, 1, 2 ** 24),
   beginFuel: below48Bits,
@@ -32,6 +32,11 @@ export const Params = struct({
   endFuel: below48Bits,
   blockFuel: below48Bits,
 });
+
+/** For JSON from outside. It serves for keys too. */
+export function hashIn(value: unknown): Hash {
+  return scale.decode(Hash, scale.fromHex(value));
+}
 
 export function isValidSet(keys: Key[]): boolean {
   return keys.length >= 1 && keys.length <= 1000 && new Set(keys).size === keys.length;
@@ -49,8 +54,14 @@ const SetChange = mapped(
 );
 const AnnouncementItem = prefixed("\x04FRNK", wrapped(prefixed("\x01", SetChange)));
 const SlotItem = prefixed("\x06TSRA", wrapped(struct({ slot: Slot, rank: u8 })));
-const ECHO_TAG = "\x06TSRC";
-const EchoItem = prefixed(ECHO_TAG, wrapped(scale.ascending(scale.nonEmpty(vec(Challenge, 2000)))));
+const EchoItem = prefixed(
+  "\x06TSRC",
+  wrapped(scale.ascending(scale.nonEmpty(vec(Challenge, 2000)))),
+);
+export type Draw = Decoded<typeof Draw>;
+export const Draw = struct({ secret: Hash, commitment: Hash });
+const DrawItem = prefixed("\x06TSRD", wrapped(Draw));
+const SeedItem = prefixed("\x04TSRS", wrapped(struct({ genesisHash: Hash, value: Hash })));
 const SealItem = prefixed("\x05TSRA", wrapped(Signature));
 const ParamsItem = prefixed("\x04TSRA", wrapped(Params));
 const Preamble = struct({
@@ -65,17 +76,16 @@ export interface UnsealedHeader extends Decoded<typeof Preamble> {
   readonly slot: number;
   readonly rank: number;
   readonly echo?: Challenge[];
+  readonly draw?: Draw;
+  readonly seed?: Decoded<typeof SeedItem>;
   readonly announcement: Key[] | null;
 }
 
-interface HeaderFields extends UnsealedHeader {
+export interface Header extends UnsealedHeader {
   /** Null only in genesis. */
   readonly seal: Buffer | null;
   /** Null except in genesis. */
   readonly params: Params | null;
-}
-
-export interface Header extends HeaderFields {
   readonly hash: Hash;
   readonly bytes: Buffer;
 }
@@ -90,18 +100,21 @@ export const Header: Codec<Header> = {
     const bytes = Buffer.from(reader.source.subarray(start, reader.offset));
     return { ...preamble, ...digest, bytes, hash: hashOf(bytes) };
   },
-  write: (writer, header) => writer.put(header.bytes),
+  write: (header) => header.bytes,
 };
 
 function readDigest(reader: scale.Reader) {
   const items = reader.compact();
   const { slot, rank } = SlotItem.read(reader);
-  const tag = reader.source.toString("latin1", reader.offset, reader.offset + ECHO_TAG.length);
-  const echo = tag === ECHO_TAG ? EchoItem.read(reader) : undefined;
-  const others = echo ? 3 : 2;
-  ensure(items === others || items === others + 1, "a digest has the wrong number of items");
-  const announcement = items > others ? AnnouncementItem.read(reader) : null;
-  return { slot, rank, echo, announcement, seal: SealItem.read(reader), params: null };
+  const optional = {
+    echo: EchoItem.readIfNext(reader),
+    draw: DrawItem.readIfNext(reader),
+    seed: SeedItem.readIfNext(reader),
+    announcement: AnnouncementItem.readIfNext(reader) ?? null,
+  };
+  const found = 2 + Object.values(optional).filter(Boolean).length;
+  ensure(items === found, "a digest has the wrong number of items");
+  return { slot, rank, ...optional, seal: SealItem.read(reader), params: null };
 }
 
 function readGenesisDigest(reader: scale.Reader) {
@@ -110,11 +123,15 @@ function readGenesisDigest(reader: scale.Reader) {
   return { slot: 0, rank: 0, announcement: AnnouncementItem.read(reader), seal: null, params };
 }
 
+type HeaderFields = Omit<Header, "hash" | "bytes">;
+
 /** The whole encoding of each digest item. */
 export function digestItems(header: HeaderFields): Buffer[] {
-  const { params, echo, announcement, seal } = header;
+  const { params, echo, draw, seed, announcement, seal } = header;
   const items = [params ? scale.encode(ParamsItem, params) : scale.encode(SlotItem, header)];
   if (echo?.length) items.push(scale.encode(EchoItem, echo));
+  if (draw) items.push(scale.encode(DrawItem, draw));
+  if (seed) items.push(scale.encode(SeedItem, seed));
   if (announcement) items.push(scale.encode(AnnouncementItem, announcement));
   if (seal) items.push(scale.encode(SealItem, seal));
   return items;
@@ -122,8 +139,7 @@ export function digestItems(header: HeaderFields): Buffer[] {
 
 function encodeFields(header: HeaderFields): Buffer {
   const items = digestItems(header);
-  const count = scale.encode(scale.compact, items.length);
-  return Buffer.concat([scale.encode(Preamble, header), count, ...items]);
+  return Buffer.concat([Preamble.write(header), scale.compact.write(items.length), ...items]);
 }
 
 /** What a seal signs (E8). */
@@ -137,12 +153,6 @@ export function sealHeader(header: UnsealedHeader, author: Pick<KeyPair, "sign">
   return scale.decode(Header, encodeFields({ ...header, seal, params: null }));
 }
 
-export function genesisHeader(params: Params, stateRoot: Hash, set: Key[]): Header {
-  const preamble = { parentHash: ZERO_HASH, number: 0, stateRoot, bodyRoot: EMPTY_BODY_ROOT };
-  const digest = { slot: 0, rank: 0, announcement: set, seal: null, params };
-  return scale.decode(Header, encodeFields({ ...preamble, ...digest }));
-}
-
 /** Always with its length prefix, so that its hash is `hashOf(transaction)`. */
 export type Transaction = Buffer;
 export const Transaction: Codec<Transaction> = {
@@ -151,7 +161,7 @@ export const Transaction: Codec<Transaction> = {
     reader.skip(reader.compact());
     return reader.source.subarray(start, reader.offset);
   },
-  write: (writer, transaction) => writer.put(transaction),
+  write: (transaction) => transaction,
 };
 
 /** E5, from the transaction's hash. */

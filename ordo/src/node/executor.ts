@@ -27,7 +27,7 @@ export class Executor {
     const ready = [...tree.unexecuted].filter(({ status, parent }) => {
       return status === "whole" && parent!.status === "valid";
     });
-    const next = tree.best(ready, ({ header }) => !consensus.clock.isEarly(header));
+    const next = tree.best(ready, (block) => !tree.isEarly(block));
     const duty = consensus.duty?.built === undefined ? consensus.duty : undefined;
     if (duty && !(next && tree.isBetter(next.header, tree.head.header))) this.run(this.build(duty));
     else if (ready.length > 0) this.run(this.import(next ?? ready[0]));
@@ -69,7 +69,7 @@ export class Executor {
     else this.imported("imported", block.header, Math.round(performance.now() - startMillis));
     this.node.tree.add(block.header, rejection ? "rejected" : "valid");
     this.node.wake();
-    await this.node.store.keepUp();
+    await this.node.store.database.keepUp();
   }
 
   private async build(duty: Duty): Promise<void> {
@@ -84,7 +84,9 @@ export class Executor {
     const most = this.mostTransactions();
     const candidates = pool.candidates((taken) => taken >= most || performance.now() > endMillis);
     const { parent, slot, rank, signer } = duty;
-    const draft = await inSlices(chain.building(parent.header, slot, rank, signer.key, candidates));
+    const draft = await inSlices(
+      chain.building(parent.header, slot, rank, signer.pair, candidates),
+    );
     if (draft.verdict !== "valid") {
       report(`cannot build a block in slot ${slot}: ${draft.reason}`);
       duty.built = null;

@@ -22,12 +22,13 @@ import { Blocks } from "./blocks.js";
 import type { Config } from "./config.js";
 import { Executor } from "./executor.js";
 import { Records, type Divergence } from "./records.js";
+import { Reports } from "./reports.js";
 import { Time } from "./time.js";
 import { describe, report } from "../report.js";
 
 export const CLIENT = { name: "ordo", version: "1.0.0" };
 
-/** So that a jump of the wall clock is soon noticed. */
+/** So that the end of a wait, or a jump of the wall clock, is soon noticed. */
 const LONGEST_REST_MILLIS = 50;
 
 interface Events {
@@ -51,6 +52,7 @@ export class Node extends EventEmitter<Events> {
   readonly pool: Pool;
   readonly blocks = new Blocks(this);
   readonly executor = new Executor(this);
+  private readonly reports = new Reports(this);
   divergence?: Divergence;
   /** The network keeps this. */
   peers: ReadonlySet<{ status: { headNumber: number } }> = new Set();
@@ -81,7 +83,11 @@ export class Node extends EventEmitter<Events> {
     const start = { wallMillis: this.time.wall, challenge: toHex(randomBytes(16)), isLaunch };
     this.consensus = new Consensus(store.genesis, this.records.load(), active, start);
     this.tree = this.consensus.tree;
-    this.tree.admits = (block, parent) => this.blocks.admits(block, parent);
+    this.tree.admits = (block, parent) => {
+      const isAdmitted = this.blocks.admits(block, parent);
+      if (isAdmitted) this.reports.noteSeal(block);
+      return isAdmitted;
+    };
     const { head, finalized } = this.tree;
     this.told = { head: head.header, finalized: finalized.header, voting: 0, alarm: false };
     this.pool = new Pool(this.chain, head.header);
@@ -141,7 +147,10 @@ export class Node extends EventEmitter<Events> {
         this.now();
       }
       clearTimeout(this.timer);
-      const sleepMillis = Math.min(this.consensus.restMillis, LONGEST_REST_MILLIS);
+      const { slots, clock } = this.consensus;
+      const toNextWindow = slots.width - (clock.millisIntoSlot % slots.width);
+      const toNextSlot = slots.millis - clock.millisIntoSlot;
+      const sleepMillis = Math.min(toNextWindow, toNextSlot, LONGEST_REST_MILLIS);
       this.timer = setTimeout(() => this.wake(), sleepMillis);
       this.publish();
       this.executor.startNext();
@@ -204,6 +213,7 @@ export class Node extends EventEmitter<Events> {
       this.emit("finalized", enacted, justification);
     }
     this.reportChanges();
+    this.reports.review();
     this.emit("changed");
   }
 

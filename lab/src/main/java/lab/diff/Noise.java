@@ -8,9 +8,11 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleReader;
+import kestrel.wallet.Call;
+import kestrel.wallet.Draft;
 import lab.Dice;
-import lab.ledger.Call;
-import lab.ledger.Draft;
+import lab.ledger.OddSigners;
+import lab.ledger.Sender;
 import lab.wasm.Mutations;
 
 /** Transactions that admit must refuse, leaving no trace in the block being built (X5). */
@@ -57,7 +59,7 @@ final class Noise {
     return dice.oneOf(
         List.of(
             new Call.Delete(new byte[Call.MAX_KEY_BYTES + 1]),
-            new Call.ClearPrefix(new byte[0], Call.MAX_CLEARED + 1),
+            new Call.ClearFrom(new byte[0], Call.MAX_CLEARED + 1),
             new Call.Compute(0, 0, 0, 0, 1_000_000_001),
             new Call.Batch(List.of(new Call.Batch(List.of(small)))),
             new Call.Batch(Collections.nCopies(Call.MAX_BATCH + 1, small))));

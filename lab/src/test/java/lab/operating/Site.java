@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.wire.Address;
 import lab.ledger.Genesis;
@@ -117,6 +118,19 @@ final class Site implements AutoCloseable {
     throw new AssertionError(plan.name() + " kept answering " + method + " with " + answer);
   }
 
+  /** Waits until the log has all of these. */
+  void awaitLog(String... phrases) throws IOException, InterruptedException {
+    long end = System.nanoTime() + PATIENCE.toNanos();
+    while (!Stream.of(phrases).allMatch(log()::contains) && System.nanoTime() < end) {
+      Thread.sleep(200);
+    }
+    assertThat(log()).contains(phrases);
+  }
+
+  private String log() throws IOException {
+    return Files.readString(folder.resolve("node.log"));
+  }
+
   String page(String path) throws IOException, InterruptedException {
     try (HttpClient client = HttpClient.newHttpClient()) {
       HttpRequest request =
@@ -150,7 +164,12 @@ final class Site implements AutoCloseable {
   private String outputOf(int exitCode, String... arguments) throws IOException {
     List<String> line = new ArrayList<>(List.of(arguments));
     line.addAll(List.of("--config", config()));
-    Process command = plan.client().start(line);
+    return outputOf(plan.client(), exitCode, line);
+  }
+
+  /** For a command that belongs to no node. */
+  static String outputOf(Client client, int exitCode, List<String> line) throws IOException {
+    Process command = client.start(line);
     String output = new String(command.getInputStream().readAllBytes(), UTF_8);
     assertThat(command.onExit().join().exitValue()).as("%s: %s", line, output).isEqualTo(exitCode);
     assertThat(output).doesNotContain("\tat ");

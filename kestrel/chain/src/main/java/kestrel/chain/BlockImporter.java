@@ -3,10 +3,12 @@ package kestrel.chain;
 import static kestrel.execution.BlockExecutor.guarded;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.execution.Authorship;
 import kestrel.execution.BlockExecutor;
 import kestrel.execution.BuildResult;
 import kestrel.execution.ExecutionOptions;
@@ -15,20 +17,21 @@ import kestrel.execution.RuntimeVersion;
 import kestrel.execution.Validity;
 import kestrel.execution.host.BlockContext;
 import kestrel.execution.host.CallTrace.Detail;
-import kestrel.execution.host.ProgramCache;
 import kestrel.execution.speculation.Candidates;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Draw;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.Witness;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.stake.Draws;
+import kestrel.protocol.stake.StatementSigner;
 import kestrel.sandbox.Entry;
 import kestrel.sandbox.Program;
 import kestrel.store.Store;
 import kestrel.store.api.StateGone;
 import kestrel.store.api.UnknownState;
-import kestrel.trie.ProofBuilder;
 import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
 
@@ -80,13 +83,21 @@ public final class BlockImporter {
 
   /** Builds on a parent (X5), and stores nothing. It asks {@code stop} before each candidate. */
   public BuildResult build(
-      Header parent, long slot, int rank, Key author, Candidates candidates, BooleanSupplier stop) {
-    return executor.build(contextAfter(parent), slot, rank, author, candidates, stop);
+      Header parent, Authorship turn, Candidates candidates, BooleanSupplier stop) {
+    return executor.build(contextAfter(parent), turn, candidates, stop);
   }
 
+  /** Tries every candidate, and gives no draw. */
   public BuildResult build(
       Header parent, long slot, int rank, Key author, List<Transaction> candidates) {
-    return build(parent, slot, rank, author, Candidates.of(candidates), () -> false);
+    return build(
+        parent, new Authorship(slot, rank, author, null), Candidates.of(candidates), () -> false);
+  }
+
+  /** A turn on this parent, with the draw that its state asks for (X12). */
+  public Authorship turn(Header parent, long slot, int rank, Key author, StatementSigner signer) {
+    Optional<Draw> draw = new Draws(signer, author).at(slot, contextAfter(parent).state()::get);
+    return new Authorship(slot, rank, author, draw.orElse(null));
   }
 
   /** Stores a draft under its seal, without executing it again. */
@@ -116,11 +127,7 @@ public final class BlockImporter {
 
   /** X8. The block may be one that is rejected. */
   public Witness witness(Block block, Key author) {
-    BlockContext context = contextOf(block);
-    ProofBuilder proof = new ProofBuilder(context.state());
-    proof.addValue(ProgramCache.CODE);
-    executor.trace(context, block, author, Detail.NOTHING, proof);
-    return new Witness(context.genesis(), context.parent(), block, author, proof.build());
+    return executor.witness(contextOf(block), block, author);
   }
 
   /** X7. A transaction that passes is also tried, for the block to come. */

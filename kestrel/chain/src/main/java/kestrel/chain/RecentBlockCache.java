@@ -15,6 +15,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Witness;
 import kestrel.protocol.vote.Justification;
 import kestrel.store.Store;
+import kestrel.store.api.UnknownState;
 import kestrel.trie.State;
 import kestrel.trie.range.StateRange;
 import org.jspecify.annotations.Nullable;
@@ -61,9 +62,12 @@ public final class RecentBlockCache implements StoredChain {
 
   /** The author of a block that passed B3, and whose parent is known. */
   public Key authorOf(Header header) {
-    return AuthorSchedule.authors(
-            store.genesis(), store.authorsAfter(header.parentHash()), header.slot())
-        .get(header.rank());
+    Header parent = header(header.parentHash());
+    if (parent == null) {
+      throw new UnknownState(header.parentHash());
+    }
+    return AuthorSchedule.authorOf(
+        store.genesis(), store.authorsAfter(parent.hash()), parent, header);
   }
 
   @Override

@@ -35,7 +35,7 @@ final class VerifiedBlock {
     if (fault != null || !block.bodyMatches()) {
       return ifRefused.apply(fault != null ? fault : BlockFault.BODY);
     }
-    Key author = AuthorSchedule.authors(store.genesis(), set, header.slot()).get(header.rank());
+    Key author = AuthorSchedule.authorOf(store.genesis(), set, parent, header);
     return ifPassed.apply(new VerifiedBlock(block, author));
   }
 

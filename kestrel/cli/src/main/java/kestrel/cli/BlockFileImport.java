@@ -37,6 +37,7 @@ record BlockFileImport(Blockchain chain) {
     boolean justified =
         justification.target().equals(header.id())
             && !passesAChange(header)
+            && justification.staysOnChain(header, store.genesis().hash())
             && ValidJustification.check(justification, store.blocks().setId(), set).isPresent();
     require(justified, header, "has an invalid justification (F7)");
     store.finalize(header.hash(), justification);

@@ -95,6 +95,14 @@ final class Adversary {
     return () -> (random.nextBoolean() ? first : second).get();
   }
 
+  /** In turn, a dead header, and a child of it that claims a far number. */
+  Message plantedHeader() {
+    long next = finalized().number() + 1;
+    return new Announce(
+        latest.number() == next ? unsealed(latest.hash(), next + 4000) : unsealed(anyHash(), next),
+        null);
+  }
+
   Message answer(Request request) {
     if (request instanceof GetBlocks get && get.start() instanceof GetBlocks.DownFrom(Hash top)) {
       List<Blocks.Item> chain = new ArrayList<>();
@@ -127,7 +135,10 @@ final class Adversary {
     Header parent = random.nextBoolean() ? finalized() : latest;
     long slot = bench.now() / PeerStory.SLOT_MILLIS + random.nextInt(2);
     int rank =
-        Math.max(0, AuthorSchedule.authors(bench.genesis, bench.set, slot).indexOf(key.key()));
+        Math.max(
+            0,
+            AuthorSchedule.authors(bench.genesis, bench.set, bench.genesis, slot)
+                .indexOf(key.key()));
     int copies = upTo(4000);
     Hash root = new Body(Collections.nCopies(copies, large)).root();
     UnsealedHeader fields =

@@ -120,6 +120,29 @@ final class CostFuzzer {
     return inputs;
   }
 
+  /**
+   * Chance seldom plays this, whose cost comes late: strangers each leave dead headers with far-off
+   * children, finality takes those parents away, and another stranger then sends only Status.
+   */
+  void plantHeadersAndThenSendStatus() {
+    for (int visit = 0; visit < 20; visit++) {
+      repeat(1000, Origin.named("planter" + visit), adversary::plantedHeader);
+    }
+    extendChain(1);
+    meter("the passing of time", 0, () -> bench.pass(1000));
+    repeat(1000, Origin.named("idler"), () -> bench.atGenesis);
+  }
+
+  private void repeat(int times, Origin origin, Supplier<Message> tactic) {
+    Rogue rogue = new Rogue(bench.greetedPeer(origin));
+    rogues.put(0, rogue);
+    meter("a connection", 1024, () -> {});
+    for (int left = times; left > 0 && isRead(rogue); left--) {
+      send(rogue, tactic.get());
+    }
+    hangUp(rogue, false);
+  }
+
   private void attack() {
     int who = random.nextInt(ROGUES);
     if (rogues.containsKey(who) && random.nextInt(10) == 0) {
@@ -247,14 +270,15 @@ final class CostFuzzer {
   /** An honest author's block, whose body must be fetched, and a round of votes for it. */
   private void extendChain(long slot) {
     int rank =
-        AuthorSchedule.authors(bench.genesis, bench.set, slot)
+        AuthorSchedule.authors(bench.genesis, bench.set, bench.genesis, slot)
                 .getFirst()
                 .equals(adversary.key.key())
             ? 1
             : 0;
     SigningKey author =
         bench.members.get(
-            bench.set.indexOf(AuthorSchedule.authors(bench.genesis, bench.set, slot).get(rank)));
+            bench.set.indexOf(
+                AuthorSchedule.authors(bench.genesis, bench.set, bench.genesis, slot).get(rank)));
     Body body = new Body(List.of(Transaction.ofContent(tip.encode())));
     UnsealedHeader fields =
         new UnsealedHeader(tip.hash(), slot, Hash.ZERO, body.root(), slot, rank, null);

@@ -8,6 +8,7 @@ import kestrel.node.service.DivergenceService;
 import kestrel.node.service.PeerService;
 import kestrel.node.service.PoolService;
 import kestrel.node.service.ShadowRecord;
+import kestrel.node.stake.StakeWatch;
 
 /** Hands each effect to the part that carries it out. Nothing here may block. */
 record EffectRouter(
@@ -16,7 +17,8 @@ record EffectRouter(
     DiskService disk,
     PoolService transactions,
     DivergenceService divergences,
-    ShadowRecord shadow) {
+    ShadowRecord shadow,
+    StakeWatch stake) {
 
   void carryOut(Effect effect) {
     switch (effect) {
@@ -38,7 +40,10 @@ record EffectRouter(
       }
       case Effect.Alarm alarm -> divergences.raise(alarm);
       case Effect.Diverged diverged -> divergences.record(diverged);
-      case Effect.Equivocated proof -> divergences.keep(proof.evidence());
+      case Effect.Equivocated proof -> {
+        stake.offended(proof.evidence());
+        divergences.keep(proof.evidence());
+      }
     }
   }
 

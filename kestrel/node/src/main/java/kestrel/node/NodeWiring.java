@@ -25,6 +25,8 @@ import kestrel.node.service.PeerService;
 import kestrel.node.service.PoolService;
 import kestrel.node.service.SavedAddresses;
 import kestrel.node.service.ShadowRecord;
+import kestrel.node.stake.Reporter;
+import kestrel.node.stake.StakeWatch;
 import kestrel.protocol.Version;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningLog;
@@ -45,11 +47,12 @@ final class NodeWiring {
   private final Clock clock;
   private final Threads threads;
   private final Blockchain chain;
+  private final Signer signer;
   private final Engine engine;
   private final EventLoop loop;
   private final Activity activity = new Activity();
   private final DivergenceService divergences;
-  private final boolean startedDiverged;
+
   private final ShadowRecord shadow;
   private final SavedAddresses addresses;
   private final PoolService transactions;
@@ -63,11 +66,14 @@ final class NodeWiring {
     clock = world.clock();
     threads = world.threads();
     chain = world.chain();
+    signer = world.signer();
     engine = EngineRecovery.restore(config, world);
     engine.consensus().explainTo(activity);
     loop = new EventLoop(engine, clock, threads);
     divergences = new DivergenceService(chain, config.data(), threads);
-    startedDiverged = divergences.stillDiverged();
+    if (divergences.stillDiverged()) {
+      engine.restoreDivergence();
+    }
     shadow = startShadowing(world.signer());
     addresses = new SavedAddresses(config.data(), threads.executor(NodeThread.FILES));
     engine.restore(addresses.read());
@@ -80,7 +86,8 @@ final class NodeWiring {
     boolean caughtUp = engine.consensus().isCaughtUp() && chain.highest().isReachedBy(finalized);
     view =
         new ChainView(
-            chain.store(), new ChainHead(finalized, finalized, caughtUp, startedDiverged));
+            chain.store(),
+            new ChainHead(finalized, finalized, caughtUp, engine.consensus().isDiverged()));
     TransactionPool pool = transactions.pool();
     collector =
         new StatusCollector(
@@ -93,21 +100,23 @@ final class NodeWiring {
     operator.addTo(api.methods());
   }
 
-  /** D3: the block of an earlier divergence has been executed again, and is still rejected. */
-  boolean startedDiverged() {
-    return startedDiverged;
-  }
-
   /** Starts the engine, on a network that reports to {@link #post}. */
   void run(PeerNetwork network) {
+    StakeWatch stake =
+        new StakeWatch(
+            new Reporter(chain, transactions.pool(), signer),
+            threads.executor(NodeThread.REPORTS),
+            chain.blocks()::header);
     EffectRouter effects =
         new EffectRouter(
             new PeerService(network, chain.blocks(), threads, activity, loop::post),
-            new BlockService(chain, transactions.pool(), clock, threads, activity, loop::post),
+            new BlockService(
+                chain, transactions.pool(), signer, clock, threads, activity, loop::post),
             disk,
             transactions,
             divergences,
-            shadow);
+            shadow,
+            stake);
     HeadPublisher publisher = HeadPublisher.of(view, chain.highest(), transactions, api, threads);
 
     ConflictWatch conflicts =
@@ -127,13 +136,9 @@ final class NodeWiring {
           collector.warnings().look(event, engine);
           shadow.follow(event, consensus);
           addresses.saveIfDue(engine, clock.timerMillis());
+          stake.handled(consensus, clock.timerMillis());
           conflicts.handled(event, consensus, clock.timerMillis());
         });
-  }
-
-  /** Only answers questions. */
-  void idle() {
-    loop.idle();
   }
 
   void post(Event event) {

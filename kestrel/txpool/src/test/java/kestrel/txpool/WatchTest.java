@@ -20,6 +20,15 @@ class WatchTest extends PoolFixture {
   }
 
   @Test
+  void aTransactionWhoseRetractedBlockIsLostIsDropped() {
+    List<TransactionStatus> fates = watch(own);
+    Block block = extend(own);
+    pool.retractLost(block.header(), chain.genesis);
+    assertThat(fates)
+        .endsWith(new TransactionStatus.Retracted(block.hash()), new TransactionStatus.Dropped());
+  }
+
+  @Test
   void invalidWaitsUntilTheRivalIsFinalized() {
     List<TransactionStatus> fates = watch(own);
     Block before = extend();
@@ -55,6 +64,19 @@ class WatchTest extends PoolFixture {
             new TransactionStatus.Ready(),
             new TransactionStatus.InBlock(won.hash()),
             new TransactionStatus.Finalized(won.hash()));
+  }
+
+  @Test
+  void aTransactionIsOnOfferAgainWhenItsRivalIsRetracted() {
+    Transaction dearer = sentBy(1, 0, 9);
+    watch(dearer);
+    Block lost = extend(rival);
+    pool.offer(sentBy(1, 1, 0));
+    assertThat(candidates()).doesNotContain(dearer);
+
+    pool.retract(lost, chain.genesis);
+    extend();
+    assertThat(candidates()).hasSize(2).startsWith(dearer);
   }
 
   @Test

@@ -1,13 +1,15 @@
 package lab.run.actions;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import kestrel.conformance.Json;
 import kestrel.crypto.Hex;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Transaction;
-import lab.ledger.Call;
-import lab.ledger.Draft;
+import kestrel.wallet.Call;
+import kestrel.wallet.Draft;
 import lab.run.Action;
 import lab.run.LiveNode;
 import tools.jackson.databind.JsonNode;
@@ -23,8 +25,9 @@ record Signatory(Action.Turn turn, SigningKey key, List<LiveNode> through) {
     turn.host().load().send(transaction, turn.step().name(), through, mustFinalize);
   }
 
-  JsonNode read(byte[] storageKey) throws InterruptedException {
-    return ask("state_getStorage", Hex.encode(storageKey));
+  Optional<byte[]> read(byte[] storageKey) throws InterruptedException {
+    JsonNode value = ask("state_getStorage", Hex.encode(storageKey));
+    return value.isNull() ? Optional.empty() : Optional.of(Json.bytes(value));
   }
 
   private JsonNode ask(String method, String argument) throws InterruptedException {

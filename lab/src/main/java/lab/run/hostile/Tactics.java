@@ -33,9 +33,9 @@ import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Tag;
 import kestrel.protocol.wire.Transactions;
 import kestrel.protocol.wire.Votes;
+import kestrel.wallet.Call;
+import kestrel.wallet.Draft;
 import lab.ledger.Accounts;
-import lab.ledger.Call;
-import lab.ledger.Draft;
 import lab.run.Host;
 
 /** What one rogue sends in a tick, of which there are 20 a second. */
@@ -124,7 +124,7 @@ final class Tactics {
     for (int i = 0; i < BLOCKS_PER_TICK; i++) {
       BlockId parent = isBlatant ? new BlockId(hash(), victim.head().number()) : victim.head();
       UnsealedHeader header = unsealed(parent);
-      Key author = AuthorSchedule.authors(genesis, set, header.slot()).get(header.rank());
+      Key author = AuthorSchedule.authors(genesis, set, genesis, header.slot()).get(header.rank());
       Signature seal =
           traitors.stream()
               .filter(traitor -> traitor.key().equals(author))

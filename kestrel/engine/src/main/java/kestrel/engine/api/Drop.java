@@ -10,6 +10,7 @@ public enum Drop {
   HEADER_ON_DEAD_FORK,
   HEADER_BAD_NUMBER,
   HEADER_BAD_SLOT,
+  HEADER_BAD_SEED,
   HEADER_BAD_RANK,
   HEADER_BAD_SEAL,
   /** Too many headers were waiting or dead (F10). */
@@ -25,6 +26,12 @@ public enum Drop {
   VOTE_SURPLUS,
   /** A whole future round went, because too many were held or no peer is in it (F10). */
   ROUND_NO_ROOM,
+
+  /** Its slot is far from this node's, so one of the two clocks is wrong, or it is old (S7). */
+  HEARTBEAT_FAR_SLOT,
+  HEARTBEAT_NOT_A_MEMBER,
+  /** It is held already, or a later one of that member is (S7). */
+  HEARTBEAT_SURPLUS,
 
   /** Finality discarded its parent before it had been executed. */
   BLOCK_ORPHANED,
@@ -43,6 +50,7 @@ public enum Drop {
     return switch (fault) {
       case NUMBER -> HEADER_BAD_NUMBER;
       case SLOT -> HEADER_BAD_SLOT;
+      case SEED -> HEADER_BAD_SEED;
       case RANK -> HEADER_BAD_RANK;
       case SEAL -> HEADER_BAD_SEAL;
       case BODY -> throw new IllegalArgumentException("a wrong body is no reason to drop a header");

@@ -33,13 +33,16 @@ public final class BlockTree {
   private final List<LiveBlock> changeBlocks = new ArrayList<>();
   private final Deque<LiveBlock> executable = new ArrayDeque<>();
   private final SlotClock clock;
+  private final AuthorTurns turns;
   private final Freshness freshness;
   private LiveBlock finalized;
   private LiveBlock bestVotable;
   private boolean hasRejected;
   private long version;
+  private long headerBytes;
 
-  public BlockTree(Checkpoint checkpoint, SlotClock clock, Freshness freshness) {
+  public BlockTree(Checkpoint checkpoint, SlotClock clock, AuthorTurns turns, Freshness freshness) {
+    this.turns = turns;
     this.clock = clock;
     this.freshness = freshness;
     finalized = new LiveBlock(checkpoint.header(), checkpoint.set());
@@ -80,15 +83,15 @@ public final class BlockTree {
   }
 
   public boolean isEarly(LiveBlock block) {
-    return !block.isFinalized() && clock.isEarly(block.header);
+    return !block.isFinalized() && turns.opensMillis(block) > clock.nowMillis();
   }
 
-  /** When, on the timer, a valid block next stops being early. */
+  /** When, on the timer, a valid block may next stop being early. */
   public long nextOpeningMillis() {
     long earliest = Long.MAX_VALUE;
     for (LiveBlock tip : validTips) {
       for (LiveBlock block = tip; isEarly(block); block = block.parent()) {
-        earliest = Math.min(earliest, clock.timerAt(clock.opensMillis(block.header)));
+        earliest = Math.min(earliest, clock.timerAt(turns.opensMillis(block)));
       }
     }
     return earliest;
@@ -130,6 +133,11 @@ public final class BlockTree {
 
   public boolean hasRejected() {
     return hasRejected;
+  }
+
+  /** The encoded size of all its headers. */
+  long headerBytes() {
+    return headerBytes;
   }
 
   /** Rises whenever a block becomes live or F moves. */
@@ -183,6 +191,7 @@ public final class BlockTree {
     bodiless.clear();
     changeBlocks.clear();
     hasRejected = false;
+    headerBytes = 0;
     finalized = target;
     bestVotable = target;
     target.becomeFinalized();
@@ -224,6 +233,7 @@ public final class BlockTree {
 
   private void index(LiveBlock block) {
     version++;
+    headerBytes += block.header.encode().length;
     blocks.put(block.header.hash(), block);
     bySlot.computeIfAbsent(block.header.slot(), _ -> new ArrayList<>(1)).add(block);
     if (block.isVotable() && block.isBetterThan(bestVotable)) {

@@ -106,11 +106,6 @@ public final class HeaderAdmission {
     return taken;
   }
 
-  /** Whether a vote or a justification names this live block, or one above it. */
-  public boolean isNamedFromAbove(LiveBlock block) {
-    return named.stream().map(tree::find).anyMatch(tip -> tip != null && tip.isAtOrAbove(block));
-  }
-
   public long nextWindowMillis() {
     return waiting.nextWindowMillis();
   }
@@ -205,9 +200,14 @@ public final class HeaderAdmission {
 
   /** A member can seal blocks for any number of future slots, so there is a bound on them (F10). */
   private boolean mustWaitForWindow(Header header, long nowMillis) {
-    return tree.blocks().size() >= EngineLimits.CROWDED_TREE
-        && !needed.contains(header.hash())
-        && genesis.params().windowMillis(header.slot(), header.rank()) > nowMillis;
+    boolean isCrowded =
+        tree.blocks().size() >= EngineLimits.CROWDED_TREE
+            || tree.headerBytes() >= limits.headerBytes();
+    return isCrowded && !needed.contains(header.hash()) && isEarly(header, nowMillis);
+  }
+
+  private boolean isEarly(Header header, long nowMillis) {
+    return genesis.params().slotStartMillis(header.slot()) > nowMillis;
   }
 
   private void noteMissingParent(Header header) {
@@ -219,37 +219,41 @@ public final class HeaderAdmission {
 
   /** An author's blocks beyond its allowance go on waiting, unless they are needed or built on. */
   private void admit(Header header, LiveBlock parent) {
-    if (needed.contains(header.hash()) || isWithinAllowance(header, parent.nextAuthors)) {
+    if (needed.contains(header.hash())
+        || isWithinAllowance(header, parent.header, parent.nextAuthors)) {
       makeLive(header, parent);
     } else {
       waiting.lookAgain(waiting.childrenOf(header.hash()));
     }
   }
 
-  /** A block within its own author's allowance brings in a parent that was one too many. */
+  /**
+   * A block within its own author's allowance brings in a parent that was one too many. An early
+   * one does not, since a member has no end of later slots.
+   */
   private void admitWithParent(Header header, long nowMillis) {
     Header parent = waiting.find(header.parentHash());
     LiveBlock grandparent = parent == null ? null : tree.find(parent.parentHash());
-    if (parent == null || grandparent == null || mustWaitForWindow(parent, nowMillis)) {
+    if (parent == null || grandparent == null) {
       return;
     }
     ValidatorSet authors =
         Objects.requireNonNullElse(parent.announcement(), grandparent.nextAuthors);
-    if (mustWaitForWindow(header, nowMillis)) {
+    if (isEarly(header, nowMillis)) {
       waiting.lookAgainAtWindow(header);
     } else if (AuthorSchedule.passes(genesis, authors, parent, header)
-        && isWithinAllowance(header, authors)
+        && isWithinAllowance(header, parent, authors)
         && AuthorSchedule.passes(genesis, grandparent.nextAuthors, grandparent.header, parent)) {
       makeLive(header, makeLive(parent, grandparent));
     }
   }
 
-  private boolean isWithinAllowance(Header header, ValidatorSet authors) {
+  private boolean isWithinAllowance(Header header, Header parent, ValidatorSet authors) {
     List<LiveBlock> rivals = tree.inSlot(header.slot());
     if (rivals.size() < limits.blocksPerAuthor()) {
       return true;
     }
-    Key author = authorOf(header, authors);
+    Key author = AuthorSchedule.authorOf(genesis, authors, parent, header);
     return blocksBy(author, header.slot()).size() < limits.blocksPerAuthor()
         && (tree.finalized().nextAuthors.contains(author)
             || rivals.size() < limits.blocksPerAuthor() * ALLOWANCES_FOR_STRANGERS);
@@ -263,7 +267,7 @@ public final class HeaderAdmission {
     leave(header);
     LiveBlock block = tree.add(header, parent);
     if (block.isFresh) {
-      freshSeals.add(new Seal(authorOf(header, parent.nextAuthors), header));
+      freshSeals.add(new Seal(authorOf(header, parent), header));
     }
     waiting.lookAgain(waiting.childrenOf(header.hash()));
     if (whole) {
@@ -274,7 +278,7 @@ public final class HeaderAdmission {
 
   /** Evidence is kept for good, so it is not taken against keys that anyone could have made up. */
   private void reportIfSecond(Header header, LiveBlock parent) {
-    Key author = authorOf(header, parent.nextAuthors);
+    Key author = authorOf(header, parent);
     List<Header> earlier = blocksBy(author, header.slot());
     boolean isValidator = parent.isValid() || tree.finalized().nextAuthors.contains(author);
     if (earlier.size() == 1 && isValidator) {
@@ -286,13 +290,13 @@ public final class HeaderAdmission {
   private List<Header> blocksBy(Key author, long slot) {
     return tree.inSlot(slot).stream()
         .filter(block -> !block.isFinalized())
-        .filter(block -> authorOf(block.header, block.parent().nextAuthors).equals(author))
+        .filter(block -> authorOf(block.header, block.parent()).equals(author))
         .map(block -> block.header)
         .toList();
   }
 
-  private Key authorOf(Header header, ValidatorSet authors) {
-    return AuthorSchedule.authors(genesis, authors, header.slot()).get(header.rank());
+  private Key authorOf(Header header, LiveBlock parent) {
+    return AuthorSchedule.authorOf(genesis, parent.nextAuthors, parent.header, header);
   }
 
   private void drop(Header header, Drop reason) {

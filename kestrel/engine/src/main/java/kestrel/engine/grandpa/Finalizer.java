@@ -59,6 +59,11 @@ public final class Finalizer {
     return diverged;
   }
 
+  /** D3: an earlier run diverged, on a block that is still rejected. */
+  public void stayDiverged() {
+    diverged = true;
+  }
+
   /** Whether the block will still be live once the F that is being written has moved. */
   public boolean willStayLive(LiveBlock block) {
     return pending == null || block.isAtOrAbove(pending);
@@ -69,9 +74,12 @@ public final class Finalizer {
   }
 
   /** F8. */
-  public void receive(ValidJustification valid) {
+  public void receive(ValidJustification valid, Hash genesisHash) {
     LiveBlock target = tree.live(valid.justification().target());
-    if (valid.setId() == checkpoint.setId() && target != null && target.isVotable()) {
+    if (valid.setId() == checkpoint.setId()
+        && target != null
+        && target.isVotable()
+        && valid.justification().staysOnChain(target.header, genesisHash)) {
       marks.putIfAbsent(target, valid.justification());
     }
   }

@@ -12,6 +12,7 @@ import kestrel.engine.api.EngineLimits;
 import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Equivocation;
+import kestrel.protocol.vote.VoteKind;
 import org.junit.jupiter.api.Test;
 
 class BlocksTest {
@@ -39,7 +40,7 @@ class BlocksTest {
 
     assertThat(story.node.head().hash())
         .isEqualTo(Collections.min(List.of(one.hash(), two.hash())));
-    Key author = AuthorSchedule.authors(story.genesis, story.set, 1).getFirst();
+    Key author = AuthorSchedule.authors(story.genesis, story.set, story.genesis, 1).getFirst();
     assertThat(story.effects(Effect.Equivocated.class))
         .containsExactly(new Effect.Equivocated(new Equivocation.DoubleBlock(author, one, two)));
   }
@@ -63,10 +64,24 @@ class BlocksTest {
     Header early = story.valid(story.block(story.genesis, 1, 1, null));
     assertThat(story.node.statusOf(early.hash())).isEqualTo(BlockStatus.VALID);
     assertThat(story.node.head()).isEqualTo(story.genesis);
-    assertThat(story.node.wakeMillis()).isEqualTo(story.now + Story.SLOT / 3);
+    assertThat(story.node.wakeMillis()).isEqualTo(story.now + Story.SLOT / 6);
 
     story.at(story.node.wakeMillis());
     assertThat(story.node.head()).isEqualTo(early);
+  }
+
+  @Test
+  void aBackupGoesFirstIfTheAuthorBeforeItDidNotVoteInTheLastSlot() {
+    for (boolean firstVoted : List.of(true, false)) {
+      Story story = new Story(4);
+      long slot = story.slotWhere(3, 0, 1);
+      story.atSlot(slot - 1);
+      story.prevote(story.genesis, firstVoted ? new int[] {0, 1, 2, 3} : new int[] {0, 1, 2});
+      story.atSlot(slot);
+      Header backup = story.valid(story.block(story.genesis, slot, 1, null));
+
+      assertThat(story.node.head()).isEqualTo(firstVoted ? story.genesis : backup);
+    }
   }
 
   @Test
@@ -154,5 +169,63 @@ class BlocksTest {
         .filteredOn(h -> story.node.findHeader(h.hash()) != null)
         .hasSizeBetween(1, 20);
     assertThat(story.node.missingHeaders()).containsExactly(absent.id());
+  }
+
+  @Test
+  void anEarlyChildBringsInNoSurplusRivalUntilItsWindow() {
+    Story story = new Story(4);
+    story.atSlot(1);
+    Header surplus =
+        Stream.generate(() -> story.valid(story.block(story.genesis, 1)))
+            .limit(5)
+            .toList()
+            .getLast();
+    Header child = story.valid(story.block(surplus, 50));
+    assertThat(story.node.statusOf(surplus.hash())).isEqualTo(BlockStatus.WAITING);
+
+    story.atSlot(50);
+    assertThat(story.node.head()).isEqualTo(child);
+  }
+
+  @Test
+  void aVoteOfAFarRoundBringsInNoSurplusRivalUntilAnHonestMemberIsThere() {
+    Story story = new Story(4);
+    story.atSlot(1);
+    Header surplus =
+        Stream.generate(() -> story.valid(story.block(story.genesis, 1)))
+            .limit(5)
+            .toList()
+            .getLast();
+    story.send(story.votes(VoteKind.PREVOTE, 9, surplus, 1));
+    assertThat(story.node.statusOf(surplus.hash())).isEqualTo(BlockStatus.WAITING);
+
+    story.send(story.votes(VoteKind.PREVOTE, 9, story.genesis, 2));
+    assertThat(story.node.statusOf(surplus.hash())).isEqualTo(BlockStatus.VALID);
+  }
+
+  @Test
+  void bodiesOfTheFutureAreWantedOnlyAsFarAsAnHonestMemberBacksThem() {
+    Story story = new Story(4);
+    story.atSlot(1);
+    Header first = story.headerOnly(story.block(story.genesis, 50));
+    Header second = story.headerOnly(story.block(first, 51));
+    story.prevote(second, 1);
+    assertThat(story.node.missingBodies(10)).isEmpty();
+
+    story.prevote(first, 2);
+    assertThat(story.node.missingBodies(10)).containsExactly(first);
+  }
+
+  @Test
+  void headersOfTheFutureAreBoundedInBytes() {
+    Story story = new Story(new EngineLimits(4000, 4, 4), 4);
+    story.atSlot(1);
+    for (int slot = 50; slot < 250; slot++) {
+      story.headerOnly(story.block(story.genesis, slot));
+    }
+    assertThat(story.node.status().tips()).hasSizeBetween(1, 20);
+
+    Header timely = story.valid(story.block(story.genesis, 1));
+    assertThat(story.node.head()).isEqualTo(timely);
   }
 }

@@ -34,6 +34,9 @@ public enum NodeThread {
   /** Answers RPC requests. */
   RPC(Priority.SERVICE, Size.perCore(2, 8), Wait.DISK, Wait.PROGRAM, Wait.POOL, Wait.THREAD),
 
+  /** Signs and pools reports of presence and offences (X12). */
+  REPORTS(Priority.SERVICE, 1, Wait.DISK, Wait.PROGRAM, Wait.POOL),
+
   /** Validates pooled transactions again after each head. */
   POOL_CHECK(Priority.BACKGROUND, 1, Wait.DISK, Wait.PROGRAM, Wait.POOL),
   /** Reads bodies ahead of POOL_FOLLOW when the head has moved by many blocks. */

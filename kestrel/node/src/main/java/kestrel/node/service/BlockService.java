@@ -24,6 +24,7 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockFault;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.stake.StatementSigner;
 import kestrel.store.Store;
 import kestrel.store.api.StateGone;
 import kestrel.txpool.TransactionPool;
@@ -40,6 +41,7 @@ public final class BlockService {
   private final BlockImporter importer;
   private final RecentBlockCache blocks;
   private final TransactionPool pool;
+  private final StatementSigner signer;
   private final BlockTimes times;
   private final Clock clock;
   private final Reasons reasons;
@@ -55,6 +57,7 @@ public final class BlockService {
   public BlockService(
       Blockchain chain,
       TransactionPool pool,
+      StatementSigner signer,
       Clock clock,
       Threads threads,
       Reasons reasons,
@@ -64,6 +67,7 @@ public final class BlockService {
     this.blocks = chain.blocks();
     this.times = chain.times();
     this.pool = pool;
+    this.signer = signer;
     this.clock = clock;
     this.reasons = reasons;
     this.events = events;
@@ -180,9 +184,7 @@ public final class BlockService {
     BuildResult build =
         importer.build(
             order.parent(),
-            order.slot(),
-            order.rank(),
-            order.author(),
+            importer.turn(order.parent(), order.slot(), order.rank(), order.author(), signer),
             pool.candidates(order.parent(), order.maxTransactions()),
             () -> clock.timerMillis() > deadlineMillis);
     return switch (build) {

@@ -4,6 +4,7 @@ package kestrel.protocol.block;
 public enum BlockFault {
   NUMBER("its number does not follow its parent's (B3)"),
   SLOT("its slot is not after its parent's (B3)"),
+  SEED("it has no seed that names this chain (B3)"),
   RANK("its slot has no author of that rank (B3)"),
   SEAL("it is not sealed by the author whose turn it is (B3)"),
   /** Unlike the others, this says nothing against the header. */

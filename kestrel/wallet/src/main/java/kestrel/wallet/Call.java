@@ -1,0 +1,203 @@
+package kestrel.wallet;
+
+import java.math.BigInteger;
+import java.util.List;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
+import kestrel.crypto.SigningKey;
+import kestrel.protocol.scale.Encodable;
+import kestrel.protocol.scale.ScaleWriter;
+
+/** What a transaction asks of the program. Bounds are not checked, so that tests can cross them. */
+public sealed interface Call extends Encodable {
+  int MAX_KEY_BYTES = 446;
+  int MAX_VALUE_BYTES = 65_536;
+  int MAX_CLEARED = 64;
+  int MAX_BATCH = 16;
+
+  /** The fuel limit of its dispatch, which is paid for in full. */
+  long limit();
+
+  /** Unless {@code keepAlive}, a sender left below the minimum balance is reaped. */
+  record Transfer(Key to, BigInteger value, boolean keepAlive) implements Call {
+    public Transfer(Key to, long value) {
+      this(to, BigInteger.valueOf(value), true);
+    }
+
+    @Override
+    public void write(ScaleWriter out) {
+      Amounts.writeCompact(out.u8(1).u8(keepAlive ? 3 : 0).u8(0).key(to), value);
+    }
+
+    @Override
+    public long limit() {
+      return 800_000;
+    }
+  }
+
+  record TransferAll(Key to, boolean keepAlive) implements Call {
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(1).u8(4).u8(0).key(to).bool(keepAlive);
+    }
+
+    @Override
+    public long limit() {
+      return 800_000;
+    }
+  }
+
+  record Put(byte[] key, byte[] value) implements Call {
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(3).u8(0).bytes(key).bytes(value);
+    }
+
+    @Override
+    public long limit() {
+      return 1_200_000 + 81_000L * key.length + 60L * value.length;
+    }
+  }
+
+  record Delete(byte[] key) implements Call {
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(3).u8(1).bytes(key);
+    }
+
+    @Override
+    public long limit() {
+      return 1_200_000 + 81_000L * key.length;
+    }
+  }
+
+  /** Clears the first items from {@code start} on. Shorter keys come first. */
+  record ClearFrom(byte[] start, int count) implements Call {
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(3).u8(2).bytes(start).u32(count);
+    }
+
+    @Override
+    public long limit() {
+      return 52_000_000 + 1_000_000L * count;
+    }
+  }
+
+  /** Loops, recurses through narrow and wide frames, then allocates up to {@code memory}. */
+  record Compute(long loops, int depth, int wideDepth, long memory, long limit) implements Call {
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(4).u8(0).u32(loops).u16(depth).u16(wideDepth).u32(memory).u32(limit);
+    }
+
+    public Compute withLimit(long fuel) {
+      return new Compute(loops, depth, wideDepth, memory, fuel);
+    }
+  }
+
+  /** All of the calls take effect, or none. */
+  record Batch(List<Call> calls) implements Call {
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(5).u8(2).list(calls, ScaleWriter::put);
+    }
+
+    @Override
+    public long limit() {
+      return 100_000 + calls.stream().mapToLong(Call::limit).sum();
+    }
+  }
+
+  /** The calls of stakers and of the council, which all have one limit. */
+  sealed interface Rare extends Call {
+    @Override
+    default long limit() {
+      return 4_000_000;
+    }
+  }
+
+  record Bond(BigInteger value) implements Rare {
+    @Override
+    public void write(ScaleWriter out) {
+      Amounts.writeCompact(out.u8(6).u8(0), value);
+    }
+  }
+
+  record Unbond(BigInteger value) implements Rare {
+    @Override
+    public void write(ScaleWriter out) {
+      Amounts.writeCompact(out.u8(6).u8(1), value);
+    }
+  }
+
+  /** Names the sender's voting key, or replaces it. The proof is that key's consent. */
+  record Register(Key key, Signature proof) implements Rare {
+    public static Register of(Hash genesis, Key account, SigningKey voter) {
+      byte[] claim = new ScaleWriter().ascii("tessera/owns").hash(genesis).key(account).toBytes();
+      return new Register(voter.key(), voter.sign(claim));
+    }
+
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(6).u8(2).key(key).signature(proof);
+    }
+  }
+
+  record StepDown() implements Rare {
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(6).u8(3);
+    }
+  }
+
+  /** Block {@code at + 1} is the first to run the code. */
+  record Upgrade(byte[] code, long at) implements Call {
+    /** What other members must send first. */
+    public Approve approval() {
+      return new Approve(Hash.of(code));
+    }
+
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(7).u8(0).bytes(code).u32(at);
+    }
+
+    @Override
+    public long limit() {
+      return 4_000_000 + 300L * code.length;
+    }
+  }
+
+  record Approve(Hash proposal) implements Rare {
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(7).u8(1).hash(proposal);
+    }
+  }
+
+  record CancelUpgrade() implements Rare {
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(7).u8(2);
+    }
+  }
+
+  record SetCouncil(long threshold, List<Key> members) implements Rare {
+    /** What other members must send first. */
+    public Approve approval() {
+      return new Approve(Hash.of(council()));
+    }
+
+    /** Its arguments, which are also what the program stores. */
+    public byte[] council() {
+      return new ScaleWriter().u32(threshold).list(members, ScaleWriter::key).toBytes();
+    }
+
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(7).u8(3).raw(council());
+    }
+  }
+}
