@@ -1,5 +1,6 @@
 package kestrel.engine.gossip;
 
+import kestrel.protocol.block.RankedTransaction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -33,6 +34,9 @@ public final class AdmissionQueue {
 
   private static final int BLOCKS_IN_STOCK = 2;
 
+  /** Senders take turns (X11), so a newcomer would overtake all that has more than this ahead of it. */
+  private static final int SHALLOW = 4;
+
   private record Waiting(Transaction transaction, long sinceMillis) {}
 
   private final PeerContext context;
@@ -49,6 +53,8 @@ public final class AdmissionQueue {
   /** How many more may be asked for until the next look. */
   private long room = Long.MAX_VALUE;
 
+  private long choosySinceMillis = Long.MAX_VALUE;
+
 
   public AdmissionQueue(PeerContext context, RecentTransactions recent) {
     this.context = context;
@@ -60,6 +66,11 @@ public final class AdmissionQueue {
   boolean takeRoom() {
     room = Math.max(room, 0) - 1;
     return room >= 0;
+  }
+
+  /** Whether peers have had time to hear that only what outranks the stock is wanted. */
+  boolean areOffersSelect() {
+    return context.now() - context.patienceMillis() >= choosySinceMillis;
   }
 
   long leastPriority() {
@@ -99,38 +110,52 @@ public final class AdmissionQueue {
         || (waiting.lastKey() == Wants.REPORT_PRIORITY && outstanding == 0);
   }
 
-  /** Sets the room and the least priority, given what has been asked for and what has only been offered. */
+  /** Sets the room and the least priority, given how many are asked for and how many only offered. */
   void takeStock(int asked, int deferred) {
-    long overdueMillis = context.now() - context.slots(1) / 3;
-    boolean isBacklogged = waiting.values().stream().anyMatch(queue -> queue.getFirst().sinceMillis < overdueMillis);
     boolean isThrottled = !context.throttle.isOpen();
     // Tips that blocks do not collect count for nothing, or promising them would stop all others.
-    boolean countsTips = isThrottled || isBacklogged  || !context.pressure.blocksHaveRoom();
-    long[] ready = countsTips ? readyPriorities() : new long[0];
-    int stock = BLOCKS_IN_STOCK * Math.max(1, context.throttle.perSlot());
-    long lastInStock = ready.length < stock ? 0 : ready[ready.length - stock];
-    int coming = asked + outstanding + waiting.values().stream().mapToInt(Deque::size).sum();
-    if (context.pressure.isBehind()) {
+    List<RankedTransaction> ready = isThrottled || !context.pressure.blocksHaveRoom() ? ready() : List.of();
+    int perBlock = Math.max(1, context.throttle.perSlot());
+    int stock = BLOCKS_IN_STOCK * perBlock;
+    if (isBacklogged()) {
       room = 0;
-      leastPriority = Wants.REPORT_PRIORITY;
-      return;
-    }
-    if (isBacklogged || context.pressure.areAnswersSlow()) {
-      room = 0;
+    } else if (isThrottled || ready.stream().filter(each -> each.ahead() < SHALLOW).count() >= perBlock) {
+      int coming = asked + outstanding + waiting.values().stream().mapToInt(Deque::size).sum();
+      room = stock - ready.size() - coming;
     } else {
-      room = isThrottled ? stock - ready.length - coming : Long.MAX_VALUE;
+      room = Long.MAX_VALUE;
     }
-    leastPriority = lastInStock + (room <= deferred ? 1 : 0);
+    boolean isChoosy = room <= deferred;
+    choosySinceMillis = isChoosy ? Math.min(choosySinceMillis, context.now()) : Long.MAX_VALUE;
+    leastPriority =
+        context.pressure.isBehind() ? Wants.REPORT_PRIORITY : priorityOf(ready, stock) + (isChoosy ? 1 : 0);
   }
 
-  /** Lowest first, and each below a report's. */
-  private long[] readyPriorities() {
-    return recent.allPooled().stream()
-        .filter(entry -> entry.rank != null && entry.rank.isReady())
-        .mapToLong(RecentTransactions.Entry::priority)
-        .filter(priority -> priority >= 0 && priority < Wants.REPORT_PRIORITY)
-        .sorted()
-        .toArray();
+  private boolean isBacklogged() {
+    long overdueMillis = context.now() - context.slots(1) / 3;
+    return context.pressure.isBehind()
+        || context.pressure.areAnswersSlow()
+        || waiting.values().stream().anyMatch(queue -> queue.getFirst().sinceMillis < overdueMillis);
+  }
+
+  /** But for reports, which are always wanted. */
+  private List<RankedTransaction> ready() {
+    List<RankedTransaction> ready = new ArrayList<>();
+    for (RecentTransactions.Entry entry : recent.allPooled()) {
+      if (entry.rank instanceof RankedTransaction rank
+          && rank.isReady()
+          && Long.compareUnsigned(rank.priority(), Wants.REPORT_PRIORITY) < 0) {
+        ready.add(rank);
+      }
+    }
+    return ready;
+  }
+
+  /** Of the one in this place from the top, or 0 if there are fewer. */
+  private static long priorityOf(List<RankedTransaction> ready, int place) {
+    return ready.size() < place
+        ? 0
+        : ready.stream().mapToLong(RankedTransaction::priority).sorted().toArray()[ready.size() - place];
   }
 
   private Transaction take(

@@ -32,7 +32,7 @@ public final class TransactionFetch {
   private static final int LEAST_WANTED_PER_PEER = 1024;
 
   /** An offer begins with its highest priority, so this many are asked for, room or not. */
-  private static final int FIRST_OF_AN_OFFER = 2;
+  private static final int FIRST_OF_AN_OFFER = 4;
 
   private static final class Source {
     final Peer peer;
@@ -85,7 +85,7 @@ public final class TransactionFetch {
         earlier.others.set(peer.seat);
       } else if (deferred.get(shortId) instanceof BitSet offerers) {
         offerers.set(peer.seat);
-      } else if (mayAsk(source) && (admission.takeRoom() || asking.size() < FIRST_OF_AN_OFFER)) {
+      } else if (mayAsk(source) && (admission.takeRoom() || admission.areOffersSelect() || asking.size() < FIRST_OF_AN_OFFER)) {
         want(shortId, source, 0, new BitSet());
         asking.add(shortId);
       } else if (mayAsk(source) && deferred.size() < MAX_WANTED) {
