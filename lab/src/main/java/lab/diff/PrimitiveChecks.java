@@ -11,6 +11,7 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SignatureScheme;
+import kestrel.crypto.Sr25519;
 import kestrel.execution.Receipt;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.ScaleWriter;
@@ -106,6 +107,9 @@ record PrimitiveChecks(Stage stage) {
     byte[] message = dice.bytes(dice.nextInt(200));
     Signature signature = sender.signer().apply(message);
     byte[] signed = (dice.oneIn(6) ? OddSigners.unreduced(signature) : signature).toBytes();
+    if (isSr25519 && dice.oneIn(5)) {
+      signed[Signature.BYTES - 1] ^= (byte) Sr25519.MARKER;
+    }
     ObjectNode request =
         Json.request("verify")
             .put("sr25519", isSr25519)
