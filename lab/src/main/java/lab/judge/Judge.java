@@ -147,7 +147,8 @@ public final class Judge {
       ObjectNode during = latency.during(List.of(period));
       during.put("throughput_per_s", Happenings.throughput(history, period));
       for (Client client : Client.values()) {
-        during.set(client.toString(), Resources.ofClient(Resources.byNode(history, period), client));
+        during.set(
+            client.toString(), Resources.ofClient(Resources.byNode(history, period), client));
       }
       windows.set(window.name(), during);
     }

@@ -15,7 +15,12 @@ import tools.jackson.databind.node.ObjectNode;
 final class Resources {
   private static final List<String> FIGURES =
       List.of(
-          "cores", "peak_resident_mb", "peak_anonymous_mb", "sent_kb_per_s", "received_kb_per_s", "sent_packets_per_s");
+          "cores",
+          "peak_resident_mb",
+          "peak_anonymous_mb",
+          "sent_kb_per_s",
+          "received_kb_per_s",
+          "sent_packets_per_s");
 
   private Resources() {}
 
@@ -78,7 +83,9 @@ final class Resources {
           .put("peak_anonymous_mb", peakMb(samples, "anonymous_kb"));
     }
     return sent > 0
-        ? json.put("sent_kb_per_s", sent / millis).put("received_kb_per_s", received / millis).put("sent_packets_per_s", 1000 * packets / millis)
+        ? json.put("sent_kb_per_s", sent / millis)
+            .put("received_kb_per_s", received / millis)
+            .put("sent_packets_per_s", 1000 * packets / millis)
         : json;
   }
 

@@ -93,7 +93,8 @@ final class Sender {
               new Call.Batch(List.of(put(), new Call.Transfer(users.key(0), Amounts.MAX, true)));
         };
     return new TrafficMix.Order(
-        order.sender(), new Draft(draft.genesis(), draft.era(), draft.nonce(), draft.tip() + stream.tip(), call));
+        order.sender(),
+        new Draft(draft.genesis(), draft.era(), draft.nonce(), draft.tip() + stream.tip(), call));
   }
 
   private Call put() {

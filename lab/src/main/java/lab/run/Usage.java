@@ -103,7 +103,10 @@ final class Usage {
                 all.put(
                     new Connection(
                         Long.parseLong(socket.group(3)), socket.group(1), socket.group(2)),
-                    new Bytes(figure(SENT, socket.group(4)), figure(RECEIVED, socket.group(4)), figure(PACKETS, socket.group(4)))));
+                    new Bytes(
+                        figure(SENT, socket.group(4)),
+                        figure(RECEIVED, socket.group(4)),
+                        figure(PACKETS, socket.group(4)))));
       }
     } catch (IOException notInstalled) {
       // The report then has no bandwidth.

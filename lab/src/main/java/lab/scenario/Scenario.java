@@ -46,7 +46,8 @@ public record Scenario(
           in.millis("settle", "10 slots"),
           in.millis("limit", 3 * duration + " ms"),
           in.millis("drain", "20 slots + 20 s"),
-          in.count("resumes", 0), in.count("cores", 0));
+          in.count("resumes", 0),
+          in.count("cores", 0));
     }
   }
 

@@ -1,14 +1,14 @@
 package kestrel.transport;
 
-import kestrel.protocol.wire.HaveTransactions;
-import kestrel.protocol.wire.Message;
-import kestrel.protocol.wire.Transactions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import kestrel.protocol.wire.HaveTransactions;
 import kestrel.protocol.wire.Lane;
+import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.Transactions;
 
 /**
  * A connection's unsent messages, handed out frame by frame, the urgent lane first (N2). In the
@@ -40,7 +40,8 @@ final class FrameQueue {
 
   void add(Message message, byte[] encoded, Runnable whenGone) {
     boolean isGossip = message instanceof HaveTransactions || message instanceof Transactions;
-    (message.lane() == Lane.URGENT ? urgent : isGossip ? gossip : bulk).add(new Unsent(encoded, whenGone));
+    (message.lane() == Lane.URGENT ? urgent : isGossip ? gossip : bulk)
+        .add(new Unsent(encoded, whenGone));
     bytes += encoded.length;
   }
 
@@ -55,8 +56,8 @@ final class FrameQueue {
   ByteBuf nextFrame(ByteBufAllocator allocator) {
     boolean isBulk = urgent.isEmpty();
     if (isBulk && bulk.isEmpty()) {
- bulk.add(gossip.remove());
-}
+      bulk.add(gossip.remove());
+    }
     Queue<Unsent> lane = isBulk ? bulk : urgent;
     Unsent message = lane.element();
     int length = Math.min(FRAME_BYTES, message.bytes.length - message.offset);

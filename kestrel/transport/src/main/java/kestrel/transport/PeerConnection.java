@@ -58,7 +58,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
   private final FrameQueue outbox = new FrameQueue();
   private final AwaitedAnswers awaited = new AwaitedAnswers();
   private final Queue<byte[]> undecoded = new ArrayDeque<>();
-  
+
   /** The lengths of the messages that the engine has handled since the last turn. */
   private final Queue<Integer> handled = new ConcurrentLinkedQueue<>();
 
@@ -126,7 +126,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
     channel.writeAndFlush(Unpooled.wrappedBuffer(bytes));
   }
 
-  /** From any thread. Says whether {@link #takeTurn} must follow; mostly the next arrival will do. */
+  /**
+   * From any thread. Says whether {@link #takeTurn} must follow; mostly the next arrival will do.
+   */
   boolean noteHandled(int bytes) {
     handled.add(bytes);
     return isWaitingForRoom;
@@ -164,7 +166,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
       setCongested(false);
     } else if (!outbox.isEmpty() && congestionTimer == null) {
       congestionTimer =
-          channel.eventLoop().schedule(() -> setCongested(true), CONGESTED_MILLIS, TimeUnit.MILLISECONDS);
+          channel
+              .eventLoop()
+              .schedule(() -> setCongested(true), CONGESTED_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 

@@ -20,15 +20,19 @@ record SocketKind(
     Class<? extends SocketChannel> connection) {
   static final SocketKind BEST =
       Epoll.isAvailable()
-          ? new SocketKind(EpollIoHandler.newFactory(), EpollServerSocketChannel.class, EpollSocketChannel.class)
-          : new SocketKind(NioIoHandler.newFactory(), NioServerSocketChannel.class, NioSocketChannel.class);
+          ? new SocketKind(
+              EpollIoHandler.newFactory(), EpollServerSocketChannel.class, EpollSocketChannel.class)
+          : new SocketKind(
+              NioIoHandler.newFactory(), NioServerSocketChannel.class, NioSocketChannel.class);
 
   /** What has left the {@link FrameQueue} can no longer be overtaken by a vote, so little may. */
   private static final int UNSENT_BYTES = 32 << 10;
 
   static void tune(SocketChannel channel) {
     channel.config().setTcpNoDelay(true);
-    channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(UNSENT_BYTES / 2, UNSENT_BYTES));
+    channel
+        .config()
+        .setWriteBufferWaterMark(new WriteBufferWaterMark(UNSENT_BYTES / 2, UNSENT_BYTES));
     if (channel instanceof EpollSocketChannel) {
       channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) UNSENT_BYTES);
     }

@@ -51,7 +51,8 @@ public final class Cluster implements Supplier<Map<String, Object>> {
       int rate,
       int slots,
       long megabits,
-      int slowness, double cores)
+      int slowness,
+      double cores)
       throws SignerException {
     this.dice = new Dice(seed, 0);
     this.validators = validators;

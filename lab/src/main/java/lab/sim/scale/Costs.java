@@ -2,7 +2,7 @@ package lab.sim.scale;
 
 /** What things take, in microseconds. docs/simulation.md says where each figure comes from. */
 final class Costs {
-  
+
   static final long SIGNATURE = 50;
 
   /** The engine's handling of any event, and of each KiB of a message. */

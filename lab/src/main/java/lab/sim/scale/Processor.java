@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+
 /** A node's cores, which the threads that have work share equally, as an operating system does. */
 final class Processor {
   enum Worker {
@@ -49,7 +50,9 @@ final class Processor {
   void run(Worker worker, long micros, Runnable whenDone) {
     catchUp();
     meter.count("microseconds of CPU", micros * slowness);
-    queues.computeIfAbsent(worker, _ -> new ArrayDeque<>()).add(new Job(micros * slowness, whenDone));
+    queues
+        .computeIfAbsent(worker, _ -> new ArrayDeque<>())
+        .add(new Job(micros * slowness, whenDone));
     wakeForNextEnd();
   }
 
@@ -66,7 +69,8 @@ final class Processor {
   private void wakeForNextEnd() {
     long endMicros = wakeMicros;
     for (Queue<Job> queue : queues.values()) {
-      endMicros = Math.min(endMicros, sinceMicros + (long) Math.ceil(queue.element().leftMicros / speed()));
+      endMicros =
+          Math.min(endMicros, sinceMicros + (long) Math.ceil(queue.element().leftMicros / speed()));
     }
     if (endMicros < wakeMicros) {
       long dueMicros = endMicros;

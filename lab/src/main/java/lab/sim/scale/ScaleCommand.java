@@ -59,7 +59,8 @@ public final class ScaleCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     if (validators < 3
         || validators > ValidatorSet.MAX_MEMBERS
-        || offline >= validators || cores <= 0
+        || offline >= validators
+        || cores <= 0
         || Math.min(fullNodes, Math.min(offline, rate)) < 0
         || Math.min(slots, Math.min(megabits, slowness)) < 1) {
       System.err.println("lab sim scale: a number is out of range. See --help.");
@@ -67,7 +68,16 @@ public final class ScaleCommand implements Callable<Integer> {
     }
     Supplier<Map<String, Object>> cluster =
         CheapSignatures.create(
-            Cluster.class, seed, validators, fullNodes, offline, rate, slots, megabits, slowness, cores);
+            Cluster.class,
+            seed,
+            validators,
+            fullNodes,
+            offline,
+            rate,
+            slots,
+            megabits,
+            slowness,
+            cores);
     Map<String, Object> report = cluster.get();
     if (reportFile != null) {
       Json.write(reportFile, report);

@@ -2,7 +2,6 @@ package lab.sim.scale;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,9 +38,9 @@ import kestrel.protocol.wire.Votes;
 import kestrel.signer.MemoryDisk;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
-import lab.sim.scale.Processor.Worker;
 import lab.Dice;
 import lab.sim.ChainDisk;
+import lab.sim.scale.Processor.Worker;
 
 /** One node: the real engine and signer, with each effect taking the time that it would. */
 final class TimedNode {
@@ -56,7 +55,7 @@ final class TimedNode {
   private final Signer signer;
   private final Engine engine;
   private final ChainDisk chain;
-  
+
   private final SequencedSet<Transaction> pool = new LinkedHashSet<>();
   private final BitSet included = new BitSet();
   private final Map<Transaction, Long> submittedMicros = new HashMap<>();
@@ -152,7 +151,11 @@ final class TimedNode {
   }
 
   void handle(Event event) {
-    long micros = Costs.EVENT + (event instanceof Event.Received received ? received.bytes() * Costs.HANDLE_KIB / 1024 : 0);
+    long micros =
+        Costs.EVENT
+            + (event instanceof Event.Received received
+                ? received.bytes() * Costs.HANDLE_KIB / 1024
+                : 0);
     processor.run(Worker.CONSENSUS, micros, () -> drive(event));
   }
 
@@ -210,7 +213,9 @@ final class TimedNode {
   }
 
   private void admit(List<Transaction> transactions, boolean local) {
-    processor.run(Worker.ADMIT, transactions.size() * Costs.VALIDATE_TRANSACTION,
+    processor.run(
+        Worker.ADMIT,
+        transactions.size() * Costs.VALIDATE_TRANSACTION,
         () -> {
           List<Transaction> fresh =
               transactions.stream().filter(each -> !included.get(Cluster.serialOf(each))).toList();
@@ -233,14 +238,19 @@ final class TimedNode {
   private void build(Effect.Build build) {
     List<Transaction> candidates = pool.stream().limit(build.maxTransactions()).toList();
     long deadlineMicros = timeline.now() + cluster.params.gossipMillis() * 1000;
-    processor.run(Worker.BUILD, Costs.EXECUTE_BLOCK, () -> include(build, candidates, 0, deadlineMicros));
+    processor.run(
+        Worker.BUILD, Costs.EXECUTE_BLOCK, () -> include(build, candidates, 0, deadlineMicros));
   }
 
   /** A real author stops taking transactions after T. */
-  private void include(Effect.Build build, List<Transaction> candidates, int taken, long deadlineMicros) {
+  private void include(
+      Effect.Build build, List<Transaction> candidates, int taken, long deadlineMicros) {
     int more = Math.min(50, candidates.size() - taken);
     if (more > 0 && timeline.now() < deadlineMicros) {
-      processor.run(Worker.BUILD, more * Costs.BUILD_TRANSACTION, () -> include(build, candidates, taken + more, deadlineMicros));
+      processor.run(
+          Worker.BUILD,
+          more * Costs.BUILD_TRANSACTION,
+          () -> include(build, candidates, taken + more, deadlineMicros));
       return;
     }
     Body body = new Body(candidates.subList(0, taken));
@@ -261,8 +271,12 @@ final class TimedNode {
   private void execute(Header header) {
     List<Transaction> transactions = transactionsOf(header);
     long unpooled = transactions.stream().filter(each -> !pool.contains(each)).count();
-    long micros = Costs.EXECUTE_BLOCK + transactions.size() * Costs.EXECUTE_TRANSACTION + unpooled * Costs.VALIDATE_TRANSACTION;
-    processor.run(Worker.IMPORT,
+    long micros =
+        Costs.EXECUTE_BLOCK
+            + transactions.size() * Costs.EXECUTE_TRANSACTION
+            + unpooled * Costs.VALIDATE_TRANSACTION;
+    processor.run(
+        Worker.IMPORT,
         built.remove(header.bodyRoot()) ? 0 : micros,
         () -> {
           handle(new Event.Executed(header.hash(), true));

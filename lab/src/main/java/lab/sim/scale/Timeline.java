@@ -21,15 +21,13 @@ final class Timeline {
   }
 
   private final int owner;
-  
+
   private final PriorityQueue<Item> items = new PriorityQueue<>();
   private long added;
   private long nowMicros;
 
-  
   Timeline(int owner) {
     this.owner = owner;
-    
   }
 
   long now() {
@@ -46,8 +44,6 @@ final class Timeline {
       to.items.add(item);
     }
   }
-
-  
 
   void runBefore(long endMicros) {
     for (Item item = takeBefore(endMicros); item != null; item = takeBefore(endMicros)) {

@@ -57,7 +57,8 @@ final class Uplink {
 
   void send(PeerId id, Message message) {
     int bytes = message.encode().length + Costs.MESSAGE_OVERHEAD_BYTES;
-    node.processor.run(Processor.Worker.NETWORK, Costs.ofCarrying(bytes), () -> transmit(id, message, bytes));
+    node.processor.run(
+        Processor.Worker.NETWORK, Costs.ofCarrying(bytes), () -> transmit(id, message, bytes));
   }
 
   private void transmit(PeerId id, Message message, int bytes) {

@@ -1,6 +1,5 @@
 package kestrel.engine.gossip;
 
-import kestrel.protocol.block.RankedTransaction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -12,7 +11,7 @@ import java.util.function.Function;
 import kestrel.engine.api.Drop;
 import kestrel.engine.api.Effect;
 import kestrel.engine.peers.PeerContext;
-import kestrel.engine.peers.Timer;
+import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.Wants;
 
@@ -34,14 +33,15 @@ public final class AdmissionQueue {
 
   private static final int BLOCKS_IN_STOCK = 2;
 
-  /** Senders take turns (X11), so a newcomer would overtake all that has more than this ahead of it. */
+  /**
+   * Senders take turns (X11), so a newcomer would overtake all that has more than this ahead of it.
+   */
   private static final int SHALLOW = 4;
 
   private record Waiting(Transaction transaction, long sinceMillis) {}
 
   private final PeerContext context;
   private final RecentTransactions recent;
-  
 
   /** By what was wanted when they came, which is all that is known of their priority. */
   private final NavigableMap<Long, Deque<Waiting>> waiting = new TreeMap<>(Long::compareUnsigned);
@@ -55,11 +55,9 @@ public final class AdmissionQueue {
 
   private long choosySinceMillis = Long.MAX_VALUE;
 
-
   public AdmissionQueue(PeerContext context, RecentTransactions recent) {
     this.context = context;
     this.recent = recent;
-    
   }
 
   /** Says whether there is room for one more, and takes it if so. */
@@ -102,7 +100,6 @@ public final class AdmissionQueue {
       outstanding += batch.size();
       context.emit(new Effect.Admit(batch));
     }
-    
   }
 
   private boolean mayAdmit() {
@@ -110,16 +107,20 @@ public final class AdmissionQueue {
         || (waiting.lastKey() == Wants.REPORT_PRIORITY && outstanding == 0);
   }
 
-  /** Sets the room and the least priority, given how many are asked for and how many only offered. */
+  /**
+   * Sets the room and the least priority, given how many are asked for and how many only offered.
+   */
   void takeStock(int asked, int deferred) {
     boolean isThrottled = !context.throttle.isOpen();
     // Tips that blocks do not collect count for nothing, or promising them would stop all others.
-    List<RankedTransaction> ready = isThrottled || !context.pressure.blocksHaveRoom() ? ready() : List.of();
+    List<RankedTransaction> ready =
+        isThrottled || !context.pressure.blocksHaveRoom() ? ready() : List.of();
     int perBlock = Math.max(1, context.throttle.perSlot());
     int stock = BLOCKS_IN_STOCK * perBlock;
     if (isBacklogged()) {
       room = 0;
-    } else if (isThrottled || ready.stream().filter(each -> each.ahead() < SHALLOW).count() >= perBlock) {
+    } else if (isThrottled
+        || ready.stream().filter(each -> each.ahead() < SHALLOW).count() >= perBlock) {
       int coming = asked + outstanding + waiting.values().stream().mapToInt(Deque::size).sum();
       room = stock - ready.size() - coming;
     } else {
@@ -128,14 +129,17 @@ public final class AdmissionQueue {
     boolean isChoosy = room <= deferred;
     choosySinceMillis = isChoosy ? Math.min(choosySinceMillis, context.now()) : Long.MAX_VALUE;
     leastPriority =
-        context.pressure.isBehind() ? Wants.REPORT_PRIORITY : priorityOf(ready, stock) + (isChoosy ? 1 : 0);
+        context.pressure.isBehind()
+            ? Wants.REPORT_PRIORITY
+            : priorityOf(ready, stock) + (isChoosy ? 1 : 0);
   }
 
   private boolean isBacklogged() {
     long overdueMillis = context.now() - context.slots(1) / 3;
     return context.pressure.isBehind()
         || context.pressure.areAnswersSlow()
-        || waiting.values().stream().anyMatch(queue -> queue.getFirst().sinceMillis < overdueMillis);
+        || waiting.values().stream()
+            .anyMatch(queue -> queue.getFirst().sinceMillis < overdueMillis);
   }
 
   /** But for reports, which are always wanted. */
@@ -155,7 +159,10 @@ public final class AdmissionQueue {
   private static long priorityOf(List<RankedTransaction> ready, int place) {
     return ready.size() < place
         ? 0
-        : ready.stream().mapToLong(RankedTransaction::priority).sorted().toArray()[ready.size() - place];
+        : ready.stream()
+            .mapToLong(RankedTransaction::priority)
+            .sorted()
+            .toArray()[ready.size() - place];
   }
 
   private Transaction take(

@@ -1,6 +1,5 @@
 package kestrel.engine.gossip;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import kestrel.engine.peers.Batches;
@@ -85,7 +85,10 @@ public final class TransactionFetch {
         earlier.others.set(peer.seat);
       } else if (deferred.get(shortId) instanceof BitSet offerers) {
         offerers.set(peer.seat);
-      } else if (mayAsk(source) && (admission.takeRoom() || admission.areOffersSelect() || asking.size() < FIRST_OF_AN_OFFER)) {
+      } else if (mayAsk(source)
+          && (admission.takeRoom()
+              || admission.areOffersSelect()
+              || asking.size() < FIRST_OF_AN_OFFER)) {
         want(shortId, source, 0, new BitSet());
         asking.add(shortId);
       } else if (mayAsk(source) && deferred.size() < MAX_WANTED) {
@@ -169,7 +172,8 @@ public final class TransactionFetch {
   }
 
   private void askOneOf(BitSet offerers, long shortId, int tries, Map<Source, List<Long>> asking) {
-    List<Source> choices = sources.values().stream().filter(source -> offerers.get(source.peer.seat)).toList();
+    List<Source> choices =
+        sources.values().stream().filter(source -> offerers.get(source.peer.seat)).toList();
     if (!choices.isEmpty() && recent.find(shortId) == null) {
       Source next = context.pick(choices);
       offerers.clear(next.peer.seat);

@@ -108,7 +108,9 @@ public final class TransactionGossip {
     long periodMillis = context.params.gossipMillis();
     long untilHurryMillis = context.slots(1) - periodMillis - context.millisIntoSlot();
     boolean isLate = context.consensus.head().number() > context.finalizedNumber();
-    if (context.pressure.areAnswersSlow() || !context.throttle.isOpen() || (isLate && untilHurryMillis <= periodMillis)) {
+    if (context.pressure.areAnswersSlow()
+        || !context.throttle.isOpen()
+        || (isLate && untilHurryMillis <= periodMillis)) {
       timer.paced(context.patienceMillis(1));
     } else if (untilHurryMillis <= 0 || context.millisIntoSlot() < periodMillis / 5) {
       timer.paced(Math.max(periodMillis / 30, 10));

@@ -7,7 +7,6 @@ import java.util.SequencedMap;
 import java.util.function.Predicate;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.BlockStatus;
-import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.BoundedMap;
@@ -17,7 +16,7 @@ import kestrel.protocol.wire.BoundedMap;
  * with more work asks here first.
  */
 public final class Pressure {
-  
+
   private static final int LAGGING_SLOTS = 2;
 
   private final PeerContext context;
@@ -75,7 +74,9 @@ public final class Pressure {
 
   /** Whether this node is slow, or a third of its peers, who should have this block by now. */
   boolean isShortOfSomething(long number) {
-    return isBehind() || areAnswersSlow() || shareOfPeers(peer -> peer.status().head().number() < number) >= 33;
+    return isBehind()
+        || areAnswersSlow()
+        || shareOfPeers(peer -> peer.status().head().number() < number) >= 33;
   }
 
   /**

@@ -1,6 +1,7 @@
 package kestrel.engine.peers;
 
 import kestrel.protocol.block.Header;
+
 /**
  * How many transactions a slot the network seems able to carry (N13). It bounds both this node's
  * blocks and what it fetches for its pool.
@@ -69,6 +70,7 @@ public final class Throttle {
   }
 
   private long ageMillis(Header block) {
-    return context.consensus.clock().nowMillis() - context.params.windowMillis(block.slot(), block.rank());
+    return context.consensus.clock().nowMillis()
+        - context.params.windowMillis(block.slot(), block.rank());
   }
 }

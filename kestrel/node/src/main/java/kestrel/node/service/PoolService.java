@@ -44,7 +44,9 @@ public final class PoolService implements TransactionPool.Listener {
   private final Queue<Note> notes = new ConcurrentLinkedQueue<>();
   private final Runnable reportSoon;
 
-  /** While a batch is being admitted its end will report, which saves waking two threads for each. */
+  /**
+   * While a batch is being admitted its end will report, which saves waking two threads for each.
+   */
   private final AtomicInteger batchesRunning = new AtomicInteger();
 
   private final Consumer<Event> events;
@@ -90,8 +92,8 @@ public final class PoolService implements TransactionPool.Listener {
   public void ranked(RankedTransaction transaction, boolean local) {
     notes.add(new Note(local ? Change.SUBMITTED : Change.RELAYED, transaction));
     if (local || batchesRunning.get() == 0) {
- reportSoon.run();
-}
+      reportSoon.run();
+    }
   }
 
   @Override
