@@ -3,7 +3,7 @@
 import { parseArgs } from "node:util";
 import { conform } from "./conform/target.js";
 import { DiskFault } from "./disk.js";
-import { init, run, withLogs } from "./node/commands.js";
+import { init, printIdentity, run, withLogs } from "./node/commands.js";
 import { readConfig } from "./node/config.js";
 import { plant, PLANTS } from "./plants.js";
 
@@ -13,6 +13,7 @@ Ordo is the reference node of Tessera.
 
   run --config FILE                       Run the node (docs/configuration.md)
   init --config FILE                      Load the genesis state, and exit
+  identity --config FILE                  Print the identity that a signer must know this node by
   history export --config FILE --file F   Retire the keys, and write their history (spec S11)
   history import --config FILE --file F   Take over that history
   history trust --config FILE             Trust the logs. This can cause double signing (S10)
@@ -45,6 +46,8 @@ async function main(): Promise<void> {
       return process.exit(0);
     case "init":
       return init(config());
+    case "identity":
+      return printIdentity(config());
     case "history export":
       return withLogs(config(), (logs) => logs.exportTo(required("file")));
     case "history import":

@@ -104,7 +104,7 @@ function equivocateVotes(): void {
 }
 
 function authorOf({ chain, consensus }: Node, header: Header) {
-  return consensus.signers.find(({ key }) => key === chain.authorOf(header))!.pair;
+  return consensus.signer(chain.authorOf(header))!.pair!;
 }
 
 function equivocateBlocks(): void {
@@ -116,7 +116,7 @@ function equivocateBlocks(): void {
     const { header } = effect;
     const author = authorOf(node, header);
     const parent = node.store.header(header.parentHash)!;
-    const empty = finish(node.chain.building(parent, header.slot, header.rank, author, []));
+    const empty = finish(node.chain.building({ ...header, parent, author: author.key }, []));
     if (empty.verdict !== "valid") return;
     const isSame = empty.header.bodyRoot === header.bodyRoot;
     node.blocks.add(sealHeader({ ...empty.header, ...(isSame && WRONG_ROOT) }, author), []);

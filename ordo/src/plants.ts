@@ -146,8 +146,29 @@ export const PLANTS: Record<string, Plant> = {
         return { ...outcome, fuel: outcome.fuel + extra };
       }),
   },
+  "exit-on-failed-dispatch": {
+    about: "the process exits when a dispatch fails without aborting, importing or building",
+    apply: () => onFailedDispatch(() => process.exit(70)),
+  },
+  "hang-on-failed-dispatch": {
+    about: "the thread stops for good when a dispatch fails without aborting",
+    apply: () =>
+      onFailedDispatch(() => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0)),
+  },
+  "failed-dispatch-fuel": {
+    about: "a dispatch that fails without aborting costs one more unit of fuel",
+    apply: () => onFailedDispatch((outcome) => outcome.fuel++),
+  },
   ...MISBEHAVIOURS,
 };
+
+function onFailedDispatch(act: (outcome: { fuel: number }) => unknown): void {
+  patch(Execution.prototype, "call", (honest, _, entry, input, fuel) => {
+    const outcome = honest(entry, input, fuel);
+    if (entry === "Tessera_dispatch" && !outcome.aborted && outcome.output[0] !== 0) act(outcome);
+    return outcome;
+  });
+}
 
 /** The empty name plants nothing. */
 export function plant(name: string): void {

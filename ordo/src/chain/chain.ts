@@ -2,14 +2,12 @@
 
 import { Key, type Block, type Header, type Transaction, type Witness } from "../codec/block.js";
 import { decode, fromHex, prefixed, struct, tryDecode, u64, type Decoded } from "../codec/scale.js";
-import type { KeyPair } from "../crypto.js";
 import { Overlay } from "../sandbox/overlay.js";
 import { Program } from "../sandbox/program.js";
 import type { Steps } from "../steps.js";
 import { contextAfter, Execution, reasonForRefusal } from "./execution.js";
 import type { Candidates, Draft, Setting, TracedCall, Verdict } from "./execution.js";
 import { authors } from "./schedule.js";
-import { drawFor } from "./stake.js";
 import type { ChainStore } from "./store.js";
 import { witnessing } from "./witness.js";
 
@@ -19,21 +17,26 @@ const Validation = prefixed(
   struct({ sender: Key, nonce: u64, accountNonce: u64, priority: u64 }),
 );
 
+/** All that a block is built from, apart from its transactions. */
+type Order = Pick<Setting, "parent" | "slot" | "author" | "draw"> & { rank: number };
+
 export class Chain {
   constructor(readonly store: ChainStore) {}
 
   /** Executes a block that passed B3 and E6, on a valid parent, and stores it if it is valid. */
   *importing(block: Block, author: Key, trace?: TracedCall[]): Steps<Verdict> {
-    const setting = this.setting(this.parentOf(block), block.header.slot, author);
-    const { draw } = block.header;
-    const verdict = yield* new Execution({ ...setting, draw, trace }).checking(block);
+    const verdict = yield* this.execution(block, author, trace).checking(block);
     if (verdict.verdict === "valid") this.store.putValid(block, verdict.entries);
     return verdict;
   }
 
-  building(parent: Header, slot: number, rank: number, author: KeyPair, candidates: Candidates) {
-    const setting = this.setting(parent, slot, author.key);
-    const draw = drawFor(setting.state.parent, setting.genesis.hash, slot, author);
+  execution(block: Block, author: Key, trace?: TracedCall[]): Execution {
+    const setting = this.setting(this.parentOf(block), block.header.slot, author);
+    return new Execution({ ...setting, draw: block.header.draw, trace });
+  }
+
+  building({ parent, slot, rank, author, draw }: Order, candidates: Candidates) {
+    const setting = this.setting(parent, slot, author);
     return new Execution({ ...setting, draw }).building(rank, candidates);
   }
 

@@ -8,6 +8,7 @@ import { bodyRoot, Draw, Hash, isValidSet, Key } from "../codec/block.js";
 import type { Block, Body, Header, Params, Transaction, UnsealedHeader } from "../codec/block.js";
 import { byteLength, bytes, checked, compactLength, encode, option } from "../codec/scale.js";
 import { prefixed, struct, tryDecode, u32, u64, u8, vec, type Decoded } from "../codec/scale.js";
+import { blake2b } from "../crypto.js";
 import type { HostCall } from "../sandbox/machine.js";
 import type { Overlay } from "../sandbox/overlay.js";
 import type { Outcome, Program } from "../sandbox/program.js";
@@ -29,6 +30,10 @@ const Receipt = struct({
   output: bytes(),
   admitUsed: u64,
   dispatchUsed: u64,
+});
+const Printed = struct({
+  receipt: Receipt,
+  writes: vec(struct({ key: bytes(), value: option(bytes()) })),
 });
 const Context = struct({ genesisHash: Hash, parentHash: Hash, number: u32 });
 const Authorship = struct({ slot: u64, author: Key });
@@ -173,12 +178,32 @@ export class Execution {
     return { ...valid, header, body };
   }
 
+  /** G4 */
+  *printing(body: Body): Steps<Buffer[]> {
+    if (this.begin()) return [];
+    const {
+      receipts,
+      setting: { state },
+    } = this;
+    const prints = body.map((): Buffer => Buffer.alloc(8));
+    function* candidates(): Generator<Transaction, void, Rule | undefined> {
+      for (const [index, transaction] of body.entries()) {
+        const checkpoint = state.checkpoint();
+        if (yield transaction) continue;
+        const printed = { receipt: receipts.at(-1)!, writes: state.writesSince(checkpoint) };
+        prints[index] = blake2b(encode(Printed, printed)).subarray(0, 8);
+      }
+    }
+    yield* this.fill(candidates());
+    return prints;
+  }
+
   private *fill(candidates: Candidates): Steps<Body> {
     const body: Body = [];
     const iterator = candidates[Symbol.iterator]();
-    for (let size = 0, broken; body.length < this.params.maxTransactions; yield) {
+    for (let size = 0, broken; ; yield) {
       const { done, value } = iterator.next(broken);
-      if (done) break;
+      if (done || body.length === this.params.maxTransactions) break;
       const fits = isWithinLimits(this.params, [value], body.length + 1, size + value.length);
       broken = fits ? this.include(value)?.rule : ("limits" as const);
       if (broken) continue;

@@ -16,10 +16,15 @@ export function authors(genesis: Header, set: Key[], parent: Header, slot: numbe
   });
 }
 
+/** All of B3 but the rank and the seal. */
+export function fitsOn(genesis: Header, parent: Header, header: Header): boolean {
+  const hasRightSeed = header.seed ? header.seed.genesisHash === genesis.hash : !parent.seed;
+  return header.number === parent.number + 1 && header.slot > parent.slot && hasRightSeed;
+}
+
 /** The author of a header that passes. */
 export function authorIfPasses(genesis: Header, set: Key[], parent: Header, header: Header) {
-  if (header.number !== parent.number + 1 || header.slot <= parent.slot) return undefined;
-  if (header.seed ? header.seed.genesisHash !== genesis.hash : parent.seed) return undefined;
+  if (!fitsOn(genesis, parent, header)) return undefined;
   const author = authors(genesis, set, parent, header.slot).at(header.rank);
   return author && verify(author, sealMessage(header), header.seal!) ? author : undefined;
 }

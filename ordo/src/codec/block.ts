@@ -153,6 +153,11 @@ export function sealHeader(header: UnsealedHeader, author: Pick<KeyPair, "sign">
   return scale.decode(Header, encodeFields({ ...header, seal, params: null }));
 }
 
+/** With a seal of zeros (G1). */
+export function draftHeader(header: UnsealedHeader): Header {
+  return sealHeader(header, { sign: () => Buffer.alloc(64) });
+}
+
 /** Always with its length prefix, so that its hash is `hashOf(transaction)`. */
 export type Transaction = Buffer;
 export const Transaction: Codec<Transaction> = {

@@ -249,3 +249,21 @@ export function struct<T extends object>(fields: { [K in keyof T]: Codec<T[K]> }
     write: (value) => Buffer.concat(names.map((name) => fields[name].write(value[name]))),
   };
 }
+
+export type Tagged<F, T extends keyof F = keyof F> = { [K in T]: { type: K } & Decoded<F[K]> }[T];
+
+/** A byte for the type's place in `fields`, and then its fields. */
+export function tagged<F extends Record<string, Codec<any>>>(fields: F): Codec<Tagged<F>> {
+  const types = Object.keys(fields);
+  return {
+    read(reader) {
+      const tag = reader.byte();
+      ensure(tag < types.length, `unknown tag ${tag}`);
+      return { type: types[tag], ...fields[types[tag]].read(reader) };
+    },
+    write(value) {
+      const type = value.type as string;
+      return Buffer.concat([u8.write(types.indexOf(type)), fields[type].write(value)]);
+    },
+  };
+}

@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { Chain } from "../chain/chain.js";
 import type { TracedCall } from "../chain/execution.js";
 import { authorIfPasses } from "../chain/schedule.js";
+import { drawFor } from "../chain/stake.js";
 import { ChainStore } from "../chain/store.js";
 import {
   Block,
@@ -77,7 +78,8 @@ export class ChainSession {
     const pair = this.pairs.find(({ key }) => key === author);
     if (!pair) throw new Error("the author's seed was not given");
 
-    const draft = finish(this.chain.building(parent, slot, rank, pair, candidates));
+    const draw = drawFor(this.store.state(parent), this.store.genesis.hash, slot, pair);
+    const draft = finish(this.chain.building({ parent, slot, rank, author, draw }, candidates));
     if (draft.verdict === "rejected") return draft;
     const block = { header: sealHeader(draft.header, pair), body: draft.body };
     this.chain.commit(draft, block.header);

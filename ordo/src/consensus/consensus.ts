@@ -3,7 +3,7 @@
  * or socket. After an input, the caller runs `fire` in rules.ts and carries out the effects.
  */
 
-import type { Challenge, Header, UnsealedHeader } from "../codec/block.js";
+import type { Challenge, Header, Key, UnsealedHeader } from "../codec/block.js";
 import { heartbeatMessage, voteMessage } from "../codec/votes.js";
 import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
 import { verify } from "../crypto.js";
@@ -45,23 +45,31 @@ export interface Duty {
   readonly rank: number;
   /** Set by the caller once the block is built; null if there is no block (X5). */
   built?: UnsealedHeader | null;
+  /** The block has gone to a signer (G2). */
+  isWished?: boolean;
 }
+
+const byKey = (a: Signer, b: Signer) => (a.key < b.key ? -1 : 1);
 
 export class Consensus {
   readonly slots: Slots;
   readonly clock: Clock;
-  readonly challenge: Challenge;
+  challenge: Challenge;
   readonly turns: Turns;
   readonly tree: BlockTree;
   /** In ascending key order. */
-  readonly signers: Signer[];
+  signers: Signer[];
   heartbeats: Heartbeats;
   rounds: Rounds;
   /** F6 */
   heights = { h0: 0, h1: -1, h2: -1 };
   wakeTimer?: number;
   duty?: Duty;
+  /** What a signer need not be asked for again just now (G2). */
+  readonly wishes = new Set<string>();
   caughtUp = false;
+  /** It was caught up by a launch, so its challenge need never be echoed. */
+  private isLaunched = false;
   diverged = false;
   /** A log has changed, and must be durable before anything else happens. */
   logsChanged = false;
@@ -75,7 +83,7 @@ export class Consensus {
     this.slots = new Slots(genesis.params!);
     this.clock = new Clock(this.slots, start.wallMillis);
     this.challenge = start.challenge;
-    this.signers = signers.toSorted((a, b) => (a.key < b.key ? -1 : 1));
+    this.signers = signers.toSorted(byKey);
     this.turns = new Turns(this.clock, () => this.set.t);
     this.tree = new BlockTree(genesis, this.clock, this.turns, saved.finalized, saved.set.keys);
     this.rounds = new Rounds(this.tree, saved.set, saved.round);
@@ -95,8 +103,23 @@ export class Consensus {
     for (const { log } of this.signers) log.trusted = true;
     this.logsChanged = true;
     if (this.slot >= 0) return;
-    this.caughtUp = true;
+    this.caughtUp = this.isLaunched = true;
     for (const signer of this.signers) signer.startVoting();
+  }
+
+  /** G5: a signer has started, and nothing made before is fresh. */
+  beginRun(signers: Signer[], challenge: Challenge): void {
+    const { tree } = this;
+    this.signers = signers.toSorted(byKey);
+    this.challenge = challenge;
+    this.isLaunched = false;
+    tree.freshValues.clear();
+    tree.freshValues.add(challenge);
+    for (const block of [tree.finalized, ...tree.live.values()]) block.isFresh = false;
+  }
+
+  signer(key: Key): Signer | undefined {
+    return this.signers.find((signer) => signer.key === key);
   }
 
   get set(): ValidatorSet {
@@ -117,7 +140,7 @@ export class Consensus {
 
   /** Whether the node still has to get its challenge into a block (S7, N12). */
   get needsEcho(): boolean {
-    return !this.caughtUp && !this.tree.head.isFresh;
+    return !this.isLaunched && !this.tree.head.isFresh;
   }
 
   /** The keys that may sign heartbeats. */
@@ -158,8 +181,7 @@ export class Consensus {
   hold(vote: Vote): void {
     if (!this.rounds.wants(vote)) return;
     this.rounds.hold(vote);
-    const own = this.signers.find((signer) => signer.key === vote.key);
-    if (own?.notice(vote)) this.logsChanged = true;
+    if (this.signer(vote.key)?.notice(vote)) this.logsChanged = true;
   }
 
   /** F6 */
@@ -194,7 +216,7 @@ export class Consensus {
       const ballots = signer.log.votes.filter(({ setId, round }) => {
         return setId === this.set.id && round > 0;
       });
-      for (const ballot of ballots) this.hold(signer.sign(ballot));
+      for (const ballot of ballots) this.hold(signer.pair ? signer.sign(ballot) : (ballot as Vote));
     }
   }
 }

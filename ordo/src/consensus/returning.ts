@@ -22,7 +22,7 @@ export function contest(node: Consensus): Firing | undefined {
       signer.unknownVotes.some(({ targetHash }) => tree.isFresh(targetHash)) ||
       tree.freshAuthors.has(signer.key) ||
       heartbeats.of(signer.key).some((beat) => tree.isFresh(beat.head) && signer.yieldsTo(beat));
-    return isElsewhere && !signer.contested;
+    return isElsewhere && !!signer.pair && !signer.contested;
   });
   tree.freshAuthors.clear();
   if (due.length === 0) return undefined;
@@ -67,11 +67,11 @@ export function beat(node: Consensus): Firing | undefined {
     const challenge =
       signer.fold ?? (signer.voting && !node.needsEcho ? ZERO_CHALLENGE : node.challenge);
     const view = { ...node.position, slot, head: tree.head.header.hash };
-    const heartbeat = signer.beat(node.genesis.hash, {
-      ...view,
-      challenge,
-      standing: signer.standing,
-    });
+    const beat = { ...view, challenge, standing: signer.standing };
+    signer.lastBeatSlot = slot;
+    signer.fold = undefined;
+    if (!signer.pair) return { type: "wishBeat", key: signer.key, beat };
+    const heartbeat = signer.beat(node.genesis.hash, beat);
     heartbeats.hold(heartbeat);
     return { type: "beat", heartbeat };
   });

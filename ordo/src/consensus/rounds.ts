@@ -86,7 +86,7 @@ export class Rounds {
   /** F5 */
   candidate(): TreeBlock | undefined {
     const base = this.base();
-    if (base.status !== "valid") return undefined;
+    if (!this.tree.isUsable(base)) return undefined;
     const { head } = this.tree;
     return (head.reaches(base) ? head : this.tree.bestValidFrom(base)).votable;
   }
@@ -95,9 +95,9 @@ export class Rounds {
     const estimate = this.estimate(this.current - 1);
     const [target] = this.poll(this.current, PROPOSAL).targets.values();
     const proposed = target && this.tree.live.get(target.hash);
-    if (proposed?.status !== "valid" || proposed.header.number !== target.number) return estimate;
+    if (!proposed || proposed.header.number !== target.number) return estimate;
     const between = this.ghost(this.current - 1)?.reaches(proposed) && proposed.reaches(estimate);
-    return between ? proposed : estimate;
+    return between && this.tree.isUsable(proposed) ? proposed : estimate;
   }
 
   /** D2: more than f members voted, in one round and kind, on a chain that this node rejected. */

@@ -6,7 +6,8 @@
 
 import { sealHeader, ZERO_CHALLENGE, type Header, type Key } from "../codec/block.js";
 import { PRECOMMIT, PREVOTE, PROPOSAL } from "../codec/votes.js";
-import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
+import type { UnsealedHeader } from "../codec/block.js";
+import type { Ballot, Beat, Heartbeat, Justification, Vote } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
 import type { Consensus, Duty } from "./consensus.js";
 import { justify } from "./justification.js";
@@ -26,7 +27,11 @@ export type Effect =
   | { type: "contested"; key: Key }
   | { type: "sealed"; header: Header }
   | { type: "voted"; vote: Vote }
-  | { type: "beat"; heartbeat: Heartbeat };
+  | { type: "beat"; heartbeat: Heartbeat }
+  /** In place of the last three, when a signer holds the keys (G2, G6). */
+  | { type: "wishSeal"; key: Key; header: UnsealedHeader }
+  | { type: "wishVote"; keys: Key[]; ballot: Ballot }
+  | { type: "wishBeat"; key: Key; beat: Beat };
 
 export type Firing = Iterable<Effect>;
 type Rule = (node: Consensus) => Firing | undefined;
@@ -107,10 +112,11 @@ function jump(node: Consensus): Firing | undefined {
 function author(node: Consensus): Firing | undefined {
   if (node.duty?.built) return seal(node, node.duty);
   const { slot, tree } = node;
+  if (node.duty?.isWished && node.duty.parent !== tree.head) node.duty = undefined;
   if (node.duty?.slot === slot || slot <= tree.head.header.slot) return undefined;
   const authors = tree.authorsOn(tree.head);
   for (const key of node.turns.order(authors)) {
-    const signer = node.signers.find((own) => own.key === key);
+    const signer = node.signer(key);
     const duty = signer && { signer, parent: tree.head, slot, rank: authors.indexOf(key) };
     if (duty && mayAuthor(node, duty)) {
       node.duty = duty;
@@ -125,7 +131,7 @@ function mayAuthor(node: Consensus, duty: Duty): boolean {
   const isRival = (block: TreeBlock) => {
     const { header } = block;
     const isBetter = header.slot === duty.slot && tree.isBetter(header, head);
-    return isBetter && !tree.isEarly(block) && block.isReady;
+    return isBetter && !tree.isEarly(block) && block.isReady && !tree.isBanned(block);
   };
   return (
     head.slot < duty.slot &&
@@ -159,15 +165,24 @@ function* seal(node: Consensus, duty: Duty): Firing {
   const { signer, parent } = duty;
   node.duty = undefined;
   if (!mayAuthor(node, duty) || !node.tree.get(parent.header.hash)) return;
+  if (!signer.pair) {
+    node.duty = { ...duty, built: null, isWished: true };
+    yield { type: "saveProgress" };
+    return yield { type: "wishSeal", key: signer.key, header: withEcho(node, duty) };
+  }
   signer.log.recordSlots([duty.slot], node.tree.finalized.header.slot);
   signer.noteSigning();
   yield* saveLogs(node);
-  const recent = node.heartbeats.all.filter(({ slot }) => slot >= parent.header.slot);
-  const challenges = new Set(recent.map(({ challenge }) => challenge));
-  challenges.delete(ZERO_CHALLENGE);
-  const header = sealHeader({ ...duty.built!, echo: [...challenges].sort() }, signer.pair);
+  const header = sealHeader(withEcho(node, duty), signer.pair);
   yield { type: "sealed", header };
   node.tree.add(header, "valid", true);
+}
+
+function withEcho({ heartbeats }: Consensus, { parent, built }: Duty): UnsealedHeader {
+  const recent = heartbeats.all.filter(({ slot }) => slot >= parent.header.slot);
+  const challenges = new Set(recent.map(({ challenge }) => challenge));
+  challenges.delete(ZERO_CHALLENGE);
+  return { ...built!, echo: [...challenges].sort() };
 }
 
 function wake(node: Consensus): Firing | undefined {
@@ -185,7 +200,7 @@ function propose(node: Consensus): Firing | undefined {
   });
   if (primary.length === 0 || node.wakeTimer === undefined) return undefined;
   const estimate = rounds.estimate(rounds.current - 1);
-  if (estimate === tree.finalized || estimate.status !== "valid") return undefined;
+  if (estimate === tree.finalized || !tree.isUsable(estimate)) return undefined;
   return vote(node, primary, PROPOSAL, estimate);
 }
 
@@ -207,7 +222,8 @@ function precommit(node: Consensus): Firing | undefined {
   const round = rounds.current;
   const signers = voters(node, PRECOMMIT).filter((signer) => hasPrevoted(node, signer));
   const ghost = signers.length > 0 ? rounds.ghost(round) : undefined;
-  if (ghost?.status !== "valid" || !ghost.reaches(rounds.estimate(round - 1))) return undefined;
+  if (!ghost || !tree.isUsable(ghost) || !ghost.reaches(rounds.estimate(round - 1)))
+    return undefined;
   const isAdvancing = tree.finalized.header.number > node.heights.h1;
   const isDue =
     rounds.isCompletable(round) ||
@@ -233,14 +249,23 @@ function hasPrevoted(node: Consensus, signer: Signer): boolean {
   return !!signer.log.find({ ...node.position, kind: PREVOTE });
 }
 
-function hasWaited({ clock, wakeTimer, slots }: Consensus, periods: number): boolean {
+export function hasWaited({ clock, wakeTimer, slots }: Consensus, periods: number): boolean {
   return wakeTimer !== undefined && clock.timer >= wakeTimer + periods * slots.T;
 }
 
-/** S3, in its order. S6 may silence a key during either wait. */
-function* vote(node: Consensus, signers: Signer[], kind: number, target: TreeBlock): Firing {
+function vote(node: Consensus, signers: Signer[], kind: number, target: TreeBlock) {
   const { hash: targetHash, number: targetNumber } = target.header;
   const ballot = { kind, targetHash, targetNumber, ...node.position };
+  if (signers[0].pair) return sign(node, signers, ballot);
+  const wishOf = (key: Key) => [key, ...Object.values(ballot)].join();
+  const keys = signers.map(({ key }) => key).filter((key) => !node.wishes.has(wishOf(key)));
+  for (const key of keys) node.wishes.add(wishOf(key));
+  const firing: Firing = [{ type: "saveProgress" }, { type: "wishVote", keys, ballot }];
+  return keys.length > 0 ? firing : undefined;
+}
+
+/** S3, in its order. S6 may silence a key during either wait. */
+function* sign(node: Consensus, signers: Signer[], ballot: Ballot): Firing {
   yield { type: "saveProgress" };
   for (const signer of signers.filter(({ voting }) => voting)) {
     signer.log.record(ballot);

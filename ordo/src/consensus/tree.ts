@@ -75,6 +75,8 @@ export class BlockTree {
   readonly freshValues = new Set<Challenge>();
   /** Who sealed the fresh blocks that have come from elsewhere, until S6 has looked. */
   readonly freshAuthors = new Set<Key>();
+  /** The blocks that a signer will sign nothing for (G4). */
+  readonly bans = new Set<Hash>();
   /** When the head last changed, and when F last moved. */
   headAtTimer = 0;
   finalizedAtTimer = 0;
@@ -104,6 +106,16 @@ export class BlockTree {
 
   isFresh(hash: Hash): boolean {
     return !!this.get(hash)?.isFresh;
+  }
+
+  isBanned(block: TreeBlock): boolean {
+    if (this.bans.size === 0) return false;
+    return [...block.chain()].some(({ header, parent }) => parent && this.bans.has(header.hash));
+  }
+
+  /** Whether it may be built on and voted for. */
+  isUsable(block: TreeBlock): boolean {
+    return block.status === "valid" && !this.isBanned(block);
   }
 
   header(hash: Hash): Header | undefined {
@@ -200,7 +212,7 @@ export class BlockTree {
       if (block.status !== "whole" || !block.verdict || block.parent?.status !== "valid") continue;
       block.status = block.verdict;
       this.unexecuted.delete(block);
-      const mayLead = block.status === "valid" && this.hasOpened(block);
+      const mayLead = this.isUsable(block) && this.hasOpened(block);
       if (mayLead && this.isBetter(block.header, this.head.header)) this.head = block;
       pending.push(...block.children);
     }
@@ -218,7 +230,7 @@ export class BlockTree {
     this.turns.keepTime();
   }
 
-  private chooseHead(): void {
+  chooseHead(): void {
     this.turns.keepTime();
     this.chosenInSlot = this.clock.slot;
     this.nextWindowMillis = Infinity;
@@ -273,7 +285,8 @@ export class BlockTree {
     const valid = [base];
     for (const block of valid) {
       for (const child of block.children) {
-        if (child.status === "valid" && this.hasOpened(child)) valid.push(child);
+        const isUsable = child.status === "valid" && !this.bans.has(child.header.hash);
+        if (isUsable && this.hasOpened(child)) valid.push(child);
       }
     }
     return this.best(valid, () => true)!;

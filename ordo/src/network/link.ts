@@ -23,7 +23,10 @@ export interface Frames {
 
 export function frame(message: Message): Frames {
   const bytes = encode(Message, message);
-  const lane = laneOf(bytes[0]) ?? Number(bytes.length > 4 * FRAME_BYTES);
+  return inFrames(bytes, laneOf(bytes[0]) ?? Number(bytes.length > 4 * FRAME_BYTES));
+}
+
+export function inFrames(bytes: Buffer, lane: number): Frames {
   const frames = [];
   for (let start = 0; start < bytes.length; start += FRAME_BYTES) {
     const part = bytes.subarray(start, start + FRAME_BYTES);
@@ -56,6 +59,7 @@ export class Link {
   constructor(
     private readonly socket: Duplex,
     private readonly receive: (message: Buffer) => void,
+    private readonly laneOfTag = laneOf,
   ) {
     socket.on("data", (chunk: Buffer) => this.take(chunk));
     socket.on("drain", () => this.feedSlowLane());
@@ -173,7 +177,7 @@ export class Link {
       payload = partial.bytes.subarray(0, length);
       this.partial[lane] = { bytes: EMPTY, length: 0 };
     }
-    ensure((laneOf(payload[0]) ?? lane) === lane, "a message is in the wrong lane");
+    ensure((this.laneOfTag(payload[0]) ?? lane) === lane, "a message is in the wrong lane");
     this.receive(payload);
   }
 }

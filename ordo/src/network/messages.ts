@@ -20,7 +20,7 @@ import {
   option,
   ranged,
 } from "../codec/scale.js";
-import { struct, u16, u32, u64, u8, vec, type Codec, type Decoded } from "../codec/scale.js";
+import { struct, tagged, u16, u32, u64, u8, vec, type Codec, type Tagged } from "../codec/scale.js";
 import { Heartbeat, Justification, Kind, Round, SetId } from "../codec/votes.js";
 
 export const VERSION = 1;
@@ -134,9 +134,7 @@ const FIELDS = {
 };
 
 export type MessageType = keyof typeof FIELDS;
-export type Message<T extends MessageType = MessageType> = {
-  [K in T]: { type: K } & Decoded<(typeof FIELDS)[K]>;
-}[T];
+export type Message<T extends MessageType = MessageType> = Tagged<typeof FIELDS, T>;
 
 const TYPES = Object.keys(FIELDS) as MessageType[];
 const LANE_1_TAGS = new Set([5, 6, 7, 9, 11, 13, 15, 17, 19]);
@@ -146,17 +144,15 @@ export function laneOf(tag: number): number | undefined {
   return TYPES[tag] === "announce" ? undefined : Number(LANE_1_TAGS.has(tag));
 }
 
+const AnySize = tagged(FIELDS);
+
 export const Message: Codec<Message> = {
   read(reader) {
-    const tag = reader.byte();
-    ensure(tag < TYPES.length, `unknown tag ${tag}`);
-    ensure(reader.source.length <= MAX_MESSAGE_BYTES[laneOf(tag) ?? 1], "the message is too large");
-    return { type: TYPES[tag], ...FIELDS[TYPES[tag]].read(reader) } as Message;
+    const lane = laneOf(reader.source[0]) ?? 1;
+    ensure(reader.remaining <= MAX_MESSAGE_BYTES[lane], "the message is too large");
+    return AnySize.read(reader);
   },
-  write(message) {
-    const fields = (FIELDS[message.type] as Codec<object>).write(message);
-    return Buffer.concat([u8.write(TYPES.indexOf(message.type)), fields]);
-  },
+  write: AnySize.write,
 };
 
 /** The id of an answer that is still encoded. Nothing for any other message. */

@@ -56,7 +56,7 @@ export class Peers extends EventEmitter<Events> {
   private readonly book = new AddressBook();
   private readonly server;
   private readonly secureContext;
-  private readonly proofs;
+  private readonly proofs = new Map<Key, Buffer>();
   private madeRoomInSlot = -1;
   private askedMillis = 0;
   private lastPosition = { setId: 0, round: 0, slot: 0 };
@@ -67,7 +67,7 @@ export class Peers extends EventEmitter<Events> {
     private readonly status: () => Message<"status">,
   ) {
     super();
-    const { config, consensus } = node;
+    const { config } = node;
     node.peers = this.connected;
     const options = { ...identity.tls, requestCert: true, handshakeTimeout: HANDSHAKE_MILLIS };
     const tls = createServer(options, (socket) => this.open(socket));
@@ -87,8 +87,8 @@ export class Peers extends EventEmitter<Events> {
       SHARES.strangers.run(() => socket.destroyed || tls.emit("connection", socket), origin);
     });
     this.secureContext = createSecureContext(identity.tls);
-    const proof = peerMessage(consensus.genesis.hash, identity.key);
-    this.proofs = consensus.signers.map(({ key, pair }) => ({ key, signature: pair.sign(proof) }));
+    this.proveKeys();
+    node.on("keys", () => this.proveKeys());
     for (const address of config.bootNodes) {
       const contact = this.book.learn(address);
       if (!contact) throw new Error(`the boot node ${address} is not host:port`);
@@ -109,6 +109,18 @@ export class Peers extends EventEmitter<Events> {
   stop(): void {
     this.server.close();
     for (const peer of this.all) peer.close("stopping");
+  }
+
+  /** Only a Hello carries proofs, so a proof that comes late from a signer needs new connections. */
+  private proveKeys(): void {
+    const { genesis, signers } = this.node.consensus;
+    for (const { key } of signers.filter(({ key }) => !this.proofs.has(key))) {
+      void this.node.sign(key, peerMessage(genesis.hash, this.identity.key)).then((signature) => {
+        if (!signature) return;
+        this.proofs.set(key, signature);
+        for (const peer of this.all) peer.close("this node has a new proof");
+      });
+    }
   }
 
   /** The current set and the last one announced, where this node is a member. */
@@ -279,7 +291,7 @@ export class Peers extends EventEmitter<Events> {
       genesisHash: store.genesis.hash,
       client: Buffer.from(`${CLIENT.name}/${CLIENT.version}`),
       address: Buffer.from(address),
-      proofs: this.proofs,
+      proofs: [...this.proofs].map(([key, signature]) => ({ key, signature })),
     });
     peer.send(this.status());
   }

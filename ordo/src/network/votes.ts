@@ -47,6 +47,7 @@ export class VoteGossip {
     private readonly peers: Peers,
   ) {
     node.on("beat", (heartbeat) => this.newHeartbeats.push({ heartbeat }));
+    node.on("keys", () => this.move());
     peers.on("status", this.onStatus.bind(this));
     peers.on("wants", this.takeWants.bind(this));
     peers.on("votes", this.takeVotes.bind(this));

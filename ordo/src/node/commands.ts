@@ -1,4 +1,4 @@
-/** The commands `run`, `init` and `history`. */
+/** The commands `run`, `init`, `identity` and `history`. */
 
 import { once } from "node:events";
 import { readdirSync, readFileSync } from "node:fs";
@@ -11,6 +11,7 @@ import { hashOf } from "../crypto.js";
 import { makeFolder } from "../disk.js";
 import { loadIdentity } from "../network/identity.js";
 import { Network } from "../network/network.js";
+import { Pairing } from "../pairing/pairing.js";
 import { RpcServer } from "../rpc/server.js";
 import { SigningFolder } from "../signing/folder.js";
 import { claimLaunch, endLaunch } from "../signing/launch.js";
@@ -46,6 +47,11 @@ export async function init(config: Config): Promise<void> {
   await store.database.close();
 }
 
+export async function printIdentity({ data }: Config): Promise<void> {
+  await makeFolder(data);
+  console.log((await loadIdentity(data)).key);
+}
+
 export async function run(config: Config): Promise<void> {
   const stopSignal = Promise.race([once(process, "SIGTERM"), once(process, "SIGINT")]);
   const store = await openStore(config);
@@ -57,7 +63,9 @@ export async function run(config: Config): Promise<void> {
   const node = new Node(config, store, signing, isLaunch);
   if (isAtGenesis) node.once("finalized", () => endLaunch(config.genesis));
   else endLaunch(config.genesis);
-  const network = new Network(node, await loadIdentity(config.data));
+  const identity = await loadIdentity(config.data);
+  if (config.signer) node.pairing = new Pairing(node, identity);
+  const network = new Network(node, identity);
   const rpc = new RpcServer(node);
   report(`${config.name} starts from ${describe(store.finalized)}, ${config.pairs.length} keys`);
   await node.start();

@@ -11,7 +11,17 @@ import { parseAddress } from "../network/addresses.js";
 export type Config = ReturnType<typeof readConfig>;
 
 /** A misspelt one would silently turn off a protection. The last two are Kestrel's. */
-const VALIDATOR_SETTINGS = ["seed_file", "mirror", "auto_resume", "keys", "password_file"];
+const VALIDATOR_SETTINGS = [
+  "seed_file",
+  "mirror",
+  "auto_resume",
+  "signer",
+  "signer_identity",
+  "keys",
+  "password_file",
+];
+
+const KEY = /^0x[0-9a-f]{64}$/;
 
 function readToml(file: string): Record<string, any> {
   try {
@@ -50,9 +60,19 @@ export function readConfig(file: string) {
     return parsed;
   }
 
+  function signer() {
+    const identity = setting("validator.signer_identity", "").toLowerCase();
+    if (!KEY.test(identity))
+      throw new Error(`${file}: validator.signer_identity must be 0x and 64 hex digits`);
+    if (toml.validator.seed_file) throw new Error(`${file}: a node with a signer has no seed_file`);
+    return { ...address("validator.signer", ""), identity };
+  }
+
+  const hasSigner = !!(toml.validator?.signer ?? toml.validator?.signer_identity);
+  const hasKeys = !!toml.validator && !hasSigner;
   const data = path("data");
   const mirror = path("validator.mirror", "~/.local/state/ordo/mirror");
-  if (toml.validator && (mirror + sep).startsWith(data + sep)) {
+  if (hasKeys && (mirror + sep).startsWith(data + sep)) {
     throw new Error(`${file}: validator.mirror must be outside data, or it is restored with it`);
   }
   return {
@@ -68,7 +88,8 @@ export function readConfig(file: string) {
     rpc: address("rpc.listen", "127.0.0.1:9944"),
     rpcOrigins: setting<string[]>("rpc.origins", []),
     rpcHosts: setting<string[]>("rpc.hosts", []),
-    pairs: toml.validator ? readSeeds(path("validator.seed_file", "seeds.txt")) : [],
+    signer: hasSigner ? signer() : undefined,
+    pairs: hasKeys ? readSeeds(path("validator.seed_file", "seeds.txt")) : [],
     mirror,
     autoResume: setting("validator.auto_resume", true),
     clockOffsetMillis: setting("test.clock_offset_millis", 0),
@@ -82,7 +103,7 @@ function readSeeds(file: string): KeyPair[] {
   const lines = readFileSync(file, "utf8").toLowerCase().split("\n");
   const seeds = new Set(lines.map((line) => line.replace(/#.*/, "").trim()).filter(Boolean));
   return [...seeds].map((seed) => {
-    if (!/^0x[0-9a-f]{64}$/.test(seed)) throw new Error(`${file}: a seed is 0x and 64 hex digits`);
+    if (!KEY.test(seed)) throw new Error(`${file}: a seed is 0x and 64 hex digits`);
     return new KeyPair(fromHex(seed));
   });
 }

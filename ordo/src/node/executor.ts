@@ -1,7 +1,8 @@
 /** Executes and builds blocks, one at a time and in slices, so that votes keep flowing. */
 
 import type { Draft } from "../chain/execution.js";
-import type { Header } from "../codec/block.js";
+import { drawMessages, drawOf } from "../chain/stake.js";
+import type { Draw, Header } from "../codec/block.js";
 import type { Duty } from "../consensus/consensus.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import { inSlices } from "../steps.js";
@@ -16,7 +17,8 @@ export class Executor {
   readonly rejections = new WeakMap<TreeBlock, Divergence>();
   /** Settles when the block in hand is done. */
   job?: Promise<void>;
-  private built?: { draft: Draft; startMillis: number; endMillis: number };
+  private readonly draws = new WeakMap<Duty, Draw | undefined>();
+  built?: { draft: Draft; startMillis: number; endMillis: number };
 
   constructor(private readonly node: Node) {}
 
@@ -28,9 +30,25 @@ export class Executor {
       return status === "whole" && parent!.status === "valid";
     });
     const next = tree.best(ready, (block) => !tree.isEarly(block));
-    const duty = consensus.duty?.built === undefined ? consensus.duty : undefined;
-    if (duty && !(next && tree.isBetter(next.header, tree.head.header))) this.run(this.build(duty));
+    const { duty } = consensus;
+    const mayBuild = duty && duty.built === undefined && this.draws.has(duty);
+    if (mayBuild && !(next && tree.isBetter(next.header, tree.head.header)))
+      this.run(this.build(duty));
     else if (ready.length > 0) this.run(this.import(next ?? ready[0]));
+  }
+
+  /** Gets the draw (X12). That is no job, since a signer may be slow to answer. */
+  async prepare(duty: Duty): Promise<void> {
+    const { store } = this.node;
+    const {
+      parent,
+      slot,
+      signer: { key },
+    } = duty;
+    const messages = drawMessages(store.state(parent.header), store.genesis.hash, slot, key);
+    const signatures = await Promise.all(messages.map((message) => this.node.sign(key, message)));
+    if (signatures.every((it) => it !== null)) this.draws.set(duty, drawOf(signatures));
+    this.node.wake();
   }
 
   /** N13: clients give way to a block in hand, and to finality that lags but has not stalled. */
@@ -54,8 +72,10 @@ export class Executor {
   async execute(header: Header): Promise<Divergence | undefined> {
     const { chain, store } = this.node;
     const block = { header, body: store.body(header.hash)! };
-    const verdict = await inSlices(chain.importing(block, chain.authorOf(header)));
+    const author = chain.authorOf(header);
+    const verdict = await inSlices(chain.importing(block, author));
     if (verdict.verdict === "valid") return undefined;
+    this.node.emit("rejected", block, author);
     report(`rejected ${describe(header)} by the rule ${verdict.rule}: ${verdict.reason}`);
     const { hash, number, stateRoot: headerRoot } = header;
     return { hash, number, rule: verdict.rule, headerRoot, computedRoot: verdict.root ?? null };
@@ -84,9 +104,14 @@ export class Executor {
     const most = this.mostTransactions();
     const candidates = pool.candidates((taken) => taken >= most || performance.now() > endMillis);
     const { parent, slot, rank, signer } = duty;
-    const draft = await inSlices(
-      chain.building(parent.header, slot, rank, signer.pair, candidates),
-    );
+    const order = {
+      parent: parent.header,
+      slot,
+      rank,
+      author: signer.key,
+      draw: this.draws.get(duty),
+    };
+    const draft = await inSlices(chain.building(order, candidates));
     if (draft.verdict !== "valid") {
       report(`cannot build a block in slot ${slot}: ${draft.reason}`);
       duty.built = null;
@@ -118,13 +143,13 @@ export class Executor {
     this.imported("authored", header, endMillis - startMillis);
   }
 
-  private imported(verb: string, header: Header, millis: number): void {
+  imported(verb: string, header: Header, millis?: number): void {
     const { blocks, store, tree, pool, peers } = this.node;
     blocks.note(header.hash, "imported");
     const transactions = store.body(header.hash)!.length;
     report(
       `${verb} ${describe(header)}, slot ${header.slot} rank ${header.rank}, ` +
-        `${transactions} transactions in ${millis} ms; ` +
+        `${transactions} transactions${millis === undefined ? "" : ` in ${millis} ms`}; ` +
         `final #${tree.finalized.header.number}, ${peers.size} peers, ${pool.entries.size} pooled`,
     );
   }

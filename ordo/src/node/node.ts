@@ -7,13 +7,20 @@ import { randomBytes } from "node:crypto";
 import { EventEmitter } from "node:events";
 import { Chain } from "../chain/chain.js";
 import type { ChainStore } from "../chain/store.js";
-import type { Body, Header } from "../codec/block.js";
+import type { Block, Body, Header, Key } from "../codec/block.js";
 import { encode, toHex } from "../codec/scale.js";
-import { Justification, type Heartbeat, type Vote } from "../codec/votes.js";
+import {
+  heartbeatMessage,
+  Justification,
+  type Beat,
+  type Heartbeat,
+  type Vote,
+} from "../codec/votes.js";
 import { Consensus } from "../consensus/consensus.js";
 import { isValidJustification } from "../consensus/justification.js";
 import { fire, type Effect } from "../consensus/rules.js";
 import type { BlockTree } from "../consensus/tree.js";
+import type { Pairing } from "../pairing/pairing.js";
 import { Pool } from "../pool/pool.js";
 import type { SigningFolder } from "../signing/folder.js";
 import { Signer } from "../signing/signer.js";
@@ -39,6 +46,9 @@ interface Events {
   finalized: [Header[], Justification];
   voted: [Vote];
   beat: [Heartbeat];
+  rejected: [Block, author: Key];
+  /** A signer has connected, and may hold other keys than before. */
+  keys: [];
   /** Anything else may have changed. */
   changed: [];
 }
@@ -54,6 +64,8 @@ export class Node extends EventEmitter<Events> {
   readonly executor = new Executor(this);
   private readonly reports = new Reports(this);
   divergence?: Divergence;
+  /** Set if a signer holds the keys. */
+  pairing?: Pairing;
   /** The network keeps this. */
   peers: ReadonlySet<{ status: { headNumber: number } }> = new Set();
 
@@ -103,6 +115,7 @@ export class Node extends EventEmitter<Events> {
     this.reportConflict();
     await this.retryDivergence();
     this.state = "running";
+    this.pairing?.start();
     this.wake();
   }
 
@@ -121,6 +134,7 @@ export class Node extends EventEmitter<Events> {
 
   async stop(): Promise<void> {
     this.state = "stopped";
+    this.pairing?.stop();
     this.pool.arrivals.stop();
     await this.firing;
     await this.executor.job;
@@ -174,7 +188,7 @@ export class Node extends EventEmitter<Events> {
         this.divergence = divergence;
         return this.reportDivergence();
       case "build":
-        return this.executor.startNext();
+        return void this.executor.prepare(effect.duty);
       case "contested":
         return report(
           `CONTESTED: key ${effect.key} is in use by another process, and signs nothing more ` +
@@ -186,7 +200,26 @@ export class Node extends EventEmitter<Events> {
         return this.emit("voted", effect.vote);
       case "beat":
         return this.emit("beat", effect.heartbeat);
+      case "wishSeal":
+        return this.pairing!.wishSeal(effect.key, effect.header, this.executor.built!.draft);
+      case "wishVote":
+        return this.pairing!.wishVote(effect.ballot, effect.keys);
+      case "wishBeat":
+        return void this.wishBeat(effect.key, effect.beat);
     }
+  }
+
+  /** For what needs no log (G6). Gives null if a signer holds the key, and does not sign. */
+  async sign(key: Key, message: Buffer): Promise<Buffer | null> {
+    return this.consensus.signer(key)?.pair?.sign(message) ?? this.pairing!.line.sign(key, message);
+  }
+
+  private async wishBeat(key: Key, beat: Beat): Promise<void> {
+    const signature = await this.sign(key, heartbeatMessage(this.store.genesis.hash, beat));
+    if (!signature) return;
+    this.consensus.heartbeats.hold({ ...beat, key, signature });
+    this.emit("beat", { ...beat, key, signature });
+    this.wake();
   }
 
   /** Tells listeners what has changed. It runs before each wait for the disk, and at the end. */

@@ -1,6 +1,6 @@
 /** Offers the node's own pool its reports of presence and of offences (X12). */
 
-import { periodIn, presence, TwoSeals, TwoVotes } from "../chain/stake.js";
+import { periodIn, Presence, PresenceMessage, TwoSeals, TwoVotes } from "../chain/stake.js";
 import type { Header, Key, Transaction } from "../codec/block.js";
 import { encode, fromHex } from "../codec/scale.js";
 import type { Vote } from "../codec/votes.js";
@@ -28,7 +28,7 @@ export class Reports {
 
   /** Whenever anything may have changed. */
   review(): void {
-    const { consensus, pool, store, tree } = this.node;
+    const { consensus, store, tree } = this.node;
     const { header } = tree.finalized;
     const before = this.finalized?.header.number ?? header.number;
     if (this.finalized?.header !== header) {
@@ -42,13 +42,23 @@ export class Reports {
     const voting = consensus.signers.filter((signer) => signer.voting);
     for (const signer of period ? voting : []) {
       const isDue = !this.voting.includes(signer) || hasReached(fromHex(signer.key).readUInt32LE());
-      if (isDue) pool.submit(presence(store.genesis.hash, header, signer.pair));
+      if (isDue) void this.reportPresence(signer.key, header);
     }
     this.voting = voting;
     for (const [key, evidence] of hasReached(0) ? this.offences : []) this.offer(key, evidence);
     for (const { equivocators, byMember } of [...consensus.rounds.polls.values()].flat()) {
       for (const member of equivocators) this.noteVotes(byMember.get(member)!);
     }
+  }
+
+  private async reportPresence(key: Key, { number, hash }: Header): Promise<void> {
+    const message = encode(PresenceMessage, {
+      genesisHash: this.node.store.genesis.hash,
+      number,
+      hash,
+    });
+    const signature = await this.node.sign(key, message);
+    if (signature) this.node.pool.submit(encode(Presence, { key, number, signature }));
   }
 
   private noteVotes([first, second]: Vote[]): void {

@@ -183,7 +183,7 @@ export function methods(node: Node): Methods {
   };
 }
 
-function status({ consensus, tree, signing, peers, divergence, records }: Node) {
+function status({ consensus, tree, signing, pairing, peers, divergence, records }: Node) {
   const summary = ({ hash, number, stateRoot }: Header) => ({ hash, number, stateRoot });
   return {
     client: CLIENT.name,
@@ -193,9 +193,9 @@ function status({ consensus, tree, signing, peers, divergence, records }: Node) 
     set: consensus.set.id,
     round: consensus.rounds.current,
     peers: peers.size,
-    alarm: consensus.rounds.alarm || !!records.conflict,
+    alarm: consensus.rounds.alarm || !!records.conflict || !!pairing?.judge.isDisputed,
     divergence: divergence ?? null,
-    keys: (signing?.own ?? []).map(({ key, trusted }) => {
+    keys: (signing?.own ?? consensus.signers.map(({ log }) => log)).map(({ key, trusted }) => {
       const voting = consensus.signers.some((signer) => signer.key === key && signer.voting);
       return { key, voting, trusted };
     }),

@@ -131,6 +131,19 @@ export class SigningLog {
   }
 }
 
+const TOLD_VOTES = 64;
+
+/** The last votes that a signer has told of, with their signatures. Each bars only its own place (G2). */
+export class ToldLog extends SigningLog {
+  override allows(vote: Position & { kind: number }): boolean {
+    return this.isAboveFloor(vote) && !this.find(vote);
+  }
+
+  override record(vote: Ballot): void {
+    this.votes = [...this.votes, vote].slice(-TOLD_VOTES);
+  }
+}
+
 function position({ set, round }: LogJson["floor"]): Position {
   return { setId: natural(set, 2 ** 49), round: natural(round, 2 ** 48) };
 }

@@ -21,11 +21,12 @@ export class Signer {
   /** The signatures of this process's heartbeats, kept until it signs a vote or a seal. */
   private ownBeats? = new Set<Hex>();
 
+  /** There is no `pair` if a signer holds the key (G2). */
   constructor(
-    readonly pair: KeyPair,
+    readonly pair: KeyPair | undefined,
     readonly log: SigningLog,
   ) {
-    this.key = pair.key;
+    this.key = log.key;
   }
 
   get standing(): number {
@@ -33,14 +34,12 @@ export class Signer {
   }
 
   sign(ballot: Ballot): Vote {
-    return { ...ballot, key: this.key, signature: this.pair.sign(voteMessage(ballot)) };
+    return { ...ballot, key: this.key, signature: this.pair!.sign(voteMessage(ballot)) };
   }
 
   beat(genesis: Hash, beat: Beat): Heartbeat {
-    const signature = this.pair.sign(heartbeatMessage(genesis, beat));
+    const signature = this.pair!.sign(heartbeatMessage(genesis, beat));
     this.ownBeats?.add(toHex(signature));
-    this.lastBeatSlot = beat.slot;
-    this.fold = undefined;
     return { ...beat, key: this.key, signature };
   }
 
@@ -61,7 +60,7 @@ export class Signer {
 
   /** S6: a vote of this key that the log does not know shows that the log is old. */
   notice(vote: Vote): boolean {
-    if (!this.log.isAboveFloor(vote) || this.log.holds(vote)) return false;
+    if (!this.pair || !this.log.isAboveFloor(vote) || this.log.holds(vote)) return false;
     if (!this.log.find(vote)) this.log.record(vote);
     this.unknownVotes.push(vote);
     this.silence();

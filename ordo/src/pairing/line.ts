@@ -1,0 +1,86 @@
+/** The connection to a signer (G1), and the signatures that are simply asked for (G6). */
+
+import { connect } from "node:tls";
+import type { Key } from "../codec/block.js";
+import { decode, encode, ensure } from "../codec/scale.js";
+import type { Slots } from "../consensus/slots.js";
+import { remoteIdentity, type Identity } from "../network/identity.js";
+import { inFrames, Link } from "../network/link.js";
+import { report } from "../report.js";
+import { SignerMessage } from "./messages.js";
+
+const SILENT_SLOTS = 3;
+const HANDSHAKE_MILLIS = 5000;
+
+export class SignerLine {
+  private link?: Link;
+  /** Nothing is sent on a connection before its Keys. */
+  private hasKeys = false;
+  private lastFailure?: string;
+  private readonly asked = new Map<number, (signature: Buffer | null) => void>();
+  private nextId = 0;
+
+  constructor(
+    private readonly signer: { host: string; port: number; identity: Key },
+    private readonly identity: Identity,
+    private readonly slots: Slots,
+    private readonly receive: (message: SignerMessage, isFirst: boolean) => void,
+  ) {}
+
+  /** Often enough to redial within T. */
+  maintain(): void {
+    const limit = Math.max(SILENT_SLOTS * this.slots.millis, this.hasKeys ? 0 : HANDSHAKE_MILLIS);
+    if (!this.link) this.dial();
+    else if (this.link.silentMillis > limit) this.link.close("it fell silent");
+  }
+
+  close(): void {
+    this.link?.close("stopping");
+  }
+
+  send(message: SignerMessage): void {
+    if (this.hasKeys) this.link!.send(inFrames(encode(SignerMessage, message), 1));
+  }
+
+  /** Gives null if the signer refuses, or is lost. */
+  async sign(key: Key, message: Buffer): Promise<Buffer | null> {
+    if (!this.hasKeys) return null;
+    const id = this.nextId++ % 2 ** 32;
+    this.send({ type: "sign", id, key, message });
+    return new Promise((resolve) => this.asked.set(id, resolve));
+  }
+
+  private dial(): void {
+    const { host, port, identity } = this.signer;
+    const socket = connect({ host, port, ...this.identity.tls }).setNoDelay();
+    const take = (bytes: Buffer) => this.take(decode(SignerMessage, bytes));
+    const link = (this.link = new Link(socket, take, () => 1));
+    link.isStranger = false;
+    link.isPrompt = true;
+    socket.on("secureConnect", () => {
+      if (remoteIdentity(socket) !== identity) link.close("it is not validator.signer_identity");
+    });
+    socket.on("close", () => {
+      if (link.closedBy !== this.lastFailure)
+        report(`no signer at ${host}:${port}: ${link.closedBy}`);
+      this.lastFailure = link.closedBy;
+      this.link = undefined;
+      this.hasKeys = false;
+      for (const id of this.asked.keys()) this.settle(id, null);
+    });
+  }
+
+  private take(message: SignerMessage): void {
+    const isFirst = !this.hasKeys;
+    ensure(!isFirst || message.type === "keys", "Keys must come first");
+    this.hasKeys = true;
+    if (message.type === "signed") this.settle(message.id, message.signature);
+    else this.receive(message, isFirst);
+    if (message.type === "partner") this.lastFailure = undefined;
+  }
+
+  private settle(id: number, signature: Buffer | null): void {
+    this.asked.get(id)?.(signature);
+    this.asked.delete(id);
+  }
+}
