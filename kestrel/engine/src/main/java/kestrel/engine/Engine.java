@@ -105,6 +105,11 @@ public final class Engine {
     return consensus;
   }
 
+  /** How many transactions a slot the node now allows for (N13). */
+  public int throttle() {
+    return protocol.throttle();
+  }
+
   public List<PeerSummary> peers() {
     return protocol.peers();
   }

@@ -140,6 +140,10 @@ public final class MessageRouter {
     return context.peers().stream().map(peer -> peer.summary(context.currentSet())).toList();
   }
 
+  public int throttle() {
+ return context.throttle.perSlot();
+}
+
   public Peers addresses() {
     return roster.book.best();
   }

@@ -29,12 +29,7 @@ public sealed interface Effect {
   record Execute(Header header) implements Effect {}
 
   /** Build a block on a valid parent; answer that it was built, or not. One runs at a time. */
-  record Build(Header parent, long slot, int rank, Key author, int maxTransactions)
-      implements Effect {
-    public Build limitedTo(int transactions) {
-      return new Build(parent, slot, rank, author, transactions);
-    }
-  }
+  record Build(Header parent, long slot, int rank, Key author, int maxTransactions) implements Effect {}
 
   /**
    * S3, step 1. Make durable the rounds, replacing the last ones, and these headers, each with its

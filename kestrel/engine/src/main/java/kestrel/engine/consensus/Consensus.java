@@ -182,6 +182,11 @@ public final class Consensus {
     votes.dropFutureRoundsUnless(wanted);
   }
 
+  /** N13: how many transactions this node's next blocks may hold. */
+  public void limitBlocks(int transactions) {
+    authoring.limitBlocks(transactions);
+  }
+
   /** Works out how another node's key should vote. It changes nothing that this node does. */
   public void shadow(Key key) {
     shadow.follow(key);

@@ -151,7 +151,7 @@ public final class PeerContext {
       if (effect instanceof Effect.Execute(Header header)) {
         pressure.importing(header);
       }
-      emit(effect instanceof Effect.Build build ? build.limitedTo(throttle.perSlot()) : effect);
+      emit(effect);
     }
   }
 

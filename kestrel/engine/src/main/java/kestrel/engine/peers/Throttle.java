@@ -67,6 +67,7 @@ public final class Throttle {
       boolean isEasy = !isLate && finalityMillis < slotMillis / 2;
       perSlot = Math.min(most, perSlot + (isEasy ? perSlot : Math.ceilDiv(least, 2)));
     }
+    context.consensus.limitBlocks(perSlot);
   }
 
   private long ageMillis(Header block) {

@@ -22,6 +22,7 @@ public final class BlockAuthor {
   private final Outbox outbox;
   private Effect.@Nullable Build building;
   private @Nullable UnsealedHeader built;
+  private int maxTransactions;
 
   /** The last build that gave no block, which would give none again. */
   private Effect.@Nullable Build failed;
@@ -39,6 +40,12 @@ public final class BlockAuthor {
     this.turns = turns;
     this.keys = keys;
     this.outbox = outbox;
+    this.maxTransactions = genesis.params().maxTransactions();
+  }
+
+  /** N13. Any limit below the chain's says that the network is overloaded. */
+  public void limitBlocks(int transactions) {
+    maxTransactions = transactions;
   }
 
   /** F9's Author, in two halves with the build between them. */
@@ -101,7 +108,7 @@ public final class BlockAuthor {
       if (keys.mayAuthor(next.author(), slot) && dueMillis(slot, turn, head) <= nowMillis) {
         Effect.Build build =
             new Effect.Build(
-                head.header, slot, next.rank(), next.author(), genesis.params().maxTransactions());
+                head.header, slot, next.rank(), next.author(), maxTransactions);
         if (build.equals(failed) || !isOpen(slot)) {
           return false;
         }
@@ -115,7 +122,7 @@ public final class BlockAuthor {
 
   /**
    * A backup waits longer when there is a sign that the network is slow, since a rival block would
-   * slow it further: an earlier author's body is on its way, or finality lags.
+   * slow it further: an earlier author's body is on its way, finality lags, or blocks are being kept small.
    */
   private long dueMillis(long slot, int turn, LiveBlock head) {
     ChainParams params = genesis.params();
@@ -126,6 +133,9 @@ public final class BlockAuthor {
                     && child.status == BlockStatus.HEADER
                     && turns.turnOf(child) < turn);
     long due = params.windowMillis(slot, isBodyComing ? turn + 1 : turn);
+    if (maxTransactions < params.maxTransactions()) {
+      return Math.max(due, params.slotStartMillis(slot) + turn * params.slotMillis() / 2);
+    }
     boolean isLagging = head.number() > tree.finalized().number() + 1;
     return isLagging ? Math.max(due, params.thirdsMillis(slot, turn)) : due;
   }

@@ -61,7 +61,7 @@ public final class LocalValidators {
   }
 
   public boolean isEmpty() {
-    return active().isEmpty();
+    return failed || keys.values().stream().allMatch(own -> own.contested);
   }
 
   public boolean hasFailed() {

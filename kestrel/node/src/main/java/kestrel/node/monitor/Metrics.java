@@ -80,6 +80,7 @@ final class Metrics {
         gauge("threshold_votes", "Votes that make a quorum.", finality.threshold()),
         gauge("forks", "Tips of unfinalized chains.", finality.forks().size()),
         gauge("pooled_transactions", "Transactions in the pool.", now.pooled()),
+        gauge("throttle_transactions", "Allowed for in a slot. Below a full block means overload.", now.throttle()),
         gauge("member_peers", "Peers that are validators.", now.memberPeers()),
         gauge("peers", "Connected peers.", "client", now.peersByClient()),
         gauge("round_votes", "Members who have voted in this round.", "kind", voters(finality)),

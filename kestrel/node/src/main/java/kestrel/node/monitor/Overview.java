@@ -20,6 +20,7 @@ public record Overview(
     long memberPeers,
     long bestPeerNumber,
     int pooled,
+    int throttle,
     StoreStats storage,
     List<Activity.Timing> recent,
     @Nullable String conflict,

@@ -39,9 +39,9 @@ public record StatusCollector(
 
   private static final int SLOTS_LOOKED_AHEAD = 1_000;
 
-  private record Reading(ConsensusStatus status, List<Header> headers, List<PeerSummary> peers) {
+  private record Reading(ConsensusStatus status, List<Header> headers, List<PeerSummary> peers, int throttle) {
     Reading(Engine engine) {
-      this(engine.consensus().status(), engine.consensus().liveAndDeadHeaders(), engine.peers());
+      this(engine.consensus().status(), engine.consensus().liveAndDeadHeaders(), engine.peers(), engine.throttle());
     }
   }
 
@@ -93,6 +93,7 @@ public record StatusCollector(
         peers.stream().filter(PeerSummary::member).count(),
         peers.stream().mapToLong(peer -> peer.status().head().number()).max().orElse(0),
         pool.size(),
+ now.throttle(),
         chain.store().stats(),
         activity.recent(),
         divergences.conflict(),
