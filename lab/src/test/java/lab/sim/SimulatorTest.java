@@ -64,6 +64,16 @@ class SimulatorTest {
     assertThat(report).containsEntry("transactions not finalized", 0);
   }
 
+  @Test
+  void finalityKeepsUpWhenOfferedThreeTimesWhatTheCoresCarry() {
+    Supplier<Map<String, Object>> cluster = CheapSignatures.create(Cluster.class, 1L, 30, 0, 0, 300, 15, 100L, 1, 0.05);
+
+    Map<?, ?> validators = (Map<?, ?>) requireNonNull(cluster.get().get("validators"));
+
+    assertThat((Long) ((Map<?, ?>) requireNonNull(validators.get("slots of lag"))).get("max")).isLessThanOrEqualTo(5);
+    assertThat((Double) validators.get("transactions finalized")).isGreaterThan(250);
+  }
+
   private static List<String> traceOf(long run) {
     List<String> lines = new ArrayList<>();
     Consumer<String> trace = lines::add;

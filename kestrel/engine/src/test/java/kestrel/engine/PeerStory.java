@@ -174,11 +174,19 @@ public final class PeerStory {
   }
 
   public Block blockOfSlotOne(Transaction... transactions) {
-    Body body = new Body(List.of(transactions));
+    return blockOn(genesis, new Body(List.of(transactions)));
+  }
+
+  Header emptyBlockOn(Header parent) {
+    return blockOn(parent, Body.EMPTY).header();
+  }
+
+  private Block blockOn(Header parent, Body body) {
+    long slot = parent.slot() + 1;
     UnsealedHeader fields =
-        new UnsealedHeader(genesis.hash(), 1, Hash.ZERO, body.root(), 1, 0, null);
+        new UnsealedHeader(parent.hash(), parent.number() + 1, Hash.ZERO, body.root(), slot, 0, null);
     SigningKey author =
-        members.get(set.indexOf(AuthorSchedule.authors(genesis, set, genesis, 1).getFirst()));
+        members.get(set.indexOf(AuthorSchedule.authors(genesis, set, parent, slot).getFirst()));
     return new Block(fields.seal(author.sign(fields.sealMessage())), body);
   }
 

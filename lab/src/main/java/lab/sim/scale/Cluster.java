@@ -20,8 +20,7 @@ import lab.Dice;
 
 /** A network that starts from three boot nodes, warms up for a slot, and is then measured. */
 public final class Cluster implements Supplier<Map<String, Object>> {
-  /** Of finality behind the head, at the end of each slot. */
-  public static final String LAG = "blocks of lag";
+  
 
   static final List<Address> BOOT_NODES = List.of(addressOf(0), addressOf(1), addressOf(2));
 
@@ -128,7 +127,7 @@ public final class Cluster implements Supplier<Map<String, Object>> {
       if (endMicros % (params.slotMillis() * 1000) == 0) {
         nodes.stream()
             .filter(node -> node.meter.isOn && !node.isOffline())
-            .forEach(node -> node.meter.sample(LAG, node.lagBlocks()));
+            .forEach(node -> node.meter.sample("slots of lag", node.lagSlots(params.slotAt(endMicros / 1000) - 1)));
         System.err.printf("%d s simulated%n", endMicros / 1_000_000);
       }
     }

@@ -49,8 +49,7 @@ public final class ScaleCommand implements Callable<Integer> {
   @Option(names = "--cores", description = "Each node's, which may be a fraction.")
   private double cores = 4;
 
-  @Option(names = "--most-lag", description = "Fail if a validator's finality lags by more blocks.")
-  private long mostLag = 1000;
+  
 
   @Option(names = "--report", paramLabel = "FILE", description = "Write the result as JSON.")
   private @Nullable Path reportFile;
@@ -83,13 +82,7 @@ public final class ScaleCommand implements Callable<Integer> {
       Json.write(reportFile, report);
     }
     report.forEach(ScaleCommand::print);
-    if (report.get("validators") instanceof Map<?, ?> figures
-        && figures.get(Cluster.LAG) instanceof Map<?, ?> lags
-        && lags.get("max") instanceof Long lag
-        && lag > mostLag) {
-      System.out.printf("Run 0 broke \"finality keeps up\": it lagged by %d blocks%n", lag);
-      return 1;
-    }
+    
     return 0;
   }
 

@@ -104,8 +104,8 @@ final class TimedNode {
     return engine.peers().size();
   }
 
-  long lagBlocks() {
-    return engine.consensus().head().number() - engine.consensus().checkpoint().header().number();
+  long lagSlots(long lastSlot) {
+    return lastSlot - engine.consensus().checkpoint().header().slot();
   }
 
   int hopsOf(Header block) {
