@@ -151,7 +151,10 @@ public final class Judge {
     plan.scenario().steps().stream()
         .filter(Step::lasts)
         .forEach(step ->
-            windows.set(step.name(), latency.during(turns.getOrDefault(step.name(), List.of()))));
+            windows.set(
+                step.name(),
+                latency.duringTurns(
+                    turns.getOrDefault(step.name(), List.of()), step.aftermathMillis())));
 
     Duties duties = new Duties(history, availability, measured);
     ObjectNode nodes = Resources.byNode(history, measured);

@@ -1,6 +1,7 @@
 package lab.judge;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.DoubleStream;
@@ -66,6 +67,28 @@ final class Latency {
     ObjectNode split = json.putObject("stages_s");
     stages.split(sent).forEach((stage, spread) -> split.set(stage, json(spread)));
     return json.set("slot_to_finality_s", json(slotToFinality(within)));
+  }
+
+  /**
+   * The same for a step's turns and the time after each. A fault hits a whole slot's transactions
+   * alike, so each turn is one sample, and the worst is given too.
+   */
+  ObjectNode duringTurns(List<Period> turns, long aftermathMillis) {
+    List<Period> periods = turns.stream().map(turn -> turn.longerBy(aftermathMillis)).toList();
+    double[] each =
+        periods.stream()
+            .map(period ->
+                Spread.of(
+                    waits.stream()
+                        .filter(wait -> period.holds(wait.intendedMillis()))
+                        .mapToDouble(Wait::seconds)))
+            .filter(spread -> spread.count() > 0)
+            .mapToDouble(Spread::p99)
+            .toArray();
+    ObjectNode json = during(periods);
+    Arrays.stream(each).forEach(json.putArray("turns_p99_s")::add);
+    Arrays.stream(each).max().ifPresent(worst -> json.put("worst_turn_p99_s", worst));
+    return json;
   }
 
   /**

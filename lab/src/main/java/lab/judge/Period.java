@@ -21,6 +21,10 @@ record Period(String name, long fromMillis, long untilMillis) {
     return List.copyOf(turns.values());
   }
 
+  Period longerBy(long millis) {
+    return new Period(name, fromMillis, untilMillis + millis);
+  }
+
   boolean holds(long millis) {
     return millis >= fromMillis && millis < untilMillis;
   }

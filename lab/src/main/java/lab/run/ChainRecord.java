@@ -1,5 +1,10 @@
 package lab.run;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.LongStream;
+import kestrel.crypto.Key;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.block.AuthorSchedule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +38,7 @@ final class ChainRecord {
   private static final int FETCH_ROUNDS = 60;
   private static final long RETRY_MILLIS = 1_000;
 
+  private final Header genesis;
   private final Recorder record;
   private final Activities activities;
   private final int shards;
@@ -53,6 +59,7 @@ final class ChainRecord {
       Recorder record,
       Activities activities,
       Supplier<List<RpcClient>> sources) {
+    this.genesis = genesis;
     this.record = record;
     this.activities = activities;
     this.sources = sources;
@@ -131,6 +138,19 @@ final class ChainRecord {
       blocks.add(header.id());
     }
     return header == null ? List.of() : blocks.reversed();
+  }
+
+  /** The first author of each of these slots, were its block a child of this one (B2). */
+  List<Key> firstAuthors(BlockId parent, LongStream slots) {
+    Header header = requireNonNull(headers.get(parent.hash()));
+    Header change = header;
+    while (change.announcement() == null) {
+      change = requireNonNull(headers.get(change.parentHash()));
+    }
+    ValidatorSet set = change.announcement();
+    return slots
+        .mapToObj(slot -> AuthorSchedule.authors(genesis, set, header, slot).getFirst())
+        .toList();
   }
 
   boolean keepsBodies() {

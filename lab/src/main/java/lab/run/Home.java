@@ -112,7 +112,10 @@ public final class Home {
 
   NodeProcess launch(String... command) throws IOException {
     plan().writeTo(folder(), site.genesisFile());
-    return NodeProcess.start(client, folder(), environment, command);
+    String cores = member.group().cores();
+    return cores.isEmpty()
+        ? NodeProcess.start(client, folder(), environment, command)
+        : NodeProcess.startOn(cores, client, folder(), environment, command);
   }
 
   NodePlan plan() {

@@ -14,6 +14,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import kestrel.crypto.Key;
 import java.util.function.BooleanSupplier;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.BlockId;
@@ -112,6 +115,17 @@ public final class Host implements AutoCloseable {
 
   public Progress progress() {
     return Progress.of(nodes);
+  }
+
+  /** The first authors of the slots after this one, as the best head on this host has them. */
+  public List<Key> nextAuthors(int slots) {
+    BlockId head =
+        nodes.stream()
+            .flatMap(node -> Stream.ofNullable(node.watcher().head()))
+            .max(comparingLong(BlockId::number))
+            .orElse(genesis.id());
+    long next = genesis.params().slotAt(System.currentTimeMillis()) + 1;
+    return chain.firstAuthors(head, LongStream.range(next, next + slots));
   }
 
   public void say(String text) {

@@ -8,6 +8,7 @@ import java.util.Map;
  * Like nodes, named {@code NAME-0} and up. The first {@code kestrels} of them run Kestrel.
  *
  * @param twinOf a group whose keys these nodes also hold, or empty
+ * @param cores those that its nodes share, as {@code taskset} lists them, or empty for all
  * @param starts whether they start with the run, rather than in a step
  */
 public record Group(
@@ -19,6 +20,7 @@ public record Group(
     String twinOf,
     List<Integer> hosts,
     String region,
+    String cores,
     boolean starts,
     boolean byzantine,
     Map<String, Object> settings,
@@ -51,6 +53,7 @@ public record Group(
         in.text("twin_of", ""),
         in.hosts("hosts"),
         in.text("region", ""),
+        in.text("cores", ""),
         in.flag("starts", true),
         in.flag("byzantine", false),
         in.passedOn("settings"),

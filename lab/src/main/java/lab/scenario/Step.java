@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * steps in {@code after} have ended, or after slot 0; each waits for {@code when}. A turn that
  * {@code lasts} is undone once its length has passed and {@code until} holds.
  *
+ * @param aftermathMillis how long after each turn still counts toward the step's figures
  * @param external whether someone else does it, so that the lab only records it
  * @param options the step's table, from which its action reads the rest
  */
@@ -23,6 +24,7 @@ public record Step(
     @Nullable Condition until,
     int times,
     Span gap,
+    long aftermathMillis,
     boolean external,
     Section options) {
 
@@ -39,6 +41,7 @@ public record Step(
         Condition.read(in, "until"),
         in.count("times", 1),
         in.span("gap", "0 s"),
+        in.millis("aftermath", "0 s"),
         in.flag("external", false),
         in);
   }

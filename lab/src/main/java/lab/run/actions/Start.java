@@ -18,17 +18,24 @@ final class Start implements Action {
   private final List<String> emptied;
   private final List<String> rolledBack;
   private final Map<String, Object> settings;
+  private final long votingWithinMillis;
 
   Start(Step step) {
     Section in = step.options();
     emptied = parts(in, "empty");
     rolledBack = parts(in, "roll_back");
     settings = in.passedOn("settings");
+    votingWithinMillis = in.millis("voting_within", "0 s");
   }
 
   @Override
   public void begin(Turn turn) throws IOException, InterruptedException {
-    turn.onEachNode(this::start);
+    turn.onEachNode(node -> {
+      start(node);
+      if (votingWithinMillis > 0) {
+        Await.await(turn, node, List.of("voting"), votingWithinMillis);
+      }
+    });
   }
 
   private void start(LiveNode node) throws IOException {

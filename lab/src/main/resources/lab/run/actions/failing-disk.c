@@ -2,12 +2,14 @@
  * Preloaded into a node, this makes writes or syncs under one folder fail, with no privileges.
  *
  * The fault is on while $FAILING_DISK is a symbolic link, whose text is a letter and the folder:
- * 'f' for a full disk, 'w' for failing writes, 's' for failing syncs. The first call that fails
+ * 'f' for a full disk, 'w' for failing writes, 's' for failing syncs, and 'd' with a number for
+ * syncs that are each delayed by so many milliseconds. The first call that meets the fault
  * leaves $FAILING_DISK.hit, so that the lab knows that the fault happened.
  */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <limits.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <stdio_ext.h>
 #include <stdlib.h>
@@ -17,31 +19,37 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-/* The letter of the fault on this file, or 0. */
-static char fault_on(int fd) {
-  char fault[PATH_MAX] = {0}, name[32], file[PATH_MAX] = {0};
+/* The letter of the fault on this file, or 0. The number after the letter goes in `millis`. */
+static char fault_on(int fd, long *millis) {
+  char fault[PATH_MAX] = {0}, name[32], file[PATH_MAX] = {0}, *folder;
   const char *control = getenv("FAILING_DISK");
   int saved = errno;
   snprintf(name, sizeof name, "/proc/self/fd/%d", fd);
   /* The node's output is spared, or it could not say what is wrong. */
   int applies = fd > STDERR_FILENO && control && readlink(control, fault, sizeof fault - 1) > 1 &&
-                readlink(name, file, sizeof file - 1) > 0 &&
-                strncmp(file, fault + 1, strlen(fault + 1)) == 0;
+                readlink(name, file, sizeof file - 1) > 0;
+  *millis = strtol(fault + 1, &folder, 10);
+  applies = applies && strncmp(file, folder, strlen(folder)) == 0;
   errno = saved;
   return applies ? fault[0] : 0;
 }
 
-static int fail(char fault) {
+static void note_hit(void) {
   char hit[PATH_MAX];
   snprintf(hit, sizeof hit, "%s.hit", getenv("FAILING_DISK"));
   mkdir(hit, 0700);
+}
+
+static int fail(char fault) {
+  note_hit();
   errno = fault == 'f' ? ENOSPC : EIO;
   return -1;
 }
 
 static char write_fault(int fd) {
-  char fault = fault_on(fd);
-  return fault == 's' ? 0 : fault;
+  long unused;
+  char fault = fault_on(fd, &unused);
+  return fault == 'f' || fault == 'w' ? fault : 0;
 }
 
 /* A disk that fills up takes part of the write first, which leaves a torn record. */
@@ -84,10 +92,24 @@ int fflush_unlocked(FILE *stream) {
   return fflush(stream);
 }
 
+/* A slow disk does one thing at a time, so syncs wait for one another. */
+static int sync_by(long call, int fd) {
+  static pthread_mutex_t disk = PTHREAD_MUTEX_INITIALIZER;
+  long millis;
+  char fault = fault_on(fd, &millis);
+  if (fault == 'd') {
+    note_hit();
+    pthread_mutex_lock(&disk);
+    usleep(millis * 1000);
+    pthread_mutex_unlock(&disk);
+  }
+  return fault == 's' ? fail(fault) : syscall(call, fd);
+}
+
 int fsync(int fd) {
-  return fault_on(fd) == 's' ? fail('s') : syscall(SYS_fsync, fd);
+  return sync_by(SYS_fsync, fd);
 }
 
 int fdatasync(int fd) {
-  return fault_on(fd) == 's' ? fail('s') : syscall(SYS_fdatasync, fd);
+  return sync_by(SYS_fdatasync, fd);
 }
