@@ -1,10 +1,7 @@
 package lab.run;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.LongStream;
-import kestrel.crypto.Key;
-import kestrel.protocol.block.ValidatorSet;
-import kestrel.protocol.block.AuthorSchedule;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,11 +11,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
+import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.vote.Justification;
 import kestrel.wallet.StorageItem;

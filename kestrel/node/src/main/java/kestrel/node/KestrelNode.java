@@ -16,6 +16,7 @@ import kestrel.protocol.Version;
 import kestrel.protocol.block.Header;
 import kestrel.rpc.json.RpcServer;
 import kestrel.rpc.json.Service;
+import kestrel.signer.FileDisk;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.transport.Identity;
@@ -79,6 +80,7 @@ public final class KestrelNode {
             threads,
             chain,
             signer,
+            new FileDisk(config.data().resolve("transactions")),
             identity.key(),
             surroundings.challenge(),
             new SplittableRandom());

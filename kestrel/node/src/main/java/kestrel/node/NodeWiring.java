@@ -77,7 +77,9 @@ final class NodeWiring {
     shadow = startShadowing(world.signer());
     addresses = new SavedAddresses(config.data(), threads.executor(NodeThread.FILES));
     engine.restore(addresses.read());
-    transactions = new PoolService(chain, config.pool(), threads, activity, loop::post);
+    transactions =
+        new PoolService(
+            chain, config.pool(), world.transactions(), threads, clock, activity, loop::post);
     Launch launch = new Launch(config.genesis());
     launch.follow(chain.store().finalized());
     disk = new DiskService(chain, world.signer(), clock, threads, launch::follow, loop::post);
@@ -96,7 +98,13 @@ final class NodeWiring {
         new OperatorMethods(loop, disk, divergences, chain, collector, shadow);
     api =
         new ChainApi(
-            view, chain.importer(), pool, Version.NUMBER, operator::peers, config.rpc().limits());
+            view,
+            chain.importer(),
+            pool,
+            transactions.journal(),
+            Version.NUMBER,
+            operator::peers,
+            config.rpc().limits());
     operator.addTo(api.methods());
   }
 

@@ -6,12 +6,14 @@ import kestrel.crypto.Key;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.Threads;
 import kestrel.protocol.block.Challenge;
+import kestrel.signer.Disk;
 import kestrel.signer.Signer;
 
 /**
  * All that a node takes from the machine it runs on, but for its sockets, which it is handed last.
  * {@link KestrelNode} opens the real things, and a test brings its own.
  *
+ * @param transactions where clients' transactions are kept until they are final
  * @param identity the key by which peers know this node (N1)
  * @param challenge new at each start, so that old blocks cannot pass for fresh ones (S2)
  * @param random for the choice of peers, and nothing that is secret
@@ -21,6 +23,7 @@ record NodeWorld(
     Threads threads,
     Blockchain chain,
     Signer signer,
+    Disk transactions,
     Key identity,
     Challenge challenge,
     RandomGenerator random) {}

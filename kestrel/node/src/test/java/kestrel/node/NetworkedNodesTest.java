@@ -67,6 +67,21 @@ class NetworkedNodesTest {
   }
 
   @Test
+  void anAcceptedTransactionThatNoPeerHasSeenOutlastsTwoPowerCuts() {
+    TestNode validators = network.start(0, 1, 2, 3);
+    TestNode full = network.start();
+    network.runUntil(() -> full.durable().number() == 2);
+    full.wires().cut();
+    full.rpc().call("author_submitExtrinsic", TRANSACTION);
+    for (int cuts = 0; cuts < 2; cuts++) {
+      full.kill();
+      full.start();
+    }
+    network.runUntil(
+        () -> !validators.rpc().call("state_getStorage", Hex.encode(Scribe.COPY)).isNull());
+  }
+
+  @Test
   void aPoolThatFinalityLeftOnADeletedForkStillTakesItsTransactionsBack() {
     TestNode minority = network.start(3);
     TestNode majority = network.start(0, 1, 2);

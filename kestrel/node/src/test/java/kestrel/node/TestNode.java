@@ -15,6 +15,7 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Event;
 import kestrel.node.config.Config;
+import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.SteppedThreads;
 import kestrel.node.monitor.Overview;
 import kestrel.protocol.block.Challenge;
@@ -43,6 +44,7 @@ final class TestNode {
   final Config config;
   final MemoryDisk signingLog = new MemoryDisk();
   final MemoryDisk mirror = new MemoryDisk();
+  final MemoryDisk transactions = new MemoryDisk();
 
   private final TestNetwork network;
   private final int index;
@@ -73,21 +75,27 @@ final class TestNode {
       NodeWiring wiring =
           new NodeWiring(
               config,
-              new NodeWorld(threads, threads, chain, signer, identity(), challenge, random));
+              new NodeWorld(
+                  threads, threads, chain, signer, transactions, identity(), challenge, random));
       TestWires wires = new TestWires(network, this, wiring::post);
-      life = new Life(threads, chain, wiring, wires, new DirectClient(wiring.rpc()));
+      DirectClient rpc = new DirectClient(wiring.rpc(), () -> threads.step(NodeThread.JOURNAL));
+      life = new Life(threads, chain, wiring, wires, rpc);
       wiring.run(wires);
     } catch (SignerException e) {
       throw new AssertionError("a node starts after any crash", e);
     }
   }
 
-  /** Tasks that have not run never will, and the signer loses whatever it had not synced. */
+  /**
+   * Tasks that have not run never will, and the signer and the journal lose whatever they had not
+   * synced.
+   */
   void kill() {
     wires().cut();
     chain().close();
     signingLog.cutPower(0);
     mirror.cutPower(0);
+    transactions.cutPower(0);
     life = null;
   }
 

@@ -16,6 +16,7 @@ public final class ChainApi {
       ChainView view,
       BlockImporter importer,
       TransactionPool pool,
+      Custody custody,
       String version,
       IntSupplier peers,
       RpcLimits limits) {
@@ -24,7 +25,7 @@ public final class ChainApi {
     subscriptions.addTo(methods);
     state.addTo(methods);
     new BlockMethods(view).addTo(methods);
-    new PoolMethods(view, pool).addTo(methods);
+    new PoolMethods(view, pool, custody).addTo(methods);
 
     methods.add("rpc_methods", _ -> Map.of("methods", methods.names()));
     methods.add("system_chain", _ -> "Tessera");

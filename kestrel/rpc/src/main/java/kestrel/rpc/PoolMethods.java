@@ -12,7 +12,7 @@ import kestrel.txpool.TransactionStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Submitting and watching transactions (R1, R2). */
-record PoolMethods(ChainView view, TransactionPool pool) {
+record PoolMethods(ChainView view, TransactionPool pool, Custody custody) {
   void addTo(Methods methods) {
     methods.add("author_submitExtrinsic", arguments -> submit(arguments, null).hash().toString());
     methods.addFeed(
@@ -20,6 +20,8 @@ record PoolMethods(ChainView view, TransactionPool pool) {
         "author_unwatchExtrinsic",
         "author_extrinsicUpdate",
         this::submitAndWatch);
+    methods.holdReplies("author_submitExtrinsic", custody::whenSafe);
+    methods.holdReplies("author_submitAndWatchExtrinsic", custody::whenSafe);
     methods.add("system_accountNextIndex", this::nextNonce);
   }
 
@@ -42,7 +44,10 @@ record PoolMethods(ChainView view, TransactionPool pool) {
     }
     view.caughtUp();
     return switch (pool.submit(transaction, watcher)) {
-      case SubmitResult.Added _, SubmitResult.Known _ -> transaction;
+      case SubmitResult.Added _, SubmitResult.Known _ -> {
+        custody.take(transaction);
+        yield transaction;
+      }
       case SubmitResult.Refused(String reason) -> throw Errors.refused(reason);
       case SubmitResult.Outbid(var needed) -> throw Errors.outbid(needed);
       case SubmitResult.Full(String reason) -> throw Errors.poolFull(reason);

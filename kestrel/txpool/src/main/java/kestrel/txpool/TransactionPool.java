@@ -83,6 +83,19 @@ public final class TransactionPool {
     return reported(admit(transaction, true, watcher));
   }
 
+  /** Whether it is pooled, awaits its return to the pool, or is in a block that is not final. */
+  public synchronized boolean isPending(Transaction transaction) {
+    return queues.get(transaction.hash()) != null
+        || doubts.contains(transaction)
+        || (recent.holderOf(transaction.hash()) instanceof Header holder
+            && holder.number() > finalizedNumber);
+  }
+
+  /** Takes back a transaction that a client gave to an earlier process. Most are final by now. */
+  public void restore(Transaction transaction) {
+    admit(transaction, true, null);
+  }
+
   public synchronized void unwatch(Hash transaction, Consumer<TransactionStatus> watcher) {
     watchers.remove(transaction, watcher);
   }

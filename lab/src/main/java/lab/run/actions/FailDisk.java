@@ -14,8 +14,8 @@ import lab.run.LiveNode;
 import lab.scenario.Step;
 
 /**
- * Makes a running node's writes or syncs fail, through its {@link DiskShim}. At
- * the end the node is restarted on the bad disk, as a supervisor would, and then on a good one.
+ * Makes a running node's writes or syncs fail, through its {@link DiskShim}. At the end the node is
+ * restarted on the bad disk, as a supervisor would, and then on a good one.
  */
 final class FailDisk implements Action {
   private static final Pattern CAUSE =

@@ -29,6 +29,8 @@ public enum NodeThread {
   POOL_NEWS(Priority.SERVICE, 1),
   /** Validates peers' transactions. */
   ADMIT(Priority.SERVICE, Size.perTwoCores(1, 8), Wait.DISK, Wait.PROGRAM, Wait.POOL),
+  /** Saves clients' transactions, and then lets their answers go. */
+  JOURNAL(Priority.SERVICE, 1, Wait.DISK, Wait.POOL),
   /** Tells RPC subscribers of new heads and changed values. */
   SUBSCRIBERS(Priority.SERVICE, 1, Wait.DISK, Wait.PROGRAM),
   /** Answers RPC requests. */

@@ -13,11 +13,13 @@ import kestrel.chain.ChainHead;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Event;
 import kestrel.execution.Validity;
+import kestrel.node.loop.Clock;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
+import kestrel.signer.Disk;
 import kestrel.txpool.PoolLimits;
 import kestrel.txpool.PoolMaintainer;
 import kestrel.txpool.SubmitResult;
@@ -37,6 +39,7 @@ public final class PoolService implements TransactionPool.Listener {
 
   private final TransactionPool pool;
   private final PoolMaintainer maintainer;
+  private final TransactionJournal journal;
   private final Runnable checkSoon;
   private final Activity activity;
   private final Executor admitting;
@@ -47,7 +50,9 @@ public final class PoolService implements TransactionPool.Listener {
   public PoolService(
       Blockchain chain,
       PoolLimits limits,
+      Disk journalDisk,
       Threads threads,
+      Clock clock,
       Activity activity,
       Consumer<Event> events) {
     this.activity = activity;
@@ -58,13 +63,21 @@ public final class PoolService implements TransactionPool.Listener {
         new TransactionPool(new Program(chain.importer()), limits, chain.store().finalized(), this);
     this.maintainer =
         new PoolMaintainer(chain, pool, limits, threads.executor(NodeThread.POOL_LOAD));
+    this.journal = new TransactionJournal(journalDisk, pool, threads, clock);
     this.checkSoon = threads.coalescing(NodeThread.POOL_CHECK, maintainer::check);
   }
 
   /** Moves the pool to this head, which is slow after a reorg. */
   public void follow(ChainHead head) {
     maintainer.follow(head);
+    if (head.caughtUp()) {
+      journal.restore();
+    }
     checkSoon.run();
+  }
+
+  public TransactionJournal journal() {
+    return journal;
   }
 
   public TransactionPool pool() {

@@ -27,6 +27,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -153,14 +154,17 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
     countWaiting(1);
     backlog.add(channel, message.length);
     workers.execute(() -> {
-      try {
-        if (channel.isActive()) {
-          session.handle(message, fromOperator, reply);
-        }
-      } finally {
+      CompletableFuture<?> replied =
+          channel.isActive()
+              ? session.handle(message, fromOperator, reply)
+              : CompletableFuture.completedFuture(false);
+      replied.whenComplete((_, failure) -> {
         backlog.remove(channel, message.length);
         channel.eventLoop().execute(() -> countWaiting(-1));
-      }
+        if (failure != null) {
+          channel.pipeline().fireExceptionCaught(failure);
+        }
+      });
     });
   }
 

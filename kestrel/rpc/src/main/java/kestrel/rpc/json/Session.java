@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,8 +24,9 @@ final class Session {
 
   private static final Logger log = LoggerFactory.getLogger(Session.class);
 
-  /** One message: who sent it, and the subscriptions that it has started. */
-  private record Exchange(boolean fromOperator, List<Subscription> started) {}
+  /** One message: who sent it, the subscriptions that it has started, and what its reply awaits. */
+  private record Exchange(
+      boolean fromOperator, List<Subscription> started, List<CompletableFuture<?>> holds) {}
 
   private final Service service;
   private final @Nullable Consumer<byte[]> socket;
@@ -46,11 +48,15 @@ final class Session {
     this.places = places;
   }
 
-  /** Replies exactly once; with no bytes if the message held only notifications. */
-  void handle(byte[] message, boolean fromOperator, Consumer<byte[]> reply) {
-    Exchange exchange = new Exchange(fromOperator, new ArrayList<>());
-    reply.accept(answer(message, exchange));
-    exchange.started().forEach(Subscription::open);
+  /** Replies exactly once, perhaps later; with no bytes if the message held only notifications. */
+  CompletableFuture<?> handle(byte[] message, boolean fromOperator, Consumer<byte[]> reply) {
+    Exchange exchange = new Exchange(fromOperator, new ArrayList<>(), new ArrayList<>());
+    byte[] answer = answer(message, exchange);
+    return CompletableFuture.allOf(exchange.holds().toArray(CompletableFuture<?>[]::new))
+        .thenRun(() -> {
+          reply.accept(answer);
+          exchange.started().forEach(Subscription::open);
+        });
   }
 
   boolean hasSubscriptions() {
@@ -138,6 +144,7 @@ final class Session {
     byte[] answer;
     try {
       answer = envelope(id, "result", call(name.stringValue(), request.path("params"), exchange));
+      service.methods().holdAfter(name.stringValue()).ifPresent(exchange.holds()::add);
       if (answer.length > service.limits().answerBytes()) {
         throw refuse(
             Refusal.ANSWER_SIZE,

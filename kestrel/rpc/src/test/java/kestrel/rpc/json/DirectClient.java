@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 
@@ -15,9 +16,12 @@ import tools.jackson.databind.JsonNode;
 public final class DirectClient {
   private final List<JsonNode> notifications = new ArrayList<>();
   private final Session session;
+  private final BooleanSupplier step;
   private boolean disconnected;
 
-  public DirectClient(Service service) {
+  /** While a reply is held, {@code step} is run; it says whether it had anything to do. */
+  public DirectClient(Service service, BooleanSupplier step) {
+    this.step = step;
     session =
         new Session(
             service,
@@ -58,7 +62,10 @@ public final class DirectClient {
     Map<String, Object> request =
         Map.of("jsonrpc", "2.0", "id", 1, "method", method, "params", params);
     List<byte[]> replies = new ArrayList<>();
-    session.handle(Session.JSON.writeValueAsBytes(request), true, replies::add);
+    var replied = session.handle(Session.JSON.writeValueAsBytes(request), true, replies::add);
+    while (!replied.isDone()) {
+      assertThat(step.getAsBoolean()).as("something will release the reply").isTrue();
+    }
     return Session.JSON.readTree(replies.getFirst());
   }
 }

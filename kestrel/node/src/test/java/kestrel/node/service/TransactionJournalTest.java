@@ -1,0 +1,165 @@
+package kestrel.node.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
+import kestrel.execution.Validity;
+import kestrel.node.loop.NodeThread;
+import kestrel.node.loop.SteppedThreads;
+import kestrel.protocol.LocalFault;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.RankedTransaction;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.scale.ScaleWriter;
+import kestrel.signer.MemoryDisk;
+import kestrel.txpool.PoolLimits;
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.TransactionPool;
+import kestrel.txpool.TransactionValidator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TransactionJournalTest implements TransactionValidator, TransactionPool.Listener {
+  private static final Header GENESIS =
+      Header.genesis(
+          ChainParams.preset(0, 6000), new ValidatorSet(List.of(senderOf(large(0)))), Hash.ZERO);
+
+  private final MemoryDisk disk = new MemoryDisk();
+  private SteppedThreads threads;
+  private TransactionPool pool;
+  private TransactionJournal journal;
+
+  @BeforeEach
+  void start() {
+    threads = new SteppedThreads();
+    pool = new TransactionPool(this, PoolLimits.DEFAULT, GENESIS, this);
+    journal = new TransactionJournal(disk, pool, threads, threads);
+  }
+
+  @Test
+  void whateverWasCalledSafeSurvivesAFailureAtAnyStepOfTheDisk() {
+    for (int operations = 0; operations < 16; operations++) {
+      disk.failAfter(operations);
+      int first = 100 * operations;
+      int[] next = {first};
+      assertThatThrownBy(() -> IntStream.range(0, 100).forEach(_ -> save(large(next[0]++))))
+          .isInstanceOf(LocalFault.class);
+      assertThat(journal.whenSafe()).isNotDone();
+      restartAfterAPowerCut();
+      assertThat(IntStream.range(first, next[0] - 1).mapToObj(TransactionJournalTest::large))
+          .allMatch(pool::isPending);
+    }
+  }
+
+  @Test
+  void transactionsThatArriveTogetherShareOneSync() {
+    submit(large(1));
+    CompletableFuture<?> first = journal.whenSafe();
+    submit(large(2));
+    assertThat(first).isNotDone();
+    threads.step(NodeThread.JOURNAL);
+    assertThat(first).isDone();
+    assertThat(journal.whenSafe()).isDone();
+  }
+
+  @Test
+  void aTransactionIsKeptWhileItsBlockIsNotFinalAndNoLonger() {
+    save(large(1));
+    save(large(2));
+    pool.finalized(enact(large(1)));
+    enact(large(2));
+    IntStream.range(3, 20).forEach(number -> save(large(number)));
+    restartAfterAPowerCut();
+    assertThat(pool.isPending(large(1))).isFalse();
+    assertThat(pool.isPending(large(2))).isTrue();
+  }
+
+  @Test
+  void aTornRecordSpoilsNothingThatComesBeforeOrAfterIt() throws IOException {
+    save(large(1));
+    disk.append("journal", Arrays.copyOf(large(2).encode(), 100));
+    start();
+    // The pool has not yet been given the first, which must not make it look finished.
+    save(large(3));
+    restartAfterAPowerCut();
+    assertThat(List.of(large(1), large(3))).allMatch(pool::isPending);
+  }
+
+  @Override
+  public Validity validate(Header at, Transaction transaction) {
+    return new Validity.Valid(senderOf(transaction), 0, 0, 1);
+  }
+
+  @Override
+  public OptionalLong nonce(Header at, Key account) {
+    return OptionalLong.of(0);
+  }
+
+  @Override
+  public void ranked(RankedTransaction transaction, boolean local) {
+    assertThat(local).as("it is sent to peers unasked").isTrue();
+  }
+
+  @Override
+  public void gone(Transaction transaction) {}
+
+  @Override
+  public void refused(SubmitResult result) {
+    throw new AssertionError(result);
+  }
+
+  @Override
+  public void headLost() {}
+
+  private void restartAfterAPowerCut() {
+    disk.cutPower(100);
+    start();
+    journal.restore();
+    threads.runAll();
+  }
+
+  private void submit(Transaction transaction) {
+    pool.submit(transaction, null);
+    journal.take(transaction);
+  }
+
+  private void save(Transaction transaction) {
+    submit(transaction);
+    threads.runAll();
+    assertThat(journal.whenSafe()).isDone();
+  }
+
+  private Header enact(Transaction transaction) {
+    Header parent = pool.head();
+    Body body = new Body(List.of(transaction));
+    long number = parent.number() + 1;
+    Header header =
+        new UnsealedHeader(parent.hash(), number, Hash.ZERO, body.root(), number, 0, null)
+            .seal(Signature.fromBytes(new byte[Signature.BYTES]));
+    pool.enact(new Block(header, body));
+    return header;
+  }
+
+  /** A few of these fill the file's slack. */
+  private static Transaction large(int number) {
+    return Transaction.ofContent(new ScaleWriter().u32(number).raw(new byte[50_000]).toBytes());
+  }
+
+  private static Key senderOf(Transaction transaction) {
+    return Key.fromBytes(transaction.hash().toBytes());
+  }
+}
