@@ -5,7 +5,6 @@ import { conform } from "./conform/target.js";
 import { DiskFault } from "./disk.js";
 import { init, printIdentity, run, withLogs } from "./node/commands.js";
 import { readConfig } from "./node/config.js";
-import { plant, PLANTS } from "./plants.js";
 
 const USAGE = `Usage: ordo COMMAND
 
@@ -19,6 +18,9 @@ Ordo is the reference node of Tessera.
   history trust --config FILE             Trust the logs. This can cause double signing (S10)
   conform [--plant NAME]                  Answer conformance requests on standard input (C1)
   plants                                  List the bugs that can be planted for tests`;
+
+/** Planted bugs are no part of the node, and are loaded only when one is named. */
+const plants = () => import("../test/plants/plants.js");
 
 async function main(): Promise<void> {
   const { values, positionals } = parseArgs({
@@ -40,7 +42,7 @@ async function main(): Promise<void> {
     case "run":
       const running = config();
       running.plant = values.plant || running.plant;
-      plant(running.plant);
+      if (running.plant) (await plants()).plant(running.plant);
       await run(running);
       // Connections that were still being dialled would hold the process for seconds more.
       return process.exit(0);
@@ -55,11 +57,10 @@ async function main(): Promise<void> {
     case "history trust":
       return withLogs(config(), (logs) => logs.trust());
     case "conform":
-      plant(values.plant);
+      if (values.plant) (await plants()).plant(values.plant);
       return conform(process.stdin, process.stdout);
     case "plants":
-      for (const [name, { about }] of Object.entries(PLANTS)) console.log(name.padEnd(25), about);
-      return;
+      return (await plants()).list();
     default:
       throw new Error("no such command. See ordo --help.");
   }

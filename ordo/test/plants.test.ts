@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { plant } from "../src/plants.js";
+import { plant } from "./plants/plants.js";
 import { replay } from "./replay.js";
 
 /** For each plant, a file, and a vector in it that shows the bug. */

@@ -76,6 +76,26 @@ test("a member's rival blocks are bounded, but another peer can still bring one"
   await until("it is taken", () => held(rivals[6]));
 });
 
+test("however many addresses bring rivals, few are taken without a member's vote", async (context) => {
+  const { dial, caller, seal, held, serve } = await lone(context);
+  const rivals = Array.from({ length: 20 }, (_, index) => seal([filler(1, index)]));
+  for (const [index, rival] of rivals.entries()) {
+    const bringer = await dial(`127.8.${index}.1`);
+    await serve(rival, bringer);
+    assert.ok(await bringer.peer.request({ type: "getJustifications", setId: 0 }));
+    bringer.peer.close("done");
+  }
+  assert.equal((await Promise.all(rivals.map(held))).filter(Boolean).length, 16);
+
+  const chosen = seal([filler(2)]);
+  const target = { targetHash: chosen.hash, targetNumber: 1 };
+  const ballot = { setId: caller.status.setId, round: 1, kind: PRECOMMIT, ...target };
+  const [bits, signatures] = [Buffer.of(1), [member(0).sign(voteMessage(ballot))]];
+  caller.peer.send({ type: "votes", ...ballot, have: bits, included: bits, signatures });
+  await serve(chosen);
+  await until("it is taken", () => held(chosen));
+});
+
 test("answers are paced in bytes, and reconnecting renews nothing", async (context) => {
   const { dial, caller, seal, held } = await lone(context);
   const body = [filler(250_000)];
@@ -124,6 +144,16 @@ test("an address gets few places, and a subnet gives up some of its own", async 
   assert.deepEqual(kept, [true, true, true, true, false, true, true, true]);
   for (const last of [5, 6, 7]) assert.ok(await isKept(`127.9.9.${last}`));
   assert.deepEqual([await isKept("127.9.9.8"), await isKept("127.8.8.8")], [false, true]);
+});
+
+test("a subnet gets eight places though there is room, and shares them out", async (context) => {
+  const { dial } = await lone(context);
+  const kept = [];
+  for (const last of [1, 1, 2, 3, 4, 5, 6, 7, 8, 9]) {
+    const { peer } = await dial(`127.9.9.${last}`);
+    kept.push(!!(await peer.request({ type: "getJustifications", setId: 0 })));
+  }
+  assert.deepEqual(kept, [...Array(9).fill(true), false]);
 });
 
 test("conflicting finality raises an alarm that outlasts a restart, and a forgery does not", async (context) => {

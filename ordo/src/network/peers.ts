@@ -27,6 +27,7 @@ const PROMPT_STRANGERS = 4;
 const BUDGET_BYTES = 2 ** 28;
 const MAX_CALLERS = 256;
 const PLACES_PER_ORIGIN = 4;
+const PLACES_PER_SUBNET = 8;
 /** After an offence. A private address is never barred, since many nodes may share it. */
 const BARRED_MILLIS = 60_000;
 const REFUSAL_MILLIS = 1000;
@@ -373,20 +374,24 @@ export class Peers extends EventEmitter<Events> {
     const { consensus, config } = this.node;
     if (peer.dialled && !config.discovery) return true;
     const peers = [...this.connected].filter(({ closedBy }) => !closedBy);
-    const held = (groupOf: (origin: string) => string) =>
-      peers.filter(({ origin }) => groupOf(origin) === groupOf(peer.origin)).length;
+    const groups = GROUPINGS.map((groupOf) => {
+      return peers.filter(({ origin }) => groupOf(origin) === groupOf(peer.origin));
+    });
+    const [ofOrigin, ofSubnet] = groups;
     // A whole test network may be on this machine, or on another that this node calls.
     const isShared = peer.isStranger && (peer.dialled ? peer.remote.isPrivate : peer.remote.isHere);
-    if (this.barred.has(peer.origin) || (held(String) >= PLACES_PER_ORIGIN && !isShared))
+    if (this.barred.has(peer.origin) || (ofOrigin.length >= PLACES_PER_ORIGIN && !isShared))
       return false;
-    if (this.overflow([...peers, peer]) <= 0) return true;
-    for (const groupOf of GROUPINGS) {
-      const crowd = largestCrowd(peers, groupOf);
-      if (crowd.length <= held(groupOf) + 1) continue;
+    const isCrowded = ofSubnet.length >= PLACES_PER_SUBNET && !isShared;
+    if (!isCrowded && this.overflow([...peers, peer]) <= 0) return true;
+    for (const [index, groupOf] of GROUPINGS.entries()) {
+      const crowd = largestCrowd(isCrowded ? ofSubnet : peers, groupOf);
+      if (crowd.length <= groups[index].length + 1) continue;
       crowd.at(-1)!.close("making room");
       return true;
     }
-    if (!this.isCutOff || this.madeRoomInSlot === consensus.clock.timerSlot) return false;
+    if (isCrowded || !this.isCutOff || this.madeRoomInSlot === consensus.clock.timerSlot)
+      return false;
     this.madeRoomInSlot = consensus.clock.timerSlot;
     sample(this.connected, 1)[0]?.close("making room");
     return true;

@@ -39,6 +39,9 @@ interface Need {
   isOnItsWay?: boolean;
 }
 
+/** It is vouched for if a vote, a heartbeat or a justification names it. */
+type Named = { hash: Hash; number: number; isVouched: boolean };
+
 interface Attempt {
   dueMillis: number;
   timeouts: number;
@@ -120,42 +123,47 @@ export class Sync {
     yield* this.bodyNeeds();
     yield* this.forwardNeed();
     const { tree, consensus } = this.node;
-    const paths = [...this.named()].map(([hash, number]) => {
-      const headers = [...tree.unplaced(hash)];
-      return { hash, number, headers, heldBytes: byteLength(headers.map(({ bytes }) => bytes)) };
+    const paths = [...this.named()].map((named) => {
+      const headers = [...tree.unplaced(named.hash)];
+      return { named, headers, heldBytes: byteLength(headers.map(({ bytes }) => bytes)) };
     });
     if (tree.waiting.size + tree.dead.size > SPARE_HEADERS) {
       for (const greedy of overBudget(paths, UNPLACED_BYTES)) greedy.headers = [];
       tree.shed(new Set(paths.flatMap(({ headers }) => headers.map(({ hash }) => hash))));
     }
-    for (const { hash, number, headers } of paths) {
+    for (const { named, headers } of paths) {
       const lowest = headers.at(-1);
-      if (!lowest) yield* this.headerNeed(hash, number, 0, consensus.slots.T / 4);
+      if (!lowest) yield* this.headerNeed(named, 0, consensus.slots.T / 4);
       else if (tree.waiting.has(lowest.hash)) {
-        yield* this.headerNeed(lowest.parentHash, lowest.number - 1, headers.length);
+        const parent = { ...named, hash: lowest.parentHash, number: lowest.number - 1 };
+        yield* this.headerNeed(parent, headers.length);
       }
     }
   }
 
   /** Anyone can make up headers, so only these and their ancestors are sought and kept (F10). */
-  private named(): Map<Hash, number> {
-    const polls = [...this.node.consensus.rounds.polls.values()].flat();
-    const blocks: Pick<Header, "hash" | "number">[] = polls.flatMap((it) => [
-      ...it.targets.values(),
-    ]);
+  private named(): Named[] {
+    const { rounds, heartbeats, tree } = this.node.consensus;
+    const vouched = new Set(heartbeats.all.map(({ head }) => head));
+    const blocks: Pick<Header, "hash" | "number">[] = [];
+    for (const { targets } of [...rounds.polls.values()].flat()) blocks.push(...targets.values());
+    for (const { hash } of blocks) vouched.add(hash);
     for (const { status, lead, justifications } of this.peers) {
       blocks.push({ hash: status.head, number: status.headNumber });
-      if (lead && this.node.tree.header(lead.hash)) blocks.push(lead);
-      for (const it of justifications)
-        blocks.push({ hash: it.targetHash, number: it.targetNumber });
+      if (lead && tree.header(lead.hash)) blocks.push(lead);
+      for (const { targetHash: hash, targetNumber: number } of justifications) {
+        blocks.push({ hash, number });
+        vouched.add(hash);
+      }
     }
     // One who gives a false number must not hide a block that others name.
     const isSought = ({ number }: { number: number }) =>
-      number > this.node.tree.finalized.header.number && this.isWithinReach(number);
-    return new Map(blocks.filter(isSought).map(({ hash, number }) => [hash, number]));
+      number > tree.finalized.header.number && this.isWithinReach(number);
+    const sought = new Map(blocks.filter(isSought).map(({ hash, number }) => [hash, number]));
+    return [...sought].map(([hash, number]) => ({ hash, number, isVouched: vouched.has(hash) }));
   }
 
-  private *headerNeed(hash: Hash, number: number, waiting: number, graceMillis = 0) {
+  private *headerNeed({ hash, number, isVouched }: Named, waiting: number, graceMillis = 0) {
     const { tree } = this.node;
     const depth = number - tree.finalized.header.number;
     if (depth <= 0 || tree.header(hash) || !this.isWithinReach(number)) return;
@@ -166,7 +174,7 @@ export class Sync {
       key: `header/${hash}`,
       graceMillis,
       isLikely: ({ status }) => status.head === hash || status.headNumber > number,
-      ask: (peer) => this.getBlocks(peer, hash, count, false),
+      ask: (peer) => this.getBlocks(peer, hash, count, false, isVouched),
     } satisfies Need;
   }
 
@@ -226,7 +234,13 @@ export class Sync {
     yield { key: `justifications/${set.id}/${hasEnded}`, isLikely, ask, ...timing };
   }
 
-  private async getBlocks(peer: Peer, from: Hash | number, count: number, bodies: boolean) {
+  private async getBlocks(
+    peer: Peer,
+    from: Hash | number,
+    count: number,
+    bodies: boolean,
+    isVouched = false,
+  ) {
     const answer = await peer.request({ type: "getBlocks", from, count, bodies });
     const given = answer?.blocks.slice(0, count) ?? [];
     const first = given.at(0)?.header;
@@ -238,8 +252,9 @@ export class Sync {
       .some(({ header }, i) => header.parentHash !== blocks[i].header.hash);
     if (breaks) return false;
     if (typeof from === "number") peer.lead = first;
+    const sponsor = { allowance: peer.allowance, isVouched };
     const matched = blocks.every(({ header, body }) => {
-      return this.node.blocks.add(header, bodies ? body : null, peer.allowance) || bodies;
+      return this.node.blocks.add(header, bodies ? body : null, sponsor) || bodies;
     });
     // Each costs t signature checks, so of those that end no set only the highest is worth having.
     const highest = blocks.findLast(({ justification }) => justification);

@@ -11,6 +11,8 @@ import type { Node } from "./node.js";
 
 /** Of one author, slot and rank. Each further one needs a sponsor. */
 const MAX_RIVALS = 2;
+/** Past this many, a member must have signed for it or for a descendant (F10). */
+const MAX_SPONSORED_RIVALS = 16;
 /** Of one author, while F stays. A node that is behind may need them all, if its clock is slow. */
 const MAX_FAR_AHEAD_WHEN_BEHIND = 256;
 const MAX_WAITING_BODY_BYTES = 2 ** 25;
@@ -18,8 +20,8 @@ const MAX_TIMED_BLOCKS = 4096;
 
 export type Moment = "buildStarted" | "built" | "received" | "imported" | "finalized";
 
-/** The allowance of the peer that a block was fetched from. */
-type Sponsor = { rivals: number };
+/** The allowance of the peer that a block was fetched from, and whether a member's word led there. */
+type Sponsor = { allowance: { rivals: number }; isVouched: boolean };
 
 export class Blocks {
   readonly times = new Map<Hash, Record<Moment, number | null>>();
@@ -90,8 +92,10 @@ export class Blocks {
     const isBehind = !caughtUp || clock.slotsSince(tree.finalizedAtTimer) >= STALL_SLOTS;
     const most = isFarAhead && isBehind ? MAX_FAR_AHEAD_WHEN_BEHIND : MAX_RIVALS;
     const rivals = this.rivals.obtain(`${patron}/${place}`, () => ({ count: 0 }));
+    const sponsor = arrival?.sponsor;
+    const mayPay = !!sponsor && (sponsor.isVouched || rivals.count < MAX_SPONSORED_RIVALS);
     const isAdmitted =
-      rivals.count < most || !arrival || (!!arrival.sponsor && arrival.sponsor.rivals-- > 0);
+      rivals.count < most || !arrival || (mayPay && sponsor.allowance.rivals-- > 0);
     if (isAdmitted) rivals.count++;
     return isAdmitted;
   }

@@ -3,20 +3,20 @@
  * code at start, so that the honest code holds no trace of it.
  */
 
-import { Chain } from "./chain/chain.js";
-import { Execution, FAILED } from "./chain/execution.js";
-import { SCHEMES, verifiers } from "./crypto.js";
+import { Chain } from "../../src/chain/chain.js";
+import { Execution, FAILED } from "../../src/chain/execution.js";
+import { SCHEMES, verifiers } from "../../src/crypto.js";
 import { MISBEHAVIOURS } from "./misbehaviours.js";
 import { patch, type Plant } from "./patch.js";
-import { Abort } from "./sandbox/host.js";
-import { Machine } from "./sandbox/machine.js";
-import { stack } from "./sandbox/meter.js";
-import { Overlay, toll } from "./sandbox/overlay.js";
-import { Program } from "./sandbox/program.js";
-import { Edit } from "./trie/edit.js";
-import { layout } from "./trie/node.js";
+import { Abort } from "../../src/sandbox/host.js";
+import { Machine } from "../../src/sandbox/machine.js";
+import { stack } from "../../src/sandbox/meter.js";
+import { Overlay, toll } from "../../src/sandbox/overlay.js";
+import { Program } from "../../src/sandbox/program.js";
+import { Edit } from "../../src/trie/edit.js";
+import { layout } from "../../src/trie/node.js";
 
-export const PLANTS: Record<string, Plant> = {
+const PLANTS: Record<string, Plant> = {
   "map-order": {
     about: "next_key takes a block's own writes in the order they were made, not in key order",
     apply: () =>
@@ -146,33 +146,33 @@ export const PLANTS: Record<string, Plant> = {
         return { ...outcome, fuel: outcome.fuel + extra };
       }),
   },
-  "exit-on-failed-dispatch": {
-    about: "the process exits when a dispatch fails without aborting, importing or building",
-    apply: () => onFailedDispatch(() => process.exit(70)),
+  "exit-on-failed-writes": {
+    about: "the process exits when a dispatch writes and then fails, importing or building",
+    apply: () => onFailedWrites(() => process.exit(70)),
   },
-  "hang-on-failed-dispatch": {
-    about: "the thread stops for good when a dispatch fails without aborting",
-    apply: () =>
-      onFailedDispatch(() => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0)),
-  },
-  "failed-dispatch-fuel": {
-    about: "a dispatch that fails without aborting costs one more unit of fuel",
-    apply: () => onFailedDispatch((outcome) => outcome.fuel++),
+  "hang-on-failed-writes": {
+    about: "the process stops answering for good when a dispatch writes and then fails",
+    apply: () => onFailedWrites(() => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0)),
   },
   ...MISBEHAVIOURS,
 };
 
-function onFailedDispatch(act: (outcome: { fuel: number }) => unknown): void {
-  patch(Execution.prototype, "call", (honest, _, entry, input, fuel) => {
+/** The case in which `failed-writes-kept` shows. An aborted call's writes are already undone. */
+function onFailedWrites(act: () => unknown): void {
+  patch(Execution.prototype, "call", (honest, { setting: { state } }, entry, input, fuel) => {
+    const before = state.checkpoint();
     const outcome = honest(entry, input, fuel);
-    if (entry === "Tessera_dispatch" && !outcome.aborted && outcome.output[0] !== 0) act(outcome);
+    const hasFailed = entry === "Tessera_dispatch" && outcome.output[0] !== 0;
+    if (hasFailed && state.checkpoint() > before) act();
     return outcome;
   });
 }
 
-/** The empty name plants nothing. */
+export function list(): void {
+  for (const [name, { about }] of Object.entries(PLANTS)) console.log(name.padEnd(25), about);
+}
+
 export function plant(name: string): void {
-  if (name === "") return;
   const [stem, n] = name.split("@");
   const listed = n === undefined ? stem : `${stem}@N`;
   if (!Object.hasOwn(PLANTS, listed) || !/^\d+$/.test(n ?? "0")) {

@@ -1,22 +1,22 @@
 /** Planted bugs of consensus, and ways for a node to misbehave in a network. See plants.ts. */
 
-import { Chain } from "./chain/chain.js";
-import { sealHeader, ZERO_HASH, type Header } from "./codec/block.js";
-import { PRECOMMIT, PROPOSAL } from "./codec/votes.js";
-import { Consensus } from "./consensus/consensus.js";
-import { Rounds } from "./consensus/rounds.js";
-import { ValidatorSet } from "./consensus/set.js";
-import { BlockTree } from "./consensus/tree.js";
-import { Announces } from "./network/announces.js";
-import { Answerer } from "./network/answers.js";
-import { frame } from "./network/link.js";
-import { Network } from "./network/network.js";
-import { Executor } from "./node/executor.js";
-import { Node } from "./node/node.js";
-import { Reports } from "./node/reports.js";
+import { Chain } from "../../src/chain/chain.js";
+import { sealHeader, ZERO_HASH, type Header } from "../../src/codec/block.js";
+import { PRECOMMIT, PROPOSAL } from "../../src/codec/votes.js";
+import { Consensus } from "../../src/consensus/consensus.js";
+import { Rounds } from "../../src/consensus/rounds.js";
+import { ValidatorSet } from "../../src/consensus/set.js";
+import { BlockTree } from "../../src/consensus/tree.js";
+import { Announces } from "../../src/network/announces.js";
+import { Answerer } from "../../src/network/answers.js";
+import { frame } from "../../src/network/link.js";
+import { Network } from "../../src/network/network.js";
+import { Executor } from "../../src/node/executor.js";
+import { Node } from "../../src/node/node.js";
+import { Reports } from "../../src/node/reports.js";
 import { patch, type Plant } from "./patch.js";
-import { Signer } from "./signing/signer.js";
-import { finish } from "./steps.js";
+import { Signer } from "../../src/signing/signer.js";
+import { finish } from "../../src/steps.js";
 
 const WRONG_ROOT = { stateRoot: ZERO_HASH };
 
