@@ -79,13 +79,16 @@ test("a member's rival blocks are bounded, but another peer can still bring one"
 test("however many addresses bring rivals, few are taken without a member's vote", async (context) => {
   const { dial, caller, seal, held, serve } = await lone(context);
   const rivals = Array.from({ length: 20 }, (_, index) => seal([filler(1, index)]));
-  for (const [index, rival] of rivals.entries()) {
+  async function bring(rival: Header, index: number) {
     const bringer = await dial(`127.8.${index}.1`);
     await serve(rival, bringer);
     assert.ok(await bringer.peer.request({ type: "getJustifications", setId: 0 }));
     bringer.peer.close("done");
   }
-  assert.equal((await Promise.all(rivals.map(held))).filter(Boolean).length, 16);
+  await Promise.all(rivals.map(bring));
+  let count = 0;
+  for (const rival of rivals) if (await held(rival)) count++;
+  assert.equal(count, 16);
 
   const chosen = seal([filler(2)]);
   const target = { targetHash: chosen.hash, targetNumber: 1 };

@@ -146,24 +146,26 @@ const PLANTS: Record<string, Plant> = {
         return { ...outcome, fuel: outcome.fuel + extra };
       }),
   },
-  "exit-on-failed-writes": {
-    about: "the process exits when a dispatch writes and then fails, importing or building",
-    apply: () => onFailedWrites(() => process.exit(70)),
+  "exit-on-failed-dispatch": {
+    about: "the process exits when a dispatch fails without aborting, importing or building",
+    apply: () => onFailedDispatch(() => process.exit(70)),
   },
-  "hang-on-failed-writes": {
-    about: "the process stops answering for good when a dispatch writes and then fails",
-    apply: () => onFailedWrites(() => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0)),
+  "hang-on-failed-dispatch": {
+    about: "the thread stops for good when a dispatch fails without aborting",
+    apply: () =>
+      onFailedDispatch(() => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0)),
+  },
+  "failed-dispatch-fuel": {
+    about: "a dispatch that fails without aborting costs one more unit of fuel",
+    apply: () => onFailedDispatch((outcome) => outcome.fuel++),
   },
   ...MISBEHAVIOURS,
 };
 
-/** The case in which `failed-writes-kept` shows. An aborted call's writes are already undone. */
-function onFailedWrites(act: () => unknown): void {
-  patch(Execution.prototype, "call", (honest, { setting: { state } }, entry, input, fuel) => {
-    const before = state.checkpoint();
+function onFailedDispatch(act: (outcome: { fuel: number }) => unknown): void {
+  patch(Execution.prototype, "call", (honest, _, entry, input, fuel) => {
     const outcome = honest(entry, input, fuel);
-    const hasFailed = entry === "Tessera_dispatch" && outcome.output[0] !== 0;
-    if (hasFailed && state.checkpoint() > before) act();
+    if (entry === "Tessera_dispatch" && !outcome.aborted && outcome.output[0] !== 0) act(outcome);
     return outcome;
   });
 }
