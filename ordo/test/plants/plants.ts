@@ -3,20 +3,20 @@
  * code at start, so that the honest code holds no trace of it.
  */
 
-import { Chain } from "./chain/chain.js";
-import { Execution, FAILED } from "./chain/execution.js";
-import { SCHEMES, verifiers } from "./crypto.js";
+import { Chain } from "../../src/chain/chain.js";
+import { Execution, FAILED } from "../../src/chain/execution.js";
+import { SCHEMES, verifiers } from "../../src/crypto.js";
 import { MISBEHAVIOURS } from "./misbehaviours.js";
 import { patch, type Plant } from "./patch.js";
-import { Abort } from "./sandbox/host.js";
-import { Machine } from "./sandbox/machine.js";
-import { stack } from "./sandbox/meter.js";
-import { Overlay, toll } from "./sandbox/overlay.js";
-import { Program } from "./sandbox/program.js";
-import { Edit } from "./trie/edit.js";
-import { layout } from "./trie/node.js";
+import { Abort } from "../../src/sandbox/host.js";
+import { Machine } from "../../src/sandbox/machine.js";
+import { stack } from "../../src/sandbox/meter.js";
+import { Overlay, toll } from "../../src/sandbox/overlay.js";
+import { Program } from "../../src/sandbox/program.js";
+import { Edit } from "../../src/trie/edit.js";
+import { layout } from "../../src/trie/node.js";
 
-export const PLANTS: Record<string, Plant> = {
+const PLANTS: Record<string, Plant> = {
   "map-order": {
     about: "next_key takes a block's own writes in the order they were made, not in key order",
     apply: () =>
@@ -170,9 +170,11 @@ function onFailedDispatch(act: (outcome: { fuel: number }) => unknown): void {
   });
 }
 
-/** The empty name plants nothing. */
+export function list(): void {
+  for (const [name, { about }] of Object.entries(PLANTS)) console.log(name.padEnd(25), about);
+}
+
 export function plant(name: string): void {
-  if (name === "") return;
   const [stem, n] = name.split("@");
   const listed = n === undefined ? stem : `${stem}@N`;
   if (!Object.hasOwn(PLANTS, listed) || !/^\d+$/.test(n ?? "0")) {
