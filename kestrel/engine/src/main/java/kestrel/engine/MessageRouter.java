@@ -141,8 +141,8 @@ public final class MessageRouter {
   }
 
   public int throttle() {
- return context.throttle.perSlot();
-}
+    return context.throttle.perSlot();
+  }
 
   public Peers addresses() {
     return roster.book.best();

@@ -184,7 +184,8 @@ public final class PeerStory {
   private Block blockOn(Header parent, Body body) {
     long slot = parent.slot() + 1;
     UnsealedHeader fields =
-        new UnsealedHeader(parent.hash(), parent.number() + 1, Hash.ZERO, body.root(), slot, 0, null);
+        new UnsealedHeader(
+            parent.hash(), parent.number() + 1, Hash.ZERO, body.root(), slot, 0, null);
     SigningKey author =
         members.get(set.indexOf(AuthorSchedule.authors(genesis, set, parent, slot).getFirst()));
     return new Block(fields.seal(author.sign(fields.sealMessage())), body);

@@ -1,18 +1,20 @@
 package kestrel.engine;
 
-import kestrel.protocol.wire.Announce;
-import kestrel.engine.api.Event;
-import kestrel.protocol.wire.HaveTransactions;
-import kestrel.protocol.block.Header;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import kestrel.engine.api.Event;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.wire.Announce;
+import kestrel.protocol.wire.HaveTransactions;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Status;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import kestrel.protocol.wire.WantTransactions;
 import kestrel.protocol.wire.Wants;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+
 /** N13: what a node allows for when finality is late, and what it then asks of its peers. */
 class ThrottleTest {
   private final PeerStory story = new PeerStory(40);
@@ -41,7 +43,9 @@ class ThrottleTest {
     story.hear(peer, new HaveTransactions(LongStream.range(0, 4000).boxed().toList()));
     story.pass(700);
 
-    assertThat(story.sentTo(peer, WantTransactions.class)).flatExtracting(WantTransactions::shortIds).hasSize(250);
+    assertThat(story.sentTo(peer, WantTransactions.class))
+        .flatExtracting(WantTransactions::shortIds)
+        .hasSize(250);
     assertThat(story.sentTo(peer, Wants.class).getLast().leastPriority()).isEqualTo(1);
   }
 
@@ -53,7 +57,8 @@ class ThrottleTest {
       story.handle(new Event.Executed(header.hash(), true));
     }
     for (int slot = 0; slot < 4; slot++) {
-      peers.forEach(peer -> story.hear(peer, new Status(first.id(), story.genesis.id(), story.firstRound)));
+      peers.forEach(
+          peer -> story.hear(peer, new Status(first.id(), story.genesis.id(), story.firstRound)));
       story.pass(PeerStory.SLOT_MILLIS);
     }
   }

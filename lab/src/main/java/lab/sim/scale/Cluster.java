@@ -20,7 +20,6 @@ import lab.Dice;
 
 /** A network that starts from three boot nodes, warms up for a slot, and is then measured. */
 public final class Cluster implements Supplier<Map<String, Object>> {
-  
 
   static final List<Address> BOOT_NODES = List.of(addressOf(0), addressOf(1), addressOf(2));
 
@@ -127,7 +126,9 @@ public final class Cluster implements Supplier<Map<String, Object>> {
       if (endMicros % (params.slotMillis() * 1000) == 0) {
         nodes.stream()
             .filter(node -> node.meter.isOn && !node.isOffline())
-            .forEach(node -> node.meter.sample("slots of lag", node.lagSlots(params.slotAt(endMicros / 1000) - 1)));
+            .forEach(node ->
+                node.meter.sample(
+                    "slots of lag", node.lagSlots(params.slotAt(endMicros / 1000) - 1)));
         System.err.printf("%d s simulated%n", endMicros / 1_000_000);
       }
     }

@@ -49,8 +49,6 @@ public final class ScaleCommand implements Callable<Integer> {
   @Option(names = "--cores", description = "Each node's, which may be a fraction.")
   private double cores = 4;
 
-  
-
   @Option(names = "--report", paramLabel = "FILE", description = "Write the result as JSON.")
   private @Nullable Path reportFile;
 
@@ -82,7 +80,7 @@ public final class ScaleCommand implements Callable<Integer> {
       Json.write(reportFile, report);
     }
     report.forEach(ScaleCommand::print);
-    
+
     return 0;
   }
 

@@ -107,8 +107,7 @@ public final class BlockAuthor {
       AuthorTurns.Turn next = order.get(turn);
       if (keys.mayAuthor(next.author(), slot) && dueMillis(slot, turn, head) <= nowMillis) {
         Effect.Build build =
-            new Effect.Build(
-                head.header, slot, next.rank(), next.author(), maxTransactions);
+            new Effect.Build(head.header, slot, next.rank(), next.author(), maxTransactions);
         if (build.equals(failed) || !isOpen(slot)) {
           return false;
         }
@@ -122,7 +121,8 @@ public final class BlockAuthor {
 
   /**
    * A backup waits longer when there is a sign that the network is slow, since a rival block would
-   * slow it further: an earlier author's body is on its way, finality lags, or blocks are being kept small.
+   * slow it further: an earlier author's body is on its way, finality lags, or blocks are being
+   * kept small.
    */
   private long dueMillis(long slot, int turn, LiveBlock head) {
     ChainParams params = genesis.params();

@@ -39,9 +39,14 @@ public record StatusCollector(
 
   private static final int SLOTS_LOOKED_AHEAD = 1_000;
 
-  private record Reading(ConsensusStatus status, List<Header> headers, List<PeerSummary> peers, int throttle) {
+  private record Reading(
+      ConsensusStatus status, List<Header> headers, List<PeerSummary> peers, int throttle) {
     Reading(Engine engine) {
-      this(engine.consensus().status(), engine.consensus().liveAndDeadHeaders(), engine.peers(), engine.throttle());
+      this(
+          engine.consensus().status(),
+          engine.consensus().liveAndDeadHeaders(),
+          engine.peers(),
+          engine.throttle());
     }
   }
 
@@ -93,7 +98,7 @@ public record StatusCollector(
         peers.stream().filter(PeerSummary::member).count(),
         peers.stream().mapToLong(peer -> peer.status().head().number()).max().orElse(0),
         pool.size(),
- now.throttle(),
+        now.throttle(),
         chain.store().stats(),
         activity.recent(),
         divergences.conflict(),
