@@ -122,7 +122,7 @@ public final class AdmissionQueue {
     } else if (isThrottled
         || ready.stream().filter(each -> each.ahead() < SHALLOW).count() >= perBlock) {
       int coming = asked + outstanding + waiting.values().stream().mapToInt(Deque::size).sum();
-      room = stock - ready.size() - coming;
+      room = (long) stock - ready.size() - coming;
     } else {
       room = Long.MAX_VALUE;
     }
