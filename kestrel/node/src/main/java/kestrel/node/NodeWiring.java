@@ -102,6 +102,7 @@ final class NodeWiring {
             chain.importer(),
             pool,
             transactions.journal(),
+            transactions::hasLatestBlocks,
             Version.NUMBER,
             operator::peers,
             config.rpc().limits());

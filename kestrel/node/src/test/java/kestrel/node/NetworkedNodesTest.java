@@ -82,6 +82,25 @@ class NetworkedNodesTest {
   }
 
   @Test
+  void aRestartedNodeAcceptsOnceItHasTheLatestBlocksButRefusesOnlyWhenCaughtUp() {
+    String refused = Hex.encode(Scribe.REFUSED.encode());
+    network.start(0, 1, 2, 3);
+    TestNode full = network.start();
+    network.runUntil(() -> full.durable().number() == 2);
+    full.kill();
+    network.runSlots(2);
+    full.start();
+    assertThat(full.rpc().errorOf("author_submitExtrinsic", TRANSACTION)).isEqualTo(4001);
+
+    network.runUntil(() -> full.pool().head().number() == 4);
+    assertThat(full.rpc().errorOf("author_submitExtrinsic", refused)).isEqualTo(4001);
+    var fates = full.rpc().subscribe("author_submitAndWatchExtrinsic", TRANSACTION);
+    network.runUntil(() -> fates.get().getLast().has("finalized"));
+    network.runSlots(2);
+    assertThat(full.rpc().errorOf("author_submitExtrinsic", refused)).isEqualTo(1010);
+  }
+
+  @Test
   void aPoolThatFinalityLeftOnADeletedForkStillTakesItsTransactionsBack() {
     TestNode minority = network.start(3);
     TestNode majority = network.start(0, 1, 2);

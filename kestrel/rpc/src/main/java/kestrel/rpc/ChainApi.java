@@ -1,6 +1,7 @@
 package kestrel.rpc;
 
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import kestrel.chain.BlockImporter;
 import kestrel.rpc.json.Methods;
@@ -17,6 +18,7 @@ public final class ChainApi {
       BlockImporter importer,
       TransactionPool pool,
       Custody custody,
+      BooleanSupplier hasLatestBlocks,
       String version,
       IntSupplier peers,
       RpcLimits limits) {
@@ -25,7 +27,7 @@ public final class ChainApi {
     subscriptions.addTo(methods);
     state.addTo(methods);
     new BlockMethods(view).addTo(methods);
-    new PoolMethods(view, pool, custody).addTo(methods);
+    new PoolMethods(view, pool, custody, hasLatestBlocks).addTo(methods);
 
     methods.add("rpc_methods", _ -> Map.of("methods", methods.names()));
     methods.add("system_chain", _ -> "Tessera");

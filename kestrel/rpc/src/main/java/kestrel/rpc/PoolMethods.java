@@ -1,5 +1,6 @@
 package kestrel.rpc;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import kestrel.crypto.Hex;
 import kestrel.protocol.block.Transaction;
@@ -11,8 +12,14 @@ import kestrel.txpool.TransactionPool;
 import kestrel.txpool.TransactionStatus;
 import org.jspecify.annotations.Nullable;
 
-/** Submitting and watching transactions (R1, R2). */
-record PoolMethods(ChainView view, TransactionPool pool, Custody custody) {
+/**
+ * Submitting and watching transactions (R1, R2).
+ *
+ * <p>Accepting one says nothing about the chain, so a node need not be caught up for that, if it
+ * has the latest blocks. A refusal does say something, and so waits (R3).
+ */
+record PoolMethods(
+    ChainView view, TransactionPool pool, Custody custody, BooleanSupplier hasLatestBlocks) {
   void addTo(Methods methods) {
     methods.add("author_submitExtrinsic", arguments -> submit(arguments, null).hash().toString());
     methods.addFeed(
@@ -42,12 +49,16 @@ record PoolMethods(ChainView view, TransactionPool pool, Custody custody) {
     if (view.standing().diverged()) {
       throw Errors.diverged();
     }
-    view.caughtUp();
+    boolean isCaughtUp = view.standing().caughtUp();
+    if (!isCaughtUp && !hasLatestBlocks.getAsBoolean()) {
+      throw Errors.catchingUp();
+    }
     return switch (pool.submit(transaction, watcher)) {
       case SubmitResult.Added _, SubmitResult.Known _ -> {
         custody.take(transaction);
         yield transaction;
       }
+      case SubmitResult _ when !isCaughtUp -> throw Errors.catchingUp();
       case SubmitResult.Refused(String reason) -> throw Errors.refused(reason);
       case SubmitResult.Outbid(var needed) -> throw Errors.outbid(needed);
       case SubmitResult.Full(String reason) -> throw Errors.poolFull(reason);

@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import kestrel.chain.BlockImporter;
 import kestrel.chain.Blockchain;
 import kestrel.chain.ChainHead;
@@ -38,6 +39,8 @@ public final class PoolService implements TransactionPool.Listener {
   private record Note(Change change, RankedTransaction transaction) {}
 
   private final TransactionPool pool;
+  private final Header firstHead;
+  private final LongSupplier wallSlot;
   private final PoolMaintainer maintainer;
   private final TransactionJournal journal;
   private final Runnable checkSoon;
@@ -59,8 +62,9 @@ public final class PoolService implements TransactionPool.Listener {
     this.events = events;
     this.admitting = threads.executor(NodeThread.ADMIT);
     this.reportSoon = threads.coalescing(NodeThread.POOL_NEWS, this::report);
-    this.pool =
-        new TransactionPool(new Program(chain.importer()), limits, chain.store().finalized(), this);
+    this.firstHead = chain.store().finalized();
+    this.wallSlot = () -> chain.store().genesis().params().slotAt(clock.wallMillis());
+    this.pool = new TransactionPool(new Program(chain.importer()), limits, firstHead, this);
     this.maintainer =
         new PoolMaintainer(chain, pool, limits, threads.executor(NodeThread.POOL_LOAD));
     this.journal = new TransactionJournal(journalDisk, pool, threads, clock);
@@ -70,10 +74,16 @@ public final class PoolService implements TransactionPool.Listener {
   /** Moves the pool to this head, which is slow after a reorg. */
   public void follow(ChainHead head) {
     maintainer.follow(head);
-    if (head.caughtUp()) {
+    if (head.caughtUp() || hasLatestBlocks()) {
       journal.restore();
     }
     checkSoon.run();
+  }
+
+  /** Whether the pool has moved, since the start, to a block of this slot or the last. */
+  public boolean hasLatestBlocks() {
+    Header head = pool.head();
+    return !head.equals(firstHead) && head.slot() >= wallSlot.getAsLong() - 1;
   }
 
   public TransactionJournal journal() {
