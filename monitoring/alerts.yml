@@ -45,6 +45,18 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} could not write its signing log."
+      - alert: KestrelUnwell
+        expr: kestrel_condition{condition=~"cut_off|behind|not_voting"} == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $labels.condition }}. Its /health says what to do."
+      - alert: KestrelNoMargin
+        expr: kestrel_condition{condition="no_margin"} == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "One more failed validator would stop finality."
       - alert: KestrelFinalityStalled
         expr: kestrel_finality_lag_slots > 10
         for: 1m

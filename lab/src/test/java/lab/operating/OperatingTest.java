@@ -48,7 +48,7 @@ class OperatingTest {
       ordo.stop();
       other.await(
           "tessera_finality", f -> f.get("slot").asLong() > f.at("/finalized/slot").asLong() + 6);
-      assertThat(other.run("status", "--all")).contains("STALLED", "1 missing: " + MOVED_KEY);
+      assertThat(other.unwellStatus()).contains("STALLED", "1 missing: " + MOVED_KEY);
 
       switchToKestrel(ordo, kestrel);
       other.awaitFinality();

@@ -91,6 +91,11 @@ final class Site implements AutoCloseable {
     return outputOf(0, arguments);
   }
 
+  /** What {@code status} prints, when it must exit as for a node that is not healthy. */
+  String unwellStatus() throws IOException {
+    return outputOf(3, "status", "--all");
+  }
+
   String refusalOf(String... arguments) throws IOException {
     return outputOf(1, arguments);
   }

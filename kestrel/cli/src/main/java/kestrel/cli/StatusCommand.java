@@ -1,6 +1,7 @@
 package kestrel.cli;
 
 import java.util.concurrent.Callable;
+import kestrel.node.monitor.Condition;
 import kestrel.node.monitor.FinalityReport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -11,8 +12,12 @@ import tools.jackson.databind.json.JsonMapper;
 /** {@code kestrel status}: asks a running node over RPC, and explains its answers. */
 @Command(
     name = "status",
-    description = "Says where a running node stands, and why finality is stuck if it is.")
+    description =
+        "Says where a running node stands, and why finality is stuck if it is. Exits with 3 unless it is healthy.")
 public final class StatusCommand implements Callable<Integer> {
+  /** Apart from 1, for no answer, and 2, for a wrong command. */
+  private static final int UNWELL = 3;
+
   @Mixin private RunningNode node;
 
   @Option(names = "--all", description = "List every validator, in full.")
@@ -25,6 +30,6 @@ public final class StatusCommand implements Callable<Integer> {
         JsonMapper.shared().treeToValue(node.ask("tessera_finality"), FinalityReport.class);
     JsonNode shadow = node.ask("tessera_shadow");
     new StatusText(status, finality, shadow, all).lines().forEach(System.out::println);
-    return 0;
+    return status.path("condition").asString().equals(Condition.HEALTHY.toString()) ? 0 : UNWELL;
   }
 }

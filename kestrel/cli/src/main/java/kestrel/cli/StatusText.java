@@ -21,6 +21,18 @@ record StatusText(JsonNode status, FinalityReport finality, JsonNode shadow, boo
     if (unexecuted.isObject()) {
       lines.add("Unexecuted " + JsonMapper.shared().treeToValue(unexecuted, Unexecuted.class));
     }
+    lines.add(
+        "Condition  %s: %s"
+            .formatted(status.path("condition").asString(), status.path("advice").asString()));
+    JsonNode votes = status.path("participation");
+    if (votes.path("voted").asInt() > 0) {
+      lines.add(
+          "Voters     %d in the last round, and %d more may fail. Votes missed here: %d"
+              .formatted(
+                  votes.path("voted").asInt(),
+                  votes.path("spare").asInt(),
+                  votes.path("missedVotes").asLong()));
+    }
     lines.add("Peers      " + status.path("peers").asLong());
     lines.add("Clock      " + describeClock(status.path("clock")));
     status.path("keys").forEach(key -> lines.add("Own key    " + describeKey(key)));

@@ -13,6 +13,7 @@ import kestrel.node.loop.EventLoop;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
 import kestrel.node.monitor.OperatorMethods;
+import kestrel.node.monitor.Participation;
 import kestrel.node.monitor.StatusCollector;
 import kestrel.node.monitor.Warnings;
 import kestrel.node.service.Activity;
@@ -93,7 +94,15 @@ final class NodeWiring {
     TransactionPool pool = transactions.pool();
     collector =
         new StatusCollector(
-            config, chain, loop, pool, divergences, clock, activity, new Warnings(clock));
+            config,
+            chain,
+            loop,
+            pool,
+            divergences,
+            clock,
+            activity,
+            new Warnings(clock),
+            new Participation());
     OperatorMethods operator =
         new OperatorMethods(loop, disk, divergences, chain, collector, shadow);
     api =
@@ -142,7 +151,7 @@ final class NodeWiring {
           effects.handled(event);
           publisher.publish(consensus);
           collector.count(event, consensus);
-          collector.warnings().look(event, engine);
+          collector.warn(event, engine);
           shadow.follow(event, consensus);
           addresses.saveIfDue(engine, clock.timerMillis());
           stake.handled(consensus, clock.timerMillis());

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import kestrel.engine.api.Event;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Message;
@@ -25,6 +26,8 @@ final class TestWires implements PeerNetwork {
   private long connectionsMade;
   private boolean isCut;
 
+  private Predicate<Message> isLost = _ -> false;
+
   TestWires(TestNetwork network, TestNode node, Consumer<Event> events) {
     this.network = network;
     this.node = node;
@@ -40,6 +43,11 @@ final class TestWires implements PeerNetwork {
   void cut() {
     isCut = true;
     List.copyOf(connections.keySet()).forEach(peer -> disconnect(peer, "it was cut off"));
+  }
+
+  /** From now on, these messages never reach this node. */
+  void lose(Predicate<Message> which) {
+    isLost = which;
   }
 
   void heal() {
@@ -70,7 +78,8 @@ final class TestWires implements PeerNetwork {
 
   @Override
   public void send(PeerId peer, Message message, Runnable whenGone) {
-    if (connections.get(peer) instanceof FarEnd(TestWires far, PeerId id)) {
+    if (connections.get(peer) instanceof FarEnd(TestWires far, PeerId id)
+        && !far.isLost.test(message)) {
       byte[] bytes = message.encode();
       sent.add(message);
       far.events.accept(new Event.Received(id, Message.decode(bytes), bytes.length));

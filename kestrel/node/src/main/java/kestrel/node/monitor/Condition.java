@@ -3,31 +3,62 @@ package kestrel.node.monitor;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
 
-/** The worst thing that is true of a node, worst first. */
+/** The worst thing that is true of a node, worst first, with its cause and what to do. */
 public enum Condition {
-  DIVERGED(false),
-  LOCAL_FAULT(false),
-  NOT_SIGNING(false),
-  CONTESTED(false),
-  CATCHING_UP(false),
-  CONFLICT(true),
-  ALARM(true),
-  WRONG_CLOCK(true),
-  STALLED(true),
-  HEALTHY(true);
+  DIVERGED(
+      false,
+      "A quorum finalized a block that this node rejects. Run kestrel explain on the report in its evidence folder."),
+  LOCAL_FAULT(
+      false,
+      "A read met a fault of this node's disk or memory. See the log, then run kestrel db verify."),
+  NOT_SIGNING(false, "A write to the signing log failed. Repair the disk, then restart the node."),
+  CONTESTED(
+      false,
+      "Another process signs with one of this node's keys. Find it, and stop one of the two."),
+  CATCHING_UP(
+      false,
+      "No block made since this node started is final yet. If this lasts, check its peers and its clock."),
+  CONFLICT(
+      true,
+      "A quorum finalized a block that is not on this node's chain. Keep the proof, and tell other operators."),
+  ALARM(
+      true,
+      "Others accept a block that this node rejects, or the reverse. One client has a bug: see the log."),
+  WRONG_CLOCK(
+      true, "This node's clock differs from most of its peers'. Check the machine's time service."),
+  CUT_OFF(false, "This node has no peers. Check its network, its firewall and network.boot_nodes."),
+  BEHIND(
+      false,
+      "Most peers have finalized blocks that this node has not. Check its disk, cores and bandwidth."),
+  STALLED(
+      true,
+      "The network has stopped finalizing. Do not restart: kestrel status lists the validators that are missing."),
+  NOT_VOTING(
+      false,
+      "Blocks are finalized without a vote from one of this node's keys. Check its signer, its disk, and that some of its peers follow votes."),
+  NO_MARGIN(
+      true,
+      "Validators are missing, and one more would stop finality. Put off any restart, and tell the operators of those that are down."),
+  HEALTHY(true, "Caught up, and finality is advancing.");
 
   /** Finality has stalled when F is this many slots old. */
   public static final int STALL_SLOTS = 5;
 
   private final boolean ready;
+  private final String advice;
 
-  Condition(boolean ready) {
+  Condition(boolean ready, String advice) {
     this.ready = ready;
+    this.advice = advice;
   }
 
   /** A stall is the network's trouble, and restarting a node for it would only make that worse. */
   public boolean isReady() {
     return ready;
+  }
+
+  public String advice() {
+    return advice;
   }
 
   @JsonValue

@@ -75,6 +75,15 @@ final class Metrics {
             "conflicting_finality",
             "1 if the node holds proof that two chains were finalized.",
             now.conflict() == null ? 0 : 1),
+        gauge(
+            "last_round_voters",
+            "Members who voted in the last counted round.",
+            now.participation().voted()),
+        gauge("spare_voters", "How many more of those may fail.", now.participation().spare()),
+        gauge(
+            "missed_votes",
+            "Rounds that lacked one of this node's keys, since it started.",
+            now.participation().missedVotes()),
         gauge("round", "The voting round.", finality.round()),
         gauge("validators", "Members of the current set.", finality.members()),
         gauge("threshold_votes", "Votes that make a quorum.", finality.threshold()),

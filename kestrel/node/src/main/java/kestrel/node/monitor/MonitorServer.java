@@ -114,6 +114,8 @@ public final class MonitorServer implements AutoCloseable {
     Map<String, @Nullable Object> body = new LinkedHashMap<>();
     body.put("ready", now.condition().isReady());
     body.put("condition", now.condition());
+    body.put("advice", now.advice());
+    body.put("participation", now.participation());
     body.put("clock", now.clock());
     body.put(
         "contested",

@@ -33,6 +33,9 @@ public record OperatorMethods(
     ShadowRecord shadow) {
   record Status(
       String client,
+      Condition condition,
+      String advice,
+      Participation.Report participation,
       boolean caughtUp,
       Summary head,
       Summary finalized,
@@ -108,8 +111,12 @@ public record OperatorMethods(
   private Status status() {
     ConsensusStatus now = loop.ask(engine -> engine.consensus().status());
     Divergence.Summary divergence = divergences.summary();
+    Condition condition = collector.condition();
     return new Status(
         "kestrel",
+        condition,
+        condition.advice(),
+        collector.participation().report(),
         chain.isCaughtUp(now),
         new Summary(now.head()),
         new Summary(now.finalized().header()),

@@ -11,6 +11,8 @@ public record Overview(
     String name,
     String version,
     Condition condition,
+    String advice,
+    Participation.Report participation,
     long slot,
     long slotMillis,
     ClockReport clock,

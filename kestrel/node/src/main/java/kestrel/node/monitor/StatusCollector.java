@@ -35,7 +35,8 @@ public record StatusCollector(
     DivergenceService divergences,
     Clock clock,
     Activity activity,
-    Warnings warnings) {
+    Warnings warnings,
+    Participation participation) {
 
   private static final int SLOTS_LOOKED_AHEAD = 1_000;
 
@@ -47,6 +48,7 @@ public record StatusCollector(
 
   /** Call on the consensus thread, after the engine has handled the event. */
   public void count(Event event, Consensus consensus) {
+    participation.follow(event, consensus);
     switch (event) {
       case Event.Executed(var block, boolean valid) ->
           activity.executed(valid, chain.times().importMillis(block));
@@ -62,6 +64,15 @@ public record StatusCollector(
       }
       default -> {}
     }
+  }
+
+  /** Call on the consensus thread, after the engine has handled the event. */
+  public void warn(Event event, Engine engine) {
+    warnings.look(event, engine, status -> condition(status, engine.peers()));
+  }
+
+  Condition condition() {
+    return loop.ask(engine -> condition(engine.consensus().status(), engine.peers()));
   }
 
   FinalityReport finality() {
@@ -80,10 +91,13 @@ public record StatusCollector(
     Reading now = loop.ask(Reading::new);
     long slot = slot(now);
     List<PeerSummary> peers = now.peers();
+    Condition condition = condition(now.status(), peers);
     return new Overview(
         config.name(),
         Version.NUMBER,
-        condition(now.status(), slot),
+        condition,
+        condition.advice(),
+        participation.report(),
         slot,
         params().slotMillis(),
         warnings.clockReport(),
@@ -99,7 +113,7 @@ public record StatusCollector(
         divergences.summary());
   }
 
-  private Condition condition(ConsensusStatus status, long slot) {
+  private Condition condition(ConsensusStatus status, List<PeerSummary> peers) {
     if (status.diverged()) {
       return Condition.DIVERGED;
     }
@@ -124,9 +138,27 @@ public record StatusCollector(
     if (warnings.clockReport().differsFromPeers()) {
       return Condition.WRONG_CLOCK;
     }
-    return slot - status.finalized().header().slot() >= Condition.STALL_SLOTS
-        ? Condition.STALLED
-        : Condition.HEALTHY;
+    Header finalized = status.finalized().header();
+    if (status.slot() - finalized.slot() >= Condition.STALL_SLOTS) {
+      return causeOfStall(finalized, peers);
+    }
+    Participation.Report votes = participation.report();
+    if (votes.blocksWithoutOwnVote() >= Condition.STALL_SLOTS) {
+      return Condition.NOT_VOTING;
+    }
+    boolean someAreMissing = votes.voted() > 0 && votes.voted() < status.finalized().set().size();
+    return someAreMissing && votes.spare() == 0 ? Condition.NO_MARGIN : Condition.HEALTHY;
+  }
+
+  private static Condition causeOfStall(Header finalized, List<PeerSummary> peers) {
+    if (peers.isEmpty()) {
+      return Condition.CUT_OFF;
+    }
+    long ahead =
+        peers.stream()
+            .filter(peer -> peer.status().finalized().number() > finalized.number())
+            .count();
+    return 2 * ahead > peers.size() ? Condition.BEHIND : Condition.STALLED;
   }
 
   private List<Overview.Duty> duties(ConsensusStatus status, long slot) {

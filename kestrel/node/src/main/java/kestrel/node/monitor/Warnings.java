@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import kestrel.crypto.Key;
 import kestrel.engine.Engine;
 import kestrel.engine.api.Event;
@@ -13,8 +14,9 @@ import kestrel.engine.validator.KeyState;
 import kestrel.node.loop.Clock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
-/** Notices a wrong clock or a contested key, and says so once each time it begins. */
+/** Logs a wrong clock, a contested key and each change of the node's condition, once. */
 public final class Warnings {
   private static final Logger log = LoggerFactory.getLogger(Warnings.class);
   private static final long JUMP_MILLIS = 1000;
@@ -25,6 +27,7 @@ public final class Warnings {
   private volatile ClockReport report = new ClockReport(0, 0, 0);
   private long wallOffsetMillis;
   private long jumps;
+  private Condition condition = Condition.CATCHING_UP;
   private long lookedMillis = Long.MIN_VALUE;
 
   public Warnings(Clock clock) {
@@ -36,7 +39,7 @@ public final class Warnings {
   }
 
   /** Call on the consensus thread, after the engine has handled the event. */
-  public void look(Event event, Engine engine) {
+  void look(Event event, Engine engine, Function<ConsensusStatus, Condition> conditionOf) {
     if (event instanceof Event.WallClockMoved(long offsetMillis)) {
       noteMove(offsetMillis);
     }
@@ -45,6 +48,7 @@ public final class Warnings {
       ConsensusStatus status = engine.consensus().status();
       note(new ClockReport(offsetFrom(engine.peers()), status.ledMillis(), jumps));
       status.keys().forEach(this::note);
+      note(conditionOf.apply(status));
     }
   }
 
@@ -82,6 +86,14 @@ public final class Warnings {
           now.ledMillis());
     }
     report = now;
+  }
+
+  private void note(Condition now) {
+    if (now != condition) {
+      condition = now;
+      log.atLevel(now == Condition.HEALTHY ? Level.INFO : Level.WARN)
+          .log("Now {}: {}", now, now.advice());
+    }
   }
 
   private void note(KeyState key) {

@@ -4,7 +4,11 @@ const WIDTH = 480;
 const SVG_TAGS = new Set(["svg", "g", "rect", "circle", "path", "text"]);
 
 const CONDITIONS = {
-  healthy: () => ["Healthy.", "Caught up, and finality is advancing."],
+  healthy: (now) => ["Healthy.", `${now.advice} ${turnout(now)}`],
+  no_margin: (now) => ["No margin.", `${now.advice} ${turnout(now)}`],
+  not_voting: (now) => ["Not voting.", `${now.advice} ${turnout(now)}`],
+  cut_off: (now) => ["Cut off.", now.advice],
+  behind: (now) => ["Behind.", now.advice],
   catching_up: (now) => [
     "Catching up.",
     `At block ${now.finality.head.number}; the best peer claims ${now.bestPeerNumber}. It will answer clients once a block from after its start is final.`,
@@ -69,6 +73,11 @@ const duration = (millis) => (millis < 1000 ? `${millis} ms` : `${(millis / 1000
 function table(headings, rows) {
   const row = (tag, cells) => make("tr", {}, ...cells.map((cell) => make(tag, {}, cell)));
   return make("table", {}, row("th", headings), ...rows.map((cells) => row("td", cells)));
+}
+
+function turnout({ participation: { voted, spare, missedVotes }, finality }) {
+  if (voted === 0) return "";
+  return `${voted} of ${finality.members} voted in the last round, and ${spare} more may fail. Votes missed here: ${missedVotes}.`;
 }
 
 function showCondition(name, [title, detail]) {

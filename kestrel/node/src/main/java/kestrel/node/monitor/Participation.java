@@ -1,0 +1,85 @@
+package kestrel.node.monitor;
+
+import java.util.BitSet;
+import kestrel.engine.api.Event;
+import kestrel.engine.consensus.Consensus;
+import kestrel.engine.grandpa.TargetVotes;
+import kestrel.engine.validator.KeyState;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Position;
+
+/**
+ * Who has been voting. Votes go on arriving after their round is complete, so a round is counted
+ * only once the next has ended too.
+ */
+public final class Participation {
+
+  /**
+   * @param voted how many members voted in the last counted round, or 0 before there is one
+   * @param spare how many more of them may fail before finality stops
+   * @param missedVotes for each of this node's member keys, the counted rounds that lacked it
+   * @param blocksWithoutOwnVote how many blocks have been finalized since all those keys last voted
+   */
+  public record Report(int voted, int spare, long missedVotes, long blocksWithoutOwnVote) {}
+
+  private final BitSet voters = new BitSet();
+  private Position position = Position.ZERO;
+  private int voted;
+  private int spare;
+  private long missedVotes;
+  private long enteredAtNumber;
+  private long ownVotesAtNumber;
+  private volatile Report report = new Report(0, 0, 0, 0);
+
+  Report report() {
+    return report;
+  }
+
+  /** Call on the consensus thread, after the engine has handled the event. */
+  void follow(Event event, Consensus consensus) {
+    long finalized = consensus.checkpoint().header().number();
+    if (!consensus.position().equals(position)) {
+      enterRound(consensus, finalized);
+    } else if (event instanceof Event.Tick || event instanceof Event.Received) {
+      return; // The commonest events, and neither brings a checked vote.
+    }
+    for (TargetVotes held : consensus.heldVotes(position.round() - 1)) {
+      voters.or(held.members());
+    }
+    if (!consensus.isCaughtUp() || consensus.keyStates().stream().noneMatch(KeyState::member)) {
+      ownVotesAtNumber = finalized;
+    } else if (missingKeys(consensus) == 0) {
+      ownVotesAtNumber = Math.max(ownVotesAtNumber, enteredAtNumber);
+    }
+    report = new Report(voted, spare, missedVotes, finalized - ownVotesAtNumber);
+  }
+
+  /** A new set drops the old one's votes before they are all in, so nobody is blamed for those. */
+  private void enterRound(Consensus consensus, long finalized) {
+    if (consensus.position().setId() == position.setId()) {
+      countRound(consensus);
+    } else {
+      ownVotesAtNumber = finalized;
+    }
+    position = consensus.position();
+    enteredAtNumber = finalized;
+    voters.clear();
+  }
+
+  private void countRound(Consensus consensus) {
+    ValidatorSet set = consensus.checkpoint().set();
+    if (voters.cardinality() >= set.threshold()) {
+      voted = voters.cardinality();
+      spare = voted - set.threshold();
+      missedVotes += consensus.isCaughtUp() ? missingKeys(consensus) : 0;
+    }
+  }
+
+  private long missingKeys(Consensus consensus) {
+    ValidatorSet set = consensus.checkpoint().set();
+    return consensus.keyStates().stream()
+        .filter(KeyState::member)
+        .filter(own -> !voters.get(set.indexOf(own.key())))
+        .count();
+  }
+}

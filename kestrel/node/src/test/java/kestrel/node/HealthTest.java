@@ -1,0 +1,71 @@
+package kestrel.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import kestrel.node.loop.NodeThread;
+import kestrel.node.monitor.Condition;
+import kestrel.protocol.wire.Votes;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each condition is caused, and the node must name it. */
+class HealthTest {
+  @TempDir Path folder;
+
+  @Test
+  void asValidatorsFailANodeHasNoMarginThenIsStalledThenIsCutOff() throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 4)) {
+      TestNode node = network.start(0);
+      TestNode[] others = {network.start(1), network.start(2), network.start(3)};
+      network.runSlots(10);
+      assertThat(node.overview().condition()).isEqualTo(Condition.HEALTHY);
+      assertThat(node.overview().participation().voted()).isEqualTo(4);
+      assertThat(node.overview().participation().spare()).isEqualTo(1);
+
+      others[0].kill();
+      network.runSlots(4);
+      assertThat(node.overview().condition()).isEqualTo(Condition.NO_MARGIN);
+      assertThat(node.overview().participation().voted()).isEqualTo(3);
+
+      others[1].kill();
+      network.runSlots(Condition.STALL_SLOTS + 1);
+      assertThat(node.overview().condition()).isEqualTo(Condition.STALLED);
+
+      others[2].kill();
+      network.runSlots(4);
+      assertThat(node.overview().condition()).isEqualTo(Condition.CUT_OFF);
+      assertThat(node.overview().participation().missedVotes()).isZero();
+    }
+  }
+
+  @Test
+  void aValidatorThatIsSentNoVotesSaysThatItIsNotVoting() throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 4)) {
+      TestNode node = network.start(0);
+      network.start(1, 2, 3);
+      network.runSlots(6);
+      node.wires().lose(Votes.class::isInstance);
+      network.runSlots(2 * Condition.STALL_SLOTS);
+      assertThat(node.overview().condition()).isEqualTo(Condition.NOT_VOTING);
+
+      node.wires().lose(_ -> false);
+      network.runSlots(4);
+      assertThat(node.overview().condition()).isEqualTo(Condition.HEALTHY);
+    }
+  }
+
+  @Test
+  void aNodeThatCannotImportSaysThatItIsBehindAndNotThatTheNetworkStalled() throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 4)) {
+      TestNode node = network.start(0);
+      network.start(1, 2, 3);
+      network.runSlots(6);
+      node.threads().stick(NodeThread.IMPORT);
+      network.runSlots(2 * Condition.STALL_SLOTS);
+      assertThat(node.overview().condition()).isEqualTo(Condition.BEHIND);
+      assertThat(node.overview().participation().missedVotes()).isPositive();
+    }
+  }
+}
