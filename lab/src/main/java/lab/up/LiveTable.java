@@ -20,11 +20,15 @@ final class LiveTable {
     List<String> lines = new ArrayList<>();
     lines.add("");
     lines.add(ROW.formatted("node", "client", "best", "finalized", "its root", "peers", ""));
-    network.members().forEach(member -> lines.add(row(member, member.status())));
+    boolean isStalled = false;
+    for (LocalNetwork.Member member : network.members()) {
+      JsonNode status = member.status();
+      lines.add(row(member, status));
+      isStalled |= status != null && remark(status).equals("stalled");
+    }
     lines.add("");
-    lines.add(
-        "%.0f tx/s finalized, %d waiting"
-            .formatted(figures.finalizedPerSecond(), figures.waiting()));
+    String rate = "%.0f tx/s finalized".formatted(figures.finalizedPerSecond());
+    lines.add("%s, %d waiting".formatted(isStalled ? "STALLED" : rate, figures.waiting()));
     lines.add("%-12s %s".formatted("to finality", figures.finality()));
     figures.stages().forEach((stage, spread) -> lines.add("  %-10s %s".formatted(stage, spread)));
 
@@ -56,6 +60,10 @@ final class LiveTable {
     if (status.path("alarm").asBoolean()) {
       return "ALARM";
     }
-    return status.path("caughtUp").asBoolean() ? "" : "catching up";
+    if (!status.path("caughtUp").asBoolean()) {
+      return "catching up";
+    }
+    String condition = status.path("condition").asString("healthy");
+    return condition.equals("healthy") ? "" : condition.replace('_', ' ');
   }
 }
