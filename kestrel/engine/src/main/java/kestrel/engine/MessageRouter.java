@@ -121,11 +121,11 @@ public final class MessageRouter {
     beacon.advance();
     context.throttle.advance();
     admission.advance();
-    wants.advance();
     votes.advance();
     voteFetch.advance();
     heartbeats.advance();
     transactionFetch.advance();
+    wants.advance();
     transactionGossip.advance();
     server.advance();
     context.pauseDebtors();
