@@ -121,8 +121,8 @@ public final class Engine {
 
   private void executed(Event.Executed verdict) {
     Header header = consensus.findHeader(verdict.block());
-    if (header != null && !verdict.valid()) {
-      protocol.rejected(header);
+    if (header != null) {
+      protocol.executed(header, verdict.valid());
     }
     consensus.executed(verdict.block(), verdict.valid());
   }

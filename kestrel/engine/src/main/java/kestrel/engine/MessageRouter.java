@@ -223,8 +223,8 @@ public final class MessageRouter {
     sync.intake.store(block);
   }
 
-  public void rejected(Header header) {
-    sync.intake.rejected(header);
+  public void executed(Header header, boolean valid) {
+    sync.intake.executed(header, valid);
   }
 
   public void admitted(int count) {

@@ -159,7 +159,7 @@ public final class PeerStory {
   }
 
   /** Runs all checks, and returns how many signatures were good. */
-  int verify() {
+  public int verify() {
     int good = 0;
     for (List<Effect.Verify> due = take(Effect.Verify.class);
         !due.isEmpty();
@@ -174,11 +174,15 @@ public final class PeerStory {
   }
 
   public Block blockOfSlotOne(Transaction... transactions) {
-    Body body = new Body(List.of(transactions));
+    return block(genesis, 1, new Body(List.of(transactions)));
+  }
+
+  public Block block(Header parent, long slot, Body body) {
     UnsealedHeader fields =
-        new UnsealedHeader(genesis.hash(), 1, Hash.ZERO, body.root(), 1, 0, null);
+        new UnsealedHeader(
+            parent.hash(), parent.number() + 1, Hash.ZERO, body.root(), slot, 0, null);
     SigningKey author =
-        members.get(set.indexOf(AuthorSchedule.authors(genesis, set, genesis, 1).getFirst()));
+        members.get(set.indexOf(AuthorSchedule.authors(genesis, set, parent, slot).getFirst()));
     return new Block(fields.seal(author.sign(fields.sealMessage())), body);
   }
 

@@ -65,9 +65,9 @@ final class BlockFetch {
     return headerSearches.size() + bodySearches.size();
   }
 
-  void advance() {
+  void advance(long justifiedNumber) {
     fetchHeaders();
-    fetchBodies();
+    fetchBodies(intake.executedNumber(justifiedNumber));
   }
 
   private void fetchHeaders() {
@@ -116,9 +116,8 @@ final class BlockFetch {
         });
   }
 
-  private void fetchBodies() {
-    long head = consensus.head().number();
-    long horizon = head - head % BODIES_PER_REQUEST + BODY_LOOKAHEAD;
+  private void fetchBodies(long executed) {
+    long horizon = executed - executed % BODIES_PER_REQUEST + BODY_LOOKAHEAD;
     List<Header> missing = new ArrayList<>();
     Map<Hash, Header> children = new HashMap<>();
     for (Header header : consensus.missingBodies(Integer.MAX_VALUE)) {

@@ -36,6 +36,7 @@ public final class BlockIntake {
 
   private Header highest;
   private long highestRejected;
+  private long highestValid;
 
   BlockIntake(PeerContext context) {
     this.context = context;
@@ -55,8 +56,20 @@ public final class BlockIntake {
     return (hasRejected ? tipNumber() : consensus.head().number()) + EngineLimits.HEADER_LOOKAHEAD;
   }
 
-  public void rejected(Header header) {
-    highestRejected = Math.max(highestRejected, header.number());
+  /**
+   * How far execution has come. Early blocks never move the head, yet a chain that wrong clocks
+   * took into the future must be followed to its justification (B1).
+   */
+  long executedNumber(long justifiedNumber) {
+    return Math.max(consensus.head().number(), Math.min(highestValid, justifiedNumber));
+  }
+
+  public void executed(Header header, boolean valid) {
+    if (valid) {
+      highestValid = Math.max(highestValid, header.number());
+    } else {
+      highestRejected = Math.max(highestRejected, header.number());
+    }
   }
 
   /** Whether consensus could decide about this header without fetching its parent first. */

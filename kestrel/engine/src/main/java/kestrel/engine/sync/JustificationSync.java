@@ -110,6 +110,11 @@ public final class JustificationSync {
     }
   }
 
+  /** The highest block that a checked justification names. */
+  long provedNumber() {
+    return provedNumber;
+  }
+
   void forget(Peer peer) {
     askMillis.remove(peer.id);
   }

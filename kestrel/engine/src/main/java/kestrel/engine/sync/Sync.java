@@ -85,7 +85,7 @@ public final class Sync {
     intake.takeInEarlyBlocks();
     justifications.advance();
     headers.advance();
-    fetch.advance();
+    fetch.advance(justifications.provedNumber());
     context.settle();
   }
 }

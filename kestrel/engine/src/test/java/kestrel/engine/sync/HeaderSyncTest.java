@@ -2,14 +2,21 @@ package kestrel.engine.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Signature;
 import kestrel.engine.PeerStory;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
 import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Justification;
+import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.Blocks;
 import kestrel.protocol.wire.GetBlocks;
 import kestrel.protocol.wire.PeerId;
@@ -46,6 +53,38 @@ class HeaderSyncTest {
     bench.pass(PeerStory.SLOT_MILLIS);
 
     assertThat(bench.sentTo(peers.getLast(), GetBlocks.class)).isNotEmpty();
+  }
+
+  @Test
+  void aLongChainInTheFutureIsFollowedToItsJustification() {
+    List<Blocks.Item> chain = new ArrayList<>();
+    Header tip = bench.genesis;
+    while (tip.number() < 200) {
+      tip = bench.block(tip, 600 + tip.number(), Body.EMPTY).header();
+      chain.add(new Blocks.Item(tip, null, tip.number() == 200 ? justify(tip.id()) : null));
+    }
+    PeerId peer = bench.greetedPeer();
+    bench.hear(peer, new Status(tip.id(), tip.id(), bench.firstRound));
+    bench.hear(peer, new Blocks(bench.sentTo(peer, GetBlocks.class).getLast().id(), chain));
+    bench.verify();
+
+    for (int block = 0; block < 200; block++) {
+      for (Effect.Execute execute : bench.take(Effect.Execute.class)) {
+        bench.handle(new Event.Executed(execute.header().hash(), true));
+      }
+      bench.pass(20);
+    }
+
+    assertThat(bench.take(Effect.Finalize.class)).hasSize(1);
+  }
+
+  private Justification justify(BlockId target) {
+    byte[] ballot = new Ballot(bench.firstRound, VoteKind.PRECOMMIT, target).encode();
+    List<Justification.Precommit> precommits =
+        bench.members.stream()
+            .map(key -> new Justification.Precommit(target, key.sign(ballot), key.key()))
+            .toList();
+    return new Justification(1, target, precommits, List.of());
   }
 
   /** The true first block, and above it an orphan, which sends the asker back to the first. */
