@@ -15,11 +15,14 @@ import kestrel.protocol.block.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The pool's offer for one block (X11): by priority, senders in turn among equals, and nonces
- * rising. Once a transaction is left out, its sender's others are passed over.
+ * The pool's offer for one block (X11): by priority, with nonces rising. Once a transaction is left
+ * out, its sender's others are passed over.
+ *
+ * <p>Among equals the oldest goes first, so that the short queue after a missed slot is shared by
+ * all. Only in a flood do senders take turns, which leaves the whole wait to the busiest.
  */
 final class Selection implements Candidates {
-  /** A sender's next candidate, and how many it has had. */
+  /** A sender's next candidate, and how many turns it has had. */
   private record Front(PooledTransaction entry, int turn) implements Comparable<Front> {
     @Override
     public int compareTo(Front other) {
@@ -32,10 +35,12 @@ final class Selection implements Candidates {
     }
   }
 
+  private static final int BLOCKS_OF_A_FLOOD = 3;
   private static final long NEVER = Long.MAX_VALUE;
 
   private final PriorityQueue<Front> fronts;
   private final int batchSize;
+  private final boolean isFlood;
   private final Function<PooledTransaction, @Nullable PooledTransaction> successor;
   private final ToLongFunction<Key> nonceAtParent;
   private final Map<Hash, PooledTransaction> drawn = new ConcurrentHashMap<>();
@@ -45,11 +50,13 @@ final class Selection implements Candidates {
 
   Selection(
       List<PooledTransaction> firsts,
+      int pooled,
       int batchSize,
       Function<PooledTransaction, @Nullable PooledTransaction> successor,
       ToLongFunction<Key> nonceAtParent) {
     this.fronts = new PriorityQueue<>(firsts.stream().map(first -> new Front(first, 0)).toList());
     this.batchSize = batchSize;
+    this.isFlood = pooled > (long) BLOCKS_OF_A_FLOOD * batchSize;
     this.successor = successor;
     this.nonceAtParent = nonceAtParent;
   }
@@ -63,7 +70,7 @@ final class Selection implements Candidates {
         drawn.put(entry.transaction.hash(), entry);
         batch.add(entry.transaction);
         if (successor.apply(entry) instanceof PooledTransaction next) {
-          fronts.add(new Front(next, turn + 1));
+          fronts.add(new Front(next, isFlood ? turn + 1 : 0));
         }
       }
     }

@@ -103,7 +103,7 @@ public final class TransactionPool {
   /** For a block of at most {@code count}. No number of refusals leaves it short of that. */
   public synchronized Candidates candidates(Header parent, int count) {
     return new Selection(
-        queues.firsts(), count, this::readyAfter, sender -> nonceAt(parent, sender));
+        queues.firsts(), queues.size(), count, this::readyAfter, sender -> nonceAt(parent, sender));
   }
 
   public synchronized int size() {

@@ -16,7 +16,7 @@ class TransactionPoolTest extends PoolFixture {
   }
 
   @Test
-  void offersTheHighestTipFirstThenSendersInTurnAndKeepsNoncesRising() {
+  void offersTheHighestTipFirstThenTheOldestAndKeepsNoncesRising() {
     offer(
         sentBy(1, 0, 0),
         sentBy(1, 1, 9),
@@ -29,9 +29,20 @@ class TransactionPoolTest extends PoolFixture {
             sentBy(3, 0, 5),
             sentBy(1, 0, 0),
             sentBy(1, 1, 9),
+            sentBy(1, 2, 0),
             sentBy(2, 0, 0),
-            sentBy(2, 1, 0),
-            sentBy(1, 2, 0));
+            sentBy(2, 1, 0));
+  }
+
+  @Test
+  void sendersTakeTurnsOnceMoreThanThreeBlocksWorthIsPooled() {
+    offer(sentBy(1, 0, 0), sentBy(1, 1, 0), sentBy(1, 2, 0), sentBy(1, 3, 0));
+    offer(sentBy(2, 0, 0), sentBy(2, 1, 0));
+    assertThat(pool.candidates(pool.head(), 2).nextBatch())
+        .containsExactly(sentBy(1, 0, 0), sentBy(1, 1, 0));
+    offer(sentBy(2, 2, 0));
+    assertThat(pool.candidates(pool.head(), 2).nextBatch())
+        .containsExactly(sentBy(1, 0, 0), sentBy(2, 0, 0));
   }
 
   @Test
