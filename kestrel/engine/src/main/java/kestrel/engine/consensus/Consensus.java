@@ -279,7 +279,7 @@ public final class Consensus {
     }
     progress.noteHead();
     heartbeats.dropStale();
-    if (heartbeats.leadClock()) {
+    if (heartbeats.leadClock(progress.slotsSinceFinality())) {
       return true;
     }
     keys.contest(placement.takeFreshSeals());

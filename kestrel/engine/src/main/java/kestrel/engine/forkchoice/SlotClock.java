@@ -60,6 +60,11 @@ public final class SlotClock {
     return finalizedMillis > wallMillis();
   }
 
+  /** F's slot. Only for a node that is led. */
+  public long finalizedSlot() {
+    return params.slotAt(finalizedMillis);
+  }
+
   /** Has this run whenever the time has been moved, by any means. */
   void onChange(Runnable listener) {
     changed = listener;

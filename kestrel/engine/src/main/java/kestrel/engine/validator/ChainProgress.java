@@ -61,7 +61,11 @@ public final class ChainProgress {
     return clock.slotsSince(headMillis) >= STALL_SLOTS;
   }
 
+  public long slotsSinceFinality() {
+    return clock.slotsSince(finalizedMillis);
+  }
+
   boolean hasFinalityStalled() {
-    return clock.slotsSince(finalizedMillis) >= STALL_SLOTS;
+    return slotsSinceFinality() >= STALL_SLOTS;
   }
 }

@@ -30,6 +30,9 @@ public final class HeartbeatPool {
   /** Or one signed by a clock that was far ahead would hide its member's later ones. */
   private static final int KEPT_SLOTS = 4;
 
+  /** Longer than a heartbeat is kept, and than it takes a stall to make members beat. */
+  private static final int SET_BACK_SLOTS = 5;
+
   private record Held(Heartbeat heartbeat, long sinceMillis) {
     Beat beat() {
       return heartbeat.beat();
@@ -95,15 +98,25 @@ public final class HeartbeatPool {
     byMember.values().removeIf(List::isEmpty);
   }
 
-  /** Chain clocks start at different moments, so a led node joins those ahead. Says if it did. */
-  public boolean leadClock() {
+  /**
+   * Chain clocks start at different moments, so a led node joins the slot that more than f members
+   * have reached. Says if it did.
+   *
+   * <p>It goes back only in a stall, when every led member beats. Their latest heartbeats then hide
+   * any old ones that a stranger replays.
+   */
+  public boolean leadClock(long slotsSinceFinality) {
     int tolerated = votes.set().tolerated();
     if (!clock.isLed() || byMember.size() <= tolerated) {
       return false;
     }
     long[] slots = byMember.values().stream().mapToLong(HeartbeatPool::slotOf).sorted().toArray();
     long reached = slots[slots.length - 1 - tolerated];
-    if (reached <= clock.slot()) {
+    boolean isAloneAhead =
+        reached < clock.slot() - SET_BACK_SLOTS
+            && slots.length >= votes.set().threshold()
+            && slotsSinceFinality >= SET_BACK_SLOTS;
+    if (reached <= clock.slot() && !isAloneAhead) {
       return false;
     }
     clock.leadTo(reached);
@@ -159,8 +172,8 @@ public final class HeartbeatPool {
   private boolean isNear(Beat beat) {
     long slot = clock.slot();
     return slot >= 0
-        && beat.slot() >= slot - nearSlots
-        && (beat.slot() <= slot + nearSlots || clock.isLed());
+        && ((beat.slot() >= slot - nearSlots && beat.slot() <= slot + nearSlots)
+            || (clock.isLed() && beat.slot() >= clock.finalizedSlot()));
   }
 
   private static long slotOf(List<Held> held) {

@@ -85,7 +85,7 @@ public final class HeartbeatSender {
     }
     boolean isWanted =
         progress.hasFinalityStalled()
-            && (progress.hasHeadStalled() || heartbeats.showsSilentMember());
+            && (clock.isLed() || progress.hasHeadStalled() || heartbeats.showsSilentMember());
     return isWanted ? Challenge.NONE : null;
   }
 }
