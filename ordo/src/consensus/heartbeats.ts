@@ -9,8 +9,6 @@ import type { ValidatorSet } from "./set.js";
 /** How far apart two good clocks may be. */
 export const CLOCK_SPREAD_MILLIS = 1000;
 const HELD_SLOTS = 4;
-/** A led node goes back only by more than this, and only once F has stood still for as long. */
-const SET_BACK_SLOTS = 5;
 
 type Held = Heartbeat & { atTimer: number };
 
@@ -46,7 +44,7 @@ export class Heartbeats {
   }
 
   /** Drops those that are old or no longer near. Returns true if the others then move the clock. */
-  keepTime(finalizedAtTimer: number): boolean {
+  keepTime(): boolean {
     const { clock } = this;
     for (const [key, held] of this.byMember) {
       const kept = held.filter(
@@ -58,19 +56,14 @@ export class Heartbeats {
     if (!clock.isLed) return false;
     const slots = [...this.byMember.values()].map(([{ slot }]) => slot).sort((a, b) => b - a);
     const reached = slots.at(this.set.f) ?? -1;
-    const isFarAhead =
-      reached < clock.slot - SET_BACK_SLOTS &&
-      slots.length >= this.set.t &&
-      clock.slotsSince(finalizedAtTimer) >= SET_BACK_SLOTS;
-    if (reached <= clock.slot && !isFarAhead) return false;
-    clock.setTo(reached);
+    if (reached <= clock.slot) return false;
+    clock.leadTo(reached);
     return true;
   }
 
   private isNear(beat: Heartbeat): boolean {
-    const { slot, slots, isLed, finalizedSlot } = this.clock;
+    const { slot, slots, isLed } = this.clock;
     const reach = 2 + Math.floor(CLOCK_SPREAD_MILLIS / slots.millis);
-    if (slot < 0) return false;
-    return Math.abs(beat.slot - slot) <= reach || (isLed && beat.slot >= finalizedSlot);
+    return slot >= 0 && beat.slot >= slot - reach && (isLed || beat.slot <= slot + reach);
   }
 }

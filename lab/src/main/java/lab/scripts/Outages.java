@@ -92,7 +92,7 @@ final class Outages {
   }
 
   void beat() {
-    long aheadSlots = dice.percent(10) ? dice.oneOf(1, 3, 50) : 0;
+    long aheadSlots = dice.percent(20) ? dice.oneOf(1, 3, 50, 50, -5, -6, -45) : 0;
     int oddPercent = dice.oneOf(0, 0, 20, 60);
     List<Heartbeat> beats = new ArrayList<>();
     for (Key member : dice.percent(85) ? stage.others() : stage.cast) {

@@ -169,4 +169,41 @@ class ComingBackTest {
     story.at(story.now + 16 * Story.SLOT);
     assertThat(story.node.clock().slot()).isEqualTo(early.slot() + 15);
   }
+
+  @Test
+  void aLedNodeThatIsAloneFarAheadFollowsAQuorumBack() {
+    Story story = stalledInTheFuture();
+    long behind = story.finalized().slot() + 2;
+    story.beatIn(behind, 1);
+    assertThat(story.node.clock().slot()).isGreaterThan(behind + 5);
+    story.beatIn(behind, 2);
+    assertThat(story.node.clock().slot()).isEqualTo(behind);
+  }
+
+  @Test
+  void replayedHeartbeatsDoNotTakeBackALedNodeThatHearsItsFellows() {
+    Story story = stalledInTheFuture();
+    long slot = story.node.clock().slot();
+    story.beat(1);
+    story.beatIn(story.finalized().slot(), 1, 2, 3);
+    assertThat(story.node.clock().slot()).isEqualTo(slot);
+  }
+
+  @Test
+  void aLedNodeBeatsInAStallEvenIfItsHeadMoves() {
+    Story story = stalledInTheFuture();
+    story.valid(story.block(story.node.head(), story.node.clock().slot()));
+    story.beats.clear();
+    story.at(story.now + Story.SLOT);
+    assertThat(story.beats).isNotEmpty();
+  }
+
+  /** F is an hour ahead, and has not moved for twenty slots' time, which ends late in a slot. */
+  private static Story stalledInTheFuture() {
+    Story story = new Story(4, 0);
+    story.atSlot(0);
+    story.finalizeBy(story.valid(story.block(story.genesis, story.slotWhere(1, 0, 600))), 1, 2, 3);
+    story.at(story.now + 20 * Story.SLOT);
+    return story;
+  }
 }

@@ -238,14 +238,13 @@ final class Story {
   }
 
   void beat(int... members) {
+    beatIn(node.clock().slot(), members);
+  }
+
+  void beatIn(long slot, int... members) {
     for (int member : members) {
       Beat beat =
-          new Beat(
-              node.position(),
-              node.clock().slot(),
-              node.head().hash(),
-              Challenge.NONE,
-              Beat.Standing.VOTING);
+          new Beat(node.position(), slot, node.head().hash(), Challenge.NONE, Beat.Standing.VOTING);
       node.heartbeats(List.of(heartbeat(set.member(member), beat)));
     }
     settle();
