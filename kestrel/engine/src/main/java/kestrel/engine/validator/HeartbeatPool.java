@@ -30,8 +30,8 @@ public final class HeartbeatPool {
   /** Or one signed by a clock that was far ahead would hide its member's later ones. */
   private static final int KEPT_SLOTS = 4;
 
-  /** Longer than a heartbeat is kept, and than it takes a stall to make members beat. */
-  private static final int SET_BACK_SLOTS = 5;
+  /** Longer than it takes a stall to make every led member beat. */
+  private static final int STALL_SLOTS_TO_GO_BACK = 5;
 
   private record Held(Heartbeat heartbeat, long sinceMillis) {
     Beat beat() {
@@ -113,9 +113,9 @@ public final class HeartbeatPool {
     long[] slots = byMember.values().stream().mapToLong(HeartbeatPool::slotOf).sorted().toArray();
     long reached = slots[slots.length - 1 - tolerated];
     boolean isAloneAhead =
-        reached < clock.slot() - SET_BACK_SLOTS
+        reached < clock.slot() - 1
             && slots.length >= votes.set().threshold()
-            && slotsSinceFinality >= SET_BACK_SLOTS;
+            && slotsSinceFinality >= STALL_SLOTS_TO_GO_BACK;
     if (reached <= clock.slot() && !isAloneAhead) {
       return false;
     }
