@@ -9,8 +9,8 @@ const LED_PAST_HEAD_SLOTS = 3;
 export class Clock {
   /** It starts with the process, and only runs forward. */
   timer = 0;
-  /** When F's slot starts. Genesis leads nobody. */
-  private finalizedMillis = -Infinity;
+  /** F's slot. Genesis leads nobody. */
+  finalizedSlot = -Infinity;
   private chain = { setTo: -Infinity, atTimer: 0 };
 
   constructor(
@@ -27,7 +27,7 @@ export class Clock {
   }
 
   get isLed(): boolean {
-    return this.finalizedMillis > this.wall;
+    return this.slots.start(this.finalizedSlot) > this.wall;
   }
 
   /** The current slot. Negative before genesis. */
@@ -49,22 +49,21 @@ export class Clock {
     return this.slotsSince(0);
   }
 
-  /** Whenever F is loaded or moves. */
+  /** Whenever F is loaded or moves. A slot in the future never sets the chain clock back. */
   follow(finalized: Header): void {
     if (finalized.number === 0) return;
-    this.finalizedMillis = this.slots.start(finalized.slot);
-    this.leadTo(finalized.slot);
+    this.finalizedSlot = finalized.slot;
+    if (!this.isLed || this.slots.start(finalized.slot) > this.chainMillis)
+      this.setTo(finalized.slot);
   }
 
   /** Whenever the head changes. A led node that is far past it has run ahead of the others. */
   meet({ slot, rank }: Header): void {
-    if (!this.isLed || slot >= this.slot - LED_PAST_HEAD_SLOTS) return;
-    this.chain = { setTo: this.slots.window(slot, rank), atTimer: this.timer };
+    if (this.isLed && slot < this.slot - LED_PAST_HEAD_SLOTS) this.setTo(slot, rank);
   }
 
-  /** Sets the chain clock to the start of a slot. A slot in the future never sets it back. */
-  leadTo(slot: number): void {
-    const setTo = this.slots.start(slot);
-    if (setTo <= this.wall || setTo > this.chainMillis) this.chain = { setTo, atTimer: this.timer };
+  /** Sets the chain clock to the start of a slot, and a width for each lower rank. */
+  setTo(slot: number, rank = 0): void {
+    this.chain = { setTo: this.slots.window(slot, rank), atTimer: this.timer };
   }
 }

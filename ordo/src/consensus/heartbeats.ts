@@ -5,6 +5,7 @@ import { encode } from "../codec/scale.js";
 import { Beat, type Heartbeat } from "../codec/votes.js";
 import type { Clock } from "./clock.js";
 import type { ValidatorSet } from "./set.js";
+import { STALL_SLOTS } from "./slots.js";
 
 /** How far apart two good clocks may be. */
 export const CLOCK_SPREAD_MILLIS = 1000;
@@ -44,7 +45,7 @@ export class Heartbeats {
   }
 
   /** Drops those that are old or no longer near. Returns true if the others then move the clock. */
-  keepTime(): boolean {
+  keepTime(finalizedAtTimer: number): boolean {
     const { clock } = this;
     for (const [key, held] of this.byMember) {
       const kept = held.filter(
@@ -56,14 +57,19 @@ export class Heartbeats {
     if (!clock.isLed) return false;
     const slots = [...this.byMember.values()].map(([{ slot }]) => slot).sort((a, b) => b - a);
     const reached = slots.at(this.set.f) ?? -1;
-    if (reached <= clock.slot) return false;
-    clock.leadTo(reached);
+    const isFarAhead =
+      reached < clock.slot - 1 &&
+      slots.length >= this.set.t &&
+      clock.slotsSince(finalizedAtTimer) >= STALL_SLOTS;
+    if (reached <= clock.slot && !isFarAhead) return false;
+    clock.setTo(reached);
     return true;
   }
 
   private isNear(beat: Heartbeat): boolean {
-    const { slot, slots, isLed } = this.clock;
+    const { slot, slots, isLed, finalizedSlot } = this.clock;
     const reach = 2 + Math.floor(CLOCK_SPREAD_MILLIS / slots.millis);
-    return slot >= 0 && beat.slot >= slot - reach && (isLed || beat.slot <= slot + reach);
+    if (slot < 0) return false;
+    return Math.abs(beat.slot - slot) <= reach || (isLed && beat.slot >= finalizedSlot);
   }
 }

@@ -54,7 +54,9 @@ export function beat(node: Consensus): Firing | undefined {
   const isLong = (sinceTimer: number) => clock.slotsSince(sinceTimer) >= BEAT_AFTER_SLOTS;
   const isWanted =
     isLong(tree.finalizedAtTimer) &&
-    (isLong(tree.headAtTimer) || heartbeats.all.some(({ standing }) => standing !== VOTING));
+    (clock.isLed ||
+      isLong(tree.headAtTimer) ||
+      heartbeats.all.some(({ standing }) => standing !== VOTING));
   const isTime = tree.head.header.slot === slot || clock.millisIntoSlot >= clock.slots.half;
   const due = node.beaters.filter(({ voting, lastBeatSlot, fold }) => {
     const hasWaited = isTime || lastBeatSlot === undefined;

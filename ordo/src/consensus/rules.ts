@@ -57,7 +57,7 @@ export function* fire(node: Consensus): Generator<Effect> {
     while (node.logsChanged) yield* saveLogs(node);
     node.tree.place();
     node.tree.keepTime();
-    if (node.heartbeats.keepTime()) continue;
+    if (node.heartbeats.keepTime(node.tree.finalizedAtTimer)) continue;
     let firing: Firing | undefined;
     for (const rule of RULES) firing ??= rule(node);
     if (!firing) return;

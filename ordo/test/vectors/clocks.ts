@@ -18,6 +18,15 @@ function led(s: Story) {
   return chain;
 }
 
+/** A led node, 3 slots after F moved, that heartbeats have taken to its head's slot, 120. */
+function farAhead(s: Story) {
+  const [, , , d] = led(s);
+  const far = s.child(d, 120);
+  s.tick(1, 3 * LED_SLOT, { head: d }).heartbeats(s.beats([1, 2], 120));
+  s.give(far, "valid", { head: far });
+  return { d, far };
+}
+
 /** The first author of slot 1 starts in it, and then gets heartbeats from two others. */
 function silentAuthor(log: Log, isAllowed: boolean): Stories[string] {
   return (s, genesis) => {
@@ -197,6 +206,35 @@ const JUMPS: Stories = {
     const [a, , c, d] = led(s);
     s.heartbeats(s.beats([1], 9000), { head: a }).heartbeats(s.beats([2], 102), { head: c });
     return s.heartbeats(s.beats([3], 103), { head: d });
+  },
+
+  "S7: a led node beats once F has stood still, though its head moves": (s) => {
+    s.start({ own: [0], log: { floor: 9 } });
+    const [, , c] = led(s);
+    s.tick(1, 2 * LED_SLOT, { head: c }).tick(1, 3 * SLOT - 1);
+    return s.tick(1, 3 * SLOT, { signed: s.beats([0], 102, { head: c }) });
+  },
+
+  "S7: it takes t heartbeats, from F's slot on, to set a led node back": (s) => {
+    const { d, far } = farAhead(s);
+    s.tick(1, 7 * LED_SLOT).heartbeats(s.beats([1, 2], 103), { head: far });
+    return s.heartbeats(s.beats([0], 99), { head: far }).heartbeats(s.beats([0], 100), { head: d });
+  },
+
+  "S7: heartbeats set a led node back only by more than 1 slot": (s) => {
+    const { far } = farAhead(s);
+    const next = s.child(far, 124);
+    s.tick(1, 7 * LED_SLOT).give(next, "valid", { head: next });
+    s.heartbeats(s.beats(OTHERS, 123), { head: next });
+    return s.tick(1, 8 * LED_SLOT - 1, { head: next }).tick(1, 8 * LED_SLOT, { head: far });
+  },
+
+  "S7: heartbeats do not set a led node back while F moves": (s) => {
+    const [a, , , d] = led(s);
+    const far = s.child(d, 120);
+    s.valid(far).heartbeats(s.beats([1, 2], 120), { head: far });
+    s.tick(1, 4 * SLOT).heartbeats(s.beats(OTHERS, 100), { head: far });
+    return s.tick(1, 5 * SLOT - 1, { head: far }).tick(1, 5 * SLOT, { head: a });
   },
 
   "S7: heartbeats do not move a node that is not led": (s, _, a, b) => {
