@@ -89,18 +89,22 @@ public final class Cluster implements Supplier<Map<String, Object>> {
       node.timeline.at(micros, () -> node.handle(new Event.Tick()));
     }
     runUntilSlot(0);
-    nodes.subList(validators - offline, validators).forEach(TimedNode::goOffline);
+    long cutMicros = 1000 * (params.slotStartMillis(FIRST_MEASURED_SLOT) + dice.nextInt(6000));
+    nodes
+        .subList(validators - offline, validators)
+        .forEach(node -> node.timeline.at(cutMicros, node::goOffline));
     scheduleLoad();
     runUntilSlot(FIRST_MEASURED_SLOT);
     nodes.forEach(node -> node.meter.isOn = true);
     runUntilSlot(FIRST_MEASURED_SLOT + slots);
     nodes.forEach(node -> node.meter.isOn = false);
+    runUntilSlot(FIRST_MEASURED_SLOT + slots + 4);
     return report();
   }
 
   /** What is measured was submitted in whole slots that leave two more for it to be finalized. */
   private void scheduleLoad() {
-    List<TimedNode> online = nodes.stream().filter(node -> !node.isOffline()).toList();
+    List<TimedNode> online = nodes.subList(0, validators - offline);
     long count = rate * params.slotMillis() / 1000 * (FIRST_MEASURED_SLOT + slots);
     for (int serial = 0; serial < count; serial++) {
       long micros = GENESIS_MILLIS * 1000 + serial * 1_000_000L / rate;

@@ -26,9 +26,11 @@ final class Costs {
 
   private static final long[][] ROUND_TRIP_MILLIS = {{4, 80, 200}, {80, 4, 140}, {200, 140, 4}};
 
+  private static final int DISTANCE = Integer.getInteger("distance", 1);
+
   private Costs() {}
 
   static long oneWay(int fromNode, int toNode) {
-    return ROUND_TRIP_MILLIS[fromNode % 3][toNode % 3] * 500;
+    return ROUND_TRIP_MILLIS[fromNode % 3][toNode % 3] * 500 * DISTANCE;
   }
 }

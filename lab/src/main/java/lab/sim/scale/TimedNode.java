@@ -56,6 +56,8 @@ final class TimedNode {
   private final ChainDisk chain;
   private final long[] workerFreeMicros = new long[Costs.WORKERS];
   private final SequencedSet<Transaction> pool = new LinkedHashSet<>();
+  private final SequencedSet<Transaction> unfinalized = new LinkedHashSet<>();
+  private final Map<Hash, Header> stored = new HashMap<>();
   private final BitSet included = new BitSet();
   private final Map<Transaction, Long> submittedMicros = new HashMap<>();
   private final Map<Hash, Integer> hops = new HashMap<>();
@@ -205,6 +207,7 @@ final class TimedNode {
           List<Transaction> fresh =
               transactions.stream().filter(each -> !included.get(Cluster.serialOf(each))).toList();
           pool.addAll(fresh);
+          unfinalized.addAll(fresh);
           handle(new Event.Pooled(RankedTransaction.equally(fresh), local));
           if (!local) {
             handle(new Event.Admitted(transactions.size()));
@@ -214,6 +217,8 @@ final class TimedNode {
 
   private void store(Block block) {
     chain.store(block);
+    stored.put(block.hash(), block.header());
+    meter.count("blocks held", 1);
     sampleSinceSlot("ms to hold a block", block.header());
     if (cluster.isMeasured(block.header().slot())) {
       meter.sample("hops of a block", hopsOf(block.header()));
@@ -221,8 +226,19 @@ final class TimedNode {
   }
 
   private void build(Effect.Build build) {
-    Body body = new Body(pool.stream().limit(build.maxTransactions()).toList());
     Header parent = build.parent();
+    Set<Transaction> taken = new HashSet<>();
+    for (Header at = stored.get(parent.hash()); at != null; at = stored.get(at.parentHash())) {
+      taken.addAll(transactionsOf(at));
+    }
+    Body body =
+        new Body(
+            unfinalized.stream()
+                .filter(each -> !taken.contains(each))
+                .limit(build.maxTransactions())
+                .toList());
+    kestrel.protocol.block.AuthorSchedule.BUILT_BY.put(
+        List.of(parent.hash(), build.slot(), build.rank()), build.author());
     UnsealedHeader header =
         new UnsealedHeader(
             parent.hash(),
@@ -247,6 +263,7 @@ final class TimedNode {
           handle(new Event.Executed(header.hash(), true));
           transactions.forEach(each -> included.set(Cluster.serialOf(each)));
           transactions.forEach(pool::remove);
+          unfinalized.addAll(transactions);
           handle(new Event.Unpooled(transactions));
         });
   }
@@ -263,6 +280,9 @@ final class TimedNode {
     chain.finalizeBy(finalize);
     for (Header header : finalize.chain()) {
       sampleSinceSlot("ms to finality", header);
+      meter.count("blocks finalized", 1);
+      stored.remove(header.hash());
+      transactionsOf(header).forEach(unfinalized::remove);
       for (Transaction transaction : transactionsOf(header)) {
         Long micros = submittedMicros.remove(transaction);
         if (micros != null) {

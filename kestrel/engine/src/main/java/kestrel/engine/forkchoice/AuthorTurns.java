@@ -88,7 +88,7 @@ public final class AuthorTurns {
     long current = clock.slot();
     if (current != slot) {
       boolean isTelling = current == slot + 1 && hearing.size() >= threshold.getAsInt();
-      heard = isTelling ? hearing : null;
+      heard = isTelling && AuthorSchedule.RULE.matches("voters|patient") ? hearing : null;
       hearing = new HashSet<>();
       lastOrder = null;
       slot = current;

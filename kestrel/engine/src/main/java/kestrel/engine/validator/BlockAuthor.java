@@ -22,6 +22,9 @@ public final class BlockAuthor {
   private final Outbox outbox;
   private Effect.@Nullable Build building;
   private @Nullable UnsealedHeader built;
+  private @Nullable LiveBlock seenHead;
+  private boolean wasHeadLate;
+  private long lastMillis;
 
   /** The last build that gave no block, which would give none again. */
   private Effect.@Nullable Build failed;
@@ -44,6 +47,8 @@ public final class BlockAuthor {
   /** F9's Author, in two halves with the build between them. */
   public boolean author(long nowMillis) {
     long slot = genesis.params().slotAt(nowMillis);
+    lastMillis = nowMillis;
+    dueMillis(slot, 0, tree.head());
     if (building == null) {
       return build(slot, nowMillis);
     }
@@ -127,6 +132,14 @@ public final class BlockAuthor {
                     && turns.turnOf(child) < turn);
     long due = params.windowMillis(slot, isBodyComing ? turn + 1 : turn);
     boolean isLagging = head.number() > tree.finalized().number() + 1;
+    if (head != seenHead) {
+      seenHead = head;
+      wasHeadLate =
+          head.header.slot() == slot && head != tree.finalized()
+              ? lastMillis - params.windowMillis(slot, turns.turnOf(head)) > params.slotMillis() / 6
+              : head.number() > 0;
+    }
+    isLagging |= wasHeadLate && kestrel.protocol.block.AuthorSchedule.RULE.equals("patient");
     return isLagging ? Math.max(due, params.thirdsMillis(slot, turn)) : due;
   }
 

@@ -9,6 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Who may author in a slot (B2), and so whose seal a header must carry (B3). */
 public final class AuthorSchedule {
+  /** For the comparison in journal/voters-first.md: three, plain, parent, voters or patient. */
+  public static final String RULE = System.getProperty("rule", "voters");
+
+  /** Stands in for a header that names its author. The simulator fills it. */
+  public static final java.util.Map<List<Object>, Key> BUILT_BY =
+      new java.util.concurrent.ConcurrentHashMap<>();
+
   private AuthorSchedule() {}
 
   /** The slot's authors by rank, drawn from the set last announced in the parent's ancestry. */
@@ -21,6 +28,15 @@ public final class AuthorSchedule {
       Hash draw = Hash.of(new ScaleWriter().hash(seed).u64(slot).u8(rank).toBytes());
       authors.add(
           remaining.remove((int) Long.remainderUnsigned(draw.firstU64(), remaining.size())));
+    }
+    if (RULE.equals("parent") && parent.number() > 0) {
+      Key last = BUILT_BY.get(List.of(parent.parentHash(), parent.slot(), parent.rank()));
+      if (last != null && !authors.getFirst().equals(last)) {
+        if (!authors.remove(last)) {
+          authors.removeLast();
+        }
+        authors.add(1, last);
+      }
     }
     return authors;
   }

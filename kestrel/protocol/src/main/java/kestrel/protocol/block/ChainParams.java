@@ -25,7 +25,7 @@ public record ChainParams(
     return new ChainParams(
         genesisMillis,
         slotMillis,
-        MAX_RANKS,
+        System.getProperty("rule", "").equals("three") ? 3 : MAX_RANKS,
         2000,
         2 << 20,
         100_000_000,
