@@ -74,9 +74,15 @@ public final class LocalValidators {
     keys.values().forEach(own -> own.voting = false);
   }
 
-  /** S3: on starting and on entering a set, the logs' votes for it are held. */
+  /**
+   * S3: on starting and on entering a set, the logs' votes for it are held. So are a contested
+   * key's, since repeating a signature makes no new one.
+   */
   public void repeatLoggedVotes() {
-    for (LocalValidator own : active()) {
+    if (failed) {
+      return;
+    }
+    for (LocalValidator own : keys.values()) {
       for (Ballot ballot : own.log.votes()) {
         if (ballot.position().setId() == votes.position().setId()) {
           order(own, new SigningRequest.Repeat(own.key, ballot));
