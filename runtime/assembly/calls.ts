@@ -41,14 +41,14 @@ const MAX_CODE_SIZE: u32 = 262_144;
 
 // Each limit leaves slack over the call's worst case, so that its outcome never depends on fuel.
 const TRANSFER_FUEL: u64 = 800_000;
-/** Mostly for reading the largest old value, whose deposit is returned. */
-const WRITE_FUEL: u64 = 1_200_000;
-/** The toll of two nodes, for a read and a write, however deep the key lies (spec H5). */
-const WRITE_FUEL_PER_KEY_BYTE: u64 = 81_000;
+/** Mostly for reading the largest old value, and for the clears that precede a write. */
+const WRITE_FUEL: u64 = 2_000_000;
+/** The toll of two nodes, for each of the nine calls that a write makes, however deep the key lies (spec H5). */
+const WRITE_FUEL_PER_KEY_BYTE: u64 = 362_000;
 const WRITE_FUEL_PER_VALUE_BYTE: u64 = 60;
 /** Mostly room for `next_key` to skip 1,000 keys that the block has removed (spec H3). */
 const CLEAR_FUEL: u64 = 52_000_000;
-const CLEAR_FUEL_PER_KEY: u64 = 1_000_000;
+const CLEAR_FUEL_PER_KEY: u64 = 2_000_000;
 const BATCH_FUEL: u64 = 100_000;
 const STAKING_FUEL: u64 = 4_000_000;
 const UPGRADE_FUEL: u64 = 4_000_000;

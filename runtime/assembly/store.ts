@@ -9,10 +9,12 @@ import { clear, set, Span } from "./host";
 import { ABSENT, get, Keys, nextKey } from "./storage";
 
 const DEPOSIT_PER_BYTE: u64 = 1_000_000;
+const CLEARS_PER_WRITE = 7;
 
 export function put(owner: AccountId, userKey: Span, value: Span): Result {
   const key = Keys.userData(owner, userKey);
   const held = depositFor(key, get(key));
+  clearAtFullPrice(key);
   set(key, value);
   return changeDeposit(owner, held, depositFor(key, value));
 }
@@ -20,7 +22,7 @@ export function put(owner: AccountId, userKey: Span, value: Span): Result {
 export function remove(owner: AccountId, userKey: Span): Result {
   const key = Keys.userData(owner, userKey);
   const held = depositFor(key, get(key));
-  clear(key);
+  clearAtFullPrice(key);
   return changeDeposit(owner, held, 0);
 }
 
@@ -33,13 +35,22 @@ export function clearFrom(owner: AccountId, start: Span, most: u32, events: Even
     const value = get(key);
     if (value != ABSENT) {
       held += depositFor(key, value);
-      clear(key);
+      clearAtFullPrice(key);
       cleared++;
     }
     if (cleared < most) key = nextKey(key);
   }
   events.emit(Event.Cleared).accountId(owner).u32(cleared);
   return changeDeposit(owner, held, 0);
+}
+
+/**
+ * An owner chooses its keys, and so can put ten full branches above each item without paying a toll
+ * (spec H5). A write stores those again. Repeating the call is how a program pays for that, and
+ * multiplies any toll by as much.
+ */
+function clearAtFullPrice(key: Span): void {
+  for (let i = 0; i < CLEARS_PER_WRITE; i++) clear(key);
 }
 
 function depositFor(key: Span, value: Span): u64 {

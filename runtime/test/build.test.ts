@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "f00ea59fbba1063621a84e5e039a97e0292c080ecd5ff98afd1b5147487fcea6",
-  "2a060eb2580af67051c47773df0a2b72a91806c76a57ae0467088625a61246e1",
+  "66c96791fc0ec035ad3c3f50549886c804833defc1e44412bc7c8832db4fa605",
+  "5100416b69472b1571c280740ba21c33e0b4651911249756630995803741435e",
 ];
 
 test("the build gives the same bytes on every machine", () => {

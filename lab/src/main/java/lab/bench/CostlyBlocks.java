@@ -52,7 +52,7 @@ final class CostlyBlocks {
     MEMORY,
     /** Transfers with signatures that only ZIP-215 accepts, so each is checked twice. */
     ODD_SIGNATURES,
-    /** Each put is under a comb: 432 keys that each part from the rest one nibble later. */
+    /** Each put is under a comb: 208 keys that each part from the rest one nibble later. */
     DEEP_PUTS;
 
     Receipt.Outcome outcome() {
@@ -74,7 +74,7 @@ final class CostlyBlocks {
   private static final int TRANSFER_BATCHES = 400;
   private static final int MASKING_BYTES = 20 << 16;
   private static final int COMBS_PER_BLOCK = 1;
-  private static final int TEETH = 432;
+  private static final int TEETH = 208;
 
   /** Enough for any batch's fee and payments. */
   private static final long BATCH_COST = 100_000_000_000L;

@@ -56,8 +56,8 @@ final class ImportBench implements Callable<Integer> {
 
   @Option(
       names = "--deep-keys",
-      description = "In the block of deep puts. 4400 fill it, after 232 blocks of set-up.")
-  private int deepKeys = 64;
+      description = "In the block of deep puts. 48 fill it; each takes a block of set-up.")
+  private int deepKeys = 48;
 
   @Option(
       names = "--cores",

@@ -56,7 +56,7 @@ public sealed interface Call extends Encodable {
 
     @Override
     public long limit() {
-      return 1_200_000 + 81_000L * key.length + 60L * value.length;
+      return 2_000_000 + 362_000L * key.length + 60L * value.length;
     }
   }
 
@@ -68,7 +68,7 @@ public sealed interface Call extends Encodable {
 
     @Override
     public long limit() {
-      return 1_200_000 + 81_000L * key.length;
+      return 2_000_000 + 362_000L * key.length;
     }
   }
 
@@ -81,7 +81,7 @@ public sealed interface Call extends Encodable {
 
     @Override
     public long limit() {
-      return 52_000_000 + 1_000_000L * count;
+      return 52_000_000 + 2_000_000L * count;
     }
   }
 
