@@ -261,7 +261,7 @@ function depositsAndCouncil(): Vector[] {
 
   const put = ledger.call(saver, [3, 0, bytes("k"), bytes(filled(10))]);
   const transfer = ledger.call(other, [1, 3, address(H("new")), amount(STAKE)]);
-  const [deposit, afterPut] = [1_000_000n * (64n + 2n + 11n), 10n * STAKE - fee(put, 1_281_600)];
+  const [deposit, afterPut] = [1_000_000n * (64n + 2n + 11n), 10n * STAKE - fee(put, 2_362_600)];
   const misnamed = signed({ ...other, scheme: 0 }, ledger.hash, 1, [1, 3, address(H("new")), 0]);
   ledger.builds("an item, and a transfer under sr25519", [put, transfer, [misnamed, null]]);
   ledger.holds(
@@ -273,7 +273,7 @@ function depositsAndCouncil(): Vector[] {
   ledger.builds("the item is deleted", [deletion]);
   ledger.holds("the deposit is back", [
     accountOf(saver),
-    account(afterPut - fee(deletion, 1_281_000), 0n, 2),
+    account(afterPut - fee(deletion, 2_362_000), 0n, 2),
   ]);
 
   const smaller = join(uint(2, 4), vec(keysOf(council[0], council[1])));
