@@ -15,7 +15,7 @@ The pages were wrong or silent in four places, each settled by running the progr
 
 | The page said | The program does |
 |---|---|
-| `compute.run` needs 284 units of stack besides its frames | 403 |
+| `compute.run` needs 284 units of stack besides its frames | 403 at the time. It moves with the compiled code |
 | A page of events ends at "about 2 MiB" | It ends with the transaction that takes its encoding over 2 MiB |
 | Vacating a seat uses a change | Not the only seat, which stays |
 | `Elected` and `Leaving` "are stored" | Even if empty or unchanged |

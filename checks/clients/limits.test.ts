@@ -56,8 +56,8 @@ for (const client of CLIENTS) {
       const receipts = await block([
         run(999, 9, 9, 0, used),
         run(999, 9, 9, 0, used - 1),
-        run(0, 394, 15, 0, 1e7),
-        run(0, 373, 35, 0, 1e7),
+        run(0, 374, 34, 0, 1e7),
+        run(0, 353, 54, 0, 1e7),
         run(0, 0, 0, 2 ** 24, 1e7),
         run(0, 0, 0, 2 ** 24 + 1, 1e7),
       ]);
@@ -89,7 +89,7 @@ for (const client of CLIENTS) {
         put(longest(0), repeat(1, 65_536)),
         put("0x", "0x"),
         tx.store.delete(longest(0)),
-        tx.utility.batchAll(range(16).map((index) => put(longest(index), "0x"))),
+        tx.utility.batchAll(range(4).map((index) => put(longest(index), "0x"))),
         tx.staking.bond(2n ** 65n),
         tx.staking.bond(2n ** 65n),
         register(genesisHash, { owner: alice, key: person("voting key") }),
@@ -108,7 +108,7 @@ for (const client of CLIENTS) {
       const thousand = range(100).map((high) =>
         range(10).map((low) => join(u8(1), u8(high), u8(low))),
       );
-      const sixtyFour = range(4).map((high) => range(16).map((low) => longest(16 * high + low)));
+      const sixtyFour = range(16).map((high) => range(4).map((low) => longest(4 * high + low)));
       receipts.push(...(await block([...thousand, ...sixtyFour].map(putAll))));
       const deletes = thousand.map((keys) =>
         tx.utility.batchAll(keys.map((key) => tx.store.delete(key))),

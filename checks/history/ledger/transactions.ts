@@ -105,13 +105,13 @@ function readCall(cursor: Cursor, inBatch: boolean): Call {
         name: "put",
         key,
         value,
-        limit: 12e5 + 81_000 * key.length + 60 * (value?.length ?? 0),
+        limit: 2e6 + 362_000 * key.length + 60 * (value?.length ?? 0),
       };
     }
     case "0302": {
       const [start, count] = [cursor.bytes(MAX_KEY_SIZE), cursor.number(4)];
       cursor.require(count <= 64);
-      return { name: "clearFrom", start, count, limit: 52e6 + 1e6 * count };
+      return { name: "clearFrom", start, count, limit: 52e6 + 2e6 * count };
     }
     case "0400": {
       const steps = cursor.number(4) + cursor.number(2) + cursor.number(2);
