@@ -26,7 +26,8 @@ client, and `--client` is there to find out which.
 ## The costliest blocks
 
 The toll on depth stopped the known attack, of paths 890 nodes long. What got through was the opposite: paths just short enough to pay no toll, made
-of full branches that no two of them share. A put there rewrites ten nodes of 530 bytes for the price of an ordinary one.
+of full branches that no two of them share. A put there rewrites ten nodes of 530 bytes for the price of an ordinary one. The program now charges more for each item. Accounts can be
+given such branches too, by searching for neighbours' hashes, and that still makes Kestrel write nine times what transfers do.
 
 Measuring a block's disk failed twice. Linux's count of dirtied pages, and then its count of bytes written, both gave Ordo 0 MB for most blocks and up to 67 MB
 for a few, because a database puts its writes off. A second process now imports each block and reopens its database, which would have spoiled the timing of the first.

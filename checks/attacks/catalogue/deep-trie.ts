@@ -1,4 +1,4 @@
-// One account's items are laid out so that rewriting a few of them rewrites many nodes of the trie.
+// Items and accounts are laid out so that rewriting a few of them rewrites many nodes of the trie.
 // The genesis holds them, as if the attacker had already paid for the blocks that stored them.
 //
 // Must hold: as for `costly-blocks`.
