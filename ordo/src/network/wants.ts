@@ -53,10 +53,10 @@ export class Wants {
 
   /** Judged by signed blocks and votes, since a Status can lie. */
   private get isBehind(): boolean {
-    const { tree, rounds, set, clock } = this.node.consensus;
-    const lagsInBlocks = [...tree.unexecuted].some(({ header, firstNotValid }) => {
-      const isFar = header.number > tree.head.header.number + 1 && !clock.isEarly(header);
-      return isFar && firstNotValid?.status === "whole";
+    const { tree, rounds, set } = this.node.consensus;
+    const lagsInBlocks = [...tree.unexecuted].some((block) => {
+      const isFar = block.header.number > tree.head.header.number + 1 && !tree.isEarly(block);
+      return isFar && block.firstNotValid?.status === "whole";
     });
     const lagsInVotes = [...rounds.polls].some(([round, polls]) => {
       return round > rounds.current + 1 && polls.some(({ byMember }) => byMember.size > set.f);

@@ -13,6 +13,7 @@ import { restarts } from "./restarts.js";
 import { signatures } from "./signatures.js";
 import { stake } from "./stake.js";
 import { proofs, tries } from "./tries.js";
+import { turns } from "./turns.js";
 import { toLine, type Vector } from "./vector.js";
 import { witnesses } from "./witnesses.js";
 
@@ -31,6 +32,7 @@ export const FILES: Record<string, () => Iterable<Vector>> = {
   finality,
   restarts,
   clocks,
+  turns,
   messages,
 };
 

@@ -207,7 +207,7 @@ public final class HeaderAdmission {
   }
 
   private boolean isEarly(Header header, long nowMillis) {
-    return genesis.params().windowMillis(header.slot(), header.rank()) > nowMillis;
+    return genesis.params().slotStartMillis(header.slot()) > nowMillis;
   }
 
   private void noteMissingParent(Header header) {
