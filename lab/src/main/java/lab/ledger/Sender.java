@@ -6,6 +6,7 @@ import kestrel.crypto.Signature;
 import kestrel.crypto.SignatureScheme;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.block.Transaction;
+import kestrel.wallet.Draft;
 
 /** An account and a way to sign for it, which need not be RFC 8032's. */
 public record Sender(Key key, SignatureScheme scheme, Function<byte[], Signature> signer) {

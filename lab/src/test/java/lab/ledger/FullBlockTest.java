@@ -11,6 +11,9 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
+import kestrel.wallet.LastBlock;
+import kestrel.wallet.ProgramEvent;
+import kestrel.wallet.StorageItem;
 import lab.network.Client;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,15 +50,15 @@ class FullBlockTest {
       assertThat(Block.decode(Json.bytes(built.path("block"))).body().size())
           .isEqualTo(TRANSACTIONS);
 
-      List<byte[]> keys = List.of(Storage.EVENTS.key(), Storage.LAST_BLOCK.key());
+      List<byte[]> keys = List.of(StorageItem.EVENTS.key(), StorageItem.LAST_BLOCK.key());
       JsonNode values =
           ordo.ask(
                   Json.request("read")
                       .put("at", built.path("hash").asString())
                       .set("keys", Json.hexArray(keys)))
               .path("values");
-      assertThat(Event.decodeAll(Json.bytes(values.get(0))))
-          .filteredOn(event -> event.kind() == Event.Kind.EXTRINSIC_SUCCESS)
+      assertThat(ProgramEvent.decodeAll(Json.bytes(values.get(0))))
+          .filteredOn(event -> event.kind() == ProgramEvent.Kind.EXTRINSIC_SUCCESS)
           .hasSize(TRANSACTIONS);
       assertThat(LastBlock.decode(Json.bytes(values.get(1))).slot()).isEqualTo(9);
     }

@@ -17,7 +17,6 @@ import kestrel.execution.RuntimeVersion;
 import kestrel.execution.Validity;
 import kestrel.execution.host.BlockContext;
 import kestrel.execution.host.CallTrace.Detail;
-import kestrel.execution.host.ProgramCache;
 import kestrel.execution.speculation.Candidates;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Draw;
@@ -33,7 +32,6 @@ import kestrel.sandbox.Program;
 import kestrel.store.Store;
 import kestrel.store.api.StateGone;
 import kestrel.store.api.UnknownState;
-import kestrel.trie.ProofBuilder;
 import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
 
@@ -129,11 +127,7 @@ public final class BlockImporter {
 
   /** X8. The block may be one that is rejected. */
   public Witness witness(Block block, Key author) {
-    BlockContext context = contextOf(block);
-    ProofBuilder proof = new ProofBuilder(context.state());
-    proof.addValue(ProgramCache.CODE);
-    executor.trace(context, block, author, Detail.NOTHING, proof);
-    return new Witness(context.genesis(), context.parent(), block, author, proof.build());
+    return executor.witness(contextOf(block), block, author);
   }
 
   /** X7. A transaction that passes is also tried, for the block to come. */

@@ -2,7 +2,10 @@ package kestrel.cli;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.math.BigInteger;
+import kestrel.crypto.Key;
 import kestrel.protocol.Version;
+import kestrel.wallet.Amounts;
 import picocli.AutoComplete.GenerateCompletion;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -26,6 +29,9 @@ import picocli.CommandLine.ScopeType;
       CheckpointCommand.class,
       StatusCommand.class,
       KeysCommand.class,
+      ValidatorCommand.class,
+      CouncilCommand.class,
+      RehearseCommand.class,
       SwitchCommand.class,
       HistoryCommand.class,
       ExplainCommand.class,
@@ -51,7 +57,11 @@ public final class Main {
       System.exit(1);
     }
     System.exit(
-        new CommandLine(new Main()).setExecutionExceptionHandler(new PlainErrors()).execute(args));
+        new CommandLine(new Main())
+            .registerConverter(Key.class, Key::fromHex)
+            .registerConverter(BigInteger.class, Amounts::parse)
+            .setExecutionExceptionHandler(new PlainErrors())
+            .execute(args));
   }
 
   /** One wrong byte is a fork, and an operator or a later JDK may turn the flag on. */

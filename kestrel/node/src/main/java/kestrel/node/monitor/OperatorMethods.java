@@ -4,16 +4,21 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import kestrel.chain.Blockchain;
+import kestrel.chain.UpgradeRehearsal;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
 import kestrel.engine.consensus.ConsensusStatus;
 import kestrel.node.loop.EventLoop;
 import kestrel.node.service.DiskService;
 import kestrel.node.service.Divergence;
 import kestrel.node.service.DivergenceService;
 import kestrel.node.service.ShadowRecord;
+import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.rpc.json.Methods;
+import kestrel.rpc.json.RpcError;
+import kestrel.sandbox.WasmModule;
 import kestrel.store.api.Unexecuted;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -50,12 +55,17 @@ public record OperatorMethods(
 
   record OwnKey(String key, boolean voting, boolean trusted, boolean contested) {}
 
+  record Rehearsed(List<String> witnesses, List<String> faults, List<String> changes) {}
+
   public void addTo(Methods methods) {
     methods.add("tessera_status", _ -> status());
     methods.add("tessera_finality", _ -> collector.finality());
     methods.add("tessera_shadow", _ -> shadow.summary());
     methods.addForOperator(
         "tessera_signingHistory", _ -> JsonMapper.shared().readTree(disk.history().toJson()));
+    methods.addForOperator(
+        "tessera_rehearse",
+        arguments -> rehearse(arguments.parsed(0, Hash::fromHex), arguments.bytes(1)));
     methods.add(
         "tessera_blockTimes", arguments -> chain.times().of(arguments.parsed(0, Hash::fromHex)));
   }
@@ -76,6 +86,23 @@ public record OperatorMethods(
             .map(rules -> ":" + rules.lockEnd(finalized.header().slot()))
             .orElse("");
     return finalized.setId() + ":" + start.hash() + expiry;
+  }
+
+  private Rehearsed rehearse(Hash hash, byte[] code) {
+    Block block = chain.blocks().block(hash);
+    if (block == null
+        || block.header().number() == 0
+        || !chain.store().hasState(block.header().parentHash())) {
+      throw RpcError.invalidParams("the state before that block is not kept");
+    }
+    if (!WasmModule.isValid(code)) {
+      throw RpcError.invalidParams("the code is not a valid program");
+    }
+    UpgradeRehearsal rehearsal = new UpgradeRehearsal(chain, block, code);
+    return new Rehearsed(
+        rehearsal.witnesses().stream().map(witness -> Hex.encode(witness.encode())).toList(),
+        rehearsal.faults(),
+        rehearsal.changes());
   }
 
   private Status status() {
