@@ -3,6 +3,7 @@
 import { writeFileSync } from "node:fs";
 import { resolve } from "node:path";
 import { parseArgs } from "node:util";
+import { PRESET } from "../clients/genesis.js";
 import { claimPorts } from "../clients/ports.js";
 import { Random } from "../clients/random.js";
 import { CLIENTS, program, ROOT } from "../clients/repository.js";
@@ -23,6 +24,7 @@ function readArguments() {
       keep: { type: "boolean", default: false },
       seed: { type: "string", default: "1" },
       programs: { type: "string", default: `${ROOT}bin` },
+      ranks: { type: "string", default: String(PRESET.ranks) },
       client: { type: "string" },
       port: { type: "string" },
       report: { type: "string" },
@@ -39,6 +41,7 @@ function readArguments() {
   if (clients.length === 0) throw new Error("--client takes kestrel or ordo.");
   if (!/^-?\d+$/.test(values.seed)) throw new Error("--seed takes an integer.");
   if (!/^\d+$/.test(values.port ?? "0")) throw new Error("--port takes a number.");
+  if (!/^[1-6]$/.test(values.ranks)) throw new Error("--ranks takes 1 to 6.");
   const attacks = positionals.length > 0 ? positionals.map(findAttack) : ATTACKS;
   const form = values.short ? "short" : "full";
   return { ...values, clients, attacks, form } as const;
@@ -55,6 +58,7 @@ async function runAll(options: ReturnType<typeof readArguments>): Promise<Result
   const settings = {
     programs: resolve(options.programs),
     code: program(1, `${resolve(options.programs)}/../`),
+    ranks: Number(options.ranks),
     clients: options.clients,
     isShort: options.short,
     firstPort: options.port ? Number(options.port) : await claimPorts(),

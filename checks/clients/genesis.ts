@@ -9,7 +9,7 @@ export const CODE = stringToHex(":code");
 
 /** The full preset of spec X9. */
 export const PRESET = {
-  ranks: 3,
+  ranks: 6,
   maxTransactions: 2000,
   maxBodyBytes: 2_097_152,
   beginFuel: 100_000_000,

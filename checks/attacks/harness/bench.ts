@@ -37,6 +37,7 @@ export interface BenchSettings {
   programs: string;
   /** The program that those were shipped with. */
   code: Hex;
+  ranks: number;
   clients: Client[];
   random: Random;
   isShort: boolean;
@@ -93,7 +94,11 @@ export class Bench {
   /** Starts a chain with these pairs, on which these accounts are funded as well as the usual ones. */
   async begin(pairs: Iterable<[Hex, Buffer]>, funded: Sender[] = []): Promise<void> {
     const validator = person("validator");
-    const [paramsKey, params] = stored("system.params", { ...PRESET, slotMillis: SLOT_MILLIS });
+    const [paramsKey, params] = stored("system.params", {
+      ...PRESET,
+      ranks: this.settings.ranks,
+      slotMillis: SLOT_MILLIS,
+    });
     const balance = unhex(account(validator.id, FUNDS)[1]);
     const ids = [...this.idleAccounts, ...[...this.senders, ...funded].map(({ id }) => id)];
     const state = new Map([

@@ -33,6 +33,7 @@ export interface NetworkSettings {
   programs: string;
   /** The program that those were shipped with. */
   code: Hex;
+  ranks: number;
   hasElections: boolean;
   firstPort: number;
   slotMillis: number;
@@ -78,11 +79,10 @@ export class Network {
         )
       : [];
     const clock = { genesisMillis: Date.now() + leadMillis, slotMillis };
-    const genesis = await makeGenesis(
-      validators,
-      [...balances, ...stakes, [CODE, settings.code]],
-      clock,
-    );
+    const genesis = await makeGenesis(validators, [...balances, ...stakes, [CODE, settings.code]], {
+      ...clock,
+      ranks: settings.ranks,
+    });
     const members = validators.map(({ seed }) => new Signer(seed));
 
     const network = new Network(settings, genesis.hash, clock, members, accounts);
