@@ -18,9 +18,11 @@ const MARGIN_MILLIS = 20;
 export async function awaitTurn(scene: Scene): Promise<(bodyRoot: Buffer) => wire.Header> {
   const { network, target } = scene;
   const slot = network.nextSpareSlot();
-  await sleepUntil(slotStart(network.clock, slot) + MARGIN_MILLIS);
+  // A key that votes authors before this one (spec B8), so the head is taken before the slot.
+  await sleepUntil(slotStart(network.clock, slot - 0.2));
   const head = (await target.ask("tessera_status"))?.head;
   scene.mustHappen(head, "the target did not name its head");
+  await sleepUntil(slotStart(network.clock, slot) + MARGIN_MILLIS);
   return (bodyRoot) => wire.makeHeader(head, slot, bodyRoot, network.spareKey);
 }
 
