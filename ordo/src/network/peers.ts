@@ -27,6 +27,7 @@ const PROMPT_STRANGERS = 4;
 const BUDGET_BYTES = 2 ** 28;
 const MAX_CALLERS = 256;
 const PLACES_PER_ORIGIN = 4;
+const PLACES_PER_SUBNET = 8;
 /** After an offence. A private address is never barred, since many nodes may share it. */
 const BARRED_MILLIS = 60_000;
 const REFUSAL_MILLIS = 1000;
@@ -56,7 +57,7 @@ export class Peers extends EventEmitter<Events> {
   private readonly book = new AddressBook();
   private readonly server;
   private readonly secureContext;
-  private readonly proofs;
+  private readonly proofs = new Map<Key, Buffer>();
   private madeRoomInSlot = -1;
   private askedMillis = 0;
   private lastPosition = { setId: 0, round: 0, slot: 0 };
@@ -67,7 +68,7 @@ export class Peers extends EventEmitter<Events> {
     private readonly status: () => Message<"status">,
   ) {
     super();
-    const { config, consensus } = node;
+    const { config } = node;
     node.peers = this.connected;
     const options = { ...identity.tls, requestCert: true, handshakeTimeout: HANDSHAKE_MILLIS };
     const tls = createServer(options, (socket) => this.open(socket));
@@ -87,8 +88,8 @@ export class Peers extends EventEmitter<Events> {
       SHARES.strangers.run(() => socket.destroyed || tls.emit("connection", socket), origin);
     });
     this.secureContext = createSecureContext(identity.tls);
-    const proof = peerMessage(consensus.genesis.hash, identity.key);
-    this.proofs = consensus.signers.map(({ key, pair }) => ({ key, signature: pair.sign(proof) }));
+    this.proveKeys();
+    node.on("keys", () => this.proveKeys());
     for (const address of config.bootNodes) {
       const contact = this.book.learn(address);
       if (!contact) throw new Error(`the boot node ${address} is not host:port`);
@@ -109,6 +110,18 @@ export class Peers extends EventEmitter<Events> {
   stop(): void {
     this.server.close();
     for (const peer of this.all) peer.close("stopping");
+  }
+
+  /** Only a Hello carries proofs, so a proof that comes late from a signer needs new connections. */
+  private proveKeys(): void {
+    const { genesis, signers } = this.node.consensus;
+    for (const { key } of signers.filter(({ key }) => !this.proofs.has(key))) {
+      void this.node.sign(key, peerMessage(genesis.hash, this.identity.key)).then((signature) => {
+        if (!signature) return;
+        this.proofs.set(key, signature);
+        for (const peer of this.all) peer.close("this node has a new proof");
+      });
+    }
   }
 
   /** The current set and the last one announced, where this node is a member. */
@@ -279,7 +292,7 @@ export class Peers extends EventEmitter<Events> {
       genesisHash: store.genesis.hash,
       client: Buffer.from(`${CLIENT.name}/${CLIENT.version}`),
       address: Buffer.from(address),
-      proofs: this.proofs,
+      proofs: [...this.proofs].map(([key, signature]) => ({ key, signature })),
     });
     peer.send(this.status());
   }
@@ -361,20 +374,24 @@ export class Peers extends EventEmitter<Events> {
     const { consensus, config } = this.node;
     if (peer.dialled && !config.discovery) return true;
     const peers = [...this.connected].filter(({ closedBy }) => !closedBy);
-    const held = (groupOf: (origin: string) => string) =>
-      peers.filter(({ origin }) => groupOf(origin) === groupOf(peer.origin)).length;
+    const groups = GROUPINGS.map((groupOf) => {
+      return peers.filter(({ origin }) => groupOf(origin) === groupOf(peer.origin));
+    });
+    const [ofOrigin, ofSubnet] = groups;
     // A whole test network may be on this machine, or on another that this node calls.
     const isShared = peer.isStranger && (peer.dialled ? peer.remote.isPrivate : peer.remote.isHere);
-    if (this.barred.has(peer.origin) || (held(String) >= PLACES_PER_ORIGIN && !isShared))
+    if (this.barred.has(peer.origin) || (ofOrigin.length >= PLACES_PER_ORIGIN && !isShared))
       return false;
-    if (this.overflow([...peers, peer]) <= 0) return true;
-    for (const groupOf of GROUPINGS) {
-      const crowd = largestCrowd(peers, groupOf);
-      if (crowd.length <= held(groupOf) + 1) continue;
+    const isCrowded = ofSubnet.length >= PLACES_PER_SUBNET && !isShared;
+    if (!isCrowded && this.overflow([...peers, peer]) <= 0) return true;
+    for (const [index, groupOf] of GROUPINGS.entries()) {
+      const crowd = largestCrowd(isCrowded ? ofSubnet : peers, groupOf);
+      if (crowd.length <= groups[index].length + 1) continue;
       crowd.at(-1)!.close("making room");
       return true;
     }
-    if (!this.isCutOff || this.madeRoomInSlot === consensus.clock.timerSlot) return false;
+    if (isCrowded || !this.isCutOff || this.madeRoomInSlot === consensus.clock.timerSlot)
+      return false;
     this.madeRoomInSlot = consensus.clock.timerSlot;
     sample(this.connected, 1)[0]?.close("making room");
     return true;

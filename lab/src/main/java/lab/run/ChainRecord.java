@@ -1,5 +1,7 @@
 package lab.run;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,11 +11,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
+import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.vote.Justification;
 import kestrel.wallet.StorageItem;
@@ -33,6 +39,7 @@ final class ChainRecord {
   private static final int FETCH_ROUNDS = 60;
   private static final long RETRY_MILLIS = 1_000;
 
+  private final Header genesis;
   private final Recorder record;
   private final Activities activities;
   private final int shards;
@@ -53,6 +60,7 @@ final class ChainRecord {
       Recorder record,
       Activities activities,
       Supplier<List<RpcClient>> sources) {
+    this.genesis = genesis;
     this.record = record;
     this.activities = activities;
     this.sources = sources;
@@ -131,6 +139,19 @@ final class ChainRecord {
       blocks.add(header.id());
     }
     return header == null ? List.of() : blocks.reversed();
+  }
+
+  /** The first author of each of these slots, were its block a child of this one (B2). */
+  List<Key> firstAuthors(BlockId parent, LongStream slots) {
+    Header header = requireNonNull(headers.get(parent.hash()));
+    Header change = header;
+    while (change.announcement() == null) {
+      change = requireNonNull(headers.get(change.parentHash()));
+    }
+    ValidatorSet set = change.announcement();
+    return slots
+        .mapToObj(slot -> AuthorSchedule.authors(genesis, set, header, slot).getFirst())
+        .toList();
   }
 
   boolean keepsBodies() {
