@@ -100,6 +100,25 @@ function publishDraw(story: Story, draw: StoryBlock["draw"]): void {
   story.lines.block.push({ block });
 }
 
+function silenceMember({ lines }: Story): void {
+  const others = voters.filter((one) => one !== voters[1]);
+  drop(lines.vote, ({ vote }) => vote.includes(voters[1].id.slice(2)));
+  lines.justification = [
+    { t: time(LAST, 400), justification: justify(others, main[LAST], positionOf(LAST)) },
+  ];
+}
+
+/** Puts this node behind a signer, with a partner that never starts. */
+function pairUp({ record: { manifest } }: Story, name: string): void {
+  const node = Object.assign(manifest.nodes[NODES.indexOf(name)], { signer: "signer" });
+  manifest.nodes.push({ ...node, name: "partner", watched: false });
+}
+
+function preferLaterSlot({ lines }: Story): void {
+  const { hash, number } = rival;
+  lines.head.push({ node: "ordo-2", t: time(number, 1100), hash, number });
+}
+
 const logAfterCut = ({ lines }: Story) => lines.signing_history[0].history.logs[0];
 const statusAfterCut = ({ lines }: Story) => lines.status.at(-1)!.status;
 
@@ -279,13 +298,11 @@ const LIES: Record<string, Record<string, Doctor>> = {
       drop(lines.finalized, ({ node, t }) => node === "ordo-3" && t > time(HEALED)),
   },
   "same-fork-choice": {
-    "a node prefers the later slot": ({ lines }) =>
-      lines.head.push({
-        node: "ordo-2",
-        t: time(rival.number, 1100),
-        hash: rival.hash,
-        number: rival.number,
-      }),
+    "a node prefers the later slot": preferLaterSlot,
+    "a node of a pair does, with no bad block about": (story) => {
+      pairUp(story, "ordo-2");
+      preferLaterSlot(story);
+    },
   },
   "same-execution": {
     "one unit of fuel differs": ({ lines }) =>
@@ -420,12 +437,10 @@ const LIES: Record<string, Record<string, Doctor>> = {
     "the signing history is refused": (story) => deny(story, "tessera_signingHistory", 4001),
   },
   "keys-vote": {
-    "a member never votes": ({ lines }) => {
-      const others = voters.filter((one) => one !== voters[1]);
-      drop(lines.vote, ({ vote }) => vote.includes(voters[1].id.slice(2)));
-      lines.justification = [
-        { t: time(LAST, 400), justification: justify(others, main[LAST], positionOf(LAST)) },
-      ];
+    "a member never votes": silenceMember,
+    "a pair never votes": (story) => {
+      pairUp(story, "kestrel-1");
+      silenceMember(story);
     },
   },
   "no-honest-key-slashed": {
@@ -451,6 +466,15 @@ const ALIBIS: Record<string, Doctor> = {
     story.publish(slashing);
   },
   "an author reveals its secret": (story) => publishDraw(story, slashing.draw),
+  "a node of a pair leaves its head, in a run with a byzantine node": (story) => {
+    story.record.manifest.nodes[3].byzantine = true;
+    pairUp(story, "ordo-2");
+    preferLaterSlot(story);
+  },
+  "a node behind a signer has no log": ({ record, lines }) => {
+    record.manifest.nodes[0].signer = "signer";
+    lines.signing_history[0].history.logs = [];
+  },
   "a hostile peer sends garbage, and a short justification of a fork": ({ lines }) => {
     lines.header.push({ t: time(9), header: OTHER });
     lines.justification.push({

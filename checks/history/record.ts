@@ -27,6 +27,8 @@ export interface NodeEntry {
   byzantine?: boolean;
   watched?: boolean;
   auto_resume?: boolean;
+  /** The name of the signer that holds its keys, and their only log. */
+  signer?: string;
 }
 
 export interface Manifest {

@@ -14,16 +14,31 @@ const ANSWER_MILLIS = 10_000;
 /** So that the slot has begun by the target's clock too. */
 const MARGIN_MILLIS = 20;
 
-/** Waits for the spare key's slot, and gives a way to seal children of the target's head. */
+/**
+ * Waits for the spare key's slot, and gives a way to seal children of the target's head. Until then
+ * the key prevotes as others do, since a key that is not heard has the last turn (spec B8).
+ */
 export async function awaitTurn(scene: Scene): Promise<(bodyRoot: Buffer) => wire.Header> {
   const { network, target } = scene;
+  const { members, spareKey, clock } = network;
+  const voted = new Set<string>();
+  const voter = await scene.mustConnect({
+    from: `${network.takeSubnet()}.0.1`,
+    onMessage(message, peer) {
+      const [vote] = message[0] === wire.Tag.Votes ? wire.readVotes(message) : [];
+      if (vote?.kind !== wire.PREVOTE || voted.has(vote.position)) return;
+      voted.add(vote.position);
+      peer.send(wire.voteAlike(message, spareKey, members.indexOf(spareKey), members.length));
+    },
+  });
   const slot = network.nextSpareSlot();
-  // A key that votes authors before this one (spec B8), so the head is taken before the slot.
-  await sleepUntil(slotStart(network.clock, slot - 0.2));
+  // On a busy machine another author may still go first, so the head is taken before the slot.
+  await sleepUntil(slotStart(clock, slot - 0.2));
   const head = (await target.ask("tessera_status"))?.head;
   scene.mustHappen(head, "the target did not name its head");
-  await sleepUntil(slotStart(network.clock, slot) + MARGIN_MILLIS);
-  return (bodyRoot) => wire.makeHeader(head, slot, bodyRoot, network.spareKey);
+  await sleepUntil(slotStart(clock, slot) + MARGIN_MILLIS);
+  voter.close();
+  return (bodyRoot) => wire.makeHeader(head, slot, bodyRoot, spareKey);
 }
 
 /** Seals a block whose body is one transaction of random bytes. */

@@ -138,6 +138,7 @@ export class Network {
 
   /** The first two bytes of loopback addresses that no node has met. */
   takeSubnet(): string {
+    if (this.subnets > 255) throw new Error("the loopback addresses have run out");
     return `127.${this.subnets++}`;
   }
 

@@ -18,6 +18,7 @@ export enum Tag {
   Wants = 22,
 }
 
+export const PREVOTE = 0;
 export const PROPOSAL = 2;
 
 const BULK_TAGS = new Set([5, 6, 7, 9, 11, 13, 15, 17, 19]);
@@ -224,4 +225,13 @@ export function readVotes(received: Buffer): Vote[] {
   return Array.from({ length: 8 * included.length }, (_, member) => member)
     .filter((member) => included[member >> 3] & (1 << (member % 8)))
     .map((member) => ({ position, kind, target, member }));
+}
+
+/** The same vote as these, by the member at this index of a set of that size. */
+export function voteAlike(received: Buffer, key: Signer, index: number, size: number): Buffer {
+  const cursor = fieldsOf(received);
+  const [set, round, choice] = [cursor.take(8), cursor.take(8), cursor.take(37)];
+  const members = bytes(uint(Math.ceil(size / 8), 2n ** BigInt(index)));
+  const signature = key.sign(concat(choice, round, set));
+  return message(Tag.Votes, set, round, choice, members, members, vec([signature]));
 }

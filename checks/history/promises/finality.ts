@@ -133,8 +133,13 @@ export const sameForkChoice: Check = {
   run(history, findings) {
     // A record does not say which blocks a node held. But a head that is never dropped by finality
     // can give way only to a better one (spec B6).
+    const { manifest, lines } = history;
+    // A signer bans a block that the other node of its pair rejects, and honest nodes reject none (spec G4).
+    const mayBan =
+      lines.start.some(({ plant }) => plant) || manifest.nodes.some(({ byzantine }) => byzantine);
+    const excused = manifest.nodes.filter(({ signer }) => signer && mayBan).map(({ name }) => name);
     for (const { node, t, from, to, disturbed } of headChanges(history)) {
-      if (disturbed || !history.isFinal(from.hash)) continue;
+      if (disturbed || excused.includes(node) || !history.isFinal(from.hash)) continue;
       const order = to.number - from.number || from.slot - to.slot || from.rank - to.rank;
       findings.expect(
         order > 0 || (order === 0 && to.hash < from.hash),

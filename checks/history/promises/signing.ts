@@ -6,7 +6,7 @@ import { byTime, distinctBy, groupBy } from "../collections.js";
 import type { Check } from "../findings.js";
 import { isGenuine, readVote, type Vote } from "../formats.js";
 import type { History } from "../history.js";
-import type { SigningLog } from "../record.js";
+import type { NodeEntry, SigningLog } from "../record.js";
 import { Cursor, type Hex, unhex } from "../scale.js";
 
 const CHANCES_TO_VOTE = 10;
@@ -95,7 +95,7 @@ export const durableBeforeSent: Check = {
     const powerCuts = new Set();
     for (const { node, sent, t, history: file } of history.lines.signing_history) {
       const incarnation = timeline.at(node, t);
-      if (!incarnation?.previous) continue;
+      if (!incarnation?.previous || incarnation.node.signer) continue;
       const clockError = manifest.clock_error_millis ?? 0;
       const seenBy = sent - clockError;
       const logSince = timeline.lastLoss(node, "log", t);
@@ -144,7 +144,10 @@ export const keysVote: Check = {
       const late = all.filter(({ t }) => t > due && timeline.isUndisturbed(node.name, start, t));
       // Blocks that are finalized together were one chance to vote.
       const chances = distinctBy(late, ({ t }) => Math.floor(t / chain.genesis.slotMillis));
-      for (const key of node.keys?.filter((key) => history.holders.get(key)!.length === 1) ?? []) {
+      const isPartner = ({ name, signer }: NodeEntry) =>
+        name === node.name || (signer && signer === node.signer);
+      for (const key of node.keys?.filter((key) => history.holders.get(key)!.every(isPartner)) ??
+        []) {
         const asMember = chances.filter(({ hash }) =>
           chain.get(hash)?.parent?.nextSet.members.includes(key),
         );
