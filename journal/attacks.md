@@ -31,3 +31,8 @@ given such branches too, by searching for neighbours' hashes, and that still mak
 
 Measuring a block's disk failed twice. Linux's count of dirtied pages, and then its count of bytes written, both gave Ordo 0 MB for most blocks and up to 67 MB
 for a few, because a database puts its writes off. A second process now imports each block and reopens its database, which would have spoiled the timing of the first.
+
+## A member that never votes has no turn
+
+Once voters went first (spec B8), `oversized-body` was void: an honest block was final before anyone asked for the member's body. Its own check said so.
+`block-bomb` has no such check, so it went on passing, though its header probably named a parent of its own slot. The member now prevotes until its turn.
