@@ -22,6 +22,14 @@ test("a setting that would defeat a protection is refused by name", () => {
   assert.ok(read('validator = { mirror = "data-mirror", keys = "keys" }\npool.mib = 1'));
 });
 
+test("a signer needs its identity, and takes the place of seeds", () => {
+  const signer = 'validator.signer = "127.0.0.1:1"\n';
+  const both = `${signer}validator.signer_identity = "0x${"ab".repeat(32)}"\n`;
+  assert.deepEqual([read(both).pairs, read(both).signer?.port], [[], 1]);
+  assert.throws(() => read(signer), /signer_identity must be/);
+  assert.throws(() => read(both + 'validator.seed_file = "seeds.txt"'), /has no seed_file/);
+});
+
 test("a line that is not TOML is not quoted", () => {
   assert.throws(() => read("0x" + "5e".repeat(32)), /node.toml: line 3 is not TOML$/);
 });

@@ -155,6 +155,14 @@ test("a pool full of small senders wants only what outbids them, and takes a run
   assert.deepEqual(ready().slice(0, 5), run("payer", 0, 5, 8));
 });
 
+test("what outbids a backlog counts neither gaps nor a heavy sender's tips", () => {
+  const { pool, submit } = newPool(8000);
+  submit("a 0 9", "b 0 7", "c 0 3", "d 5 99");
+  assert.deepEqual([1, 2, 3].map(pool.priorityWithin, pool), [8, 4, 0]);
+  submit(...run("spammer", 0, 200, 1e15));
+  assert.deepEqual([2, 3].map(pool.priorityWithin, pool), [4, 1]);
+});
+
 test("an author passes over the rest of a sender's run once one is left out", () => {
   const { pool, submit } = newPool();
   submit(...run("a", 0, 20, 1), "b 0");

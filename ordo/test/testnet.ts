@@ -140,7 +140,7 @@ export class Testnet {
   }
 
   /** A node with the keys of those members, which knows only the first node. Not yet started. */
-  add(members: number[], network: Json = {}, rpc: Json = {}): TestNode {
+  add(members: number[], network: Json = {}, rpc: Json = {}, validator?: Json): TestNode {
     const folder = join(this.folder, `node-${this.nodes.length}`);
     const port = FIRST_PORT + 2 * this.nodes.length;
     const node = new TestNode(folder, `${this.host}:${port}`, `${this.host}:${port + 1}`);
@@ -150,7 +150,7 @@ export class Testnet {
       data: "data",
       network: { listen: node.address, boot_nodes: bootNodes, ...network },
       rpc: { listen: node.rpcAddress, ...rpc },
-      validator: { seed_file: "seeds.txt", mirror: "mirror" },
+      validator: validator ?? { seed_file: "seeds.txt", mirror: "mirror" },
       test: { clock_offset_file: "clock" },
     };
     fs.mkdirSync(folder);

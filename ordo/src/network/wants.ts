@@ -12,11 +12,14 @@ import type { Peers } from "./peers.js";
 const KEPT_SOURCES = 3;
 const VOTE_SOURCES = 4;
 const OFFER_SOURCES = 8;
+const BLOCKS_WANTED = 2;
 const REPORT_PRIORITY = 2 ** 62;
 
 export class Wants {
   /** The first few send entries, and the votes of all members: a split would cost more packets. */
   private sources: Peer[] = [];
+  /** While blocks are full or held short, what would not get into the next few is not wanted. */
+  private outbidding = 0;
 
   constructor(
     private readonly node: Node,
@@ -34,6 +37,10 @@ export class Wants {
     this.sources = ranked.splice(0, KEPT_SOURCES);
     this.sources.push(...sample(ranked, OFFER_SOURCES - KEPT_SOURCES));
     for (const peer of this.peers.connected) peer.firsts /= 2;
+    const { executor, pool, store, tree } = this.node;
+    const most = executor.mostTransactions();
+    const isFull = store.body(tree.head.header.hash)!.length >= most;
+    this.outbidding = isFull ? pool.priorityWithin(BLOCKS_WANTED * most) : 0;
   }
 
   /** Sends a Wants, unless the last one still holds. */
@@ -44,7 +51,8 @@ export class Wants {
     const offers = this.sources.includes(peer);
     const entries = offers && this.sources.indexOf(peer) < VOTE_SOURCES;
     const members = entries ? EVERYONE : this.unheard(peer);
-    const least = this.isBehind ? Infinity : this.node.pool.leastPriority(peer.origin);
+    const worthwhile = Math.max(this.outbidding, this.node.pool.leastPriority(peer.origin));
+    const least = this.isBehind ? Infinity : worthwhile;
     const wants = { entries, offers, leastPriority: Math.min(least, REPORT_PRIORITY), members };
     if (isDeepStrictEqual(wants, peer.toldWants)) return;
     peer.toldWants = wants;

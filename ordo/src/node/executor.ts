@@ -122,12 +122,13 @@ export class Executor {
   }
 
   /** N13 */
-  private mostTransactions(): number {
+  mostTransactions(): number {
     const { tree, store, peers } = this.node;
     const { number, hash } = tree.head.header;
+    const { maxTransactions } = store.params;
     const behind = [...peers].filter(({ status }) => status.headNumber < number);
-    if (!this.isLagging || 3 * behind.length < peers.size) return Infinity;
-    return Math.max(store.body(hash)!.length / 2, store.params.maxTransactions / 16);
+    if (!this.isLagging || 3 * behind.length < peers.size) return maxTransactions;
+    return Math.max(store.body(hash)!.length / 2, maxTransactions / 16);
   }
 
   /** Stores the block that was built last, now that it is sealed. */

@@ -138,6 +138,7 @@ export class Node extends EventEmitter<Events> {
     this.pool.arrivals.stop();
     await this.firing;
     await this.executor.job;
+    await this.pairing?.judge.work;
     clearTimeout(this.timer);
     await this.records.saveProgress(this.consensus);
   }

@@ -8,8 +8,9 @@ import { hasWaited } from "../consensus/rules.js";
 import { comparePositions } from "../consensus/set.js";
 import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
+import { Recent } from "../recent.js";
 import { describe, report } from "../report.js";
-import { inSlices } from "../steps.js";
+import { inSlices, type Steps } from "../steps.js";
 import type { SignerLine } from "./line.js";
 import type { SignerMessage } from "./messages.js";
 
@@ -24,10 +25,12 @@ interface KeptDraft {
 }
 
 export class Judge {
-  /** The last drafts of both nodes, by id. */
-  readonly drafts = new Map<Hash, KeptDraft>();
+  /** Settles when nothing is being executed for the signer. */
+  work: Promise<unknown> = Promise.resolve();
   /** The other node has rejected what this one accepts. It lasts as long as the connection. */
   isDisputed = false;
+  /** The last drafts of both nodes, by id. */
+  private readonly drafts = new Recent<KeptDraft>(KEPT_WISHES);
   private wishes: Wish[] = [];
   /** For live blocks. */
   private readonly rejections = new Map<Hash, SignerMessage>();
@@ -37,7 +40,7 @@ export class Judge {
     private readonly line: SignerLine,
   ) {
     node.on("rejected", async (block, author) => {
-      const rejection = await this.rejection(block, author, false);
+      const rejection = await this.queue(this.rejecting(block, author, false));
       this.rejections.set(block.header.hash, rejection);
       line.send(rejection);
     });
@@ -51,9 +54,11 @@ export class Judge {
   }
 
   keep({ header, body }: Block): KeptDraft {
-    if (!this.drafts.has(header.hash)) this.drafts.set(header.hash, { body });
-    if (this.drafts.size > KEPT_WISHES) this.drafts.delete(this.drafts.keys().next().value!);
-    return this.drafts.get(header.hash)!;
+    return this.drafts.obtain(header.hash, () => ({ body }));
+  }
+
+  kept(id: Hash): KeptDraft | undefined {
+    return this.drafts.obtain(id, () => undefined);
   }
 
   takeWish(wish: Wish): void {
@@ -66,8 +71,7 @@ export class Judge {
 
   takeReject({ hash, isDraft }: SignerMessage<"reject">): void {
     const { store, tree } = this.node;
-    if (store.isValid(hash) || this.drafts.get(hash)?.verdict?.verdict === "valid")
-      this.alarm(hash);
+    if (store.isValid(hash) || this.kept(hash)?.verdict?.verdict === "valid") this.alarm(hash);
     if (isDraft) return;
     tree.bans.add(hash);
     tree.chooseHead();
@@ -95,9 +99,11 @@ export class Judge {
       this.line.send({ type: "consent", id: hashOf(voteMessage(wish.ballot)) });
     } else {
       if (!this.isDue(wish)) return false;
-      const answer = (this.keep(wish.draft).answer ??= this.execute(wish));
+      const answer = (this.keep(wish.draft).answer ??= this.queue(this.judging(wish)));
       // A ban may have come meanwhile.
-      void answer.then((it) => this.isUnbanned(wish.draft) && this.line.send(it));
+      const { tree } = this.node;
+      const parent = tree.head;
+      void answer.then((it) => tree.isBanned(parent) || this.line.send(it));
     }
     return true;
   }
@@ -126,23 +132,22 @@ export class Judge {
     );
   }
 
-  private isUnbanned({ header }: Block): boolean {
-    const parent = this.node.tree.get(header.parentHash);
-    return !!parent && !this.node.tree.isBanned(parent);
+  private queue<T>(steps: Steps<T>): Promise<T> {
+    const result = this.work.then(() => inSlices(steps));
+    this.work = result;
+    return result;
   }
 
-  private async execute({ key, draft }: SignerMessage<"wishSeal">): Promise<SignerMessage> {
+  private *judging({ key, draft }: SignerMessage<"wishSeal">): Steps<SignerMessage> {
     const kept = this.keep(draft);
-    const verdict = (kept.verdict ??= await inSlices(
-      this.node.chain.execution(draft, key).checking(draft),
-    ));
-    if (verdict.verdict === "valid") return { type: "consent", id: draft.header.hash };
-    report(`rejected the draft ${describe(draft.header)} by the rule ${verdict.rule}`);
-    return this.rejection(draft, key, true);
+    kept.verdict ??= yield* this.node.chain.execution(draft, key).checking(draft);
+    if (kept.verdict.verdict === "valid") return { type: "consent", id: draft.header.hash };
+    report(`rejected the draft ${describe(draft.header)} by the rule ${kept.verdict.rule}`);
+    return yield* this.rejecting(draft, key, true);
   }
 
-  private async rejection(block: Block, author: Key, isDraft: boolean): Promise<SignerMessage> {
-    const prints = await inSlices(this.node.chain.execution(block, author).printing(block.body));
+  private *rejecting(block: Block, author: Key, isDraft: boolean): Steps<SignerMessage> {
+    const prints = yield* this.node.chain.execution(block, author).printing(block.body);
     return { type: "reject", hash: block.header.hash, isDraft, prints };
   }
 }

@@ -15,6 +15,8 @@ import { Judge } from "./judge.js";
 import { SignerLine } from "./line.js";
 import type { SignerMessage } from "./messages.js";
 
+const LONGEST_REDIAL_MILLIS = 200;
+
 export class Pairing {
   readonly line: SignerLine;
   readonly judge: Judge;
@@ -39,7 +41,8 @@ export class Pairing {
 
   start(): void {
     this.line.maintain();
-    this.timer = setInterval(() => this.line.maintain(), this.node.consensus.slots.T / 2);
+    const millis = Math.min(this.node.consensus.slots.T / 2, LONGEST_REDIAL_MILLIS);
+    this.timer = setInterval(() => this.line.maintain(), millis);
   }
 
   stop(): void {
@@ -91,10 +94,8 @@ export class Pairing {
     if (run !== this.run) {
       report(`the signer has begun a run with ${keys.length} keys, which are silent for now`);
       const logs = keys.map(({ key }) => consensus.signer(key)?.log ?? new ToldLog(key));
-      consensus.beginRun(
-        logs.map((log) => new Signer(undefined, log)),
-        toHex(randomBytes(16)),
-      );
+      const silent = logs.map((log) => new Signer(undefined, log));
+      consensus.beginRun(silent, toHex(randomBytes(16)));
       this.run = run;
     }
     this.untrusted = new Set(keys.filter(({ trusted }) => !trusted).map(({ key }) => key));
@@ -125,7 +126,7 @@ export class Pairing {
     for (const { log } of consensus.signers)
       log.recordSlots([header.slot], tree.finalized.header.slot);
     if (consensus.diverged || !blocks.lacks(header)) return;
-    const { body = null, verdict } = this.judge.drafts.get(draftHeader(header).hash) ?? {};
+    const { body = null, verdict } = this.judge.kept(draftHeader(header).hash) ?? {};
     const isValid = body && verdict?.verdict === "valid" && tree.get(header.parentHash);
     if (isValid) store.putValid({ header, body }, verdict.entries);
     blocks.add(header, body);

@@ -75,6 +75,13 @@ export class Pool extends EventEmitter<{
     return Math.max(this.floor, this.arrivals.leastPriority(origin));
   }
 
+  /** What outbids all but the best `count` that are ready. A heavy sender's tips may never be paid. */
+  priorityWithin(count: number): number {
+    const ready = [...this.entries.values()].filter(({ rank }) => rank !== NOT_READY);
+    const ranks = ready.map(({ account, rank }) => (this.isHeavy(account) ? 0 : rank));
+    return (ranks.sort((a, b) => b - a).at(count) ?? NOT_READY) + 1;
+  }
+
   entry(hash: Hash): Entry | undefined {
     const entry = this.entries.get(shortId(hash));
     return entry?.hash === hash ? entry : undefined;
