@@ -45,7 +45,7 @@ function newPool(count = 100) {
     validated,
     submit: (...texts: string[]) => texts.map((text) => pool.submit(transaction(text))?.why),
     reason: (text: string) => pool.submit(transaction(text))?.reason,
-    ready: () => [...pool.candidates(() => false)].map(String),
+    ready: () => [...pool.candidates(0, () => false)].map(String),
     statusOf: (text: string) => statuses.get(hashOf(transaction(text))),
     watch(text: string) {
       const heard: unknown[] = [];
@@ -163,10 +163,19 @@ test("what outbids a backlog counts neither gaps nor a heavy sender's tips", () 
   assert.deepEqual([2, 3].map(pool.priorityWithin, pool), [4, 1]);
 });
 
+test("among equals the oldest go first, unless over three blocks' worth is pooled", () => {
+  const { pool, submit } = newPool();
+  const order = () => [...pool.candidates(2, () => false)].join();
+  submit("c 1", "a 0", "a 1", "a 2", "c 0", "b 0");
+  assert.equal(order(), "a 0,a 1,a 2,c 0,c 1,b 0");
+  submit("d 0 1");
+  assert.equal(order(), "d 0 1,c 0,a 0,b 0,c 1,a 1,a 2");
+});
+
 test("an author passes over the rest of a sender's run once one is left out", () => {
   const { pool, submit } = newPool();
   submit(...run("a", 0, 20, 1), "b 0");
-  const candidates = pool.candidates(() => false);
+  const candidates = pool.candidates(0, () => false);
   const given = [candidates.next(), candidates.next(), candidates.next("admit")];
   assert.deepEqual(
     given.map(({ value }) => String(value)),

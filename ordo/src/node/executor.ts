@@ -93,7 +93,7 @@ export class Executor {
   }
 
   private async build(duty: Duty): Promise<void> {
-    const { chain, consensus, pool, tree } = this.node;
+    const { chain, consensus, pool, store, tree } = this.node;
     if (duty.parent !== tree.head || duty.slot !== consensus.slot) {
       consensus.duty = undefined;
       return;
@@ -102,7 +102,8 @@ export class Executor {
     // A late block loses to a backup, and delays finality, so a slow author takes fewer.
     const endMillis = performance.now() + consensus.slots.T;
     const most = this.mostTransactions();
-    const candidates = pool.candidates((taken) => taken >= most || performance.now() > endMillis);
+    const isEnough = (taken: number) => taken >= most || performance.now() > endMillis;
+    const candidates = pool.candidates(store.params.maxTransactions, isEnough);
     const { parent, slot, rank, signer } = duty;
     const order = {
       parent: parent.header,

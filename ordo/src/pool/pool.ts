@@ -13,6 +13,8 @@ import { Arrivals, weightOf } from "./arrivals.js";
 
 const CAPACITY = 2 ** 25;
 const RECHECKS_PER_HEAD = 256;
+/** Past this many blocks' worth, senders take turns. */
+const BACKLOG_BLOCKS = 3;
 const NOT_READY = -1;
 /** Up to this, a sender is trusted to pay its tips even if it holds more than the mean. */
 const MODEST_WEIGHT = 2 ** 17;
@@ -25,6 +27,8 @@ interface Entry {
   readonly priority: number;
   /** How many have held this nonce here, this one included. */
   readonly attempts: number;
+  /** How many came to the pool before it. */
+  readonly arrival: number;
   /** The lowest priority on the way to it, since only a tip that can be reached is ever paid. */
   rank: number;
   /** How many heads the pool had seen when this was last validated. */
@@ -54,6 +58,7 @@ export class Pool extends EventEmitter<{
   private readonly accounts = new Map<Key, Account>();
   private weight = 0;
   private heads = 0;
+  private submitted = 0;
   /** What outbids the last to go for want of room. It lapses once a block has made some. */
   private floor = 0;
 
@@ -113,6 +118,7 @@ export class Pool extends EventEmitter<{
 
     const standing = {
       attempts: (rival?.attempts ?? 0) + 1,
+      arrival: this.submitted++,
       rank: NOT_READY,
       checkedAt: this.heads,
     };
@@ -265,15 +271,18 @@ export class Pool extends EventEmitter<{
     for (const entry of suspects.slice(0, RECHECKS_PER_HEAD)) this.reconsider(entry);
   }
 
-  /** For a block: by rank, and senders in turn among equals. It is told why one was left out. */
+  /** For a block: by rank, then by age or in turns (X11). It is told why one was left out. */
   *candidates(
+    maxTransactions: number,
     isEnough: (taken: number) => boolean,
   ): Generator<Transaction, void, Rule | undefined> {
+    const takesTurns = this.entries.size > BACKLOG_BLOCKS * maxTransactions;
     const ready = [];
     for (const { run } of this.accounts.values()) {
       let turn = 0;
       for (const [index, entry] of run.entries()) {
-        turn = entry.rank === run[index - 1]?.rank ? turn + 1 : 0;
+        if (takesTurns) turn = entry.rank === run[index - 1]?.rank ? turn + 1 : 0;
+        else turn = Math.max(turn, entry.arrival);
         if (entry.rank !== NOT_READY) ready.push({ entry, turn });
       }
     }
