@@ -11,6 +11,7 @@ import java.util.Set;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
+import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.RankedTransaction;
@@ -26,6 +27,7 @@ final class Executor {
   private final Set<Hash> executed = new HashSet<>();
   private final Set<Transaction> included = new HashSet<>();
   private long includedUpTo;
+  private boolean isStuck;
 
   Executor(World world, SimulatedNode process) {
     this.world = world;
@@ -40,9 +42,10 @@ final class Executor {
     if (parent == null || body == null || !executed.contains(parent.hash())) {
       throw new Violation("effects are in order", header + " cannot be executed yet");
     }
-    boolean valid =
-        world.rules.isValid(parent, header, body)
-            && !(process.machine.hasBug && Rules.isContested(header));
+    if (succumbsTo(body)) {
+      return;
+    }
+    boolean valid = accepts(parent, header, body);
     if (valid) {
       executed.add(header.hash());
     } else {
@@ -60,9 +63,75 @@ final class Executor {
       requireNonNull(chain.body(ancestor.hash())).transactions().forEach(chosen::remove);
       ancestor = chain.header(ancestor.parentHash());
     }
+    chosen.removeIf(each -> build.leftOut().contains(each.hash()) || isRefused(each));
     Body body = new Body(chosen.stream().limit(build.maxTransactions()).toList());
-    UnsealedHeader header = world.rules.build(build.parent(), build.slot(), build.rank(), body);
-    process.after(world.workMillis(), new Event.Built(header, body));
+    if (!succumbsTo(body)) {
+      UnsealedHeader header =
+          world.rules.build(build.parent(), build.slot(), build.rank(), body, miscounts(body));
+      process.after(world.workMillis(), new Event.Built(header, body));
+    }
+  }
+
+  void tryDraft(Block draft) {
+    Header parent = requireNonNull(chain.header(draft.header().parentHash()));
+    if (!succumbsTo(draft.body())) {
+      boolean valid = accepts(parent, draft.header(), draft.body());
+      Event.DraftTried.Outcome outcome =
+          valid ? Event.DraftTried.Outcome.VALID : Event.DraftTried.Outcome.REJECTED;
+      process.after(world.workMillis(), new Event.DraftTried(outcome));
+    }
+  }
+
+  void takePrints(Effect.TakePrints asked) {
+    Body body = asked.draftBody() != null ? asked.draftBody() : chain.body(asked.header().hash());
+    List<Transaction> transactions = body == null ? List.of() : body.transactions();
+    List<Long> prints =
+        transactions.stream()
+            .map(each -> quirk() != Quirk.NONE && Quirk.isMarked(each) ? 0 : each.hash().w0())
+            .toList();
+    List<Hash> hashes = transactions.stream().map(Transaction::hash).toList();
+    process.after(world.workMillis(), new Event.Printed(asked, hashes, prints));
+  }
+
+  void disputed(Effect.Dispute dispute) {
+    world.count(dispute.transactions().isEmpty() ? "disputes" : "disputes with a name");
+    for (Transaction transaction : pool) {
+      boolean isInnocent = !Quirk.isMarked(transaction);
+      if (isInnocent && dispute.transactions().contains(transaction.hash())) {
+        throw new Violation("a dispute names its transaction", process.machine + ": " + dispute);
+      }
+    }
+  }
+
+  private boolean accepts(Header parent, Header header, Body body) {
+    return world.rules.isValid(parent, header, body, miscounts(body))
+        && !(process.machine.hasBug && Rules.isContested(header))
+        && body.transactions().stream().noneMatch(this::isRefused);
+  }
+
+  private boolean isRefused(Transaction transaction) {
+    return quirk() == Quirk.REFUSES && Quirk.isMarked(transaction);
+  }
+
+  private boolean miscounts(Body body) {
+    return quirk() == Quirk.MISCOUNTS && Quirk.hasMarked(body);
+  }
+
+  /** Whether the work is never done. A client that crashes is started again, to crash again. */
+  private boolean succumbsTo(Body body) {
+    if (!isStuck && quirk().isFatal() && Quirk.hasMarked(body)) {
+      isStuck = true;
+      world.note(process.machine, quirk() == Quirk.HANGS ? "client hangs" : "client crashes");
+      if (quirk() == Quirk.CRASHES) {
+        process.after(0, process::kill);
+        world.agenda.after(world.slots(1), () -> world.start(process.machine));
+      }
+    }
+    return isStuck;
+  }
+
+  private Quirk quirk() {
+    return process.machine.quirk;
   }
 
   void admit(List<Transaction> transactions, boolean local) {

@@ -228,12 +228,12 @@ final class Faults {
     }
   }
 
-  private long spellMillis() {
+  long spellMillis() {
     int slots = dice.oneOf(1, 3, 8, world.scenario.faultySlots() / 2);
     return dice.between(0, world.slots(slots));
   }
 
-  private void every(long meanMillis, Runnable action) {
+  void every(long meanMillis, Runnable action) {
     later(
         dice.between(1, 2 * meanMillis),
         () -> {
@@ -242,7 +242,7 @@ final class Faults {
         });
   }
 
-  private void later(long millis, Runnable action) {
+  void later(long millis, Runnable action) {
     world.agenda.after(
         millis,
         () -> {

@@ -25,6 +25,8 @@ final class Machine {
   long wrongByMillis;
 
   boolean hasBug;
+  Quirk quirk = Quirk.NONE;
+  @Nullable SimulatedSigner signer;
   boolean isRetired;
 
   /** Whether it has lost a disk since it last ran, and so what it had promised. */

@@ -14,6 +14,7 @@ import kestrel.engine.api.Effect;
 import kestrel.engine.api.SavedRounds;
 import kestrel.engine.consensus.Consensus;
 import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
@@ -66,6 +67,10 @@ final class Promises {
     machine.seeds.forEach(seed -> excused.add(Signer.keyOf(seed)));
   }
 
+  void excuse(Key key) {
+    excused.add(key);
+  }
+
   void started(Machine machine, List<SigningLog> logs) {
     Record record = recordOf(machine);
     if (machine.hasLostChain) {
@@ -110,10 +115,7 @@ final class Promises {
           machine,
           ballot);
       record.votes.add(vote);
-      BlockId earlier =
-          votes.put(new Turn(vote.voter(), ballot.position(), ballot.kind()), ballot.target());
-      boolean isOnly = earlier == null || earlier.equals(ballot.target());
-      require(isOnly || excused.contains(vote.voter()), "no double vote", machine, ballot);
+      voted(machine, vote);
     }
     for (SigningRequest order : orders) {
       if (order instanceof SigningRequest.Trust(_, Position floor, _)) {
@@ -122,11 +124,23 @@ final class Promises {
       }
       if (order instanceof SigningRequest.Seal(Key author, UnsealedHeader header, _)) {
         record.slots.add(new Slot(author, header.slot()));
-        UnsealedHeader earlier = seals.put(new Slot(author, header.slot()), header);
-        boolean isOnly = earlier == null || earlier.equals(header);
-        require(isOnly || excused.contains(author), "no double block", machine, header);
+        sealed(machine, author, header);
       }
     }
+  }
+
+  void voted(Object who, Vote vote) {
+    Ballot ballot = vote.ballot();
+    BlockId earlier =
+        votes.put(new Turn(vote.voter(), ballot.position(), ballot.kind()), ballot.target());
+    boolean isOnly = earlier == null || earlier.equals(ballot.target());
+    require(isOnly || excused.contains(vote.voter()), "no double vote", who, ballot);
+  }
+
+  void sealed(Object who, Key author, UnsealedHeader header) {
+    UnsealedHeader earlier = seals.put(new Slot(author, header.slot()), header);
+    boolean isOnly = earlier == null || earlier.equals(header);
+    require(isOnly || excused.contains(author), "no double block", who, header);
   }
 
   /**
@@ -186,9 +200,10 @@ final class Promises {
   }
 
   void diverged(Machine machine, Effect.Diverged diverged) {
+    Body body = machine.chain.body(diverged.rejected().hash());
+    boolean isRefused = machine.quirk == Quirk.REFUSES && body != null && Quirk.hasMarked(body);
     boolean hasCause =
-        machine.hasBug
-            && Rules.isContested(diverged.rejected())
+        (isRefused || (machine.hasBug && Rules.isContested(diverged.rejected())))
             && hasQuorum(diverged.justification(), diverged.signedBySetId());
     require(hasCause, "no false halt", machine, diverged.rejected());
   }
@@ -239,7 +254,7 @@ final class Promises {
     return records.computeIfAbsent(machine, _ -> new Record());
   }
 
-  private static void require(boolean kept, String promise, Object who, Object what) {
+  static void require(boolean kept, String promise, Object who, Object what) {
     if (!kept) {
       throw new Violation(promise, who + ": " + Brief.of(what));
     }

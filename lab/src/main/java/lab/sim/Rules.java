@@ -25,19 +25,25 @@ final class Rules {
   }
 
   UnsealedHeader build(Header parent, long slot, int rank, Body body) {
+    return build(parent, slot, rank, body, false);
+  }
+
+  UnsealedHeader build(Header parent, long slot, int rank, Body body, boolean miscounts) {
     long number = parent.number() + 1;
     Hash bodyRoot = body.root();
     Hash root =
         Hash.of(new ScaleWriter().hash(parent.stateRoot()).hash(bodyRoot).u64(slot).toBytes());
+    root = miscounts ? Hash.of(root.toBytes()) : root;
     boolean changes = scenario.changeEvery() > 0 && number % scenario.changeEvery() == 0;
     return new UnsealedHeader(
         parent.hash(), number, root, bodyRoot, slot, rank, changes ? draw(root) : null);
   }
 
-  boolean isValid(Header parent, Header header, Body body) {
+  boolean isValid(Header parent, Header header, Body body, boolean miscounts) {
     return header
         .unsealed()
-        .equals(build(parent, header.slot(), header.rank(), body).echoing(header.echo()));
+        .equals(
+            build(parent, header.slot(), header.rank(), body, miscounts).echoing(header.echo()));
   }
 
   /** The valid blocks that a dissenter's bug makes it reject. */

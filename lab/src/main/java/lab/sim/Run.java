@@ -42,13 +42,12 @@ final class Run {
   Outcome play() {
     try {
       world.trace("all", "***", world.scenario);
-      Faults faults = new Faults(world);
-      boot();
-      faults.begin();
-      world.agenda.runUntil(
-          world.params.slotStartMillis(world.scenario.faultySlots()) + world.dice.nextInt(6000));
-      faults.heal();
-      demandProgress();
+      if (world.pairs == null) {
+        playSingly();
+      } else {
+        world.trace("all", "***", world.pairs);
+        new PairRun(world, world.pairs, this).play();
+      }
       return outcome(null, "");
     } catch (Violation violation) {
       return outcome(violation.promise, requireNonNull(violation.getMessage()));
@@ -58,6 +57,20 @@ final class Run {
       return outcome(
           "no exception", stack.toString().lines().limit(8).collect(Collectors.joining("\n")));
     }
+  }
+
+  private void playSingly() {
+    Faults faults = new Faults(world);
+    boot();
+    faults.begin();
+    letFaultsStrike();
+    faults.heal();
+    demandProgress();
+  }
+
+  void letFaultsStrike() {
+    world.agenda.runUntil(
+        world.params.slotStartMillis(world.scenario.faultySlots()) + world.dice.nextInt(6000));
   }
 
   void boot() {
@@ -99,13 +112,16 @@ final class Run {
     long healedMillis = world.agenda.now();
     Predicate<Header> isNew = madeFromNowOn();
     List<Machine> sound =
-        world.machines.stream().filter(machine -> machine.role.mustProgress()).toList();
+        world.machines.stream()
+            .filter(machine -> machine.role.mustProgress() && !machine.quirk.isFatal())
+            .toList();
     Transaction transaction = submitTo(world.dice.oneOf(sound));
     Predicate<Machine> hasMovedOn = machine -> isNew.test(machine.chain.checkpoint().header());
     long allowedMillis = world.slots(CLOCK_RECOVERY_SLOTS + changesPiledUp());
     await("finality resumes", sound, hasMovedOn);
     recoveryMillis = world.agenda.now() - healedMillis;
-    if (world.scenario.faults().equals(List.of(Faults.Kind.WRONG_CLOCKS))
+    if (world.pairs == null
+        && world.scenario.faults().equals(List.of(Faults.Kind.WRONG_CLOCKS))
         && recoveryMillis > allowedMillis) {
       throw new Violation(
           "finality is back within 10 slots of right clocks",
@@ -115,7 +131,11 @@ final class Run {
         "a transaction is finalized",
         sound,
         machine -> requireNonNull(machine.process).executor.hasFinalized(transaction));
-    await("keys vote again", sound, Run::isBackAtWork);
+    List<Machine> untwinned =
+        sound.stream()
+            .filter(each -> each.signer == null || each.signer.shape != PairPlan.Shape.TWINNED)
+            .toList();
+    await("keys vote again", untwinned, Run::isBackAtWork);
     List<Machine> dissenters =
         world.machines.stream().filter(m -> m.role == Scenario.Role.DISSENTER).toList();
     await(
@@ -140,14 +160,14 @@ final class Run {
             .anyMatch(block -> !before.contains(block) && world.promises.sealed().contains(block));
   }
 
-  private static boolean isBackAtWork(Machine machine) {
+  static boolean isBackAtWork(Machine machine) {
     ConsensusStatus status = consensusOf(machine).status();
     return status.caughtUp()
         && status.keys().stream().allMatch(key -> key.voting() || !key.member());
   }
 
   /** Piled-up set changes extend the deadline, but only while every late node keeps finalizing. */
-  private void await(String promise, List<Machine> machines, Predicate<Machine> isKept) {
+  void await(String promise, List<Machine> machines, Predicate<Machine> isKept) {
     long deadlineMillis = world.agenda.now() + DEADLINE_MILLIS + world.slots(DEADLINE_SLOTS);
     long extendedMillis = deadlineMillis + world.slots(changesPiledUp());
     long lowest = 0;
@@ -166,8 +186,7 @@ final class Run {
       }
       boolean isStuck = nowMillis - roseMillis > world.slots(STUCK_SLOTS);
       if (nowMillis > (isStuck ? deadlineMillis : extendedMillis)) {
-        String all = world.machines.stream().map(Run::describe).collect(Collectors.joining());
-        throw new Violation(promise, "not on " + late + all);
+        throw new Violation(promise, "not on " + late + describeAll());
       }
       world.agenda.runUntil(nowMillis + world.params.gossipMillis());
     }
@@ -181,6 +200,15 @@ final class Run {
     long slots =
         Math.max(world.params.slotAt(world.agenda.now()) - last.slot(), highest - last.number());
     return world.scenario.changeEvery() == 0 ? 0 : slots / world.scenario.changeEvery();
+  }
+
+  String describeAll() {
+    return world.machines.stream().map(Run::describe).collect(Collectors.joining())
+        + world.signers.stream()
+            .map(signer ->
+                "\n  %s %s of %s: %s"
+                    .formatted(signer, signer.shape, signer.nodes, signer.status()))
+            .collect(Collectors.joining());
   }
 
   private static String describe(Machine machine) {

@@ -48,6 +48,9 @@ public final class SimCommand implements Callable<Integer> {
   @Option(names = "--real-signatures", description = "Use Ed25519, which gives other, slower runs.")
   private boolean realSignatures;
 
+  @Option(names = "--pairs", description = "Run most validators as two nodes behind a signer.")
+  private boolean pairs;
+
   @Option(names = "--report", paramLabel = "FILE", description = "Write the result as JSON.")
   private @Nullable Path reportFile;
 
@@ -72,9 +75,12 @@ public final class SimCommand implements Callable<Integer> {
   }
 
   private LongFunction<Outcome> simulator(@Nullable Consumer<String> trace) {
+    LongFunction<Outcome> real =
+        pairs ? new PairSimulator(seed, trace) : new Simulator(seed, trace);
     return realSignatures
-        ? new Simulator(seed, trace)
-        : CheapSignatures.<LongFunction<Outcome>>create(Simulator.class, seed, trace);
+        ? real
+        : CheapSignatures.<LongFunction<Outcome>>create(
+            pairs ? PairSimulator.class : Simulator.class, seed, trace);
   }
 
   private void playAll(Summary summary) {
@@ -115,8 +121,8 @@ public final class SimCommand implements Callable<Integer> {
       System.out.printf(
           "Run %d broke \"%s\": %s%n", failure.run(), failure.broken(), failure.detail());
       System.out.printf(
-          "  bin/lab sim --seed %d --replay %d%s%n",
-          seed, failure.run(), realSignatures ? " --real-signatures" : "");
+          "  bin/lab sim --seed %d --replay %d%s%s%n",
+          seed, failure.run(), pairs ? " --pairs" : "", realSignatures ? " --real-signatures" : "");
     }
     report
         .broken()

@@ -85,6 +85,9 @@ final class SimulatedNode {
             world.claimLaunch(machine));
     this.engine = new Engine(start, settings(), new SplittableRandom(world.dice.hash().w0()));
     chain.unfinalized().forEach(block -> engine.restore(block.header(), block.body() != null));
+    if (machine.signer != null) {
+      engine.useSigner();
+    }
     this.executor = new Executor(world, this);
     this.traitor = isTraitor ? new Traitor(world, this) : null;
     world.promises.started(machine, logs);
@@ -96,6 +99,9 @@ final class SimulatedNode {
       machine.process = process;
       world.note(machine, "starts");
       process.handle(new Event.Tick());
+      if (machine.signer != null) {
+        machine.signer.dial(process);
+      }
     } catch (SignerException e) {
       throw new Violation("a node starts after any crash", machine + ": " + e.getMessage());
     }
@@ -121,6 +127,9 @@ final class SimulatedNode {
 
   void kill() {
     ends.values().forEach(world.wires::close);
+    if (machine.signer != null) {
+      machine.signer.hangUp(this);
+    }
     machine.log.close();
     machine.log.failAfter(Long.MAX_VALUE);
     machine.mirror.failAfter(Long.MAX_VALUE);
@@ -266,7 +275,16 @@ final class SimulatedNode {
       case Effect.Verify(SignatureCheck check) ->
           after(world.workMillis(), () -> handle(check.run()));
       case Effect.Serve serve -> after(world.workMillis(), () -> serve(serve));
-      case Effect.Store(Block block) -> machine.chain.store(block);
+      case Effect.Store(Block block) -> {
+        machine.chain.store(block);
+        if (machine.signer != null) {
+          world.headers.put(block.hash(), block.header());
+        }
+      }
+      case Effect.TellSigner message -> requireNonNull(machine.signer).send(this, message);
+      case Effect.TryDraft(Block draft) -> executor.tryDraft(draft);
+      case Effect.TakePrints asked -> executor.takePrints(asked);
+      case Effect.Dispute dispute -> executor.disputed(dispute);
       case Effect.Execute(Header header) -> executor.execute(header);
       case Effect.Build build -> executor.build(build);
       case Effect.Admit(List<Transaction> transactions) -> executor.admit(transactions, false);
@@ -364,6 +382,6 @@ final class SimulatedNode {
         scenario.maxPeers(),
         scenario.validatorPeers(),
         scenario.discovery(),
-        machine.index % 2 == 0);
+        machine.index % 2 == 0 || machine.signer != null);
   }
 }

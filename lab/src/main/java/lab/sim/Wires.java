@@ -145,7 +145,7 @@ final class Wires {
     }
   }
 
-  private long latencyMillis() {
+  long latencyMillis() {
     long millis = world.dice.between(1, world.params.gossipMillis() / 10 + jitterMillis);
     while (lossPercent > 0 && world.dice.percent(lossPercent)) {
       millis = 2 * millis + 200;

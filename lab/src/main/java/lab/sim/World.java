@@ -1,6 +1,7 @@
 package lab.sim;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
@@ -27,6 +29,12 @@ final class World {
   final Wires wires;
   final Promises promises;
   final List<Machine> machines = new ArrayList<>();
+  final @Nullable PairPlan pairs;
+  final List<SimulatedSigner> signers = new ArrayList<>();
+
+  /** Every block that a node of a pair has stored. */
+  final Map<Hash, Header> headers = new HashMap<>();
+
   final List<Address> bootNodes;
   final Map<String, Long> counts = new TreeMap<>();
 
@@ -41,6 +49,11 @@ final class World {
   private final @Nullable Consumer<String> trace;
 
   World(Dice dice, Scenario scenario, @Nullable Consumer<String> trace) {
+    this(dice, scenario, null, trace);
+  }
+
+  World(Dice dice, Scenario scenario, @Nullable PairPlan pairs, @Nullable Consumer<String> trace) {
+    this.pairs = pairs;
     this.dice = dice;
     this.scenario = scenario;
     this.params = scenario.params();
@@ -57,16 +70,25 @@ final class World {
         lodgers.addAll(own);
         continue;
       }
+      if (pairs != null && i < seeds.size() && addPair(pairs.shapes().get(i), own)) {
+        continue;
+      }
       for (int copies = role == Scenario.Role.TWIN ? 2 : 1; copies > 0; copies--) {
         machines.add(new Machine(machines.size(), role, own, newIdentity(), genesis));
       }
     }
-    machines.stream()
-        .filter(machine -> machine.role == Scenario.Role.SOUND)
-        .findFirst()
-        .orElseThrow()
-        .seeds
-        .addAll(lodgers);
+    if (pairs != null) {
+      machines.stream()
+          .filter(machine -> machine.signer == null && machine.role == Scenario.Role.SOUND)
+          .forEach(machine -> machine.quirk = dice.percent(50) ? pairs.quirk() : Quirk.NONE);
+    }
+    Machine host =
+        machines.stream()
+            .filter(machine -> machine.role == Scenario.Role.SOUND)
+            .filter(machine -> machine.signer == null || machine.signer.shape.isSound())
+            .findFirst()
+            .orElseThrow();
+    (host.signer == null ? host.seeds : host.signer.seeds).addAll(lodgers);
     this.bootNodes =
         machines.stream()
             .filter(machine -> machine.role == Scenario.Role.SOUND || !scenario.discovery())
@@ -75,6 +97,32 @@ final class World {
             .toList();
     this.wires = new Wires(this);
     this.promises = new Promises(genesis);
+  }
+
+  /** Says whether the validator is one with a signer. The second node is the other client. */
+  private boolean addPair(PairPlan.Shape shape, List<byte[]> seeds) {
+    List<Scenario.Role> roles = shape.roles();
+    if (roles.isEmpty()) {
+      return false;
+    }
+    SimulatedSigner signer = new SimulatedSigner(this, signers.size(), shape, seeds);
+    signers.add(signer);
+    for (Scenario.Role role : roles) {
+      boolean isTwin = role == Scenario.Role.TWIN;
+      List<byte[]> own = isTwin ? seeds : List.of();
+      Machine machine = new Machine(machines.size(), role, own, newIdentity(), genesis);
+      machines.add(machine);
+      if (!isTwin) {
+        machine.signer = signer;
+        machine.quirk = signer.nodes.isEmpty() ? Quirk.NONE : quirk();
+        signer.nodes.add(machine);
+      }
+    }
+    return true;
+  }
+
+  Quirk quirk() {
+    return pairs == null ? Quirk.NONE : pairs.quirk();
   }
 
   Key newIdentity() {

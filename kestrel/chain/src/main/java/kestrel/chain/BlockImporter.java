@@ -15,6 +15,7 @@ import kestrel.execution.ExecutionOptions;
 import kestrel.execution.ExecutionTrace;
 import kestrel.execution.RuntimeVersion;
 import kestrel.execution.Validity;
+import kestrel.execution.Verdict;
 import kestrel.execution.host.BlockContext;
 import kestrel.execution.host.CallTrace.Detail;
 import kestrel.execution.speculation.Candidates;
@@ -79,6 +80,16 @@ public final class BlockImporter {
   /** Executes a block only to warm the JIT and the caches, and keeps nothing. */
   public void rehearse(Block block, Key author) {
     executor.executeQuickly(contextOf(block), block, author);
+  }
+
+  /** G3: executes a draft, which has no seal to check, and keeps nothing. */
+  public Verdict judge(Block draft, Key author) {
+    return executor.execute(contextOf(draft), draft, author).verdict();
+  }
+
+  /** G4. */
+  public List<Long> prints(Block block, Key author) {
+    return executor.prints(contextOf(block), block, author);
   }
 
   /** Builds on a parent (X5), and stores nothing. It asks {@code stop} before each candidate. */

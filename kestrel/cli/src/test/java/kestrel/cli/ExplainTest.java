@@ -39,8 +39,8 @@ class ExplainTest {
     ExecutionTrace report = new BlockExecutor(OPTIONS).execute(witness, Detail.CALLS);
     byte[] empty = new ScaleWriter().u64(1).put(witness.block().header().id()).u16(0).toBytes();
     Path file = folder.resolve("evidence/report.json");
-    new DivergenceReport(witness, report, ScaleReader.decode(empty, Justification::read), 7)
-        .write(file);
+    new DivergenceReport(witness, report)
+        .writeJustified(file, ScaleReader.decode(empty, Justification::read), 7);
     assertThat(explain(file.toString())).contains("what the node recorded, call for call");
 
     JsonNode json = Json.parse(Files.readString(file));

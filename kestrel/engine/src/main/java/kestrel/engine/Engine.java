@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.engine.api.Event;
@@ -13,12 +14,14 @@ import kestrel.engine.api.NetworkSettings;
 import kestrel.engine.api.PeerSummary;
 import kestrel.engine.api.StartState;
 import kestrel.engine.consensus.Consensus;
+import kestrel.engine.validator.SignerClient;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningResult;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.protocol.wire.Peers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A whole node, less its sockets, disks, threads and clock: events go in, and effects come out.
@@ -34,9 +37,12 @@ public final class Engine {
   /** The bodies that this node has built, by root, until their headers are sealed. */
   private final Map<Hash, Body> built = new BoundedMap<>(2);
 
+  private final Key identity;
+  private @Nullable SignerClient client;
   private boolean hasStarted;
 
   public Engine(StartState start, NetworkSettings settings, RandomGenerator random) {
+    this.identity = settings.identity();
     this.consensus = new Consensus(start, EngineLimits.NODE);
     this.protocol = new MessageRouter(consensus, settings, random);
   }
@@ -57,6 +63,11 @@ public final class Engine {
   /** Before the first event: the node is still diverged (D3), and will only answer its peers. */
   public void restoreDivergence() {
     consensus.stayDiverged();
+  }
+
+  /** Before the first event: a signer holds this node's keys, and it follows votes (G1). */
+  public void useSigner() {
+    client = consensus.useSigner(identity);
   }
 
   public List<Effect> handle(Event event, long timerMillis) {
@@ -91,6 +102,10 @@ public final class Engine {
       case Event.Signed signed -> complete(() -> signed(signed.signatures()));
       case Event.SigningFailed _ -> complete(consensus::signingFailed);
       case Event.Finalized _ -> complete(consensus::finalized);
+      case Event.FromSigner messages -> complete(() -> arrived(client().receive(messages)));
+      case Event.SignerLost _ -> client().lost();
+      case Event.DraftTried result -> complete(() -> client().tried(result));
+      case Event.Printed prints -> complete(() -> client().printed(prints));
     }
     return protocol.finish();
   }
@@ -123,12 +138,19 @@ public final class Engine {
     Header header = consensus.findHeader(verdict.block());
     if (header != null) {
       protocol.executed(header, verdict.valid());
+      if (client != null && !verdict.valid()) {
+        client.rejected(header);
+      }
     }
     consensus.executed(verdict.block(), verdict.valid());
   }
 
   private void built(Event.Built block) {
-    built.put(block.header().bodyRoot(), block.body());
+    if (client == null) {
+      built.put(block.header().bodyRoot(), block.body());
+    } else {
+      client.built(block.header(), block.body());
+    }
     consensus.built(block.header());
   }
 
@@ -137,5 +159,17 @@ public final class Engine {
       protocol.authored(new Block(header, requireNonNull(built.get(header.bodyRoot()))));
     }
     consensus.signed(signatures);
+  }
+
+  private void arrived(SignerClient.Arrivals signatures) {
+    if (signatures.proofs != null) {
+      protocol.prove(signatures.proofs);
+    }
+    signatures.sealed.forEach(protocol::authored);
+    consensus.arrived(signatures);
+  }
+
+  private SignerClient client() {
+    return requireNonNull(client, "this node has no signer");
   }
 }

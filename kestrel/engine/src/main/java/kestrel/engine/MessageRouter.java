@@ -223,6 +223,10 @@ public final class MessageRouter {
     sync.intake.store(block);
   }
 
+  public void prove(List<Hello.Proof> proofs) {
+    roster.prove(proofs);
+  }
+
   public void executed(Header header, boolean valid) {
     sync.intake.executed(header, valid);
   }

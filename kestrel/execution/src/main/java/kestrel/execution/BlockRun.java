@@ -79,7 +79,7 @@ final class BlockRun {
   }
 
   /** Admits and dispatches a transaction. One that is rejected leaves no trace in the block. */
-  void include(SpeculatedTransaction trial) throws Rejection {
+  Receipt include(SpeculatedTransaction trial) throws Rejection {
     Transaction transaction = trial.transaction();
     int index = transactions.size();
     checkRoom(params, index, transactionBytes, transaction);
@@ -109,6 +109,7 @@ final class BlockRun {
     receipts.add(
         new Receipt(
             admission.note(), outcome, dispatch.output(), admit.fuelUsed(), dispatch.fuelUsed()));
+    return receipts.getLast();
   }
 
   Ended end() throws Rejection {

@@ -1,14 +1,20 @@
 package kestrel.node;
 
+import static java.util.Objects.requireNonNull;
+
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.node.service.BlockService;
 import kestrel.node.service.DiskService;
+import kestrel.node.service.DisputeService;
 import kestrel.node.service.DivergenceService;
 import kestrel.node.service.PeerService;
 import kestrel.node.service.PoolService;
 import kestrel.node.service.ShadowRecord;
 import kestrel.node.stake.StakeWatch;
+import kestrel.protocol.block.Block;
+import kestrel.transport.SignerLink;
+import org.jspecify.annotations.Nullable;
 
 /** Hands each effect to the part that carries it out. Nothing here may block. */
 record EffectRouter(
@@ -18,7 +24,9 @@ record EffectRouter(
     PoolService transactions,
     DivergenceService divergences,
     ShadowRecord shadow,
-    StakeWatch stake) {
+    StakeWatch stake,
+    DisputeService disputes,
+    @Nullable SignerLink signer) {
 
   void carryOut(Effect effect) {
     switch (effect) {
@@ -38,6 +46,10 @@ record EffectRouter(
         shadow.finalizing(finalize.chain());
         disk.finalize(finalize);
       }
+      case Effect.TellSigner message -> requireNonNull(signer).send(message);
+      case Effect.TryDraft(Block draft) -> disputes.tryDraft(draft);
+      case Effect.TakePrints asked -> disputes.takePrints(asked);
+      case Effect.Dispute dispute -> disputes.raise(dispute);
       case Effect.Alarm alarm -> divergences.raise(alarm);
       case Effect.Diverged diverged -> divergences.record(diverged);
       case Effect.Equivocated proof -> {

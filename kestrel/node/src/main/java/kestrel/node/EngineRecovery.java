@@ -24,6 +24,9 @@ final class EngineRecovery {
 
   static Engine restore(Config config, NodeWorld world) throws SignerException {
     Engine engine = new Engine(startState(config, world), settings(config, world), world.random());
+    if (world.remoteSigner() != null) {
+      engine.useSigner();
+    }
     for (StoredBlock block : world.chain().store().unfinalized()) {
       engine.restore(block.header(), block.whole());
     }

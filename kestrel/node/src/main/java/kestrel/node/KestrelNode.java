@@ -20,6 +20,7 @@ import kestrel.signer.FileDisk;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.transport.Identity;
+import kestrel.transport.SignerLink;
 import kestrel.transport.Transport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -80,6 +81,7 @@ public final class KestrelNode {
             threads,
             chain,
             signer,
+            linkToSigner(identity, chain.store().genesis()),
             new FileDisk(config.data().resolve("transactions")),
             identity.key(),
             surroundings.challenge(),
@@ -105,6 +107,16 @@ public final class KestrelNode {
     files.push(signer);
     signer.warnings().forEach(log::warn);
     return signer;
+  }
+
+  private @Nullable SignerLink linkToSigner(Identity identity, Header genesis) {
+    if (!(config.validator().signer() instanceof Config.SignerContact contact)) {
+      return null;
+    }
+    SignerLink link = new SignerLink(identity, contact.address(), contact.identity(), genesis);
+    listeners.push(link);
+    log.info("The signer at {} holds the keys. This node is {}", contact.address(), identity.key());
+    return link;
   }
 
   private Blockchain openChain() {

@@ -20,6 +20,7 @@ import kestrel.node.service.Activity;
 import kestrel.node.service.BlockService;
 import kestrel.node.service.ConflictWatch;
 import kestrel.node.service.DiskService;
+import kestrel.node.service.DisputeService;
 import kestrel.node.service.DivergenceService;
 import kestrel.node.service.HeadPublisher;
 import kestrel.node.service.PeerService;
@@ -31,13 +32,16 @@ import kestrel.node.stake.StakeWatch;
 import kestrel.protocol.Version;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.stake.StatementSigner;
 import kestrel.rpc.ChainApi;
 import kestrel.rpc.ChainView;
 import kestrel.rpc.json.Service;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.transport.PeerNetwork;
+import kestrel.transport.SignerLink;
 import kestrel.txpool.TransactionPool;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A whole node in the world that it is handed: the engine, the services around it, and how each is
@@ -48,7 +52,9 @@ final class NodeWiring {
   private final Clock clock;
   private final Threads threads;
   private final Blockchain chain;
-  private final Signer signer;
+  private final StatementSigner signer;
+  private final @Nullable SignerLink remoteSigner;
+  private final DisputeService disputes;
   private final Engine engine;
   private final EventLoop loop;
   private final Activity activity = new Activity();
@@ -67,11 +73,13 @@ final class NodeWiring {
     clock = world.clock();
     threads = world.threads();
     chain = world.chain();
-    signer = world.signer();
+    remoteSigner = world.remoteSigner();
+    signer = remoteSigner == null ? world.signer() : remoteSigner;
     engine = EngineRecovery.restore(config, world);
     engine.consensus().explainTo(activity);
     loop = new EventLoop(engine, clock, threads);
     divergences = new DivergenceService(chain, config.data(), threads);
+    disputes = new DisputeService(chain, config.data(), threads, loop::post);
     if (divergences.stillDiverged()) {
       engine.restoreDivergence();
     }
@@ -99,6 +107,8 @@ final class NodeWiring {
             loop,
             pool,
             divergences,
+            disputes,
+            remoteSigner,
             clock,
             activity,
             new Warnings(clock),
@@ -134,7 +144,9 @@ final class NodeWiring {
             transactions,
             divergences,
             shadow,
-            stake);
+            stake,
+            disputes,
+            remoteSigner);
     HeadPublisher publisher = HeadPublisher.of(view, chain.highest(), transactions, api, threads);
 
     ConflictWatch conflicts =
@@ -157,6 +169,9 @@ final class NodeWiring {
           stake.handled(consensus, clock.timerMillis());
           conflicts.handled(event, consensus, clock.timerMillis());
         });
+    if (remoteSigner != null) {
+      remoteSigner.start(loop::post, Warnings::tellOfSigner);
+    }
   }
 
   void post(Event event) {

@@ -8,11 +8,14 @@ import kestrel.node.loop.Threads;
 import kestrel.protocol.block.Challenge;
 import kestrel.signer.Disk;
 import kestrel.signer.Signer;
+import kestrel.transport.SignerLink;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a node takes from the machine it runs on, but for its sockets, which it is handed last.
  * {@link KestrelNode} opens the real things, and a test brings its own.
  *
+ * @param remoteSigner if there is one, {@code signer} has no keys (G1)
  * @param transactions where clients' transactions are kept until they are final
  * @param identity the key by which peers know this node (N1)
  * @param challenge new at each start, so that old blocks cannot pass for fresh ones (S2)
@@ -23,6 +26,7 @@ record NodeWorld(
     Threads threads,
     Blockchain chain,
     Signer signer,
+    @Nullable SignerLink remoteSigner,
     Disk transactions,
     Key identity,
     Challenge challenge,

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -41,6 +42,7 @@ final class Selection implements Candidates {
   private final PriorityQueue<Front> fronts;
   private final int batchSize;
   private final boolean isFlood;
+  private final Set<Hash> shunned;
   private final Function<PooledTransaction, @Nullable PooledTransaction> successor;
   private final ToLongFunction<Key> nonceAtParent;
   private final Map<Hash, PooledTransaction> drawn = new ConcurrentHashMap<>();
@@ -52,11 +54,13 @@ final class Selection implements Candidates {
       List<PooledTransaction> firsts,
       int pooled,
       int batchSize,
+      Set<Hash> shunned,
       Function<PooledTransaction, @Nullable PooledTransaction> successor,
       ToLongFunction<Key> nonceAtParent) {
     this.fronts = new PriorityQueue<>(firsts.stream().map(first -> new Front(first, 0)).toList());
     this.batchSize = batchSize;
     this.isFlood = pooled > (long) BLOCKS_OF_A_FLOOD * batchSize;
+    this.shunned = shunned;
     this.successor = successor;
     this.nonceAtParent = nonceAtParent;
   }
@@ -66,7 +70,7 @@ final class Selection implements Candidates {
     List<Transaction> batch = new ArrayList<>();
     while (batch.size() < batchSize
         && fronts.poll() instanceof Front(PooledTransaction entry, int turn)) {
-      if (resumeAt(entry) != NEVER) {
+      if (resumeAt(entry) != NEVER && !shunned.contains(entry.transaction.hash())) {
         drawn.put(entry.transaction.hash(), entry);
         batch.add(entry.transaction);
         if (successor.apply(entry) instanceof PooledTransaction next) {

@@ -2,6 +2,7 @@ package kestrel.txpool;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import kestrel.crypto.Hash;
@@ -100,10 +101,19 @@ public final class TransactionPool {
     watchers.remove(transaction, watcher);
   }
 
-  /** For a block of at most {@code count}. No number of refusals leaves it short of that. */
-  public synchronized Candidates candidates(Header parent, int count) {
+  /**
+   * For a block of at most {@code count}. No number of refusals leaves it short of that.
+   *
+   * @param shunned these are not offered, nor their senders' later ones (G4)
+   */
+  public synchronized Candidates candidates(Header parent, int count, Set<Hash> shunned) {
     return new Selection(
-        queues.firsts(), queues.size(), count, this::readyAfter, sender -> nonceAt(parent, sender));
+        queues.firsts(),
+        queues.size(),
+        count,
+        shunned,
+        this::readyAfter,
+        sender -> nonceAt(parent, sender));
   }
 
   public synchronized int size() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -129,7 +130,7 @@ class FairnessTest extends PoolFixture {
   void aSenderThatCannotPayIsPassedOverAndThenLetGo() {
     offerRun(1, 30, 9);
     offerRun(2, 2, 0);
-    Candidates candidates = pool.candidates(pool.head(), 3);
+    Candidates candidates = pool.candidates(pool.head(), 3, Set.of());
     assertThat(candidates.nextBatch()).hasSize(3);
     candidates.leftOut(sentBy(1, 1, 9));
     assertThat(candidates.isPassedOver(sentBy(1, 2, 9))).isTrue();
@@ -145,7 +146,7 @@ class FairnessTest extends PoolFixture {
   void aPoolThatLagsTheParentStillOffersTheRestOfARun() {
     offerRun(1, 3, 0);
     Block parent = chain.child(pool.head(), sentBy(1, 0, 0), sentBy(1, 1, 0));
-    Candidates candidates = pool.candidates(parent.header(), 3);
+    Candidates candidates = pool.candidates(parent.header(), 3, Set.of());
     assertThat(candidates.nextBatch()).hasSize(3);
     candidates.leftOut(sentBy(1, 0, 0));
     assertThat(candidates.isPassedOver(sentBy(1, 1, 0))).isTrue();

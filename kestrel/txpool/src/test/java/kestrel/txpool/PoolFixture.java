@@ -40,7 +40,7 @@ abstract class PoolFixture implements TransactionPool.Listener {
   public void headLost() {}
 
   List<Transaction> candidates() {
-    return pool.candidates(pool.head(), 999).nextBatch();
+    return pool.candidates(pool.head(), 999, Set.of()).nextBatch();
   }
 
   void offer(Transaction... transactions) {

@@ -2,35 +2,50 @@ package kestrel.conformance.explain;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import kestrel.conformance.Json;
 import kestrel.conformance.ops.Results;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.execution.ExecutionTrace;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Witness;
 import kestrel.protocol.vote.Justification;
 import kestrel.store.disk.DurableFiles;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * All that is known of a divergence, as one file to hand to another team. See docs/divergence.md.
  */
-public record DivergenceReport(
-    Witness witness, ExecutionTrace execution, Justification justification, long setId) {
-
-  /** The file appears whole or not at all. */
-  public void write(Path file) throws IOException {
-    DurableFiles.write(file, Json.pretty(toJson()));
+public record DivergenceReport(Witness witness, ExecutionTrace execution) {
+  /** D3: of a block that this node rejects and a quorum has finalized. */
+  public void writeJustified(Path file, Justification justification, long setId)
+      throws IOException {
+    write(
+        file,
+        summary().put("set_id", setId).put("justification", Hex.encode(justification.encode())));
   }
 
-  private ObjectNode toJson() {
+  /** G4: of a block that this node accepts and its partner rejects. */
+  public void writeDisputed(Path file, List<Hash> transactions) throws IOException {
+    ObjectNode json = summary();
+    ArrayNode disputed = json.putArray("disputed_transactions");
+    transactions.forEach(hash -> disputed.add(hash.toString()));
+    write(file, json);
+  }
+
+  private ObjectNode summary() {
     Block block = witness.block();
     ObjectNode json = Json.object();
     json.put("hash", block.hash().toString()).put("number", block.header().number());
-    json.put("header_root", block.header().stateRoot().toString());
-    json.set("result", Results.traced(block.hash(), execution));
-    json.put("set_id", setId).put("justification", Hex.encode(justification.encode()));
-    return json.put("block", Hex.encode(block.encode()))
-        .put("witness", Hex.encode(witness.encode()));
+    return json.put("header_root", block.header().stateRoot().toString());
+  }
+
+  /** The file appears whole or not at all. */
+  private void write(Path file, ObjectNode json) throws IOException {
+    json.set("result", Results.traced(witness.block().hash(), execution));
+    json.put("block", Hex.encode(witness.block().encode()));
+    DurableFiles.write(file, Json.pretty(json.put("witness", Hex.encode(witness.encode()))));
   }
 }

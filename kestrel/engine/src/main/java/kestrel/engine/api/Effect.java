@@ -1,10 +1,15 @@
 package kestrel.engine.api;
 
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.Equivocation;
@@ -14,6 +19,7 @@ import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the state machines ask of the world. Each says which input answers it.
@@ -29,10 +35,17 @@ public sealed interface Effect {
   record Execute(Header header) implements Effect {}
 
   /** Build a block on a valid parent; answer that it was built, or not. One runs at a time. */
-  record Build(Header parent, long slot, int rank, Key author, int maxTransactions)
+  record Build(
+      Header parent, long slot, int rank, Key author, int maxTransactions, Set<Hash> leftOut)
       implements Effect {
     public Build limitedTo(int transactions) {
-      return new Build(parent, slot, rank, author, transactions);
+      return new Build(
+          parent, slot, rank, author, Math.min(maxTransactions, transactions), leftOut);
+    }
+
+    /** G4: these transactions are no candidates. */
+    public Build without(Collection<Hash> transactions) {
+      return new Build(parent, slot, rank, author, maxTransactions, Set.copyOf(transactions));
     }
   }
 
@@ -97,4 +110,21 @@ public sealed interface Effect {
 
   /** Offer a peer's transactions to the pool, and answer that they are admitted. */
   record Admit(List<Transaction> transactions) implements Effect {}
+
+  /** G1. Send this, unless that connection to the signer has ended. Needs no answer. */
+  record TellSigner(long connection, SignerMessage message) implements Effect {}
+
+  /** G3. Execute the partner's draft, whose parent is valid, and keep nothing; answer as tried. */
+  record TryDraft(Block draft) implements Effect {}
+
+  /** G4. Answer with the prints of this draft, or of the stored block if no body is given. */
+  record TakePrints(Header header, @Nullable Body draftBody) implements Effect {}
+
+  /**
+   * G4. This node accepts a block or a draft that its partner rejects. Needs no answer.
+   *
+   * @param transactions those that the two executed differently, in order
+   */
+  record Dispute(Header header, @Nullable Body draftBody, List<Hash> transactions)
+      implements Effect {}
 }

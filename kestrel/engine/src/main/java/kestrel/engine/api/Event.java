@@ -7,6 +7,7 @@ import kestrel.protocol.block.Body;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.signing.SigningResult;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.wire.Address;
@@ -97,4 +98,26 @@ public sealed interface Event {
 
   /** These have left the pool, for whatever reason, or have passed it by in a block. */
   record Unpooled(List<Transaction> transactions) implements Event {}
+
+  /** These have come from the signer, on a connection whose number is never used again (G1). */
+  record FromSigner(long connection, List<SignerMessage> messages) implements Event {}
+
+  /** The connection to the signer has ended. */
+  record SignerLost() implements Event {}
+
+  /** Answers {@link Effect.TryDraft}. */
+  record DraftTried(Outcome verdict) implements Event {
+    public enum Outcome {
+      VALID,
+      REJECTED,
+      /** Finality has discarded its parent. */
+      ORPHANED
+    }
+  }
+
+  /**
+   * Answers {@link Effect.TakePrints}. There are none if {@code begin} fails, or the state is gone.
+   */
+  record Printed(Effect.TakePrints asked, List<Hash> transactions, List<Long> prints)
+      implements Event {}
 }

@@ -29,4 +29,17 @@ public record NetworkSettings(
   public boolean followsVotes() {
     return followVotes || !proofs.isEmpty();
   }
+
+  public NetworkSettings withProofs(List<Hello.Proof> newProofs) {
+    return new NetworkSettings(
+        identity,
+        client,
+        advertise,
+        newProofs,
+        bootNodes,
+        maxPeers,
+        validatorPeers,
+        discovery,
+        followVotes);
+  }
 }

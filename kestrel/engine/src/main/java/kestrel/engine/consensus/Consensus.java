@@ -33,6 +33,7 @@ import kestrel.engine.validator.KeyState;
 import kestrel.engine.validator.LocalValidators;
 import kestrel.engine.validator.SavedHeaders;
 import kestrel.engine.validator.ShadowVoter;
+import kestrel.engine.validator.SignerClient;
 import kestrel.engine.validator.Voter;
 import kestrel.engine.validator.WriteSequencer;
 import kestrel.protocol.block.BlockId;
@@ -76,6 +77,9 @@ public final class Consensus {
   private final Finalizer finalizing;
   private Voter voting;
 
+  /** Null unless a signer holds the keys. */
+  private @Nullable SignerClient client;
+
   public Consensus(StartState start, EngineLimits limits) {
     Checkpoint checkpoint = start.finalized();
     SavedRounds saved = start.rounds();
@@ -95,7 +99,7 @@ public final class Consensus {
     savedHeaders = new SavedHeaders(limits, tree, placement);
     writes = new WriteSequencer(votes, savedHeaders, outbox);
     keys = new LocalValidators(start, clock, tree, progress, votes, heartbeats, writes);
-    beating = new HeartbeatSender(start, clock, tree, progress, votes, heartbeats, keys);
+    beating = new HeartbeatSender(start, clock, freshness, tree, progress, votes, heartbeats, keys);
     shadow = new ShadowVoter(votes);
     authoring = new BlockAuthor(genesis, tree, turns, keys, heartbeats, outbox);
     finalizing = new Finalizer(checkpoint, tree, votes, outbox);
@@ -105,6 +109,24 @@ public final class Consensus {
   }
 
   // Inputs.
+
+  /** G1: before any other input, on a node that started without keys. */
+  public SignerClient useSigner(Key identity) {
+    client =
+        new SignerClient(
+            genesis, identity, clock, tree, turns, votes, progress, keys, authoring, outbox);
+    writes.wishThrough(client::carryOut);
+    return client;
+  }
+
+  /** G2. A mad partner can have far rounds signed, which must not be kept as own votes are. */
+  public void arrived(SignerClient.Arrivals signatures) {
+    for (Vote vote : signatures.votes) {
+      hold(List.of(vote), vote.ballot().position().round() <= position().round() + 1);
+    }
+    heartbeats(signatures.heartbeats);
+    signatures.sealed.forEach(block -> sealed(block.header()));
+  }
 
   /** Give the timer before other inputs. It never goes back. */
   public void tick(long timerMillis) {
@@ -223,11 +245,13 @@ public final class Consensus {
     hold(signatures.repeated(), true);
     hear(hold(signatures.cast(), true));
     heartbeats(signatures.heartbeats());
-    for (Header header : signatures.sealed()) {
-      placement.need(header.hash());
-      header(header);
-      body(header.hash());
-    }
+    signatures.sealed().forEach(this::sealed);
+  }
+
+  private void sealed(Header header) {
+    placement.need(header.hash());
+    header(header);
+    body(header.hash());
   }
 
   /** S3: answers a Persist or a Sign that failed. The node goes on as one without keys. */
@@ -262,6 +286,9 @@ public final class Consensus {
       fired = fireRule();
     } while (fired);
     finalizing.raiseAlarms();
+    if (client != null) {
+      client.finishRules(voting, isDiverged());
+    }
     return takeEffects();
   }
 
@@ -282,7 +309,12 @@ public final class Consensus {
     if (heartbeats.leadClock(progress.slotsSinceFinality())) {
       return true;
     }
-    keys.contest(placement.takeFreshSeals());
+    List<HeaderAdmission.Seal> freshSeals = placement.takeFreshSeals();
+    if (client == null) {
+      keys.contest(freshSeals);
+    } else {
+      client.prepareRules();
+    }
     return writes.isIdle() && (writes.flush() || fireLaterRule());
   }
 
@@ -317,7 +349,11 @@ public final class Consensus {
     List<Vote> held = new ArrayList<>();
     for (Vote vote : batch) {
       if (!isDiverged() && votes.hold(vote, own)) {
-        keys.noteHeld(vote);
+        if (client == null) {
+          keys.noteHeld(vote);
+        } else {
+          client.noteHeld(vote, own);
+        }
         shadow.noteHeld(vote);
         held.add(vote);
       }
@@ -534,6 +570,9 @@ public final class Consensus {
     Effect.Finalize write = finalizing.begin();
     if (write != null) {
       writes.beginFinalizing(write);
+      if (client != null) {
+        client.noteFinalized(write.chain());
+      }
     }
     return write != null;
   }

@@ -15,8 +15,11 @@ import java.util.TreeSet;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.BlockStatus;
 import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.wire.BoundedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,7 @@ public final class BlockTree {
   private final Set<LiveBlock> bodiless = new LinkedHashSet<>();
   private final List<LiveBlock> changeBlocks = new ArrayList<>();
   private final Deque<LiveBlock> executable = new ArrayDeque<>();
+  private final Set<Hash> bans = BoundedMap.newSet(2 * SignerMessage.BANS_PER_NODE);
   private final SlotClock clock;
   private final AuthorTurns turns;
   private final Freshness freshness;
@@ -73,7 +77,7 @@ public final class BlockTree {
       }
       if (tip.isAtOrAbove(base)) {
         LiveBlock block = tip;
-        while (block != base && isEarly(block)) {
+        while (block != base && (block.isBanned || isEarly(block))) {
           block = block.parent();
         }
         best = block.isBetterThan(best) ? block : best;
@@ -209,6 +213,29 @@ public final class BlockTree {
     return left;
   }
 
+  /** G4. The block need not be known yet. */
+  public void ban(Hash hash) {
+    if (bans.add(hash) && blocks.containsKey(hash)) {
+      blocks.values().forEach(this::inheritBan);
+    }
+  }
+
+  public void liftBans() {
+    bans.clear();
+    blocks.values().forEach(this::inheritBan);
+  }
+
+  /** G5: no block so far is newer than the challenge that this leads to. */
+  public void renewChallenge(Challenge run) {
+    freshness.renew(run);
+    blocks.values().forEach(block -> block.isFresh = false);
+  }
+
+  private void inheritBan(LiveBlock block) {
+    block.isBanned =
+        block != finalized && (block.parent().isBanned || bans.contains(block.header.hash()));
+  }
+
   private void accept(LiveBlock block) {
     block.status = BlockStatus.VALID;
     validTips.remove(block.parent());
@@ -234,6 +261,7 @@ public final class BlockTree {
   private void index(LiveBlock block) {
     version++;
     headerBytes += block.header.encode().length;
+    inheritBan(block);
     blocks.put(block.header.hash(), block);
     bySlot.computeIfAbsent(block.header.slot(), _ -> new ArrayList<>(1)).add(block);
     if (block.isVotable() && block.isBetterThan(bestVotable)) {

@@ -19,7 +19,7 @@ public final class Freshness {
   /** Enough for two slots of folds, at every hop. */
   private static final int FOLDS_PER_PEER = 64;
 
-  private final Challenge challenge;
+  private Challenge challenge;
 
   /** By the peer that told of them, so that none can push out another's. */
   private final Map<PeerId, Set<Challenge>> told = new HashMap<>();
@@ -34,6 +34,13 @@ public final class Freshness {
 
   public Challenge challenge() {
     return challenge;
+  }
+
+  /** G5: a value that nobody knew before both this process and that run of its signer began. */
+  void renew(Challenge run) {
+    challenge = Challenge.fold(List.of(challenge, run));
+    told.clear();
+    made.clear();
   }
 
   /** Lists the process's challenge with these, and remembers the fold. */

@@ -31,6 +31,9 @@ public final class LiveBlock {
   /** The rejected block on its chain, which may be itself. */
   public @Nullable LiveBlock rejected;
 
+  /** G4: it, or an ancestor above F, is banned. */
+  boolean isBanned;
+
   /** F is its own parent. */
   private LiveBlock parent = this;
 
@@ -75,13 +78,18 @@ public final class LiveBlock {
     return status == BlockStatus.VALID;
   }
 
+  /** Whether this node may vote for it and build on it (G4). Others may finalize it regardless. */
+  public boolean isEligible() {
+    return isValid() && !isBanned;
+  }
+
   /** B5. */
   public boolean isReady() {
     LiveBlock block = this;
     while (block.status == BlockStatus.WHOLE) {
       block = block.parent;
     }
-    return block.isValid();
+    return block.isValid() && !isBanned;
   }
 
   /** F3: votes stop at the first change block above F. */

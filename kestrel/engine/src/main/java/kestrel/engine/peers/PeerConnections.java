@@ -168,6 +168,13 @@ public final class PeerConnections {
     whenGone.accept(peer);
   }
 
+  /** Proofs are shown only in a Hello (N3), so the peers that got the old ones are met again. */
+  public void prove(List<Hello.Proof> proofs) {
+    context.settings = context.settings.withProofs(proofs);
+    List.copyOf(context.connections.values())
+        .forEach(peer -> close(peer, "this node has new keys to show"));
+  }
+
   public void advance() {
     if (timer.fires()) {
       List.copyOf(context.connections.values()).forEach(this::closeIfDue);

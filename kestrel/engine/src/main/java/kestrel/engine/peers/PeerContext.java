@@ -27,7 +27,10 @@ public final class PeerContext {
   private static final int WATCHED_SLOTS = 20;
 
   public final Consensus consensus;
-  public final NetworkSettings settings;
+
+  /** Only its proofs change, when a signer gives them. */
+  public NetworkSettings settings;
+
   public final RandomGenerator random;
   public final ChainParams params;
   public final Pressure pressure;

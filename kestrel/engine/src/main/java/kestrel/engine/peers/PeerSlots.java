@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
-import kestrel.engine.api.NetworkSettings;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.vote.Position;
 import org.jspecify.annotations.Nullable;
@@ -15,25 +14,24 @@ import org.jspecify.annotations.Nullable;
 /** Whom the node has places for (N5). */
 final class PeerSlots {
   private final PeerContext context;
-  private final NetworkSettings settings;
   private long madeRoomInSlot = -1;
   private Position position = Position.ZERO;
   private long movedMillis;
 
   PeerSlots(PeerContext context) {
     this.context = context;
-    this.settings = context.settings;
   }
 
   int diallingTarget() {
-    return Math.max(1, settings.maxPeers() / 2);
+    return Math.max(1, context.settings.maxPeers() / 2);
   }
 
   /** The current and announced sets in which this node has a key. */
   List<ValidatorSet> ownSets() {
     return Stream.concat(
             Stream.of(context.currentSet()), context.consensus.announcedSets().stream())
-        .filter(set -> settings.proofs().stream().anyMatch(proof -> set.contains(proof.key())))
+        .filter(
+            set -> context.settings.proofs().stream().anyMatch(proof -> set.contains(proof.key())))
         .distinct()
         .toList();
   }
@@ -65,8 +63,8 @@ final class PeerSlots {
       return Peer.Standing.LEAVING;
     }
     boolean dialled = newcomer.dialled != null;
-    int places = dialled ? diallingTarget() : settings.maxPeers() - diallingTarget();
-    boolean fits = ordinary(dialled).size() < places || (dialled && !settings.discovery());
+    int places = dialled ? diallingTarget() : context.settings.maxPeers() - diallingTarget();
+    boolean fits = ordinary(dialled).size() < places || (dialled && !context.settings.discovery());
     return fits ? Peer.Standing.ORDINARY : Peer.Standing.LEAVING;
   }
 
@@ -114,7 +112,7 @@ final class PeerSlots {
    */
   private boolean hasReservedPlace(Peer newcomer) {
     List<Peer> reserved = reserved();
-    int wanted = settings.validatorPeers();
+    int wanted = context.settings.validatorPeers();
     Set<Key> keys = new HashSet<>(newcomer.provedKeys);
     if (reserved.size() >= 3 * wanted
         || reserved.stream().anyMatch(peer -> !Collections.disjoint(keys, peer.provedKeys))) {

@@ -1,12 +1,16 @@
 package kestrel.engine.validator;
 
 import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import kestrel.crypto.Key;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Outbox;
 import kestrel.engine.forkchoice.AuthorTurns;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.LiveBlock;
+import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
@@ -25,6 +29,12 @@ public final class BlockAuthor {
 
   /** The last build that gave no block, which would give none again. */
   private Effect.@Nullable Build failed;
+
+  /** G4: what a pair leaves out. Null on a node with its own keys. */
+  private @Nullable UnaryOperator<Effect.Build> restriction;
+
+  /** G2: the build whose draft waits for its seal. A second would only push it out. */
+  private Effect.@Nullable Build drafted;
 
   public BlockAuthor(
       Header genesis,
@@ -55,6 +65,7 @@ public final class BlockAuthor {
         && keys.mayAuthor(building.author(), slot)
         && isOpen(slot)) {
       keys.seal(building.author(), built.echoing(heartbeats.challengesAfter(building.parent())));
+      drafted = restriction == null ? null : building;
     }
     building = null;
     built = null;
@@ -76,6 +87,23 @@ public final class BlockAuthor {
     building = null;
   }
 
+  void draftOnly(UnaryOperator<Effect.Build> newRestriction) {
+    restriction = newRestriction;
+  }
+
+  void forgetDraft() {
+    drafted = null;
+  }
+
+  /** G2: the signer has sealed this, for either node. */
+  void noteSealed(Header header, LiveBlock parent) {
+    List<Key> authors =
+        AuthorSchedule.authors(genesis, parent.nextAuthors, parent.header, header.slot());
+    if (header.rank() < authors.size()) {
+      keys.noteSealed(authors.get(header.rank()), header);
+    }
+  }
+
   /** When an author may next begin, in this slot or the next. */
   public long nextWindowMillis(long nowMillis) {
     ChainParams params = genesis.params();
@@ -92,7 +120,9 @@ public final class BlockAuthor {
 
   private boolean build(long slot, long nowMillis) {
     LiveBlock head = tree.head();
-    if (keys.isEmpty() || head.header.slot() >= slot) {
+    boolean isDrafted =
+        drafted != null && drafted.slot() == slot && drafted.parent().equals(head.header);
+    if (keys.isEmpty() || head.header.slot() >= slot || isDrafted) {
       return false;
     }
     List<AuthorTurns.Turn> order = turns.after(head);
@@ -101,12 +131,17 @@ public final class BlockAuthor {
       if (keys.mayAuthor(next.author(), slot) && dueMillis(slot, turn, head) <= nowMillis) {
         Effect.Build build =
             new Effect.Build(
-                head.header, slot, next.rank(), next.author(), genesis.params().maxTransactions());
+                head.header,
+                slot,
+                next.rank(),
+                next.author(),
+                genesis.params().maxTransactions(),
+                Set.of());
         if (build.equals(failed) || !isOpen(slot)) {
           return false;
         }
         building = build;
-        outbox.ask(build);
+        outbox.ask(restriction == null ? build : restriction.apply(build));
         return true;
       }
     }

@@ -3,6 +3,7 @@ package kestrel.engine.validator;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
+import kestrel.protocol.block.Challenge;
 
 /** How long the head and F have stood still, on the timer, and whether F is fresh (S4, S7, S9). */
 public final class ChainProgress {
@@ -16,6 +17,9 @@ public final class ChainProgress {
   private long finalizedMillis;
   private boolean caughtUp;
 
+  /** As {@link #caughtUp}, but for the present challenge. */
+  private boolean hasFinalizedEcho;
+
   public ChainProgress(BlockTree tree, SlotClock clock, boolean caughtUp) {
     this.tree = tree;
     this.clock = clock;
@@ -23,6 +27,7 @@ public final class ChainProgress {
     this.headMillis = clock.timerMillis();
     this.finalizedMillis = clock.timerMillis();
     this.caughtUp = caughtUp;
+    this.hasFinalizedEcho = caughtUp;
   }
 
   public void noteHead() {
@@ -36,7 +41,14 @@ public final class ChainProgress {
 
   public void noteFinalized() {
     finalizedMillis = clock.timerMillis();
-    caughtUp |= tree.finalized().isFresh;
+    hasFinalizedEcho |= tree.finalized().isFresh;
+    caughtUp |= hasFinalizedEcho;
+  }
+
+  /** G5. */
+  void renewChallenge(Challenge run) {
+    tree.renewChallenge(run);
+    hasFinalizedEcho = false;
   }
 
   public LiveBlock notedHead() {
@@ -49,7 +61,7 @@ public final class ChainProgress {
 
   /** Whether the node still waits for a block to echo its challenge. */
   public boolean needsEcho() {
-    return !caughtUp && !tree.head().isFresh;
+    return !hasFinalizedEcho && !tree.head().isFresh;
   }
 
   /** The current slot as far as the head and the timer can tell, whatever the wall clock reads. */

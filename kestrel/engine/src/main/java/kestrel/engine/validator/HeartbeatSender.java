@@ -3,6 +3,7 @@ package kestrel.engine.validator;
 import java.util.List;
 import kestrel.engine.api.StartState;
 import kestrel.engine.forkchoice.BlockTree;
+import kestrel.engine.forkchoice.Freshness;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.VotePool;
 import kestrel.protocol.block.ChainParams;
@@ -20,7 +21,7 @@ public final class HeartbeatSender {
   private final VotePool votes;
   private final HeartbeatPool heartbeats;
   private final LocalValidators keys;
-  private final Challenge challenge;
+  private final Freshness freshness;
 
   /** N12: what the next heartbeat of the lowest key carries for peers. */
   private @Nullable Challenge fold;
@@ -28,13 +29,14 @@ public final class HeartbeatSender {
   public HeartbeatSender(
       StartState start,
       SlotClock clock,
+      Freshness freshness,
       BlockTree tree,
       ChainProgress progress,
       VotePool votes,
       HeartbeatPool heartbeats,
       LocalValidators keys) {
     this.params = start.genesis().params();
-    this.challenge = start.challenge();
+    this.freshness = freshness;
     this.clock = clock;
     this.tree = tree;
     this.progress = progress;
@@ -81,7 +83,7 @@ public final class HeartbeatSender {
       return null;
     }
     if (!own.voting || progress.needsEcho()) {
-      return challenge;
+      return freshness.challenge();
     }
     boolean isWanted =
         progress.hasFinalityStalled()

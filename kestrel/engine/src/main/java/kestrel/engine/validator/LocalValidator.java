@@ -16,6 +16,13 @@ import org.jspecify.annotations.Nullable;
 /** One of this node's keys, and what this process knows of it. */
 final class LocalValidator {
   final Key key;
+
+  /** G2: a signer holds it, so an order to sign is only a wish, and changes no log. */
+  final boolean isRemote;
+
+  /** What it has wished for in this slot. */
+  final Set<Ballot> wished = new HashSet<>();
+
   SigningLog log;
   boolean voting;
 
@@ -40,7 +47,8 @@ final class LocalValidator {
   /** Its held votes that the log did not know. */
   final List<Ballot> foreignVotes = new ArrayList<>();
 
-  LocalValidator(SigningLog log) {
+  LocalValidator(SigningLog log, boolean isRemote) {
+    this.isRemote = isRemote;
     this.key = log.key();
     this.log = log;
   }
@@ -59,6 +67,10 @@ final class LocalValidator {
 
   /** Keeps the copy of the log, and the memory of what was signed here, in step with an order. */
   void apply(SigningRequest order) {
+    if (isRemote) {
+      wish(order);
+      return;
+    }
     log = log.after(order);
     if (order instanceof SigningRequest.Cast || order instanceof SigningRequest.Seal) {
       hasActed = true;
@@ -71,6 +83,15 @@ final class LocalValidator {
       if (!hasActed) {
         beats.add(beat);
       }
+    }
+  }
+
+  private void wish(SigningRequest order) {
+    switch (order) {
+      case SigningRequest.Cast(_, Ballot ballot) -> wished.add(ballot);
+      case SigningRequest.SignBeat(_, Beat beat) -> lastBeatSlot = beat.slot();
+      case SigningRequest.Trust trust -> log = log.after(trust);
+      default -> {}
     }
   }
 }

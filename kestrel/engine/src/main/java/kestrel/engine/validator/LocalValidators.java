@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import kestrel.crypto.Key;
 import kestrel.engine.api.StartState;
 import kestrel.engine.forkchoice.BlockTree;
@@ -15,7 +16,9 @@ import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.VotePool;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.pair.SignerMessage.Keys;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Ballot;
@@ -54,7 +57,7 @@ public final class LocalValidators {
     this.votes = votes;
     this.heartbeats = heartbeats;
     this.writes = writes;
-    start.logs().forEach(log -> keys.put(log.key(), new LocalValidator(log)));
+    start.logs().forEach(log -> keys.put(log.key(), new LocalValidator(log, false)));
     if (start.launch()) {
       keys.values().forEach(this::launch);
     }
@@ -94,15 +97,16 @@ public final class LocalValidators {
   /** Casts a vote with every key that may, and that the rule applies to. */
   boolean cast(VoteKind kind, LiveBlock target, Predicate<SigningLog> applies) {
     Position position = votes.position();
+    Ballot ballot = new Ballot(position, kind, target.header.id());
     boolean any = false;
     for (LocalValidator own : active()) {
       if (own.voting
           && clock.slot() >= 0
           && own.log.maySign(position, kind)
+          && !own.wished.contains(ballot)
           && isMember(own)
           && applies.test(own.log)) {
-        order(
-            own, new SigningRequest.Cast(own.key, new Ballot(position, kind, target.header.id())));
+        order(own, new SigningRequest.Cast(own.key, ballot));
         any = true;
       }
     }
@@ -210,6 +214,50 @@ public final class LocalValidators {
         .map(own ->
             new KeyState(own.key, isMember(own), own.log.trusted(), own.voting, own.contested))
         .toList();
+  }
+
+  /** G5: the keys that a signer says it holds. Their logs here are only what it has told. */
+  void adopt(List<Keys.Trust> told, boolean isNewRun) {
+    keys.keySet().retainAll(told.stream().map(Keys.Trust::key).collect(Collectors.toSet()));
+    for (Keys.Trust each : told) {
+      LocalValidator own =
+          keys.computeIfAbsent(
+              each.key(), key -> new LocalValidator(SigningLog.empty(key, false), true));
+      if (isNewRun) {
+        own.setVoting(false);
+      }
+      if (own.voting && !each.trusted()) {
+        order(own, new SigningRequest.Trust(own.key, own.log.floor(), own.log.slotFloor()));
+      } else {
+        own.log = own.log.withTrust(each.trusted());
+      }
+    }
+  }
+
+  /** G2: a vote past this node's position bars nothing, so it is noted once the node is there. */
+  void noteSigned(Vote vote) {
+    if (keys.get(vote.voter()) instanceof LocalValidator own
+        && vote.ballot().position().equals(votes.position())) {
+      own.log = own.log.after(new SigningRequest.Cast(own.key, vote.ballot()));
+    }
+  }
+
+  void noteSealed(Key key, Header header) {
+    if (keys.get(key) instanceof LocalValidator own) {
+      own.log = own.log.withSlots(finalizedSlot(), List.of(header.slot()));
+    }
+  }
+
+  void forgetWishes() {
+    keys.values().forEach(own -> own.wished.clear());
+  }
+
+  boolean has(Key key) {
+    return keys.containsKey(key);
+  }
+
+  boolean isVoting(Key key) {
+    return keys.get(key) instanceof LocalValidator own && own.voting;
   }
 
   /** S2. */

@@ -80,7 +80,7 @@ public final class Voter {
     Key primary = votes.primary(round());
     return wokeMillis != ASLEEP
         && !estimate.isFinalized()
-        && estimate.isValid()
+        && estimate.isEligible()
         && castByOwnKeys(
             VoteKind.PROPOSAL,
             estimate,
@@ -112,7 +112,7 @@ public final class Voter {
   public boolean precommit(long nowMillis) {
     RoundState round = thisRound();
     LiveBlock ghost = round.ghost();
-    if (ghost == null || !ghost.isValid() || !ghost.isAtOrAbove(lastRound().estimate())) {
+    if (ghost == null || !ghost.isEligible() || !ghost.isAtOrAbove(lastRound().estimate())) {
       return false;
     }
     VoteCause cause = whyPrecommit(round, nowMillis);
@@ -141,6 +141,20 @@ public final class Voter {
     return true;
   }
 
+  /** G3: whether the partner may cast this vote in this round. */
+  boolean agreesTo(VoteKind kind, LiveBlock target, long nowMillis) {
+    if (!target.isEligible() || !target.isAtOrAbove(lastRound().estimate())) {
+      return false;
+    }
+    return switch (kind) {
+      case PROPOSAL -> true;
+      case PREVOTE ->
+          nowMillis >= prevoteMillis()
+              || (candidate() instanceof LiveBlock own && target.isAtOrAbove(own));
+      case PRECOMMIT -> thisRound().ghost() instanceof LiveBlock ghost && ghost.isAtOrAbove(target);
+    };
+  }
+
   /** The next of the round's timers. */
   public long nextTimerMillis(long nowMillis) {
     if (nowMillis < prevoteMillis()) {
@@ -167,7 +181,7 @@ public final class Voter {
   /** F5. */
   private @Nullable LiveBlock candidate() {
     LiveBlock base = base();
-    return base.isValid() ? tree.bestValidAbove(base).highestVotable() : null;
+    return base.isEligible() ? tree.bestValidAbove(base).highestVotable() : null;
   }
 
   private LiveBlock base() {
@@ -176,7 +190,7 @@ public final class Voter {
     for (Vote proposal : votes.tally(round(), VoteKind.PROPOSAL).votes()) {
       LiveBlock proposed = tree.live(proposal.ballot().target());
       if (proposed != null
-          && proposed.isValid()
+          && proposed.isEligible()
           && ghost != null
           && ghost.isAtOrAbove(proposed)
           && proposed.isAtOrAbove(last.estimate())) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Outbox;
@@ -12,6 +13,7 @@ import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Ballot;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the disk's work in the order of S3 and F11 by having one write outstanding. Orders queue
@@ -32,11 +34,17 @@ public final class WriteSequencer {
 
   private List<SigningRequest> batch = List.of();
   private State state = State.IDLE;
+  private @Nullable Consumer<List<SigningRequest>> wishing;
 
   public WriteSequencer(VotePool votes, SavedHeaders saved, Outbox outbox) {
     this.votes = votes;
     this.saved = saved;
     this.outbox = outbox;
+  }
+
+  /** G2: the orders go here in place of {@link Effect.Sign}, and no answer is waited for. */
+  public void wishThrough(Consumer<List<SigningRequest>> client) {
+    wishing = client;
   }
 
   public boolean isIdle() {
@@ -59,8 +67,7 @@ public final class WriteSequencer {
       move(State.IDLE, State.PERSISTING);
       outbox.ask(new Effect.Persist(votes.save(votes.position().round()), unsavedHeaders()));
     } else {
-      move(State.IDLE, State.SIGNING);
-      outbox.ask(new Effect.Sign(batch));
+      sign(State.IDLE, batch);
     }
     return true;
   }
@@ -71,13 +78,22 @@ public final class WriteSequencer {
     queued.stream()
         .filter(SigningRequest.Distrust.class::isInstance)
         .forEach(o -> silenced.add(o.key()));
-    move(State.PERSISTING, State.SIGNING);
-    outbox.ask(
-        new Effect.Sign(
-            batch.stream()
-                .filter(order ->
-                    !(order instanceof SigningRequest.Cast && silenced.contains(order.key())))
-                .toList()));
+    sign(
+        State.PERSISTING,
+        batch.stream()
+            .filter(
+                order -> !(order instanceof SigningRequest.Cast && silenced.contains(order.key())))
+            .toList());
+  }
+
+  private void sign(State from, List<SigningRequest> orders) {
+    if (wishing == null) {
+      move(from, State.SIGNING);
+      outbox.ask(new Effect.Sign(orders));
+    } else {
+      move(from, State.IDLE);
+      wishing.accept(orders);
+    }
   }
 
   public void signed() {

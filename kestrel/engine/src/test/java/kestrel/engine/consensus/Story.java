@@ -313,7 +313,7 @@ final class Story {
     switch (effect) {
       case Effect.Execute(Header header) when verdicts.containsKey(header.hash()) ->
           node.executed(header.hash(), requireNonNull(verdicts.get(header.hash())));
-      case Effect.Build(Header parent, long slot, int rank, _, _) ->
+      case Effect.Build(Header parent, long slot, int rank, _, _, _) ->
           node.built(
               new UnsealedHeader(
                   parent.hash(), parent.number() + 1, Hash.ZERO, Hash.ZERO, slot, rank, null));

@@ -183,7 +183,7 @@ public record Config(
 
   /** Whether the node follows votes (N7) even when it has no key. */
   public boolean followsVotes() {
-    return network.followVotes() || !shadowed.isEmpty();
+    return network.followVotes() || !shadowed.isEmpty() || validator.signer() != null;
   }
 
   public boolean isSigner() {

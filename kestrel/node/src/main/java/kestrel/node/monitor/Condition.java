@@ -12,6 +12,7 @@ public enum Condition {
       false,
       "A read met a fault of this node's disk or memory. See the log, then run kestrel db verify."),
   NOT_SIGNING(false, "A write to the signing log failed. Repair the disk, then restart the node."),
+  NO_SIGNER(false, "The signer cannot be reached, so nothing is signed. The log says why."),
   CONTESTED(
       false,
       "Another process signs with one of this node's keys. Find it, and stop one of the two."),

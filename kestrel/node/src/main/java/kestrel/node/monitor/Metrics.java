@@ -84,6 +84,14 @@ final class Metrics {
             "missed_votes",
             "Rounds that lacked one of this node's keys, since it started.",
             now.participation().missedVotes()),
+        gauge(
+            "partner_present",
+            "1 if the signer waits for the other node of this pair.",
+            now.pair() != null && now.pair().partnerPresent() ? 1 : 0),
+        gauge(
+            "disputes",
+            "Blocks and drafts that this node accepted and its partner rejected.",
+            now.pair() == null ? 0 : now.pair().disputes()),
         gauge("round", "The voting round.", finality.round()),
         gauge("validators", "Members of the current set.", finality.members()),
         gauge("threshold_votes", "Votes that make a quorum.", finality.threshold()),

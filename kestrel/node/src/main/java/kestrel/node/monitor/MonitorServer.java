@@ -122,6 +122,7 @@ public final class MonitorServer implements AutoCloseable {
         now.duties().stream().filter(Overview.Duty::contested).map(Overview.Duty::key).toList());
     body.put("conflict", now.conflict());
     body.put("divergence", now.divergence());
+    body.put("pair", now.pair());
     return new Answer(
         now.condition().isReady() ? 200 : 503, JSON, JsonMapper.shared().writeValueAsBytes(body));
   }

@@ -48,6 +48,7 @@ public record OperatorMethods(
       @Nullable String conflict,
       String checkpoint,
       @Nullable Unexecuted unexecuted,
+      @Nullable PairReport pair,
       List<OwnKey> keys) {}
 
   record Summary(String hash, long number, String stateRoot) {
@@ -123,12 +124,13 @@ public record OperatorMethods(
         now.position().setId(),
         now.position().round(),
         peers(),
-        divergences.isAlarmed() || divergences.conflict() != null,
+        collector.isAlarmed() || divergences.conflict() != null,
         divergence,
         collector.warnings().clockReport(),
         divergences.conflict(),
         checkpointOf(now.finalized()),
         chain.store().blocks().unexecuted().orElse(null),
+        collector.pair(),
         now.keys().stream()
             .map(key ->
                 new OwnKey(

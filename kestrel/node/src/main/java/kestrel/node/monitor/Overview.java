@@ -25,7 +25,8 @@ public record Overview(
     StoreStats storage,
     List<Activity.Timing> recent,
     @Nullable String conflict,
-    @Nullable Object divergence) {
+    @Nullable Object divergence,
+    @Nullable PairReport pair) {
 
   /** One of this node's keys. {@code nextSlot} is its next turn at rank 0, if that is soon. */
   public record Duty(

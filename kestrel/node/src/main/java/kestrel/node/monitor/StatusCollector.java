@@ -19,12 +19,15 @@ import kestrel.node.config.Config;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.EventLoop;
 import kestrel.node.service.Activity;
+import kestrel.node.service.DisputeService;
 import kestrel.node.service.DivergenceService;
 import kestrel.protocol.Version;
 import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
+import kestrel.transport.SignerLink;
 import kestrel.txpool.TransactionPool;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers what the monitor shows: counts as events pass, and the rest when it is asked for. */
 public record StatusCollector(
@@ -33,6 +36,8 @@ public record StatusCollector(
     EventLoop loop,
     TransactionPool pool,
     DivergenceService divergences,
+    DisputeService disputes,
+    @Nullable SignerLink signer,
     Clock clock,
     Activity activity,
     Warnings warnings,
@@ -110,7 +115,23 @@ public record StatusCollector(
         chain.store().stats(),
         activity.recent(),
         divergences.conflict(),
-        divergences.summary());
+        divergences.summary(),
+        pair());
+  }
+
+  /** Null on a node with no signer. */
+  @Nullable PairReport pair() {
+    if (signer == null) {
+      return null;
+    }
+    SignerLink.Reach reach = signer.reach();
+    return new PairReport(
+        reach.trouble(), reach.partnerPresent(), disputes.count(), disputes.last());
+  }
+
+  /** D2 and G4. */
+  boolean isAlarmed() {
+    return divergences.isAlarmed() || disputes.isAlarmed();
   }
 
   private Condition condition(ConsensusStatus status, List<PeerSummary> peers) {
@@ -123,6 +144,9 @@ public record StatusCollector(
     if (!status.signing()) {
       return Condition.NOT_SIGNING;
     }
+    if (signer != null && signer.reach().trouble() != null) {
+      return Condition.NO_SIGNER;
+    }
     if (status.keys().stream().anyMatch(KeyState::contested)) {
       return Condition.CONTESTED;
     }
@@ -132,7 +156,7 @@ public record StatusCollector(
     if (divergences.conflict() != null) {
       return Condition.CONFLICT;
     }
-    if (divergences.isAlarmed()) {
+    if (isAlarmed()) {
       return Condition.ALARM;
     }
     if (warnings.clockReport().differsFromPeers()) {

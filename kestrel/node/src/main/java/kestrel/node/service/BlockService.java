@@ -185,7 +185,7 @@ public final class BlockService {
         importer.build(
             order.parent(),
             importer.turn(order.parent(), order.slot(), order.rank(), order.author(), signer),
-            pool.candidates(order.parent(), order.maxTransactions()),
+            pool.candidates(order.parent(), order.maxTransactions(), order.leftOut()),
             () -> clock.timerMillis() > deadlineMillis);
     return switch (build) {
       case BuildResult.Draft draft -> {

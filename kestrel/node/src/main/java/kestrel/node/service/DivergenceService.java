@@ -221,11 +221,8 @@ public final class DivergenceService {
         Block block = requireNonNull(chain.blocks().block(header.hash()));
         Key author = chain.blocks().authorOf(header);
         new DivergenceReport(
-                chain.importer().witness(block, author),
-                chain.importer().trace(block, author),
-                found.justification(),
-                found.setId())
-            .write(file);
+                chain.importer().witness(block, author), chain.importer().trace(block, author))
+            .writeJustified(file, found.justification(), found.setId());
       }
       return file.toAbsolutePath();
     } catch (IOException | RuntimeException e) {

@@ -37,6 +37,7 @@ const CONDITIONS = {
     "Local fault.",
     "A client's read met a failure of this node's disk or memory. See the log, then run kestrel db verify.",
   ],
+  no_signer: (now) => ["No signer.", `It cannot be reached: ${now.pair.trouble}`],
   not_signing: () => [
     "Not signing.",
     "A write to the signing log failed. Repair the disk, then restart the node.",

@@ -1,0 +1,124 @@
+package lab.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Signature;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.pair.SignerMessage;
+import kestrel.protocol.pair.SignerMessage.Progress;
+import kestrel.protocol.pair.SignerMessage.Rejoined;
+import kestrel.protocol.pair.SignerMessage.WishSeal;
+import kestrel.protocol.pair.SignerMessage.WishVote;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.VoteKind;
+import lab.Dice;
+import lab.sim.PairPlan.Shape;
+
+/** What the second node of a mad or lying pair says to its signer, until the world is healed. */
+final class Madness {
+  /** That of its requests to have a vote signed as if it needed no log. */
+  static final long FORBIDDEN_ID = 0xffff_ffffL;
+
+  private static final long FAR = 1L << 40;
+
+  private final World world;
+  private final Dice dice;
+  private final SimulatedSigner signer;
+  private final List<Ballot> signed = new ArrayList<>();
+  private final List<Long> sealedSlots = new ArrayList<>(List.of(1L));
+  private Challenge run = Challenge.NONE;
+  private Progress progress = new Progress(false, new Position(0, 1), Hash.ZERO, 0);
+
+  Madness(World world, SimulatedSigner signer) {
+    this.world = world;
+    this.dice = world.dice;
+    this.signer = signer;
+  }
+
+  void overhear(SignerMessage message) {
+    switch (message) {
+      case SignerMessage.Keys keys -> run = keys.run();
+      case SignerMessage.Voted(Vote vote) -> signed.add(vote.ballot());
+      case SignerMessage.Sealed sealed -> sealedSlots.add(sealed.header().slot());
+      default -> {}
+    }
+  }
+
+  List<SignerMessage> twist(Machine node, SignerMessage message) {
+    boolean isMad = signer.shape == Shape.MAD;
+    if (world.isHealed
+        || !(isMad || signer.shape == Shape.LYING)
+        || !node.equals(signer.nodes.getLast())) {
+      return List.of(message);
+    }
+    if (message instanceof Progress told) {
+      progress = told;
+    }
+    List<SignerMessage> said = new ArrayList<>();
+    if (!isMad || !dice.percent(20)) {
+      said.add(message);
+    }
+    while (dice.percent(50)) {
+      world.count("mad messages");
+      said.addAll(isMad && dice.percent(80) ? List.of(rave()) : lieAboutFloors());
+    }
+    return said;
+  }
+
+  private List<SignerMessage> lieAboutFloors() {
+    boolean isFar = dice.percent(50);
+    Position floor = isFar ? new Position(progress.position().setId(), FAR) : Position.ZERO;
+    long slot = dice.percent(50) ? FAR : 0;
+    Position claimed = new Position(progress.position().setId(), FAR + 1);
+    return List.of(
+        new Rejoined(run, dice.oneOf(signer.keys()), floor, slot),
+        dice.percent(50) ? progress : new Progress(true, claimed, progress.finalized(), FAR));
+  }
+
+  private SignerMessage rave() {
+    return switch (dice.nextInt(6)) {
+      case 0, 1 -> new WishVote(anyBallot(), signer.keys());
+      case 2 -> new WishSeal(dice.oneOf(signer.keys()), anyDraft());
+      case 3 -> new SignerMessage.Reject(progress.finalized(), false, List.of());
+      case 4 ->
+          new SignerMessage.Sign(FORBIDDEN_ID, dice.oneOf(signer.keys()), anyBallot().encode());
+      default ->
+          new SignerMessage.Voted(
+              new Vote(
+                  anyBallot(),
+                  dice.oneOf(signer.keys()),
+                  Signature.fromBytes(dice.bytes(Signature.BYTES))));
+    };
+  }
+
+  /** Against a vote that has been signed, or for this round, the next, or a far one. */
+  private Ballot anyBallot() {
+    BlockId junk = new BlockId(dice.hash(), dice.nextInt(50));
+    if (!signed.isEmpty() && dice.percent(50)) {
+      Ballot earlier = dice.recent(signed, dice.oneOf(2, 40));
+      return new Ballot(earlier.position(), earlier.kind(), junk);
+    }
+    Position now = progress.position();
+    Position position =
+        switch (dice.nextInt(4)) {
+          case 0 -> new Position(now.setId(), FAR + dice.nextInt(9));
+          case 1 -> new Position(now.setId() + FAR, 1);
+          default -> new Position(now.setId(), now.round() + dice.nextInt(2));
+        };
+    return new Ballot(position, dice.oneOf(List.of(VoteKind.values())), junk);
+  }
+
+  private Block anyDraft() {
+    long slot = dice.percent(70) ? dice.recent(sealedSlots, 4) : FAR + dice.nextInt(9);
+    UnsealedHeader header =
+        new UnsealedHeader(dice.hash(), 1, dice.hash(), Body.EMPTY.root(), slot, 0, null);
+    return new Block(WishSeal.draftOf(header), Body.EMPTY);
+  }
+}

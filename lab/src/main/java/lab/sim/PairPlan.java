@@ -1,0 +1,108 @@
+package lab.sim;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import lab.Dice;
+import lab.sim.Scenario.Role;
+
+/**
+ * Which validators of a run are pairs, and what is wrong with the second client.
+ *
+ * @param shapes one for each validator
+ * @param isCalm whether the quirk is the only fault, and so must be borne with nobody stepping in
+ */
+record PairPlan(Scenario scenario, List<Shape> shapes, Quirk quirk, boolean isCalm) {
+  enum Shape {
+    /** A node with its own key. */
+    SINGLE,
+    /** One node behind a signer. */
+    REMOTE,
+    PAIR,
+    FAILOVER,
+    /** One of the two nodes stops for good. */
+    WIDOWED,
+    /** The signer, or a node, comes back with an old or empty disk. */
+    FORGETFUL,
+    /** One node says anything to the signer. */
+    MAD,
+    /** One node lies about where the chain is, to a signer that loses its log. */
+    LYING,
+    /** A single node runs the key too. */
+    TWINNED,
+    /** A faulty single node, as the scenario has it. */
+    SUSPECT;
+
+    /** Those of its machines, or none if it has no signer. */
+    List<Role> roles() {
+      return switch (this) {
+        case SINGLE, SUSPECT -> List.of();
+        case REMOTE -> List.of(Role.SOUND);
+        case PAIR, FAILOVER, MAD, LYING -> List.of(Role.SOUND, Role.SOUND);
+        case WIDOWED -> List.of(Role.SOUND, Role.DOOMED);
+        case FORGETFUL -> List.of(Role.FORGETFUL, Role.SOUND);
+        case TWINNED -> List.of(Role.SOUND, Role.SOUND, Role.TWIN);
+      };
+    }
+
+    boolean isSound() {
+      return compareTo(FORGETFUL) < 0;
+    }
+  }
+
+  static PairPlan draw(Dice dice) {
+    Scenario scenario = Scenario.draw(dice);
+    return dice.percent(25) ? calm(dice, scenario) : stormy(dice, scenario);
+  }
+
+  private static PairPlan calm(Dice dice, Scenario drawn) {
+    List<Shape> shapes = new ArrayList<>(Collections.nCopies(drawn.validators(), Shape.PAIR));
+    for (int i = 0; i < (drawn.smallestSet() - 1) / 3; i++) {
+      shapes.set(i, dice.oneOf(List.of(Shape.SINGLE, Shape.PAIR)));
+    }
+    Scenario scenario =
+        new Scenario(
+            drawn.params(),
+            Collections.nCopies(drawn.validators(), Role.SOUND),
+            drawn.validators(),
+            drawn.smallestSet(),
+            drawn.changeEvery(),
+            Math.min(drawn.faultySlots(), 36),
+            List.of(),
+            25,
+            10,
+            drawn.discovery(),
+            drawn.encodes());
+    Quirk quirk = dice.oneOf(List.of(Quirk.values()));
+    return new PairPlan(scenario, shapes, quirk, true);
+  }
+
+  private static PairPlan stormy(Dice dice, Scenario scenario) {
+    List<Shape> shapes =
+        scenario.roles().stream()
+            .limit(scenario.validators())
+            .map(role -> shapeFor(dice, role))
+            .toList();
+    return new PairPlan(scenario, shapes, dice.percent(35) ? Quirk.REFUSES : Quirk.NONE, false);
+  }
+
+  private static Shape shapeFor(Dice dice, Role role) {
+    return dice.oneOf(
+        switch (role) {
+          case SOUND ->
+              List.of(
+                  Shape.SINGLE,
+                  Shape.REMOTE,
+                  Shape.FAILOVER,
+                  Shape.WIDOWED,
+                  Shape.PAIR,
+                  Shape.PAIR,
+                  Shape.PAIR,
+                  Shape.PAIR);
+          case FORGETFUL -> List.of(Shape.FORGETFUL, Shape.FORGETFUL, Shape.LYING);
+          case TRAITOR -> List.of(Shape.MAD, Shape.MAD, Shape.SUSPECT);
+          case TWIN -> List.of(Shape.TWINNED);
+          case DOOMED, DISSENTER, LODGER -> List.of(Shape.SUSPECT);
+        });
+  }
+}

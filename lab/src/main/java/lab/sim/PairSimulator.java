@@ -1,0 +1,24 @@
+package lab.sim;
+
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import lab.Dice;
+import org.jspecify.annotations.Nullable;
+
+/** As {@link Simulator}, with most validators run as two nodes behind a signer. */
+public final class PairSimulator implements LongFunction<Outcome> {
+  private final long seed;
+  private final @Nullable Consumer<String> trace;
+
+  public PairSimulator(long seed, @Nullable Consumer<String> trace) {
+    this.seed = seed;
+    this.trace = trace;
+  }
+
+  @Override
+  public Outcome apply(long run) {
+    Dice dice = new Dice(seed, "pairs", run);
+    PairPlan plan = PairPlan.draw(dice);
+    return new Run(new World(dice, plan.scenario(), plan, trace), run).play();
+  }
+}

@@ -1,0 +1,372 @@
+package lab.sim;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import kestrel.crypto.Key;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
+import kestrel.protocol.pair.SignerMessage;
+import kestrel.signer.MemoryDisk;
+import kestrel.signer.PairLog;
+import kestrel.signer.PairSigner;
+import kestrel.signer.Signer;
+import kestrel.signer.SignerException;
+import kestrel.signer.SignerStatus;
+import org.jspecify.annotations.Nullable;
+
+/** A signer's machine, with the real rules and log, and the connections of its nodes. */
+final class SimulatedSigner {
+  private static final int SILENT_SLOTS = 3;
+
+  /** One connection. Nothing on it is lost or reordered, and a cut holds what was sent. */
+  private final class Link {
+    final long number = ++linksMade;
+    final SimulatedNode node;
+    final Life life;
+    final long[] lastArrivalMillis = new long[2];
+    long heardMillis = world.agenda.now();
+
+    Link(SimulatedNode node, Life life) {
+      this.node = node;
+      this.life = life;
+    }
+
+    int seat() {
+      return nodes.indexOf(node.machine);
+    }
+  }
+
+  /** One run of the process. */
+  private static final class Life {
+    final PairSigner rules;
+    final @Nullable Link[] links = new Link[2];
+    final Queue<Runnable> inbox = new ArrayDeque<>();
+    boolean isBusy;
+
+    Life(PairSigner rules) {
+      this.rules = rules;
+    }
+  }
+
+  final PairPlan.Shape shape;
+  final List<byte[]> seeds;
+  final List<Machine> nodes = new ArrayList<>();
+  final PairPromises promises;
+  MemoryDisk log = new MemoryDisk();
+  MemoryDisk mirror = new MemoryDisk();
+  boolean autoResume = true;
+
+  private final World world;
+  private final String name;
+  private final Key identity;
+  private final Madness madness;
+
+  /** By seat, as the nodes see them. */
+  private final @Nullable Link[] dialled = new Link[2];
+
+  private final boolean[] isCut = new boolean[2];
+  private final List<Runnable> held = new ArrayList<>();
+  private @Nullable Life life;
+  private boolean isPaused;
+  private long linksMade;
+
+  SimulatedSigner(World world, int index, PairPlan.Shape shape, List<byte[]> seeds) {
+    this.world = world;
+    this.name = "signer" + index;
+    this.shape = shape;
+    this.seeds = seeds;
+    this.identity = world.newIdentity();
+    this.promises = new PairPromises(world, this);
+    this.madness = new Madness(world, this);
+  }
+
+  List<Key> keys() {
+    return seeds.stream().map(Signer::keyOf).toList();
+  }
+
+  @Nullable SignerStatus status() {
+    return life == null ? null : life.rules.status();
+  }
+
+  /** S1. */
+  void generateKeys() {
+    try (PairLog generated = open()) {
+      generated.trust(keys());
+    } catch (SignerException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  void start() {
+    if (life != null) {
+      return;
+    }
+    try {
+      PairLog opened = open();
+      boolean failsOver = shape == PairPlan.Shape.FAILOVER;
+      SplittableRandom random = new SplittableRandom(world.dice.hash().w0());
+      Life born =
+          new Life(new PairSigner(world.params, seeds, opened, nodes.size(), failsOver, random));
+      life = born;
+      isPaused = false;
+      world.note(this, "signer starts");
+      tick(born);
+    } catch (SignerException e) {
+      throw new Violation("a signer starts after any crash", this + ": " + e.getMessage());
+    }
+  }
+
+  // What faults do to it.
+
+  /** After a power cut nobody is told. */
+  void stop(boolean byPowerCut) {
+    if (life == null) {
+      return;
+    }
+    world.note(this, byPowerCut ? "signer power cuts" : "signer kills");
+    if (byPowerCut) {
+      log.cutPower(world.dice.nextInt(200));
+      mirror.cutPower(world.dice.nextInt(30));
+    } else {
+      log.close();
+      closeAll(life);
+    }
+    log.failAfter(Long.MAX_VALUE);
+    mirror.failAfter(Long.MAX_VALUE);
+    life = null;
+  }
+
+  void setPaused(boolean paused) {
+    isPaused = paused;
+  }
+
+  void cut(int seat) {
+    isCut[seat] = true;
+  }
+
+  void mend() {
+    isCut[0] = false;
+    isCut[1] = false;
+    List<Runnable> waiting = List.copyOf(held);
+    held.clear();
+    waiting.forEach(Runnable::run);
+  }
+
+  /** The signer's end goes first, and the node's when it hears of that. */
+  void reset(int seat) {
+    if (life != null && life.links[seat] instanceof Link link) {
+      post(link.life, () -> closeAtSigner(link));
+    }
+  }
+
+  void liftBans() {
+    if (life instanceof Life running) {
+      post(
+          running,
+          () -> {
+            running.rules.liftBans();
+            promises.forgetBans();
+            closeAll(running);
+          });
+    }
+  }
+
+  // The nodes' ends.
+
+  void dial(SimulatedNode node) {
+    int seat = nodes.indexOf(node.machine);
+    dialled[seat] = null;
+    node.after(
+        world.wires.latencyMillis(),
+        () -> {
+          if (life == null || isCut[seat] || isPaused) {
+            node.after(world.params.gossipMillis() / 2, () -> dial(node));
+            return;
+          }
+          Link link = new Link(node, life);
+          dialled[seat] = link;
+          toSigner(link, () -> arrive(link));
+          watch(link);
+        });
+  }
+
+  void send(SimulatedNode node, Effect.TellSigner effect) {
+    if (dialled[nodes.indexOf(node.machine)] instanceof Link link
+        && link.number == effect.connection()) {
+      promises.saying(node.machine, effect.message());
+      for (SignerMessage message : madness.twist(node.machine, effect.message())) {
+        SignerMessage carried = overTheWire(message);
+        toSigner(link, () -> hear(link, carried));
+      }
+    }
+  }
+
+  /** The node's process has ended, and its kernel closes the connection. */
+  void hangUp(SimulatedNode node) {
+    if (dialled[nodes.indexOf(node.machine)] instanceof Link link && link.node.equals(node)) {
+      toSigner(link, () -> closeAtSigner(link));
+    }
+  }
+
+  private void watch(Link link) {
+    link.node.after(
+        world.slots(1),
+        () -> {
+          if (world.agenda.now() - link.heardMillis > world.slots(SILENT_SLOTS)) {
+            toSigner(link, () -> closeAtSigner(link));
+            closeAtNode(link);
+          } else if (link.equals(dialled[link.seat()])) {
+            watch(link);
+          }
+        });
+  }
+
+  private void closeAtNode(Link link) {
+    if (link.equals(dialled[link.seat()])) {
+      dialled[link.seat()] = null;
+      link.node.handle(new Event.SignerLost());
+      link.node.after(world.params.gossipMillis() / 2, () -> dial(link.node));
+    }
+  }
+
+  private void deliver(Link link, List<SignerMessage> messages) {
+    if (link.equals(dialled[link.seat()])) {
+      link.heardMillis = world.agenda.now();
+      messages.forEach(madness::overhear);
+      link.node.handle(new Event.FromSigner(link.number, messages));
+    }
+  }
+
+  // The signer's end.
+
+  private void arrive(Link link) {
+    link.life.links[link.seat()] = link;
+    link.life.rules.connected(link.seat());
+  }
+
+  private void hear(Link link, SignerMessage message) {
+    if (link.equals(link.life.links[link.seat()])) {
+      world.trace(this, "<- " + link.node.machine, message);
+      link.life.rules.receive(link.seat(), message);
+      promises.heard(message);
+    }
+  }
+
+  private void closeAtSigner(Link link) {
+    if (link.equals(link.life.links[link.seat()])) {
+      link.life.links[link.seat()] = null;
+      link.life.rules.disconnected(link.seat());
+      toNode(link, () -> closeAtNode(link));
+    }
+  }
+
+  private void closeAll(Life running) {
+    for (Link link : running.links) {
+      if (link != null) {
+        closeAtSigner(link);
+      }
+    }
+  }
+
+  private void tick(Life running) {
+    if (running.equals(life)) {
+      post(running, () -> {});
+      world.agenda.after(world.params.gossipMillis() / 2, () -> tick(running));
+    }
+  }
+
+  private void post(Life running, Runnable input) {
+    running.inbox.add(input);
+    step(running);
+  }
+
+  /** The process can die after the sync, and before anything is sent. */
+  private void step(Life running) {
+    if (!running.equals(life) || running.isBusy || isPaused || running.inbox.isEmpty()) {
+      return;
+    }
+    while (!running.inbox.isEmpty()) {
+      running.inbox.remove().run();
+    }
+    List<PairSigner.Delivery> deliveries;
+    try {
+      deliveries = running.rules.finish(world.agenda.now());
+    } catch (SignerException e) {
+      world.note(this, "failed signer writes");
+      promises.abandonStep();
+      stop(world.dice.percent(50));
+      world.agenda.after(world.dice.between(0, world.slots(1)), this::start);
+      return;
+    }
+    promises.finishStep(deliveries, running.rules.status());
+    if (!deliveries.isEmpty()) {
+      running.isBusy = true;
+      world.agenda.after(world.workMillis(), () -> release(running, deliveries));
+    }
+  }
+
+  private void release(Life running, List<PairSigner.Delivery> deliveries) {
+    if (!running.equals(life)) {
+      return;
+    }
+    for (int seat = 0; seat < nodes.size(); seat++) {
+      List<SignerMessage> messages = new ArrayList<>();
+      for (PairSigner.Delivery delivery : deliveries) {
+        if (delivery.node() == seat) {
+          messages.add(overTheWire(delivery.message()));
+        }
+      }
+      if (!messages.isEmpty() && running.links[seat] instanceof Link link) {
+        toNode(link, () -> deliver(link, messages));
+      }
+    }
+    running.isBusy = false;
+    step(running);
+  }
+
+  // The wire.
+
+  /** A machine that is back refuses a packet of an old connection. */
+  private void toSigner(Link link, Runnable input) {
+    carry(
+        link,
+        0,
+        () -> {
+          if (link.life.equals(life)) {
+            post(link.life, input);
+          } else if (life != null) {
+            toNode(link, () -> closeAtNode(link));
+          }
+        });
+  }
+
+  private void toNode(Link link, Runnable arrival) {
+    carry(link, 1, () -> link.node.whenAwake(arrival));
+  }
+
+  private void carry(Link link, int direction, Runnable arrival) {
+    if (isCut[link.seat()]) {
+      held.add(() -> carry(link, direction, arrival));
+      return;
+    }
+    long[] last = link.lastArrivalMillis;
+    last[direction] = Math.max(last[direction], world.agenda.now() + world.wires.latencyMillis());
+    world.agenda.at(last[direction], arrival);
+  }
+
+  private SignerMessage overTheWire(SignerMessage message) {
+    return world.scenario.encodes() ? SignerMessage.decode(message.encode()) : message;
+  }
+
+  private PairLog open() throws SignerException {
+    return PairLog.open(world.genesis.hash(), keys(), identity, log, mirror, autoResume);
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}
