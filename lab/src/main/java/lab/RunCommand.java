@@ -64,7 +64,7 @@ final class RunCommand implements Callable<Integer> {
 
   @Option(
       names = "--port",
-      description = "The first port. One machine uses four; several use three a node.")
+      description = "The first port. One machine uses seven; several use three a node.")
   private int port = 12_100;
 
   @Option(

@@ -20,7 +20,13 @@ public final class HookedKestrel {
   public static final String FILE = "test-hooks.json";
 
   public static final Set<String> SETTINGS =
-      Set.of("clock_offset_millis", "clock_offset_file", "challenge", "clock_skips", "row_bytes");
+      Set.of(
+          "clock_offset_millis",
+          "clock_offset_file",
+          "challenge",
+          "clock_skips",
+          "row_bytes",
+          "plant");
 
   private HookedKestrel() {}
 
@@ -28,6 +34,9 @@ public final class HookedKestrel {
     Path file = Path.of(arguments[arguments.length - 1]);
     Config config = Config.read(file, Map.of());
     JsonNode hooks = JsonMapper.shared().readTree(file.resolveSibling(FILE));
+    if (hooks.has("plant")) {
+      KestrelPlant.plant(hooks.get("plant").asString());
+    }
     RunCommand.runUntilStopped(new KestrelNode(config, surroundings(config, hooks, file)));
     System.exit(0);
   }

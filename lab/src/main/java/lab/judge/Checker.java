@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.TreeMap;
 import kestrel.conformance.Json;
 import kestrel.crypto.Key;
 import lab.Repository;
@@ -44,11 +45,18 @@ final class Checker {
   }
 
   private static Map<String, Object> describe(Member node) {
-    return Map.of(
-        "name", node.name(),
-        "client", node.client().toString(),
-        "keys", node.keys().stream().map(Key::toString).toList(),
-        "byzantine", node.group().byzantine(),
-        "auto_resume", node.group().settings().getOrDefault("validator.auto_resume", true));
+    Map<String, Object> entry =
+        new TreeMap<>(
+            Map.of(
+                "name", node.name(),
+                "client", node.client().toString(),
+                "keys", node.keys().stream().map(Key::toString).toList(),
+                "byzantine", node.group().byzantine(),
+                "auto_resume",
+                    node.group().settings().getOrDefault("validator.auto_resume", true)));
+    if (node.isPaired()) {
+      entry.put("signer", node.signer());
+    }
+    return entry;
   }
 }

@@ -38,6 +38,13 @@ public record NodePlan(
     return URI.create("ws://" + rpc);
   }
 
+  /** The same node, with these settings in place of its keys. */
+  public NodePlan withSigner(Map<String, Object> signer) {
+    Map<String, Object> all = new TreeMap<>(settings);
+    all.putAll(signer);
+    return new NodePlan(name, client, listen, rpc, http, List.of(), bootNodes, all);
+  }
+
   /** Writes {@code node.toml} and the seeds. The mirror is beside the data folder, not in it. */
   public void writeTo(Path folder, Path genesis) throws IOException {
     Map<String, Object> all = new TreeMap<>();
@@ -50,16 +57,24 @@ public record NodePlan(
     all.put("http.listen", http.toString());
     Files.createDirectories(folder);
     if (!seeds.isEmpty()) {
-      all.put("validator.seed_file", "seeds.txt");
-      all.put("validator.mirror", "mirror");
-      Path file =
-          Files.write(folder.resolve("seeds.txt"), seeds.stream().map(Hex::encode).toList());
-      Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+      writeSeeds(folder, seeds, all);
     }
     all.putAll(settings);
     if (client == Client.KESTREL) {
       writeHooks(folder, all);
     }
+    writeToml(folder, all);
+  }
+
+  static void writeSeeds(Path folder, List<byte[]> seeds, Map<String, Object> all)
+      throws IOException {
+    all.put("validator.seed_file", "seeds.txt");
+    all.put("validator.mirror", "mirror");
+    Path file = Files.write(folder.resolve("seeds.txt"), seeds.stream().map(Hex::encode).toList());
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+  }
+
+  static void writeToml(Path folder, Map<String, Object> all) throws IOException {
     // Strings, numbers, flags and lists of them are written the same way in JSON and TOML.
     String toml =
         all.entrySet().stream()

@@ -22,6 +22,13 @@ public interface Action {
       Activities.onAll(nodes, each);
     }
 
+    /** The same turn, for both nodes of each pair that it has a node of. */
+    public Turn withPartners() {
+      List<LiveNode> both =
+          host.signersOf(nodes).stream().flatMap(signer -> signer.nodes().stream()).toList();
+      return new Turn(host, step, number, members, both);
+    }
+
     /** Adds a value to the report's {@code steps.STEP.FIGURE}. */
     public void measure(String figure, double value) {
       host.record()

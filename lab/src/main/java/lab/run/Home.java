@@ -112,10 +112,15 @@ public final class Home {
 
   NodeProcess launch(String... command) throws IOException {
     plan().writeTo(folder(), site.genesisFile());
+    Map<String, String> all = new HashMap<>(environment);
+    if (!plant().isEmpty()) {
+      // The start-up cache would load the class that a plant of Kestrel's rewrites.
+      all.merge("KESTREL_OPTS", " -XX:AOTMode=off", String::concat);
+    }
     String cores = member.group().cores();
     return cores.isEmpty()
-        ? NodeProcess.start(client, folder(), environment, command)
-        : NodeProcess.startOn(cores, client, folder(), environment, command);
+        ? NodeProcess.start(client, folder(), all, command)
+        : NodeProcess.startOn(cores, client, folder(), all, command);
   }
 
   NodePlan plan() {
@@ -142,7 +147,7 @@ public final class Home {
         venue.listen(member),
         venue.rpc(member),
         venue.http(member),
-        keysMayMove ? List.of() : member.secrets(),
+        keysMayMove || member.isPaired() ? List.of() : member.secrets(),
         site.plan().bootNodesOf(member).stream().map(venue::advertised).toList(),
         all);
   }

@@ -3,6 +3,7 @@ package lab.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
@@ -50,6 +51,7 @@ public final class Host implements AutoCloseable {
   private final Activities activities;
   private final ChainRecord chain;
   private final List<LiveNode> nodes = new ArrayList<>();
+  private final List<LiveSigner> signers = new ArrayList<>();
   private final Relay relay;
   private final Load load;
 
@@ -71,6 +73,11 @@ public final class Host implements AutoCloseable {
     site.members()
         .forEach(member -> nodes.add(new LiveNode(site, member, record, activities, chain)));
     nodes.forEach(node -> node.home().plan().requireFreePorts());
+    nodes.stream()
+        .filter(node -> node.member().isPaired())
+        .collect(groupingBy(node -> node.member().signer()))
+        .values()
+        .forEach(pair -> signers.add(new LiveSigner(site, pair, record, activities)));
     this.relay = new Relay(site, record);
     this.load = new Load(record, nodes);
   }
@@ -113,6 +120,10 @@ public final class Host implements AutoCloseable {
     return nodes.stream().filter(node -> indices.contains(node.member().index())).toList();
   }
 
+  public List<LiveSigner> signersOf(List<LiveNode> some) {
+    return signers.stream().filter(each -> !Collections.disjoint(each.nodes(), some)).toList();
+  }
+
   public Progress progress() {
     return Progress.of(nodes);
   }
@@ -133,7 +144,9 @@ public final class Host implements AutoCloseable {
         "%6.1f s  %s%n", (System.currentTimeMillis() - site.genesisMillis()) / 1e3, text);
   }
 
-  public void startNodes(Map<String, Action> actions) throws IOException {
+  public void startNodes(Map<String, Action> actions) throws IOException, InterruptedException {
+    Activities.onAll(signers, LiveSigner::introduce);
+    signers.forEach(LiveSigner::start);
     for (Step step : site.scenario().steps()) {
       for (int turn = 0; turn < step.times(); turn++) {
         for (LiveNode node : nodesAmong(site.plan().targetOf(step, turn))) {
@@ -162,7 +175,10 @@ public final class Host implements AutoCloseable {
         }
         Thread.sleep(POLL_MILLIS);
       }
-      inTime &= status.path("keys").valueStream().allMatch(key -> key.path("voting").asBoolean());
+      // The keys of a signer always start silent (G5).
+      inTime &=
+          node.member().isPaired()
+              || status.path("keys").valueStream().allMatch(key -> key.path("voting").asBoolean());
     }
     return inTime && System.currentTimeMillis() < site.genesisMillis() + site.slotMillis();
   }
@@ -196,6 +212,7 @@ public final class Host implements AutoCloseable {
         relay;
         activities) {
       Activities.onAll(nodes, LiveNode::shutDown);
+      signers.forEach(LiveSigner::shutDown);
       for (LiveNode node : nodes) {
         keepLogTail(node);
       }

@@ -43,7 +43,10 @@ final class Preparation {
   /** A guess at how long it takes until every node answers. */
   static long leadMillis(Plan plan) {
     int cores = Runtime.getRuntime().availableProcessors();
-    return 6_000 + 3_000L * plan.members().size() / cores + plan.scenario().state().accounts() / 20;
+    boolean hasPairs = plan.members().stream().anyMatch(Member::isPaired);
+    return (hasPairs ? 12_000 : 6_000)
+        + 3_000L * plan.members().size() / cores
+        + plan.scenario().state().accounts() / 20;
   }
 
   private static void loadOnce(Site site, List<Member> sameClient) throws IOException {

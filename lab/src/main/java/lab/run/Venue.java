@@ -7,6 +7,7 @@ import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import kestrel.protocol.OperatorError;
+import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.wire.Address;
 import lab.scenario.Member;
 
@@ -23,6 +24,9 @@ public sealed interface Venue extends AutoCloseable {
   Address rpc(Member node);
 
   Address http(Member node);
+
+  /** One of three more, on the node's own host, for a signer and the relay to it. */
+  Address spare(Member node, int which);
 
   @Override
   default void close() throws IOException {}
@@ -82,6 +86,11 @@ public sealed interface Venue extends AutoCloseable {
     }
 
     @Override
+    public Address spare(Member node, int which) {
+      return at(node, 4 + which);
+    }
+
+    @Override
     public void close() throws IOException {
       claim.close();
     }
@@ -116,6 +125,11 @@ public sealed interface Venue extends AutoCloseable {
     @Override
     public Address http(Member node) {
       return at("127.0.0.1", node, 2);
+    }
+
+    @Override
+    public Address spare(Member node, int which) {
+      return at("127.0.0.1", node, 3 * ValidatorSet.MAX_MEMBERS + which);
     }
 
     private Address at(String host, Member node, int offset) {

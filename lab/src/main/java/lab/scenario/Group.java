@@ -15,6 +15,7 @@ public record Group(
     String name,
     int count,
     int kestrels,
+    Pairing pairing,
     Role role,
     int keys,
     String twinOf,
@@ -33,11 +34,33 @@ public record Group(
     FULL
   }
 
+  /**
+   * With a signer, each of the group's {@code count} is two nodes, {@code NAME-0a} and {@code b}.
+   */
+  public enum Pairing {
+    NONE,
+    /** A Kestrel and an Ordo. */
+    PAIR,
+    /** Two Kestrels, both of which must agree. */
+    KESTREL_PAIR,
+    /** Two Kestrels, either of which may sign. */
+    FAILOVER
+  }
+
   static Group read(String name, Section in) {
     int count = in.count("count", 1);
     double mixedShare = in.number("kestrel_share", 0.35);
+    String client =
+        in.choice("client", "mixed", "kestrel", "ordo", "pair", "kestrel-pair", "failover");
+    Pairing pairing =
+        switch (client) {
+          case "pair" -> Pairing.PAIR;
+          case "kestrel-pair" -> Pairing.KESTREL_PAIR;
+          case "failover" -> Pairing.FAILOVER;
+          default -> Pairing.NONE;
+        };
     int kestrels =
-        switch (in.choice("client", "mixed", "kestrel", "ordo")) {
+        switch (client) {
           case "kestrel" -> count;
           case "ordo" -> 0;
           default -> (int) Math.round(count * mixedShare);
@@ -48,6 +71,7 @@ public record Group(
         name,
         count,
         kestrels,
+        pairing,
         role,
         role == Role.FULL ? 0 : in.count("keys", 1),
         in.text("twin_of", ""),

@@ -12,6 +12,7 @@ import lab.network.Client;
  * @param place the host number that the scenario gave it; with fewer hosts than that, {@code host}
  *     is the remainder
  * @param secrets the seeds of its validator keys
+ * @param signer the name of the signer that holds those for it and its partner, or empty
  */
 public record Member(
     int index,
@@ -21,7 +22,12 @@ public record Member(
     int place,
     int host,
     String region,
-    List<byte[]> secrets) {
+    List<byte[]> secrets,
+    String signer) {
+
+  public boolean isPaired() {
+    return !signer.isEmpty();
+  }
 
   public List<SigningKey> signers() {
     return secrets.stream().map(SigningKey::fromSeed).toList();

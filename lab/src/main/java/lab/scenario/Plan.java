@@ -164,20 +164,25 @@ public final class Plan {
         group.hosts().isEmpty() ? scenario.regions().get(group.region()) : group.hosts();
     for (int i = 0; i < group.count(); i++) {
       int index = members.size();
+      int deal = index - (int) members.stream().filter(Member::isPaired).count() / 2;
       int place =
-          places == null || places.isEmpty() ? index % hosts : places.get(index % places.size());
+          places == null || places.isEmpty() ? deal % hosts : places.get(deal % places.size());
       Client client = i < group.kestrels() ? Client.KESTREL : Client.ORDO;
       String region = group.region().isEmpty() ? regionOf(place) : group.region();
+      String name = group.name() + "-" + i;
+      List<byte[]> secrets = secrets(group, i);
+      int host = place % hosts;
+      if (group.pairing() == Group.Pairing.NONE) {
+        members.add(new Member(index, name, group, client, place, host, region, secrets, ""));
+        continue;
+      }
+      Client second = group.pairing() == Group.Pairing.PAIR ? Client.ORDO : Client.KESTREL;
+      String signer = name + "-signer";
       members.add(
           new Member(
-              index,
-              group.name() + "-" + i,
-              group,
-              client,
-              place,
-              place % hosts,
-              region,
-              secrets(group, i)));
+              index, name + "a", group, Client.KESTREL, place, host, region, secrets, signer));
+      members.add(
+          new Member(index + 1, name + "b", group, second, place, host, region, secrets, signer));
     }
   }
 

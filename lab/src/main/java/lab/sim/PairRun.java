@@ -38,6 +38,7 @@ final class PairRun {
 
   /** Marked transactions come in every slot, nobody steps in, and finality must not stop. */
   private void bearTheQuirk() {
+    world.agenda.runUntil(Math.max(world.params.genesisMillis(), 2000));
     run.demandProgress();
     run.await("keys vote again", world.machines, Run::isBackAtWork);
     world.agenda.runUntil(world.agenda.now() + world.slots(1));

@@ -207,7 +207,11 @@ final class Run {
         + world.signers.stream()
             .map(signer ->
                 "\n  %s %s of %s: %s"
-                    .formatted(signer, signer.shape, signer.nodes, signer.status()))
+                    .formatted(
+                        signer,
+                        signer.shape,
+                        signer.nodes,
+                        Brief.of(String.valueOf(signer.status()))))
             .collect(Collectors.joining());
   }
 

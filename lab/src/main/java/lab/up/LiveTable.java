@@ -7,7 +7,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Shows the network: redrawn in place on a terminal, and appended anywhere else. */
 final class LiveTable {
-  private static final String ROW = "%-11s %-8s %8s %10s  %-12s %5s  %s";
+  private static final String ROW = "%-14s %-8s %8s %10s  %-12s %5s  %s";
 
   private final boolean terminal = System.console() != null && System.console().isTerminal();
   private int linesShown;

@@ -4,12 +4,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import kestrel.protocol.OperatorError;
 import lab.Folders;
 import lab.load.Endpoint;
 import lab.network.NodePlan;
 import lab.network.NodeProcess;
+import lab.network.SignerPlan;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -22,18 +25,54 @@ final class LocalNetwork implements AutoCloseable {
     }
   }
 
+  record Pair(SignerPlan signer, List<NodePlan> nodes) {}
+
   private static final long POLL_MILLIS = 200;
 
   private final List<Member> members = new ArrayList<>();
 
-  LocalNetwork(List<NodePlan> plans, Path folder, Path genesis) throws IOException {
-    for (NodePlan plan : plans) {
-      Path home = folder.resolve(plan.name());
-      deleteEarlierNode(home);
-      plan.writeTo(home, genesis);
-      NodeProcess process = NodeProcess.start(plan.client(), home, NodeProcess.SHARING, "run");
-      members.add(new Member(plan, process, Endpoint.of(plan)));
+  private final List<NodeProcess> signers = new ArrayList<>();
+  private final Path folder;
+  private final Path genesis;
+
+  LocalNetwork(List<NodePlan> singles, List<Pair> pairs, Path folder, Path genesis)
+      throws IOException {
+    this.folder = folder;
+    this.genesis = genesis;
+    List<NodePlan> plans = new ArrayList<>(singles);
+    for (NodePlan plan : singles) {
+      write(plan);
     }
+    for (Pair pair : pairs) {
+      plans.addAll(introduce(pair));
+      signers.add(pair.signer().start());
+    }
+    plans.sort(Comparator.comparing(plan -> plan.rpc().port()));
+    for (NodePlan plan : plans) {
+      members.add(new Member(plan, launch(plan, "run"), Endpoint.of(plan)));
+    }
+  }
+
+  private List<NodePlan> introduce(Pair pair) throws IOException {
+    SignerPlan signer = pair.signer();
+    deleteEarlierNode(signer.folder());
+    Map<String, Object> settings = signer.settingsOfNode(signer.listen());
+    List<NodePlan> plans = pair.nodes().stream().map(plan -> plan.withSigner(settings)).toList();
+    for (NodePlan plan : plans) {
+      write(plan);
+    }
+    signer.write(genesis, plans.stream().map(plan -> launch(plan, "identity")).toList());
+    return plans;
+  }
+
+  private void write(NodePlan plan) throws IOException {
+    deleteEarlierNode(folder.resolve(plan.name()));
+    plan.writeTo(folder.resolve(plan.name()), genesis);
+  }
+
+  private NodeProcess launch(NodePlan plan, String command) {
+    return NodeProcess.start(
+        plan.client(), folder.resolve(plan.name()), NodeProcess.SHARING, command);
   }
 
   List<Member> members() {
@@ -52,7 +91,9 @@ final class LocalNetwork implements AutoCloseable {
         }
         Thread.sleep(POLL_MILLIS);
       }
-      inTime &= status.path("keys").valueStream().allMatch(key -> key.path("voting").asBoolean());
+      inTime &=
+          member.plan().seeds().isEmpty()
+              || status.path("keys").valueStream().allMatch(key -> key.path("voting").asBoolean());
     }
     return inTime;
   }
@@ -61,6 +102,7 @@ final class LocalNetwork implements AutoCloseable {
   public void close() {
     members.forEach(member -> member.endpoint().rpc().close());
     NodeProcess.stopAll(members.stream().map(Member::process).toList());
+    NodeProcess.stopAll(signers);
   }
 
   private static void deleteEarlierNode(Path home) throws IOException {

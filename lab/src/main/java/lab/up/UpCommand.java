@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import kestrel.conformance.Json;
 import kestrel.crypto.Hex;
@@ -26,6 +27,7 @@ import lab.load.Arrivals;
 import lab.load.Endpoint;
 import lab.network.Client;
 import lab.network.NodePlan;
+import lab.network.SignerPlan;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -35,6 +37,7 @@ import picocli.CommandLine.Option;
     description = "Starts a mixed network under load, and shows it until Ctrl-C.",
     showDefaultValues = true)
 public final class UpCommand implements Callable<Integer> {
+  private static final int UNSET = Integer.MIN_VALUE;
   private static final int USERS = 10_000;
   private static final int SPARE_SEATS = 4;
   private static final int GUESTS = 16;
@@ -42,11 +45,23 @@ public final class UpCommand implements Callable<Integer> {
   private static final int OVERDUE_SLOTS = 10;
   private static final long MAX_LEAD_MILLIS = 300_000;
 
-  @Option(names = "--kestrel", paramLabel = "N", description = "Kestrel validators.")
-  private int kestrels = 4;
+  @Option(
+      names = "--kestrel",
+      paramLabel = "N",
+      description = "Kestrel validators. Default: 4, or 0 with pairs.")
+  private int kestrels = UNSET;
 
-  @Option(names = "--ordo", paramLabel = "N", description = "Ordo validators.")
-  private int ordos = 6;
+  @Option(
+      names = "--ordo",
+      paramLabel = "N",
+      description = "Ordo validators. Default: 6, or 0 with pairs.")
+  private int ordos = UNSET;
+
+  @Option(
+      names = "--pairs",
+      paramLabel = "N",
+      description = "Validators that are a Kestrel and an Ordo behind one signer.")
+  private int pairs = 0;
 
   @Option(names = "--slot-millis", paramLabel = "MS", description = "The length of a slot.")
   private long slotMillis = 6_000;
@@ -99,8 +114,11 @@ public final class UpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (kestrels < 0 || ordos < 0 || kestrels + ordos < 1 || kestrels + ordos > 300) {
-      throw new OperatorError("--kestrel and --ordo must add up to between 1 and 300");
+    kestrels = kestrels != UNSET ? kestrels : pairs > 0 ? 0 : 4;
+    ordos = ordos != UNSET ? ordos : pairs > 0 ? 0 : 6;
+    if (kestrels < 0 || ordos < 0 || pairs < 0 || seats() < 1 || seats() + pairs > 300) {
+      throw new OperatorError(
+          "--kestrel, --ordo and twice --pairs must add up to between 1 and 300");
     }
     if (slotMillis < 60 || rate < 0) {
       throw new OperatorError("--slot-millis must be at least 60, and --rate at least 0");
@@ -112,15 +130,17 @@ public final class UpCommand implements Callable<Integer> {
 
     // A node that starts after slot 0 has to wait for a block before it votes (S2).
     int cores = Runtime.getRuntime().availableProcessors();
-    for (long leadMillis = 5_000 + 2_000L * plans.size() / cores;
+    for (long leadMillis = 5_000 + 1_500L * pairs + 2_000L * plans.size() / cores;
         leadMillis < MAX_LEAD_MILLIS;
         leadMillis *= 2) {
       System.out.printf(
-          "Starting %d Kestrel and %d Ordo validators in %s%n", kestrels, ordos, folder);
+          "Starting %d Kestrel and %d Ordo validators%s in %s%n",
+          kestrels, ordos, pairs == 0 ? "" : ", and " + pairs + " pairs of both,", folder);
       Genesis genesis = genesis(System.currentTimeMillis() + leadMillis);
       Path file = folder.resolve("genesis.bin");
       Header header = genesis.launch(file);
-      try (LocalNetwork network = new LocalNetwork(plans, folder, file)) {
+      try (LocalNetwork network =
+          new LocalNetwork(plans.subList(0, kestrels + ordos), pairsAmong(plans), folder, file)) {
         if (network.awaitStart()) {
           describe(network);
           watch(network, genesis, header);
@@ -133,11 +153,14 @@ public final class UpCommand implements Callable<Integer> {
   }
 
   private List<NodePlan> plans() {
-    int count = kestrels + ordos;
-    Accounts validators = Accounts.validators(seed, count);
+    int singles = kestrels + ordos;
+    int count = singles + 2 * pairs;
+    Accounts validators = Accounts.validators(seed, seats());
     List<NodePlan> plans = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      Client client = i < kestrels ? Client.KESTREL : Client.ORDO;
+      boolean isKestrel = i < singles ? i < kestrels : (i - singles) % 2 == 0;
+      Client client = isKestrel ? Client.KESTREL : Client.ORDO;
+      int pair = (i - singles) / 2;
       int self = i;
       List<Address> bootNodes =
           IntStream.rangeClosed(1, Math.min(BOOT_NODES, count - 1))
@@ -145,16 +168,39 @@ public final class UpCommand implements Callable<Integer> {
               .toList();
       plans.add(
           new NodePlan(
-              client + "-" + (i < kestrels ? i : i - kestrels),
+              i < singles
+                  ? client + "-" + (isKestrel ? i : i - kestrels)
+                  : "pair-" + pair + "-" + client,
               client,
               loopback(peerPort + i),
               loopback(rpcPort + i),
               loopback(httpPort + i),
-              List.of(validators.secret(i)),
+              List.of(validators.secret(i < singles ? i : singles + pair)),
               bootNodes,
               Map.of()));
     }
     return plans;
+  }
+
+  /** Each signer takes the next ports after those of the nodes. */
+  private List<LocalNetwork.Pair> pairsAmong(List<NodePlan> plans) {
+    List<LocalNetwork.Pair> all = new ArrayList<>();
+    for (int i = 0; i < pairs; i++) {
+      List<NodePlan> nodes = plans.subList(kestrels + ordos + 2 * i, kestrels + ordos + 2 * i + 2);
+      SignerPlan signer =
+          new SignerPlan(
+              folder.resolve("pair-" + i + "-signer"),
+              loopback(peerPort + plans.size() + i),
+              loopback(httpPort + plans.size() + i),
+              nodes.getFirst().seeds(),
+              false);
+      all.add(new LocalNetwork.Pair(signer, nodes));
+    }
+    return all;
+  }
+
+  private int seats() {
+    return kestrels + ordos + pairs;
   }
 
   private static Address loopback(int port) {
@@ -168,10 +214,10 @@ public final class UpCommand implements Callable<Integer> {
 
   private Genesis genesis(long genesisMillis) {
     Genesis genesis =
-        new Genesis(seed, ChainParams.preset(genesisMillis, slotMillis), kestrels + ordos, USERS);
+        new Genesis(seed, ChainParams.preset(genesisMillis, slotMillis), seats(), USERS);
     guests().keys().forEach(genesis::fund);
     StakeRules rules = new StakeRules(epochBlocks, Genesis.shortLock(epochBlocks));
-    return genesis.elections(rules, kestrels + ordos + SPARE_SEATS).notice(epochBlocks);
+    return genesis.elections(rules, seats() + SPARE_SEATS).notice(epochBlocks);
   }
 
   /** Scripts wait for this file, so it appears whole. */
@@ -203,7 +249,15 @@ public final class UpCommand implements Callable<Integer> {
     Path whole =
         Files.move(partial, folder.resolve("network.json"), StandardCopyOption.ATOMIC_MOVE);
     System.out.printf("Addresses and funded accounts are in %s%n", whole);
-    if (kestrels > 0) {
+    if (pairs > 0) {
+      System.out.printf(
+          "To end every Ordo, and see finality go on: kill -9 %s%n",
+          network.members().stream()
+              .filter(member -> member.plan().client() == Client.ORDO)
+              .map(member -> String.valueOf(member.process().pid()))
+              .collect(Collectors.joining(" ")));
+    }
+    if (network.members().getFirst().plan().client() == Client.KESTREL) {
       System.out.printf(
           "Status page: %s    RPC: %s%n",
           nodes.getFirst().get("http"), nodes.getFirst().get("rpc"));
@@ -220,7 +274,11 @@ public final class UpCommand implements Callable<Integer> {
       throws InterruptedException {
     List<Endpoint> all = network.members().stream().map(LocalNetwork.Member::endpoint).toList();
     // The wait that counts ends with a Kestrel node's notice.
-    List<Endpoint> entries = kestrels > 0 ? all.subList(0, kestrels) : all;
+    List<Endpoint> entries =
+        network.members().stream()
+            .filter(member -> member.plan().client() == Client.KESTREL || kestrels + pairs == 0)
+            .map(LocalNetwork.Member::endpoint)
+            .toList();
     TrafficMix mix =
         new TrafficMix(genesis.users(), seed, header.hash(), TrafficMix.Shape.of(USERS, 0), seed);
     long fromMillis = Math.max(System.currentTimeMillis(), genesis.params().genesisMillis());

@@ -36,6 +36,12 @@ public final class Actions {
               Map.entry("switch", Switch::new),
               Map.entry("unbond", Staking::unbond),
               Map.entry("upgrade", Upgrade::new),
+              Map.entry("supervise", Supervise::new),
+              Map.entry("kill-signer", step -> new SignerFault(SignerFault.Kind.KILL, step)),
+              Map.entry("pause-signer", step -> new SignerFault(SignerFault.Kind.PAUSE, step)),
+              Map.entry("cut-signer", step -> new SignerFault(SignerFault.Kind.CUT, step)),
+              Map.entry(
+                  "snapshot-signer", step -> new SignerFault(SignerFault.Kind.SNAPSHOT, step)),
               Map.entry("wait", _ -> Actions::nothing),
               Map.entry("withdraw", Staking::withdraw)));
 

@@ -1,0 +1,159 @@
+package lab.run;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import kestrel.protocol.OperatorError;
+import kestrel.protocol.wire.Address;
+import lab.network.NodeProcess;
+import lab.network.SignerPlan;
+import lab.record.Recorder;
+import lab.scenario.Group;
+import lab.scenario.Member;
+import org.jspecify.annotations.Nullable;
+
+/** The signer of one pair of this host. If a step cuts it off, its nodes dial it through here. */
+public final class LiveSigner {
+  private static final long POLL_MILLIS = 20;
+
+  private final Site site;
+  private final List<LiveNode> nodes;
+  private final Recorder record;
+  private final Activities activities;
+  private final SignerPlan plan;
+  private final Set<LiveNode> cutOff = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable NodeProcess process;
+
+  LiveSigner(Site site, List<LiveNode> nodes, Recorder record, Activities activities) {
+    this.site = site;
+    this.nodes = nodes;
+    this.record = record;
+    this.activities = activities;
+    Member first = nodes.getFirst().member();
+    this.plan =
+        new SignerPlan(
+            site.folder().resolve("nodes").resolve(first.signer()),
+            site.venue().spare(first, 0),
+            site.venue().spare(first, 1),
+            first.secrets(),
+            first.group().pairing() == Group.Pairing.FAILOVER);
+  }
+
+  public List<LiveNode> nodes() {
+    return nodes;
+  }
+
+  public Path folder() {
+    return plan.folder();
+  }
+
+  /** Tells the signer and its nodes of each other, as an operator would. */
+  void introduce() throws IOException {
+    boolean isRelayed = site.scenario().steps("cut-signer").findAny().isPresent();
+    List<NodeProcess> askings = new ArrayList<>();
+    for (LiveNode node : nodes) {
+      Address dialled = isRelayed ? relay(node) : plan.listen();
+      node.home().configure(node.home().client(), plan.settingsOfNode(dialled));
+      askings.add(node.home().launch("identity"));
+    }
+    plan.write(site.genesisFile(), askings);
+  }
+
+  public void start() {
+    NodeProcess started = plan.start();
+    process = started;
+    var _ =
+        started
+            .exit()
+            .thenAccept(code -> {
+              if (started.equals(process)) {
+                record.problem("the signer in " + folder() + " exited by itself with code " + code);
+              }
+            });
+  }
+
+  public void signal(String name) {
+    if (!running().signal(name)) {
+      throw new OperatorError("the signer in " + folder() + " could not be sent SIG" + name);
+    }
+  }
+
+  public void kill() {
+    NodeProcess victim = running();
+    process = null;
+    victim.kill();
+  }
+
+  /** A cut is silent: bytes wait, and nothing is reset. */
+  public void setCutOff(LiveNode node, boolean isCut) {
+    if (isCut) {
+      cutOff.add(node);
+    } else {
+      cutOff.remove(node);
+    }
+  }
+
+  void shutDown() {
+    if (process instanceof NodeProcess last) {
+      process = null;
+      NodeProcess.stopAll(List.of(last));
+    }
+  }
+
+  private NodeProcess running() {
+    if (!(process instanceof NodeProcess last)) {
+      throw new OperatorError("the signer in " + folder() + " is not running");
+    }
+    return last;
+  }
+
+  private Address relay(LiveNode node) throws IOException {
+    Address address = site.venue().spare(node.member(), 2);
+    ServerSocket door = new ServerSocket();
+    door.setReuseAddress(true);
+    door.bind(new InetSocketAddress(address.host(), address.port()));
+    activities.start(
+        "the relay to the signer of " + node.name(),
+        () -> {
+          try (door) {
+            while (!door.isClosed()) {
+              connect(door.accept(), node);
+            }
+          }
+        });
+    return address;
+  }
+
+  private void connect(Socket caller, LiveNode node) throws IOException {
+    try {
+      Socket callee = new Socket(plan.listen().host(), plan.listen().port());
+      activities.start("relaying", () -> carry(caller, callee, node));
+      activities.start("relaying", () -> carry(callee, caller, node));
+    } catch (IOException signerIsDown) {
+      caller.close();
+    }
+  }
+
+  private void carry(Socket source, Socket sink, LiveNode node) throws InterruptedException {
+    byte[] buffer = new byte[1 << 16];
+    try (source;
+        sink) {
+      sink.setTcpNoDelay(true);
+      for (int length = 0; length >= 0; ) {
+        length = source.getInputStream().read(buffer);
+        while (cutOff.contains(node)) {
+          Thread.sleep(POLL_MILLIS);
+        }
+        sink.getOutputStream().write(buffer, 0, Math.max(0, length));
+      }
+    } catch (IOException ended) {
+      // Closing both ends tells the other.
+    }
+  }
+}
