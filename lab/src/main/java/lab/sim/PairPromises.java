@@ -26,6 +26,7 @@ final class PairPromises {
 
   private final List<Hash> rejectedInStep = new ArrayList<>();
 
+  /** A vote that is here already is only being repeated. */
   private final Set<Vote> letOut = new HashSet<>();
 
   private int untrustedKeys;
@@ -71,6 +72,8 @@ final class PairPromises {
   void heard(SignerMessage message) {
     if (message instanceof SignerMessage.Reject(Hash block, boolean draft, _) && !draft) {
       rejectedInStep.add(block);
+    } else if (message instanceof SignerMessage.Voted(Vote elsewhere)) {
+      letOut.add(elsewhere);
     }
   }
 

@@ -39,6 +39,25 @@ class SimulatorTest {
   }
 
   @Test
+  void everyPromiseHoldsWithPairs() {
+    LongFunction<Outcome> simulator = CheapSignatures.create(PairSimulator.class, 1L, null);
+    Summary summary = new Summary();
+    LongStream.range(0, 120).parallel().mapToObj(simulator).forEach(summary::add);
+
+    assertThat(summary.report().failures()).isEmpty();
+    assertThat(summary.report().counts())
+        .containsKeys(
+            "client crashes",
+            "client hangs",
+            "disputes with a name",
+            "mad messages",
+            "signer power cuts",
+            "old signer logs",
+            "signers cut from one node",
+            "signers cut from both nodes");
+  }
+
+  @Test
   void aRunReplaysExactlyInAnotherCopyOfTheClasses() {
     for (long run = 0; run < 3; run++) {
       assertThat(traceOf(run)).hasSizeGreaterThan(100).isEqualTo(traceOf(run));
