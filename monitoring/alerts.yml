@@ -23,7 +23,13 @@ groups:
         expr: kestrel_condition{condition="alarm"} == 1
         labels: { severity: critical }
         annotations:
-          summary: "Over a third of validators vote for a block that {{ $labels.instance }} rejects."
+          summary: "Over a third of validators vote for a block that {{ $labels.instance }} rejects, or its partner rejects one that it accepts."
+      - alert: KestrelNoSigner
+        expr: kestrel_condition{condition="no_signer"} == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach its signer."
       - alert: KestrelKeyInUseElsewhere
         expr: kestrel_contested_keys > 0
         labels: { severity: critical }

@@ -18,13 +18,12 @@ import kestrel.execution.host.StorageOverlay;
 import kestrel.protocol.OperatorError;
 
 /**
- * Bugs for Kestrel, which ships with none. Each shows when a dispatch fails after it has written.
- * The class that executes a block is rewritten before it is first loaded, to come here to undo
- * those writes.
+ * Bugs for Kestrel, which ships with none. Each shows when a dispatch fails. The class that
+ * executes a block is rewritten before it is first loaded, to come here to undo its writes.
  */
 public final class KestrelPlant {
   private static final String KEEPS = "failed-writes-kept";
-  private static final String EXITS = "exit-on-failed-writes";
+  private static final String EXITS = "exit-on-failed-dispatch";
 
   private static volatile boolean exits;
 
@@ -43,7 +42,7 @@ public final class KestrelPlant {
 
   /** Stands in for {@link StorageOverlay#undoTo}. */
   public static void undoDispatch(StorageOverlay storage, int mark) {
-    if (exits && storage.mark() > mark) {
+    if (exits) {
       System.err.println("The planted bug ends this process");
       Runtime.getRuntime().halt(70);
     }

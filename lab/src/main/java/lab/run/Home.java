@@ -41,6 +41,10 @@ public final class Home {
     this.member = member;
     this.settings = new ConcurrentHashMap<>(member.group().settings());
     this.client = member.client();
+    settings.putAll(
+        client == Client.KESTREL
+            ? member.group().kestrelSettings()
+            : member.group().ordoSettings());
     member.group().environment().forEach((name, value) -> environment.put(name, value.toString()));
   }
 

@@ -25,6 +25,8 @@ public record Group(
     boolean starts,
     boolean byzantine,
     Map<String, Object> settings,
+    Map<String, Object> kestrelSettings,
+    Map<String, Object> ordoSettings,
     Map<String, Object> environment) {
 
   /** A candidate has funded keys that are not in the first set. */
@@ -81,6 +83,8 @@ public record Group(
         in.flag("starts", true),
         in.flag("byzantine", false),
         in.passedOn("settings"),
+        in.passedOn("kestrel_settings"),
+        in.passedOn("ordo_settings"),
         in.passedOn("environment"));
   }
 }

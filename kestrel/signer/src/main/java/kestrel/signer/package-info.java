@@ -9,5 +9,8 @@
  * of the latest vote kept in another place, shows the difference (S10). {@link
  * kestrel.signer.SlashingProtection} holds both, and is also what an operator's commands act on
  * (S11).
+ *
+ * <p>Two nodes can also share their keys, in a process of its own (G1 to G6). {@link
+ * kestrel.signer.PairSigner} has its rules, and {@link kestrel.signer.PairLog} its log.
  */
 package kestrel.signer;

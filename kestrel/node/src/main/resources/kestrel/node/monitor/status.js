@@ -21,9 +21,11 @@ const CONDITIONS = {
     "Conflicting finality.",
     `A quorum has finalized a block that is not on this node's chain. The proof is in ${now.conflict}.`,
   ],
-  alarm: () => [
+  alarm: ({ pair }) => [
     "Alarm.",
-    "Over a third of the validators vote for a block that this node rejects. One client has a bug.",
+    pair?.lastDispute
+      ? `This node's partner rejects block ${pair.lastDispute.number}, which it accepts. One client has a bug: see the log.`
+      : "Over a third of the validators vote for a block that this node rejects. One client has a bug.",
   ],
   contested: () => [
     "Key in use elsewhere.",
