@@ -47,7 +47,7 @@ final class LocalNetwork implements AutoCloseable {
       plans.addAll(introduce(pair));
       signers.add(pair.signer().start());
     }
-    plans.sort(Comparator.comparing(plan -> plan.rpc().port()));
+    plans.sort(Comparator.comparingInt(plan -> plan.rpc().port()));
     for (NodePlan plan : plans) {
       members.add(new Member(plan, launch(plan, "run"), Endpoint.of(plan)));
     }
