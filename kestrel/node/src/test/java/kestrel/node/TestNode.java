@@ -76,7 +76,15 @@ final class TestNode {
           new NodeWiring(
               config,
               new NodeWorld(
-                  threads, threads, chain, signer, null, transactions, identity(), challenge, random));
+                  threads,
+                  threads,
+                  chain,
+                  signer,
+                  null,
+                  transactions,
+                  identity(),
+                  challenge,
+                  random));
       TestWires wires = new TestWires(network, this, wiring::post);
       DirectClient rpc = new DirectClient(wiring.rpc(), () -> threads.step(NodeThread.JOURNAL));
       life = new Life(threads, chain, wiring, wires, rpc);
