@@ -104,7 +104,9 @@ build_java() {
 
   local output=$ROOT/$module/target/quick jars stamp
   IFS=: read -r -a jars <<<"$(<"$output/classpath")"
-  jars+=("$output"/*[0-9].jar)
+  # A jar of an earlier version may still lie beside it.
+  # shellcheck disable=SC2012 # Only ls sorts by age everywhere.
+  jars+=("$(ls -t "$output"/*[0-9].jar | head -n 1)")
   stamp=$(cat "${jars[@]}" | cksum | tr ' ' -)
   if [[ ! -d $builds/$stamp ]]; then
     rm -rf "$builds/partial"
