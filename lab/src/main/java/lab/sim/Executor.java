@@ -73,8 +73,10 @@ final class Executor {
   }
 
   void tryDraft(Block draft) {
-    Header parent = requireNonNull(chain.header(draft.header().parentHash()));
-    if (!succumbsTo(draft.body())) {
+    Header parent = chain.header(draft.header().parentHash());
+    if (parent == null) {
+      process.after(0, new Event.DraftTried(Event.DraftTried.Outcome.ORPHANED));
+    } else if (!succumbsTo(draft.body())) {
       boolean valid = accepts(parent, draft.header(), draft.body());
       Event.DraftTried.Outcome outcome =
           valid ? Event.DraftTried.Outcome.VALID : Event.DraftTried.Outcome.REJECTED;

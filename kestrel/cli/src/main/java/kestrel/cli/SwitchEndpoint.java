@@ -47,7 +47,7 @@ sealed interface SwitchEndpoint {
 
     @Override
     public String toString() {
-      return "Kestrel";
+      return config.isSigner() ? "Kestrel's signer" : "Kestrel";
     }
   }
 

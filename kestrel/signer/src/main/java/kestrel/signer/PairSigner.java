@@ -181,12 +181,7 @@ public final class PairSigner {
 
   private void wish(Seat seat, Wish wish) {
     Seat partner = partnerOf(seat);
-    if (wish instanceof WishVote(Ballot ballot, _)) {
-      seat.wishedPosition = ballot.position();
-      if (!partner.wishedPosition.isAfter(ballot.position())) {
-        seat.noteAnswer();
-      }
-    }
+    seat.noteWish(wish);
     if (answerFromLog(seat, wish)) {
       return;
     }
@@ -200,7 +195,7 @@ public final class PairSigner {
     }
     seat.wishes.putLast(
         wish.id(), new Seat.Waiting(wish, nowMillis, seat.unconfirmedBans.isEmpty()));
-    partner.awaitAnswer(nowMillis);
+    partner.awaitAnswer(seat.wished, nowMillis);
     send(partner, wish);
   }
 
@@ -220,8 +215,10 @@ public final class PairSigner {
     if (seat.unconfirmedBans.remove(id)) {
       return;
     }
-    seat.noteAnswer();
     Seat partner = partnerOf(seat);
+    if (partner.wishedNumbers.get(id) instanceof Long number) {
+      seat.noteAccepted(number);
+    }
     if (partner.wishes.remove(id) instanceof Seat.Waiting waiting) {
       signForBoth(partner, waiting.wish());
     }

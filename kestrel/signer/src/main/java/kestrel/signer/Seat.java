@@ -11,7 +11,9 @@ import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.pair.SignerMessage.Progress;
 import kestrel.protocol.pair.SignerMessage.Rejoined;
 import kestrel.protocol.pair.SignerMessage.Wish;
+import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.BoundedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,11 @@ final class Seat {
    *     descendant of one (G4)
    */
   record Waiting(Wish wish, long sinceMillis, boolean mayGoAlone) {}
+
+  /** How far a node has followed the rounds, and executed the chain. */
+  record Height(Position position, long number) {
+    static final Height NONE = new Height(Position.ZERO, 0);
+  }
 
   /** G2: so many at once, and then one for each interval. */
   static final class Allowance {
@@ -58,8 +65,11 @@ final class Seat {
   /** The last that it told, on any connection. */
   Progress progress = new Progress(false, Position.ZERO, Hash.ZERO, 0);
 
-  /** That of its last wish for a vote. */
-  Position wishedPosition = Position.ZERO;
+  /** The number of the block in each of its last wishes, by id, for a consent that comes late. */
+  final Map<Hash, Long> wishedNumbers = new BoundedMap<>(4 * SignerMessage.KEPT_WISHES);
+
+  /** The position of its last wish for a vote, and the block of its last prevote or draft. */
+  Height wished = Height.NONE;
 
   /** What it was last told about its partner, on this connection. */
   @Nullable Boolean toldOfPartner;
@@ -68,6 +78,8 @@ final class Seat {
   private boolean hasToldProgress;
   private long expectedUntilMillis;
   private long absentAtMillis = NEVER;
+  private Height owed = Height.NONE;
+  private long shownNumber;
 
   Seat(int index, ChainParams params) {
     this.index = index;
@@ -87,6 +99,7 @@ final class Seat {
     isConnected = false;
     hasToldProgress = false;
     expectedUntilMillis = 0;
+    shownNumber = 0;
     wishes.clear();
     rejoined.clear();
   }
@@ -102,9 +115,39 @@ final class Seat {
     hasToldProgress = true;
   }
 
-  /** A wish of its partner's now waits for it. */
-  void awaitAnswer(long nowMillis) {
+  /** A wish of its partner's now waits for it. Once absent, it must catch up with the latest. */
+  void awaitAnswer(Height partners, long nowMillis) {
+    if (absentAtMillis == NEVER || nowMillis >= absentAtMillis) {
+      owed = partners;
+    }
     absentAtMillis = Math.min(absentAtMillis, nowMillis + patienceMillis);
+  }
+
+  /** A node that executes nothing more can still agree, in round after round, to the old block. */
+  void noteAccepted(long number) {
+    shownNumber = Math.max(shownNumber, number);
+    if (shownNumber >= owed.number() && !owed.position().isAfter(progress.position())) {
+      noteAnswer();
+    }
+  }
+
+  /** Building a draft shows only that its parent was executed. */
+  void noteWish(Wish wish) {
+    switch (wish) {
+      case SignerMessage.WishVote(Ballot ballot, _) -> {
+        long number = ballot.target().number();
+        boolean isPrevote = ballot.kind() == VoteKind.PREVOTE;
+        wished = new Height(ballot.position(), isPrevote ? number : wished.number());
+        wishedNumbers.put(wish.id(), number);
+        noteAccepted(number);
+      }
+      case SignerMessage.WishSeal seal -> {
+        long number = seal.draft().header().number();
+        wished = new Height(wished.position(), number);
+        wishedNumbers.put(wish.id(), number);
+        noteAccepted(number - 1);
+      }
+    }
   }
 
   void noteAnswer() {

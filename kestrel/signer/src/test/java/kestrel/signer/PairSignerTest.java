@@ -105,6 +105,18 @@ class PairSignerTest {
   }
 
   @Test
+  void aNodeThatAgreesOnlyToOldBlocksHasHungToo() throws SignerException {
+    BlockId old = new BlockId(GENESIS, 0);
+    for (int round = 5; round < 9; round++) {
+      say(B, progress(round));
+      say(A, wish(round, 1));
+      agree(new WishVote(new Ballot(position(round), VoteKind.PRECOMMIT, old), List.of(KEY)));
+      pass(4000);
+    }
+    assertThat(votes()).contains(wish(8, 1).ballot());
+  }
+
+  @Test
   void whileNeitherIsCaughtUpEachStillChecksTheOther() throws SignerException {
     say(A, new Progress(false, position(5), GENESIS, 0));
     say(B, new Progress(false, position(5), GENESIS, 0));
