@@ -20,7 +20,7 @@ record PairPlan(Scenario scenario, List<Shape> shapes, Quirk quirk, boolean isCa
     REMOTE,
     PAIR,
     FAILOVER,
-    /** One of the two nodes stops for good. */
+    /** One node stops for good, perhaps with the only copy of a block that the key voted for. */
     WIDOWED,
     /** The signer, or a node, comes back with an old or empty disk. */
     FORGETFUL,
@@ -46,7 +46,7 @@ record PairPlan(Scenario scenario, List<Shape> shapes, Quirk quirk, boolean isCa
     }
 
     boolean isSound() {
-      return compareTo(FORGETFUL) < 0;
+      return compareTo(WIDOWED) < 0;
     }
   }
 
@@ -94,7 +94,6 @@ record PairPlan(Scenario scenario, List<Shape> shapes, Quirk quirk, boolean isCa
                   Shape.SINGLE,
                   Shape.REMOTE,
                   Shape.FAILOVER,
-                  Shape.WIDOWED,
                   Shape.PAIR,
                   Shape.PAIR,
                   Shape.PAIR,
@@ -102,7 +101,8 @@ record PairPlan(Scenario scenario, List<Shape> shapes, Quirk quirk, boolean isCa
           case FORGETFUL -> List.of(Shape.FORGETFUL, Shape.FORGETFUL, Shape.LYING);
           case TRAITOR -> List.of(Shape.MAD, Shape.MAD, Shape.SUSPECT);
           case TWIN -> List.of(Shape.TWINNED);
-          case DOOMED, DISSENTER, LODGER -> List.of(Shape.SUSPECT);
+          case DOOMED -> List.of(Shape.WIDOWED, Shape.SUSPECT);
+          case DISSENTER, LODGER -> List.of(Shape.SUSPECT);
         });
   }
 }

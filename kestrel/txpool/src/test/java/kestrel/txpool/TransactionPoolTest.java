@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import kestrel.protocol.block.Block;
 import org.junit.jupiter.api.Test;
@@ -38,10 +39,10 @@ class TransactionPoolTest extends PoolFixture {
   void sendersTakeTurnsOnceMoreThanThreeBlocksWorthIsPooled() {
     offer(sentBy(1, 0, 0), sentBy(1, 1, 0), sentBy(1, 2, 0), sentBy(1, 3, 0));
     offer(sentBy(2, 0, 0), sentBy(2, 1, 0));
-    assertThat(pool.candidates(pool.head(), 2).nextBatch())
+    assertThat(pool.candidates(pool.head(), 2, Set.of()).nextBatch())
         .containsExactly(sentBy(1, 0, 0), sentBy(1, 1, 0));
     offer(sentBy(2, 2, 0));
-    assertThat(pool.candidates(pool.head(), 2).nextBatch())
+    assertThat(pool.candidates(pool.head(), 2, Set.of()).nextBatch())
         .containsExactly(sentBy(1, 0, 0), sentBy(2, 0, 0));
   }
 
