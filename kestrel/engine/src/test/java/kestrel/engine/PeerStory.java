@@ -159,7 +159,7 @@ public final class PeerStory {
   }
 
   /** Runs all checks, and returns how many signatures were good. */
-  int verify() {
+  public int verify() {
     int good = 0;
     for (List<Effect.Verify> due = take(Effect.Verify.class);
         !due.isEmpty();
@@ -174,15 +174,10 @@ public final class PeerStory {
   }
 
   public Block blockOfSlotOne(Transaction... transactions) {
-    return blockOn(genesis, new Body(List.of(transactions)));
+    return block(genesis, 1, new Body(List.of(transactions)));
   }
 
-  Header emptyBlockOn(Header parent) {
-    return blockOn(parent, Body.EMPTY).header();
-  }
-
-  private Block blockOn(Header parent, Body body) {
-    long slot = parent.slot() + 1;
+  public Block block(Header parent, long slot, Body body) {
     UnsealedHeader fields =
         new UnsealedHeader(
             parent.hash(), parent.number() + 1, Hash.ZERO, body.root(), slot, 0, null);

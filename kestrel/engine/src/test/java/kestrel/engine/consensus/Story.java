@@ -238,14 +238,13 @@ final class Story {
   }
 
   void beat(int... members) {
+    beatIn(node.clock().slot(), members);
+  }
+
+  void beatIn(long slot, int... members) {
     for (int member : members) {
       Beat beat =
-          new Beat(
-              node.position(),
-              node.clock().slot(),
-              node.head().hash(),
-              Challenge.NONE,
-              Beat.Standing.VOTING);
+          new Beat(node.position(), slot, node.head().hash(), Challenge.NONE, Beat.Standing.VOTING);
       node.heartbeats(List.of(heartbeat(set.member(member), beat)));
     }
     settle();
@@ -314,7 +313,7 @@ final class Story {
     switch (effect) {
       case Effect.Execute(Header header) when verdicts.containsKey(header.hash()) ->
           node.executed(header.hash(), requireNonNull(verdicts.get(header.hash())));
-      case Effect.Build(Header parent, long slot, int rank, _, _) ->
+      case Effect.Build(Header parent, long slot, int rank, _, _, _) ->
           node.built(
               new UnsealedHeader(
                   parent.hash(), parent.number() + 1, Hash.ZERO, Hash.ZERO, slot, rank, null));
