@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.engine.api.Event;
+import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.HaveTransactions;
@@ -20,6 +21,7 @@ class ThrottleTest {
   private final PeerStory story = new PeerStory(40);
   private final List<PeerId> peers = Stream.generate(story::greetedPeer).limit(3).toList();
   private final Header first = story.blockOfSlotOne().header();
+  private final Header second = story.block(first, 2, Body.EMPTY).header();
 
   @Test
   void aStallInWhichEveryPeerHasTheHeadChangesNothing() {
@@ -30,14 +32,14 @@ class ThrottleTest {
 
   @Test
   void aStallInWhichPeersAreBehindShrinksBlocksToASixteenth() {
-    stall(story.emptyBlockOn(first));
+    stall(second);
 
     assertThat(story.engine.throttle()).isEqualTo(125);
   }
 
   @Test
   void aThrottledNodeFetchesTwoBlocksWorthAndThenWantsOnlyHigherPriorities() {
-    stall(story.emptyBlockOn(first));
+    stall(second);
     PeerId peer = peers.getFirst();
 
     story.hear(peer, new HaveTransactions(LongStream.range(0, 4000).boxed().toList()));

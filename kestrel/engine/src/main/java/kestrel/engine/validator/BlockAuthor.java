@@ -138,12 +138,7 @@ public final class BlockAuthor {
       if (keys.mayAuthor(next.author(), slot) && dueMillis(slot, turn, head) <= nowMillis) {
         Effect.Build build =
             new Effect.Build(
-                head.header,
-                slot,
-                next.rank(),
-                next.author(),
-                genesis.params().maxTransactions(),
-                Set.of());
+                head.header, slot, next.rank(), next.author(), maxTransactions, Set.of());
         if (build.equals(failed) || !isOpen(slot)) {
           return false;
         }
