@@ -173,6 +173,16 @@ public final class BlockImporter {
     return program(at).customSection("tessera_metadata");
   }
 
+  /** Metadata in a later format than P12's section has. Null if the program has none. */
+  public byte @Nullable [] laterMetadata(Header at, long version) {
+    return program(at).customSection("tessera_metadata_v" + version);
+  }
+
+  /** As {@link BlockExecutor#query}, on that block's state. */
+  public byte @Nullable [] query(Header at, String export, byte[] data) {
+    return executor.query(contextAfter(at), export, data);
+  }
+
   private Program program(Header at) {
     return guarded(() -> executor.program(contextAfter(at).state()));
   }

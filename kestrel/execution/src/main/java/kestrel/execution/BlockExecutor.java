@@ -28,6 +28,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ScheduleSeed;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.Witness;
+import kestrel.sandbox.CallResult;
 import kestrel.sandbox.Entry;
 import kestrel.sandbox.Program;
 import kestrel.sandbox.SandboxThread;
@@ -174,6 +175,20 @@ public final class BlockExecutor {
       }
       return validity;
     });
+  }
+
+  /**
+   * Runs an export for a client, on {@code Context, data}, with an admission's fuel. Its writes are
+   * discarded. Null if the program offers no such query, or aborts.
+   */
+  public byte @Nullable [] query(BlockContext context, String export, byte[] data) {
+    byte[] input = context.input(data.length).raw(data).toBytes();
+    long fuel = context.params().admitFuel();
+    if (!guarded(() -> program(context.state())).hasQuery(export)) {
+      return null;
+    }
+    CallResult result = guarded(() -> session(context).call(export, input, fuel));
+    return result.aborted() ? null : result.output();
   }
 
   public Executed executeQuickly(BlockContext context, Block block, Key author) {

@@ -18,6 +18,7 @@ import kestrel.trie.State;
 /**
  * A small program for tests. Admit stores a key for each transaction, and then refuses a long one.
  * Dispatch copies the value at {@link #SOURCE} to {@link #COPY}. End aborts over eight receipts.
+ * Its one query writes to {@link #COPY} and returns its input, or aborts on a long one.
  */
 public final class Scribe {
   public static final byte[] SOURCE = "source".getBytes(US_ASCII);
@@ -82,6 +83,15 @@ public final class Scribe {
             "Tessera_end", code().returnIfInputOver(END_INPUT_WITH_EIGHT, code().trap()).i64(zero))
         .entry("Tessera_validate", code().returnIfInputOver(LONGEST_INPUT, refusal).i64(validity))
         .entry("Tessera_nonce", code().i64(constant(new ScaleWriter().u64(5).toBytes())))
+        .entry(
+            "Scribe_copy",
+            code()
+                .returnIfInputOver(LONGEST_INPUT, code().trap())
+                .i64(constant(COPY))
+                .i64(zero)
+                .call(SET)
+                .input())
+        .custom("tessera_metadata_v15", "later".getBytes(US_ASCII))
         .custom("runtime_version", version.compact(0).u32(4).u8(1).ascii("more").toBytes())
         .custom("tessera_metadata", "meta1".getBytes(US_ASCII))
         .custom("tessera_metadata", "meta2".getBytes(US_ASCII))

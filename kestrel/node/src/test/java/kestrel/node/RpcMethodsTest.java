@@ -65,6 +65,8 @@ class RpcMethodsTest {
   void stateIsReadListedAndProved() {
     assertThat(rpc.call("state_getStorage", SOURCE).asString()).isEqualTo(VALUE);
     assertThat(rpc.call("state_getStorage", COPY).isNull()).isTrue();
+    assertThat(rpc.call("state_getStorageHash", SOURCE).asString())
+        .isEqualTo(Hash.of(TestNetwork.SOURCE_VALUE).toString());
     assertThat(rpc.call("state_getKeysPaged", "0x73", 10))
         .map(JsonNode::asString)
         .containsExactly(SOURCE);
@@ -93,6 +95,34 @@ class RpcMethodsTest {
         .map(JsonNode::asString)
         .contains("tessera_status")
         .noneMatch(name -> name.startsWith("test_"));
+  }
+
+  @Test
+  void aQueryRunsOnAChildsContextAndItsWritesAreDiscarded() {
+    String parent = node.durable().parentHash().toString();
+    String genesis = rpc.call("chain_getBlockHash", 0).asString();
+    assertThat(rpc.call("state_call", "Scribe_copy", "0xabcd", parent).asString())
+        .isEqualTo(genesis + parent.substring(2) + "02000000abcd");
+    assertThat(rpc.call("state_getStorageAt", COPY, parent).isNull()).isTrue();
+    assertThat(rpc.errorOf("state_call", "Scribe_copy", "0x" + "00".repeat(11)))
+        .isEqualTo(BAD_PARAMETERS);
+    assertThat(rpc.errorOf("state_call", "Scribe_absent", "0x")).isEqualTo(BAD_PARAMETERS);
+    assertThat(rpc.errorOf("state_call", "Tessera_nonce", "0x")).isEqualTo(BAD_PARAMETERS);
+  }
+
+  @Test
+  void metadataIsServedInEachFormatThatHasASection() {
+    assertThat(rpc.call("state_call", "Metadata_metadata_versions", "").asString())
+        .isEqualTo("0x080e0000000f000000");
+    assertThat(Hex.decode(rpc.call("state_call", "Metadata_metadata", "0x").asString()))
+        .asString()
+        .endsWith("meta1");
+    String atVersion = "Metadata_metadata_at_version";
+    assertThat(Hex.decode(rpc.call("state_call", atVersion, "0x0f000000").asString()))
+        .asString()
+        .endsWith("later");
+    assertThat(rpc.call("state_call", atVersion, "0x10000000").asString()).isEqualTo("0x00");
+    assertThat(rpc.errorOf("state_call", atVersion, "0x0f")).isEqualTo(BAD_PARAMETERS);
   }
 
   @Test

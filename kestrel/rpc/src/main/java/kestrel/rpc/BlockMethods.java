@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 record BlockMethods(ChainView view) {
   void addTo(Methods methods) {
     methods.add("chain_getBlockHash", this::blockHash);
+    methods.add("chain_getHead", this::blockHash);
     methods.add("chain_getFinalizedHead", _ -> view.caughtUp().finalized().hash().toString());
     methods.add("chain_getHeader", this::header);
     methods.add("chain_getBlock", this::block);

@@ -26,11 +26,13 @@ public final class ChainApi {
     subscriptions = new Subscriptions(view, state);
     subscriptions.addTo(methods);
     state.addTo(methods);
+    new ProgramMethods(view, importer).addTo(methods);
     new BlockMethods(view).addTo(methods);
     new PoolMethods(view, pool, custody, hasLatestBlocks).addTo(methods);
 
     methods.add("rpc_methods", _ -> Map.of("methods", methods.names()));
     methods.add("system_chain", _ -> "Tessera");
+    methods.add("system_chainType", _ -> "Live");
     methods.add("system_name", _ -> "kestrel");
     methods.add("system_version", _ -> version);
     methods.add(

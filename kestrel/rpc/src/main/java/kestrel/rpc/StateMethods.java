@@ -3,6 +3,7 @@ package kestrel.rpc;
 import java.util.List;
 import java.util.Map;
 import kestrel.chain.BlockImporter;
+import kestrel.crypto.Hash;
 import kestrel.execution.RuntimeVersion;
 import kestrel.protocol.block.Header;
 import kestrel.rpc.json.Arguments;
@@ -17,6 +18,8 @@ record StateMethods(ChainView view, BlockImporter importer, int answerBytes) {
 
   void addTo(Methods methods) {
     methods.add("state_getStorage", this::storage);
+    methods.add("state_getStorageAt", this::storage);
+    methods.add("state_getStorageHash", this::storageHash);
     methods.add("state_getKeysPaged", this::keysPaged);
     methods.add("state_queryStorageAt", this::storageOfKeys);
     methods.add("state_getReadProof", this::readProof);
@@ -34,8 +37,17 @@ record StateMethods(ChainView view, BlockImporter importer, int answerBytes) {
   }
 
   private @Nullable String storage(Arguments arguments) {
+    return JsonShapes.hex(value(arguments));
+  }
+
+  private @Nullable String storageHash(Arguments arguments) {
+    byte[] value = value(arguments);
+    return value == null ? null : Hash.of(value).toString();
+  }
+
+  private byte @Nullable [] value(Arguments arguments) {
     byte[] key = arguments.bytes(0);
-    return view.at(arguments.optionalHash(1), at -> JsonShapes.hex(view.state(at).get(key)));
+    return view.at(arguments.optionalHash(1), at -> view.state(at).get(key));
   }
 
   private List<String> keysPaged(Arguments arguments) {

@@ -44,6 +44,7 @@ final class Subscriptions {
     Methods.Feed heads = (_, to) -> start(ofBlocks, to, new OnChange(to, JsonShapes::header));
     add(methods, "chain_subscribeNewHeads", "chain_newHead", heads);
     add(methods, "chain_subscribeNewHead", "chain_newHead", heads);
+    add(methods, "chain_subscribeAllHeads", "chain_allHead", heads);
     add(
         methods,
         "chain_subscribeFinalizedHeads",

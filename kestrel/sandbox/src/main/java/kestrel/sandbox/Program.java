@@ -1,5 +1,6 @@
 package kestrel.sandbox;
 
+import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,12 @@ public final class Program {
   public byte @Nullable [] customSection(String name) {
     byte[] content = customSections.get(name);
     return content == null ? null : content.clone();
+  }
+
+  /** Whether this names an export of P7's type other than those that the host drives (X1). */
+  public boolean hasQuery(String name) {
+    return entries.containsKey(name)
+        && Arrays.stream(Entry.values()).noneMatch(entry -> entry.exportName().equals(name));
   }
 
   /** P7. Whatever the host or the JVM throws is a local fault (X6), and passes through. */

@@ -27,7 +27,9 @@ public final class SpeculationPool {
   /** Enough for dozens of keys. A dispatch that needs more is left to the real run. */
   private static final long MAX_DISPATCH_FUEL = 8_000_000;
 
-  /** A pooled transaction has paid nothing yet, so it gets only what a few transfers or a put need. */
+  /**
+   * A pooled transaction has paid nothing yet, so it gets only what a few transfers or a put need.
+   */
   private static final long POOLED_DISPATCH_FUEL = 1_200_000;
 
   /** A worker spends part of its time waiting for the disk. */
