@@ -29,8 +29,7 @@ export const enum Purpose {
 }
 
 /** One path for blocks and pools, so that a pool holds only what a block could admit (spec X7). */
-export function admit(input: Reader, purpose: Purpose): Span {
-  const context = new Context(input);
+export function admit(context: Context, input: Reader, purpose: Purpose): Span {
   const length = input.remaining();
   const version = readVersion(input);
   if (version == UNSIGNED_VERSION_4) return admitReport(input, context, length, purpose);
@@ -78,6 +77,6 @@ function admitReport(input: Reader, context: Context, length: u32, purpose: Purp
   return answer.u64(REPORT_FUEL).compact(sizeof<u32>()).u32(length).written();
 }
 
-function refuse(reason: string): Span {
+export function refuse(reason: string): Span {
   return new Writer(MAX_ANSWER_SIZE).u8(REFUSED).compact(reason.length).ascii(reason).written();
 }

@@ -1,5 +1,5 @@
-// The six entries of spec X1. Each runs on a fresh instance, so memory is never freed, and whatever
-// the host allocates starts out as zeros.
+// The six entries of spec X1, then the queries of clients. Each runs on a fresh instance, so memory is
+// never freed, and whatever the host allocates starts out as zeros.
 
 import { Account } from "./accounts";
 import { admit, Purpose } from "./admission";
@@ -9,6 +9,7 @@ import { dispatch } from "./calls";
 import { Context } from "./context";
 import { Events, Result } from "./events";
 import { Span } from "./host";
+import { accountNonce, dispatchInfo, feeDetails, validity } from "./queries";
 import { Reader } from "./reader";
 import { Report, UNSIGNED_VERSION_4 } from "./reports";
 import { readVersion, Transaction } from "./transaction";
@@ -25,7 +26,8 @@ export function Tessera_begin(address: usize, length: u32): Span {
 }
 
 export function Tessera_admit(address: usize, length: u32): Span {
-  return admit(new Reader(span(address, length)), Purpose.Block);
+  const input = new Reader(span(address, length));
+  return admit(new Context(input), input, Purpose.Block);
 }
 
 export function Tessera_dispatch(address: usize, length: u32): Span {
@@ -47,10 +49,34 @@ export function Tessera_end(address: usize, length: u32): Span {
 }
 
 export function Tessera_validate(address: usize, length: u32): Span {
-  return admit(new Reader(span(address, length)), Purpose.Pool);
+  const input = new Reader(span(address, length));
+  return admit(new Context(input), input, Purpose.Pool);
 }
 
 export function Tessera_nonce(address: usize, length: u32): Span {
   const account = new Account(new Reader(span(address, length)).accountId());
   return new Writer(sizeof<u64>()).u64(account.nextNonce()).written();
+}
+
+export function AccountNonceApi_account_nonce(address: usize, length: u32): Span {
+  return accountNonce(afterContext(address, length));
+}
+
+export function TransactionPaymentApi_query_info(address: usize, length: u32): Span {
+  return dispatchInfo(afterContext(address, length));
+}
+
+export function TransactionPaymentApi_query_fee_details(address: usize, length: u32): Span {
+  return feeDetails(afterContext(address, length));
+}
+
+export function TaggedTransactionQueue_validate_transaction(address: usize, length: u32): Span {
+  const input = new Reader(span(address, length));
+  return validity(new Context(input), input);
+}
+
+function afterContext(address: usize, length: u32): Reader {
+  const input = new Reader(span(address, length));
+  new Context(input);
+  return input;
 }

@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "66c96791fc0ec035ad3c3f50549886c804833defc1e44412bc7c8832db4fa605",
-  "5100416b69472b1571c280740ba21c33e0b4651911249756630995803741435e",
+  "d99dd4fe709577f4216da371f684e71fd2f83efdf05a3b90a2fcfd59f491d663",
+  "f119d89ee3419aa6387daeb6d7ca356172cd021d8bca15c2a4300ad67b20e574",
 ];
 
 test("the build gives the same bytes on every machine", () => {

@@ -131,6 +131,18 @@ export class Chain {
     return call(this.module, new Map(this.state), entry, u8aConcat(this.context(), transaction));
   }
 
+  /** What `state_call` answers, decoded by the type that metadata 15 gives it. */
+  query(name: string, ...args: (Uint8Array | number[])[]): any {
+    const answer = call(this.module, new Map(this.state), name, u8aConcat(this.context(), ...args));
+    const { registry, asLatest } = this.metadata("tessera_metadata_v15", new TypeRegistry());
+    const [{ output }] = asLatest.apis.flatMap((api) =>
+      api.methods.filter((method) => `${api.name}_${method.name}` === name),
+    );
+    const decoded = registry.createType(registry.createLookupType(output), answer);
+    if (decoded.encodedLength !== answer.length) throw new Error(`${name} has bytes left over`);
+    return decoded;
+  }
+
   refusal(transaction: Uint8Array, entry: "admit" | "validate" = "admit"): string | undefined {
     const answer = this.ask(entry, transaction);
     return answer[0] === 0 ? undefined : u8aToString(answer.subarray(2));
@@ -215,9 +227,13 @@ export class Chain {
 
   private loadCode(): void {
     this.module = compile(this.state.get(CODE)!);
-    const [section] = WebAssembly.Module.customSections(this.module, "tessera_metadata");
-    const metadata = new Metadata(this.registry, new Uint8Array(section));
-    this.registry.setMetadata(metadata);
-    this.api = expandMetadata(this.registry, metadata);
+    this.api = expandMetadata(this.registry, this.metadata("tessera_metadata", this.registry));
+  }
+
+  private metadata(name: string, registry: TypeRegistry): Metadata {
+    const [section] = WebAssembly.Module.customSections(this.module, name);
+    const metadata = new Metadata(registry, new Uint8Array(section));
+    registry.setMetadata(metadata);
+    return metadata;
   }
 }

@@ -70,7 +70,10 @@ export function call(
   };
   const { exports } = new WebAssembly.Instance(module, { env });
   top = (exports.__heap_base as WebAssembly.Global).value;
-  const run = exports[`Tessera_${entry}`] as (address: number, length: number) => bigint;
+  const run = (exports[`Tessera_${entry}`] ?? exports[entry]) as (
+    address: number,
+    length: number,
+  ) => bigint;
   return read(run(place(input), input.length));
 }
 

@@ -4,6 +4,7 @@ import { mkdirSync, renameSync, writeFileSync } from "node:fs";
 import { fileURLToPath } from "node:url";
 import { stringToU8a, u8aConcat } from "@polkadot/util";
 import asc from "assemblyscript/asc";
+import { listedApis } from "./apis.js";
 import { metadata, runtimeVersion } from "./metadata.js";
 
 const PACKAGE = fileURLToPath(new URL("../..", import.meta.url));
@@ -49,9 +50,10 @@ for (const version of [1, 2]) {
   const program = u8aConcat(
     await compile(version),
     customSection("runtime_version", runtimeVersion(version)),
-    // Empty, but Polkadot's hosts trust `runtime_version` only when it is present.
-    customSection("runtime_apis", new Uint8Array()),
-    customSection("tessera_metadata", metadata(version)),
+    // Polkadot's hosts trust `runtime_version` only when this is present too.
+    customSection("runtime_apis", u8aConcat(...listedApis())),
+    customSection("tessera_metadata", metadata(version, 14)),
+    customSection("tessera_metadata_v15", metadata(version, 15)),
   );
   // A running test network may be reading the old file.
   const path = `${PACKAGE}/build/tessera-v${version}.wasm`;

@@ -1,11 +1,18 @@
-// The program's description for clients: runtime metadata, version 14. Paths such as
+// The program's description for clients: runtime metadata, in formats 14 and 15. Paths such as
 // `sp_core::crypto::AccountId32` are Polkadot's, because clients recognize types by them.
 
 import { TypeRegistry } from "@polkadot/types";
-import { bnToU8a, compactAddLength, stringToU8a, u8aConcat, u8aToHex } from "@polkadot/util";
+import {
+  bnToU8a,
+  compactAddLength,
+  compactToU8a,
+  stringToU8a,
+  u8aConcat,
+  u8aToHex,
+} from "@polkadot/util";
+import { describeApis, listedApis } from "./apis.js";
 import { type TypeId, TypeTable, type Variants } from "./types.js";
 
-const METADATA_VERSION = 14;
 const TRANSACTION_VERSION = 1;
 const STATE_VERSION = 1;
 
@@ -22,18 +29,18 @@ interface Pallet {
 export function runtimeVersion(version: number): Uint8Array {
   const name = compactAddLength(stringToU8a("tessera"));
   const u32 = (value: number) => bnToU8a(value, { bitLength: 32 });
-  const noApis = [0];
-  return u8aConcat(name, name, u32(1), u32(version), u32(0), noApis, u32(TRANSACTION_VERSION), [
+  const apis = u8aConcat(compactToU8a(listedApis().length), ...listedApis());
+  return u8aConcat(name, name, u32(1), u32(version), u32(0), apis, u32(TRANSACTION_VERSION), [
     STATE_VERSION,
   ]);
 }
 
-export function metadata(version: number): Uint8Array {
+export function metadata(version: number, format: 14 | 15): Uint8Array {
   const table = new TypeTable();
   const types = commonTypes(table);
   const pallets = [
-    system(table, types),
-    balances(types),
+    system(table, types, version),
+    balances(table, types),
     transactionPayment(table, types, version),
     store(table, types),
     compute(types),
@@ -47,6 +54,7 @@ export function metadata(version: number): Uint8Array {
 
   const calls: Variants = {};
   const events: Variants = {};
+  const errors: Variants = {};
   const described = pallets.map(({ name, index, storage, constants, ...pallet }) => {
     const path = name === "System" ? "frame_system" : `pallet_${snakeCase(name)}`;
     const declare = (kind: string, variants?: Variants) =>
@@ -55,20 +63,31 @@ export function metadata(version: number): Uint8Array {
     const event = declare("Event", pallet.events);
     if (call) calls[name] = [index, call.type];
     if (event) events[name] = [index, event.type];
-    const errors = declare("Error", pallet.errors);
+    const error = declare("Error", pallet.errors);
+    if (error) errors[name] = [index, error.type];
     const items = storage && { prefix: name, items: storage };
-    return { name, index, storage: items, calls: call, events: event, errors, constants };
+    return { name, index, storage: items, calls: call, events: event, errors: error, constants };
   });
   table.define(types.call, calls);
   table.define(types.event, events);
 
-  const body = new TypeRegistry().createType("MetadataV14", {
-    extrinsic: extrinsic(table, types),
+  const signed = extrinsic(table, types);
+  const onlyIn15 = () => ({
+    apis: describeApis(table, { ...types, extrinsic: signed.type }),
+    outerEnums: {
+      callType: types.call,
+      eventType: types.event,
+      errorType: table.enum("tessera_runtime::RuntimeError", errors),
+    },
+  });
+  const body = new TypeRegistry().createType(`MetadataV${format}`, {
+    ...(format === 15 && onlyIn15()),
+    extrinsic: signed,
     type: table.struct("tessera_runtime::Runtime", {}),
     pallets: described,
     lookup: { types: table.types },
   });
-  return u8aConcat(stringToU8a("meta"), [METADATA_VERSION], body.toU8a());
+  return u8aConcat(stringToU8a("meta"), [format], body.toU8a());
 }
 
 type Common = ReturnType<typeof commonTypes>;
@@ -76,6 +95,7 @@ type Common = ReturnType<typeof commonTypes>;
 function commonTypes(table: TypeTable) {
   const u8 = table.primitive("U8");
   const u32 = table.primitive("U32");
+  const u64 = table.primitive("U64");
   const u128 = table.primitive("U128");
   const unit = table.tuple();
   const bytes32 = table.array(u8, 32);
@@ -85,7 +105,7 @@ function commonTypes(table: TypeTable) {
     u8,
     u16: table.primitive("U16"),
     u32,
-    u64: table.primitive("U64"),
+    u64,
     u128,
     unit,
     account,
@@ -99,12 +119,22 @@ function commonTypes(table: TypeTable) {
       { Id: [0, account] },
       addressParams,
     ),
+    weight: table.struct("sp_weights::weight_v2::Weight", {
+      ref_time: table.compact(u64),
+      proof_size: table.compact(u64),
+    }),
+    dispatchClass: table.enum("frame_support::dispatch::DispatchClass", {
+      Normal: [0],
+      Operational: [1],
+      Mandatory: [2],
+    }),
     call: table.enum("tessera_runtime::RuntimeCall", {}),
     event: table.enum("tessera_runtime::RuntimeEvent", {}),
   };
 }
 
-function extrinsic(table: TypeTable, types: Common): object {
+/** Format 14 names the extrinsic's type, and format 15 the types of its parts. */
+function extrinsic(table: TypeTable, types: Common) {
   const { u8, u32, unit, hash, amount, bytes, address, call } = types;
   const eras: Variants = { Immortal: [0] };
   for (let first = 1; first < 256; first++) {
@@ -131,6 +161,10 @@ function extrinsic(table: TypeTable, types: Common): object {
       bytes,
       params,
     ),
+    addressType: address,
+    callType: call,
+    signatureType: signature,
+    extraType: extra,
     signedExtensions: extensions.map(([identifier, type, additionalSigned]) => ({
       identifier,
       type,
@@ -139,7 +173,7 @@ function extrinsic(table: TypeTable, types: Common): object {
   };
 }
 
-function system(table: TypeTable, types: Common): Pallet {
+function system(table: TypeTable, types: Common, version: number): Pallet {
   const { u8, u32, u64, u128, account, hash, event } = types;
   const data = table.struct("pallet_balances::types::AccountData", {
     free: u128,
@@ -181,22 +215,28 @@ function system(table: TypeTable, types: Common): Pallet {
     end_fuel: u64,
     block_fuel: u64,
   });
-  const weight = table.struct("sp_weights::weight_v2::Weight", {
-    ref_time: table.compact(u64),
-    proof_size: table.compact(u64),
-  });
   const dispatchInfo = table.struct("frame_support::dispatch::DispatchInfo", {
-    weight,
-    class: table.enum("frame_support::dispatch::DispatchClass", {
-      Normal: [0],
-      Operational: [1],
-      Mandatory: [2],
-    }),
+    weight: types.weight,
+    class: types.dispatchClass,
     pays_fee: table.enum("frame_support::dispatch::Pays", { Yes: [0], No: [1] }),
   });
   const fuel = { dispatch_info: dispatchInfo, admit_fuel: u64, dispatch_fuel: u64 };
   const module = table.struct("sp_runtime::ModuleError", { index: u8, error: table.array(u8, 4) });
   const error = table.enum("sp_runtime::DispatchError", { Aborted: [0], Module: [3, module] });
+  const text = table.primitive("Str");
+  const versionType = table.struct("sp_version::RuntimeVersion", {
+    spec_name: text,
+    impl_name: text,
+    authoring_version: u32,
+    spec_version: u32,
+    impl_version: u32,
+    apis: table.vec(table.tuple(table.array(u8, 8), u32)),
+    transaction_version: u32,
+    system_version: u8,
+  });
+  const digest = table.struct("sp_runtime::generic::digest::Digest", {
+    logs: table.vec(digestItem(table, types)),
+  });
   return {
     name: "System",
     index: 0,
@@ -210,6 +250,8 @@ function system(table: TypeTable, types: Common): Pallet {
       map("MoreEvents", "Identity", u32, table.vec(record)),
       zerosIfAbsent(plain("EventPages", u32), 4),
       plain("Params", params),
+      // Never written. Clients take the type of a header's digest from it.
+      zerosIfAbsent(plain("Digest", digest), 1),
     ],
     events: {
       ExtrinsicSuccess: [0, fuel],
@@ -221,14 +263,33 @@ function system(table: TypeTable, types: Common): Pallet {
     constants: [
       constant("BlockHashCount", u32, 4096, 32),
       constant("SS58Prefix", types.u16, 42, 16),
+      { name: "Version", type: versionType, value: u8aToHex(runtimeVersion(version)) },
     ],
   };
 }
 
-function balances({ u128, bool, account, address, amount }: Common): Pallet {
+function digestItem(table: TypeTable, { u8, bytes }: Common): TypeId {
+  const tagged = [table.array(u8, 4), bytes];
+  return table.enum("sp_runtime::generic::digest::DigestItem", {
+    Consensus: [4, tagged],
+    Seal: [5, tagged],
+    PreRuntime: [6, tagged],
+  });
+}
+
+function balances(table: TypeTable, { u8, u128, bool, account, address, amount }: Common): Pallet {
+  const holds = (name: string, type: string) => {
+    const hold = table.struct(`pallet_balances::types::${type}`, {
+      id: table.array(u8, 8),
+      amount: u128,
+    });
+    return zerosIfAbsent(map(name, "Blake2_128Concat", account, table.vec(hold)), 1);
+  };
   return {
     name: "Balances",
     index: 1,
+    // Never written. Wallets ask for them before they show a balance.
+    storage: [holds("Locks", "BalanceLock"), holds("Reserves", "ReserveData")],
     calls: {
       transfer_allow_death: [0, { dest: address, value: amount }],
       transfer_keep_alive: [3, { dest: address, value: amount }],

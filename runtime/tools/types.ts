@@ -5,10 +5,10 @@ export type TypeId = number;
 /** Field names with their types. The order is the encoding's. */
 export type Fields = Record<string, TypeId>;
 
-/** Variant names, each with its index and its fields, or the one type that it wraps. */
-export type Variants = Record<string, [index: number, fields?: Fields | TypeId]>;
+/** Variant names, each with its index and its fields, or the types that it wraps. */
+export type Variants = Record<string, [index: number, fields?: Fields | TypeId | TypeId[]]>;
 
-type Primitive = "Bool" | "U8" | "U16" | "U32" | "U64" | "U128";
+type Primitive = "Bool" | "Str" | "U8" | "U16" | "U32" | "U64" | "U128";
 
 export class TypeTable {
   readonly types: { id: TypeId; type: object }[] = [];
@@ -54,8 +54,9 @@ export class TypeTable {
   }
 }
 
-function listFields(fields: Fields | TypeId): object[] {
+function listFields(fields: Fields | TypeId | TypeId[]): object[] {
   if (typeof fields === "number") return [{ type: fields }];
+  if (Array.isArray(fields)) return fields.map((type) => ({ type }));
   return Object.entries(fields).map(([name, type]) => ({ name, type }));
 }
 

@@ -1,0 +1,123 @@
+// What Polkadot's clients ask through `state_call`, answered in the shapes that they expect.
+// No block runs any of this.
+
+import { Account } from "./accounts";
+import { admit, Purpose, refuse } from "./admission";
+import { Amount } from "./amount";
+import { ACCOUNT_ID_SIZE, HASH_SIZE, sameBytes, span } from "./bytes";
+import { limitOf } from "./calls";
+import { Context } from "./context";
+import { feeFor } from "./fees";
+import { Span } from "./host";
+import { Reader } from "./reader";
+import { UNSIGNED_VERSION_4 } from "./reports";
+import { readVersion, Transaction } from "./transaction";
+import { Writer } from "./writer";
+
+const MAX_ANSWER_SIZE: u32 = 128;
+const MAX_WEIGHT: u64 = (1 << 30) - 1;
+const NORMAL_CLASS: u32 = 0;
+
+const OK: u32 = 0;
+const ERROR: u32 = 1;
+const INVALID: u32 = 0;
+const TAG_SIZE: u32 = ACCOUNT_ID_SIZE + sizeof<u32>();
+
+/** Polkadot's `InvalidTransaction`. */
+const enum Invalid {
+  Call = 0,
+  Payment = 1,
+  Stale = 3,
+  BadProof = 4,
+  AncientBirthBlock = 5,
+  ExhaustsResources = 6,
+}
+
+/** What a transaction would be charged for. Its signature is not looked at. */
+@unmanaged
+class Quote {
+  pays: bool;
+  limit: u64;
+  tip: u64;
+  length: u32;
+
+  /** Aborts on a malformed transaction, which has no fee. */
+  constructor(input: Reader) {
+    const transaction = new Reader(input.encodedBytes());
+    this.length = input.u32();
+    const version = readVersion(transaction);
+    this.pays = version != UNSIGNED_VERSION_4;
+    if (this.pays) {
+      this.tip = new Transaction(transaction, version).tip;
+      this.limit = limitOf(transaction);
+      transaction.require(transaction.remaining() == 0);
+    }
+    if (input.failed || transaction.failed) unreachable();
+  }
+
+  /** Without the tip. */
+  fee(): u64 {
+    return this.pays ? feeFor(this.length, this.limit, 0) : 0;
+  }
+}
+
+export function accountNonce(input: Reader): Span {
+  const account = new Account(input.accountId());
+  if (input.failed) unreachable();
+  return new Writer(sizeof<u32>()).u32(account.nextNonce()).written();
+}
+
+export function dispatchInfo(input: Reader): Span {
+  const quote = new Quote(input);
+  const weight = u32(min(quote.limit, MAX_WEIGHT));
+  const answer = new Writer(MAX_ANSWER_SIZE).compact(weight).compact(0).u8(NORMAL_CLASS);
+  return answer.amount(Amount.of(quote.fee())).written();
+}
+
+export function feeDetails(input: Reader): Span {
+  const quote = new Quote(input);
+  const answer = new Writer(MAX_ANSWER_SIZE).u8(u32(quote.pays));
+  if (quote.pays) {
+    // Differences, so that the three parts add up to the fee however it was rounded.
+    const base = feeFor(0, 0, 0);
+    const withLength = feeFor(quote.length, 0, 0);
+    answer.amount(Amount.of(base));
+    answer.amount(Amount.of(withLength - base));
+    answer.amount(Amount.of(quote.fee() - withLength));
+  }
+  return answer.amount(Amount.of(quote.tip)).written();
+}
+
+/** A pool's own verdict (spec X7), reworded. */
+export function validity(context: Context, input: Reader): Span {
+  input.u8(); // Where the transaction came from makes no difference.
+  const transaction = input.encodedBytes();
+  input.take(HASH_SIZE);
+  input.require(input.remaining() == 0);
+  const verdict = admit(context, new Reader(input.failed ? span(0, 0) : transaction), Purpose.Pool);
+
+  const answer = new Writer(MAX_ANSWER_SIZE);
+  const accepted = new Reader(verdict);
+  if (accepted.u8() != OK) return answer.u8(ERROR).u8(INVALID).u8(reasonOf(verdict)).written();
+
+  const sender = accepted.accountId();
+  const nonce = u32(accepted.u64());
+  const waits = nonce > u32(accepted.u64());
+  answer.u8(OK).u64(accepted.u64()).compact(u32(waits));
+  if (waits) {
+    const previous = nonce - 1;
+    answer.compact(TAG_SIZE).accountId(sender).u32(previous);
+  }
+  answer.compact(1).compact(TAG_SIZE).accountId(sender).u32(nonce);
+  // The verdict holds for one block, and the transaction may be passed on.
+  return answer.u64(1).u8(1).written();
+}
+
+function reasonOf(refusal: Span): Invalid {
+  if (sameBytes(refusal, refuse("malformed"))) return Invalid.Call;
+  if (sameBytes(refusal, refuse("fuel"))) return Invalid.ExhaustsResources;
+  if (sameBytes(refusal, refuse("era"))) return Invalid.AncientBirthBlock;
+  if (sameBytes(refusal, refuse("signature"))) return Invalid.BadProof;
+  if (sameBytes(refusal, refuse("stale"))) return Invalid.Stale;
+  return Invalid.Payment;
+}

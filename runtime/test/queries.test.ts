@@ -1,0 +1,76 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { alice, bob, Chain, MIN, RICH, u32 } from "./chain.js";
+
+const TIP = 7n;
+const EXTERNAL = 2;
+
+function story() {
+  const chain = new Chain(alice);
+  return { chain, pay: chain.tx.balances.transferKeepAlive(bob.id, MIN) };
+}
+
+function validity(chain: Chain, transaction: Uint8Array): any {
+  const name = "TaggedTransactionQueue_validate_transaction";
+  return chain.query(name, [EXTERNAL], transaction, new Uint8Array(32));
+}
+
+test("a quote is what admission takes, less the tip, also at a raised price", () => {
+  const { chain, pay } = story();
+  chain.write("transactionPayment.multiplier", 11);
+  const transaction = chain.sign(alice, pay, { tip: TIP });
+  const length = u32(transaction.length);
+  const { partialFee, weight } = chain.query(
+    "TransactionPaymentApi_query_info",
+    transaction,
+    length,
+  );
+  const details = chain.query("TransactionPaymentApi_query_fee_details", transaction, length);
+  chain.block([transaction]);
+
+  const taken = RICH - MIN - chain.free(alice)!;
+  assert.equal(partialFee.toBigInt(), taken - TIP);
+  assert.equal(weight.refTime.toNumber(), 800_000);
+  const parts = [...details.inclusionFee.unwrap().values(), details.tip];
+  assert.equal(
+    parts.reduce((sum, part) => sum + part.toBigInt(), 0n),
+    taken,
+  );
+  assert.equal(chain.query("AccountNonceApi_account_nonce", alice.id).toNumber(), 1);
+});
+
+test("a transaction that is cut short has no quote", () => {
+  const { chain, pay } = story();
+  const cut = chain.sign(alice, pay).subarray(0, -1);
+  assert.throws(
+    () => chain.query("TransactionPaymentApi_query_info", cut, u32(cut.length)),
+    WebAssembly.RuntimeError,
+  );
+});
+
+test("a valid transaction requires what the one before it provides", () => {
+  const { chain, pay } = story();
+  const first = validity(chain, chain.sign(alice, pay, { tip: TIP })).asOk;
+  const second = validity(chain, chain.sign(alice, pay, { nonce: 1 })).asOk;
+  assert.equal(first.priority.toBigInt(), TIP);
+  assert.equal(first.requires.length, 0);
+  assert.equal(second.requires.toHex(), first.provides.toHex());
+});
+
+test("each refusal has Polkadot's name", () => {
+  const { chain, pay } = story();
+  const used = chain.sign(alice, pay);
+  chain.block([used]);
+  const forged = { id: alice.id, sign: (message: Uint8Array) => bob.sign(message) };
+  const refused = {
+    Call: used.subarray(0, -1),
+    ExhaustsResources: chain.sign(alice, chain.tx.compute.run(0, 0, 0, 0, 2e9)),
+    AncientBirthBlock: chain.sign(alice, pay, { era: { current: 9, period: 64 } }),
+    BadProof: chain.sign(forged, pay),
+    Stale: used,
+    Payment: chain.sign(bob, pay),
+  };
+  for (const [name, transaction] of Object.entries(refused)) {
+    assert.equal(validity(chain, transaction).asErr.asInvalid.type, name);
+  }
+});
