@@ -10,11 +10,11 @@ import type { Hex } from "./repository.js";
 import { readProof } from "./smoldot.js";
 import type { Person } from "./wallet.js";
 
-const AMOUNT = 10n ** 12n;
+export const AMOUNT = 10n ** 12n;
 const TRANSFER_LIMIT = 800_000n;
 
 /** From runtime/README.md, by program version. */
-const FEES: Record<number, (length: bigint) => bigint> = {
+export const FEES: Record<number, (length: bigint) => bigint> = {
   1: (length) => 100_000_000n + 100_000n * length + 100n * TRANSFER_LIMIT,
   2: (length) => 150_000_000n + 200_000n * length + 120n * TRANSFER_LIMIT,
 };

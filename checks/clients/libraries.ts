@@ -1,0 +1,118 @@
+// The same few steps in each client library, as its own guide gives them: no custom types or patches.
+
+import assert from "node:assert/strict";
+import type { TestContext } from "node:test";
+import { hexToU8a } from "@polkadot/util";
+import { DedotClient, WsProvider } from "dedot";
+import { getTxCreator } from "polkadot-api/tx-creator";
+import { createWsClient, type WebSocketClass } from "polkadot-api/ws";
+import { WebSocket } from "ws";
+import type { Node } from "./network.js";
+import { connect, sendUntilFinal } from "./payments.js";
+import type { Hex } from "./repository.js";
+import type { Person } from "./wallet.js";
+
+/** A finalized transfer, as a library reports it. */
+export interface Payment {
+  /** The fee that it gave before signing. */
+  quoted: bigint;
+  /** The fee that it read from the block's events. */
+  charged: bigint;
+  block: Hex;
+  index: number;
+}
+
+export interface Library {
+  pay(sender: Person, recipient: Person, amount: bigint): Promise<Payment>;
+  balance(owner: Person): Promise<bigint>;
+  onFinalized(listener: (hash: Hex) => void): void;
+}
+
+export const LIBRARIES: Record<string, (t: TestContext, node: Node) => Promise<Library>> = {
+  "polkadot.js": polkadotJs,
+  "polkadot-api": polkadotApi,
+  dedot,
+};
+
+async function polkadotJs(t: TestContext, node: Node): Promise<Library> {
+  const api = await connect(t, node);
+  return {
+    async pay(sender, recipient, amount) {
+      const transfer = api.tx.balances.transferKeepAlive(recipient.pair.address, amount);
+      const { partialFee } = await transfer.paymentInfo(sender.pair.address);
+      const result = await sendUntilFinal(sender, transfer);
+      const paid = result.findRecord("transactionPayment", "TransactionFeePaid")!;
+      return {
+        quoted: partialFee.toBigInt(),
+        charged: BigInt(paid.event.data[1].toString()),
+        block: result.status.asFinalized.toHex(),
+        index: result.txIndex!,
+      };
+    },
+    async balance({ pair }) {
+      return (await api.derive.balances.all(pair.address)).freeBalance.toBigInt();
+    },
+    onFinalized(listener) {
+      void api.rpc.chain.subscribeFinalizedHeads((header) => listener(header.hash.toHex()));
+    },
+  };
+}
+
+async function polkadotApi(t: TestContext, node: Node): Promise<Library> {
+  // Node.js 20 has no WebSocket of its own.
+  const client = createWsClient(node.url, {
+    websocketClass: WebSocket as unknown as WebSocketClass,
+  });
+  t.after(() => client.destroy());
+  const api: any = client.getUnsafeApi();
+  return {
+    async pay(sender, recipient, value) {
+      const scheme = sender.pair.type === "sr25519" ? "Sr25519" : "Ed25519";
+      const signer = getTxCreator(hexToU8a(sender.id), scheme, sender.sign);
+      const dest = { type: "Id", value: recipient.pair.address };
+      const transfer = api.tx.Balances.transfer_keep_alive({ dest, value });
+      const quoted = await transfer.getEstimatedFees(signer);
+      const { events, block } = await transfer.createAndSubmit(signer);
+      const paid = events.find(({ type }: any) => type === "TransactionPayment");
+      return {
+        quoted,
+        charged: paid.value.value.actual_fee,
+        block: block.hash,
+        index: block.index,
+      };
+    },
+    async balance({ pair }) {
+      return (await api.query.System.Account.getValue(pair.address)).data.free;
+    },
+    onFinalized(listener) {
+      client.finalizedBlock$.subscribe({ next: ({ hash }) => listener(hash as Hex), error() {} });
+    },
+  };
+}
+
+async function dedot(t: TestContext, node: Node): Promise<Library> {
+  const client = await DedotClient.legacy(new WsProvider(node.url));
+  t.after(() => client.disconnect());
+  return {
+    async pay(sender, recipient, amount) {
+      const transfer = client.tx.balances.transferKeepAlive(recipient.pair.address, amount);
+      const { partialFee } = await transfer.paymentInfo(sender.pair.address);
+      const { status, events } = await transfer.signAndSend(sender.pair).untilFinalized();
+      assert.ok(status.type === "Finalized");
+      return {
+        quoted: partialFee,
+        charged:
+          client.events.transactionPayment.TransactionFeePaid.find(events)!.palletEvent.data
+            .actualFee,
+        block: status.value.blockHash,
+        index: status.value.txIndex,
+      };
+    },
+    async balance({ pair }) {
+      return (await client.query.system.account(pair.address)).data.free;
+    },
+    onFinalized(listener) {
+      client.block.finalized(({ hash }) => listener(hash));
+    },
+  };
+}
