@@ -10,7 +10,10 @@
  * from a peer whose messages the engine has not yet handled, and closes a connection that breaks
  * the framing, does not read, or holds the most when buffers run short.
  *
- * <p>One thread does all I/O and owns all state. A second takes the slow work away from it:
- * handshakes, and decoding large messages.
+ * <p>{@link kestrel.transport.SignerLink} is a separate connection, to the signer of a node that
+ * has one (G1).
+ *
+ * <p>For peers, one thread does all I/O and owns all state. A second takes the slow work away from
+ * it: handshakes, and decoding large messages.
  */
 package kestrel.transport;

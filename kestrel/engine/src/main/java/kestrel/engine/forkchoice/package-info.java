@@ -9,5 +9,6 @@
  *
  * <p>{@link kestrel.engine.forkchoice.SlotClock} says which slot it is, and {@link
  * kestrel.engine.forkchoice.Freshness} which blocks were provably made after this node started.
+ * {@link kestrel.engine.forkchoice.AuthorTurns} says when each of a slot's authors may build (B8).
  */
 package kestrel.engine.forkchoice;

@@ -8,5 +8,9 @@
  *
  * <p>Nothing is signed here. {@link kestrel.engine.validator.WriteSequencer} sends requests to the
  * signer, after the disk has all that the vote depends on.
+ *
+ * <p>If another process holds the keys (spec G), {@code SignerClient} sends those requests to it as
+ * wishes. {@code Consents} judges the wishes of the pair's other node, and {@code Disputes} follows
+ * up what the two disagree on.
  */
 package kestrel.engine.validator;

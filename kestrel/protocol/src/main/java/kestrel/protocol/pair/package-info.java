@@ -3,5 +3,9 @@
  *
  * <p>A node never asks for a signature and waits. It says what it <em>wishes</em> to sign and goes
  * on, and the signer tells both its nodes what it did sign, which may be the partner's wish.
+ *
+ * <p>Before it signs, the signer passes a wish to the other node, which <em>consents</em> if it
+ * could sign the same, or rejects a block that it finds invalid. So a key signs only what both
+ * clients accept, unless one is absent (G2 to G4).
  */
 package kestrel.protocol.pair;
