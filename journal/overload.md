@@ -19,7 +19,7 @@ We saw the same at 96f1a63 with 192 nodes, eight to a core: finality stood for 1
 | Asking a second peer for transactions after a fixed second, and so getting both answers | The table | Waits start from what answers now take, and double |
 | A fuller pool, all of which was offered again every five slots | The table | Offers are made once, best first, within an allowance. Repeats back off, and stop in an overload |
 | Fetching a whole block when its missing transactions were 500 ms late | The first collapse: 330 kB/s | Another peer is asked for the same gaps |
-| Dropping peers as silent, and greeting new ones | The first collapse; in the simulator, two a node each slot | Silence is counted in beats of the node's own timer, and allowed three times as long while finality lags |
+| Dropping peers as silent, and greeting new ones | The first collapse | Silence is counted in beats of the node's own timer, and allowed three times as long while finality lags |
 | Nodes that could keep up taking every transaction, and starving those that could not | `ab84397` on one core: Kestrel took 0.20 cores and Ordo 0.07 | The throttle |
 | Slow rounds, in which each vote travelled in a message of its own | The simulator: 157 kB a slot for 505 signatures | Votes are gathered for longer as the throttle closes |
 | Backups adding full rival blocks, which everyone then imported | `37f95dc`, all Kestrel: 36 orphans beside 41 finalized | While throttled, the first backup waits half a slot, and the others stand down |
@@ -57,6 +57,6 @@ Now it stops if its stock comes from many senders, where a newcomer would not be
 
 ## Left as it is
 
-- The throttle took eight slots to close fully in the last large run, and the lag reached 5 blocks meanwhile. In a small simulation it reached 6. A steeper fall was not tried.
+- The throttle took ten slots to close fully in the last large run, and the lag reached 5 blocks meanwhile. In a small simulation it reached 6. A steeper fall was not tried.
 - Halving the bytes did not halve the CPU. The network thread's saving went to the consensus thread.
 - Lowering the operating system's priority for clients' threads was considered and not built. A thread inherits it from the one that starts it, and cannot raise it again.
