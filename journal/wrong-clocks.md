@@ -39,7 +39,7 @@ so they had to wait for its blocks' windows. We have kept the promise as it is, 
 
 At `41cd72d`, run 2814 of 3,000 took 16 slots in the same way, with no member at fault. The node that was seven slots ahead had the longer fork, so
 no other's block became its head, and its chain clock was never set back. The others kept moving to its old blocks, which were not fresh for them.
-A cure needs a rule that takes a led node back when more than f members are behind it, by evidence that a stranger cannot replay. We have not built one.
+A cure needs a rule that takes a led node back when more than f members are behind it, by evidence that a stranger cannot replay. [A later entry](parted-clocks.md) has one.
 
 A chain that is in the future and then stalls for longer than its lead has blocks in the slots ahead already. By reading, no key can then author until the wall clock has passed them.
 
