@@ -3,12 +3,13 @@ import { execFile } from "node:child_process";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
-import { hexToU8a } from "@polkadot/util";
 import { LIBRARIES, type Library } from "./libraries.js";
 import { Network, type Node } from "./network.js";
 import { AMOUNT, connect, FEES, sendUntilFinal } from "./payments.js";
 import { type Hex, program } from "./repository.js";
+import { sizeOf } from "./scale.js";
 import { eventually } from "./shell.js";
+import { type Sidecar, startSidecar } from "./sidecar.js";
 import { account, type Person, person, soleCouncillor, sr25519Person } from "./wallet.js";
 
 /** Blocks in which the upgrade's transaction must be included. */
@@ -21,10 +22,20 @@ const sendersOf = (library: string) => [
   sr25519Person(`${library} by sr25519`),
 ];
 
+const feeOf = (transaction: Hex, version: number) => FEES[version](BigInt(sizeOf(transaction)));
+
+interface Transfer {
+  sender: Person;
+  recipient: Person;
+  block: Hex;
+  index: number;
+  transaction: Hex;
+  fee: bigint;
+}
+
 /** One connection of a library, which lasts through the upgrade. */
 class User {
-  /** What it has paid, in the form of the indexer's lines. */
-  readonly transfers: string[] = [];
+  readonly transfers: Transfer[] = [];
   private readonly finalized = new Set<Hex>();
 
   constructor(
@@ -44,32 +55,49 @@ class User {
     const { quoted, charged, block, index } = await this.library.pay(sender, recipient, AMOUNT);
 
     const { header, extrinsics } = (await this.node.rpc("chain_getBlock", block)).block;
-    const fee = FEES[version](BigInt(hexToU8a(extrinsics[index]).length));
+    const fee = feeOf(extrinsics[index], version);
     assert.deepEqual({ quoted, charged }, { quoted: fee, charged: fee });
     assert.equal(await this.node.finalizedHash(Number(header.number)), block);
     await eventually(`${this.name} heard that ${block} is final`, async () =>
       this.finalized.has(block),
     );
     assert.equal(await this.library.balance(recipient), AMOUNT);
-    const transfer = {
-      block,
-      from: sender.id,
-      to: recipient.id,
-      amount: `${AMOUNT}`,
-      fee: `${fee}`,
-    };
-    this.transfers.push(JSON.stringify(transfer));
+    this.transfers.push({ sender, recipient, block, index, transaction: extrinsics[index], fee });
   }
 }
 
-async function indexedTransfers(node: Node): Promise<string[]> {
+async function subsquidIndexes(node: Node, transfers: Transfer[]): Promise<void> {
   const { finalized } = await node.rpc("tessera_status");
   const indexer = fileURLToPath(new URL("indexer.js", import.meta.url));
   const command = [indexer, node.url, String(finalized.number)];
   const { stdout } = await promisify(execFile)(process.execPath, command, {
     timeout: INDEXER_MILLIS,
   });
-  return stdout.trim().split("\n");
+  const expected = transfers.map(({ block, sender, recipient, fee }) =>
+    JSON.stringify({
+      block,
+      from: sender.id,
+      to: recipient.id,
+      amount: `${AMOUNT}`,
+      fee: `${fee}`,
+    }),
+  );
+  assert.deepEqual(stdout.trim().split("\n").sort(), expected.sort());
+}
+
+async function sidecarDescribes(ask: Sidecar, transfer: Transfer): Promise<void> {
+  const { sender, recipient, block, index, transaction, fee } = transfer;
+  const { extrinsics, finalized } = await ask(`blocks/${block}`);
+  const { signature, args, success, events } = extrinsics[index];
+  const paid = events.find(({ method }: any) => method.method === "TransactionFeePaid");
+  assert.deepEqual(
+    [finalized, success, signature.signer.id, args.dest.id, paid.data[1]],
+    [true, true, sender.pair.address, recipient.pair.address, `${fee}`],
+  );
+  const { free } = await ask(`accounts/${recipient.pair.address}/balance-info?at=${block}`);
+  assert.equal(free, `${AMOUNT}`);
+  const { partialFee } = await ask("transaction/fee-estimate", { tx: transaction });
+  assert.equal(partialFee, `${feeOf(transaction, 2)}`, "an estimate is by the program in force");
 }
 
 test("client libraries, through Kestrel", { timeout: 600_000, concurrency: true }, async (t) => {
@@ -106,9 +134,16 @@ test("client libraries, through Kestrel", { timeout: 600_000, concurrency: true 
     assert.equal(dispatchError, undefined);
     await node.finalizedHash(at + 1);
     await allPay(2);
-    await t.test("a Subsquid processor indexes every transfer, with its fee", async () => {
-      const paid = users.flatMap(({ transfers }) => transfers);
-      assert.deepEqual((await indexedTransfers(node)).sort(), paid.sort());
+
+    const transfers = users.flatMap((user) => user.transfers);
+    await t.test("a Subsquid processor indexes every transfer, with its fee", () =>
+      subsquidIndexes(node, transfers),
+    );
+    await t.test("Sidecar answers for blocks, balances and fees", async (t) => {
+      const ask = await startSidecar(t, node);
+      for (const transfer of transfers) {
+        await sidecarDescribes(ask, transfer);
+      }
     });
   } finally {
     // Last, so that the libraries hang up first and do not try to reconnect.
