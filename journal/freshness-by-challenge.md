@@ -51,3 +51,8 @@ chain, so a finalized slot leads the clock, which then runs slow until true time
 
 A key that has restarted authors nothing until it is voting, or hears a quorum's heartbeats. So a side of a partition on which every node has restarted makes no blocks, which
 one scenario had relied on. Asking only for a third of the heartbeats would mend that, but four of ten nodes restarted an hour ahead would then seal in the future, and blocks that cannot be finalized are worth little.
+
+## Twins that hid each other
+
+The attack `twin-key` later got through in two runs of six. A key signs one heartbeat a slot. Two twins that started just before a block had both spent theirs on an old head, and both rejoined when that block
+became final. From then on they cast the same votes, with the same deterministic signatures, so neither saw anything foreign until they sealed different blocks. A key now comes back only after it has sent a heartbeat that names a fresh head, which costs it a slot in just that case.

@@ -104,6 +104,9 @@ public final class Consensus {
     authoring = new BlockAuthor(genesis, tree, turns, keys, heartbeats, outbox);
     finalizing = new Finalizer(checkpoint, tree, votes, outbox);
     voting = new Voter(genesis.params(), tree, votes, keys, shadow, outbox);
+    if (!limits.equals(EngineLimits.NONE)) {
+      keys.expectTwins();
+    }
     hold(saved.votes(), false);
     keys.repeatLoggedVotes();
   }

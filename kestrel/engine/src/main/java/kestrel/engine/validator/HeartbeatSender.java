@@ -60,6 +60,7 @@ public final class HeartbeatSender {
         Beat beat =
             new Beat(votes.position(), slot, tree.head().header.hash(), carried, own.standing());
         keys.order(own, new SigningRequest.SignBeat(own.key, beat));
+        own.hasShownItself |= tree.head().isFresh;
         any = true;
       }
     }

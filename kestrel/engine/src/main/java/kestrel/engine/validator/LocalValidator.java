@@ -35,6 +35,9 @@ final class LocalValidator {
   /** Negative until its first heartbeat. */
   long lastBeatSlot = -1;
 
+  /** Whether it has signed a heartbeat that names a fresh head, which gives it away to a twin. */
+  boolean hasShownItself;
+
   /** Whether this process has signed a vote or a seal with it. */
   boolean hasActed;
 

@@ -41,6 +41,7 @@ public final class LocalValidators {
   private final WriteSequencer writes;
   private final Map<Key, LocalValidator> keys = new TreeMap<>();
   private boolean failed;
+  private boolean expectsTwins;
 
   public LocalValidators(
       StartState start,
@@ -65,6 +66,11 @@ public final class LocalValidators {
 
   public boolean isEmpty() {
     return active().isEmpty();
+  }
+
+  /** A running node is more careful here than a conformance target (S6). */
+  public void expectTwins() {
+    expectsTwins = true;
   }
 
   public boolean hasFailed() {
@@ -131,7 +137,7 @@ public final class LocalValidators {
   public void noteMark(Position mark) {
     for (LocalValidator own : active()) {
       own.sealed.removeIf(header -> header.number() <= tree.finalized().number());
-      if (!own.voting && own.anchor == null && tree.finalized().isFresh) {
+      if (!own.voting && own.anchor == null && tree.finalized().isFresh && mayComeBack(own)) {
         own.anchor = mark;
       }
     }
@@ -191,7 +197,10 @@ public final class LocalValidators {
     }
     boolean any = false;
     for (LocalValidator own : active()) {
-      if (!own.voting && own.log.trusted() && heartbeats.hasQuorum(this::vouches)) {
+      if (!own.voting
+          && own.log.trusted()
+          && mayComeBack(own)
+          && heartbeats.hasQuorum(this::vouches)) {
         own.setVoting(true);
         any = true;
       }
@@ -266,6 +275,14 @@ public final class LocalValidators {
       order(own, new SigningRequest.Trust(own.key, Position.ZERO, 0));
     }
     own.setVoting(progress.isCaughtUp());
+  }
+
+  /**
+   * Two processes with one key cast the same votes, so neither would notice the other until their
+   * seals differed. Each must first have sent a heartbeat that the other cannot mistake (S6).
+   */
+  private boolean mayComeBack(LocalValidator own) {
+    return !expectsTwins || own.hasShownItself || !isMember(own);
   }
 
   private boolean vouches(Beat beat) {

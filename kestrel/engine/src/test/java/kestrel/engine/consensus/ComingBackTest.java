@@ -30,11 +30,27 @@ class ComingBackTest {
   }
 
   @Test
+  void aKeyStaysSilentUntilATwinCouldHaveHeardIt() {
+    Story story = new Story(4, 0);
+    story.loseLogs();
+    story.restart();
+    long slot = story.slotWhere(1, 0, 1);
+    story.atSlot(slot); // Its one heartbeat of this slot names a head that is not fresh.
+    story.finalizeBy(story.valid(story.block(story.genesis, slot)), 1, 2, 3);
+    assertThat(story.node.isCaughtUp()).isTrue();
+    assertThat(story.isVoting()).isFalse();
+
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    assertThat(story.isVoting()).isTrue();
+  }
+
+  @Test
   void aKeyWithoutItsLogLetsTheSlotsThatItMayHaveAuthoredGoBy() {
     Story story = new Story(4, 0);
     long slot = story.slotWhere(0, 0, 10);
     story.loseLogs();
     story.restart();
+    story.atSlot(slot - 4);
     int rank = story.slotWhere(0, 0, slot - 4) == slot - 3 ? 1 : 0;
     story.now = Story.PARAMS.windowMillis(slot - 3, rank);
     story.finalizeBy(story.valid(story.block(story.genesis, slot - 3, rank, null)), 1, 2, 3);
