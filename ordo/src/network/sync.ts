@@ -189,15 +189,16 @@ export class Sync {
     yield { key: `after/${number}`, isLikely, ask };
   }
 
-  /** Runs of blocks without bodies, lowest first. */
+  /** Runs of blocks without bodies, lowest first. A few go singly, so a slow peer is soon replaced. */
   private *bodyNeeds(): Generator<Need> {
     const { tree } = this.node;
+    const longest = tree.unexecuted.size > BODIES_PER_REQUEST ? BODIES_PER_REQUEST : 1;
     const runs = new Map<TreeBlock | undefined, Hash[]>();
     for (const block of tree.unexecuted) {
       const { hash, number } = block.header;
       if (block.status !== "header" || number > tree.head.header.number + BODIES_AHEAD) continue;
       const below = runs.get(block.parent);
-      const extended = below && below.length < BODIES_PER_REQUEST && !this.expected.has(hash);
+      const extended = below && below.length < longest && !this.expected.has(hash);
       if (extended) runs.delete(block.parent);
       runs.set(block, this.expected.has(hash) ? [] : extended ? [...below, hash] : [hash]);
     }
