@@ -208,6 +208,14 @@ const REJOINING: Stories = {
     return s.heartbeats(s.beats([0], 2, { head }), SILENT).give(head, "header", CONTESTED);
   },
 
+  "S3: a contested key's logged votes are held on entering their set": (s, genesis) => {
+    const change = s.fresh(genesis, 1, { announce: [0, 1] });
+    silent(s, { votes: [PREVOTE, PRECOMMIT].map((kind) => [kind, 1, change, 1]) });
+    s.heartbeats(s.beats([0], 2, { head: change })).give(change, "valid", CONTESTED);
+    s.finalize(change, 1, { set: 1, round: 1 });
+    return s.votes(s.both([1], 1, change, 1), { ...CONTESTED, round: 2 });
+  },
+
   "S6: a key that has voted does not give way to a heartbeat": (s) => {
     const head = waiting(s);
     s.heartbeats(s.beats(OTHERS, 1, { head }), { signed: s.prevotes([0], 1, head) });

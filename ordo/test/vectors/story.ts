@@ -71,7 +71,7 @@ export interface Log {
   lastSlot?: number;
   slots?: number[];
   floor?: number;
-  votes?: [kind: number, round: number, target: Named][];
+  votes?: [kind: number, round: number, target: Named, set?: number][];
 }
 
 interface Opening {
@@ -286,8 +286,8 @@ export class Story {
       last_slot: log.lastSlot ?? 1_000_000,
       slots: log.slots,
       floor: log.floor ? { set, round: log.floor } : { set: 0, round: 0 },
-      votes: (log.votes ?? []).map(([kind, round, { hash, number }]) => {
-        return { set, round, kind, hash: toHex(hash), number };
+      votes: (log.votes ?? []).map(([kind, round, { hash, number }, later = 0]) => {
+        return { set: set + later, round, kind, hash: toHex(hash), number };
       }),
     }));
   }
