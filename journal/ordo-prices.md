@@ -12,7 +12,8 @@ answers (8 MiB a second for each type of request), new short ids and places are 
 Test networks put many honest nodes on one address, so most limits are shares and not caps: whoever holds most
 gives way when room runs out. For places that was not enough. With shares alone, `bin/attack take-places` kept
 24 places from one address, and then shut a newcomer out from the rest of that subnet. So an origin now gets
-four places, unless it is this machine, and the largest subnet gives way too.
+four places, unless it is this machine, and the largest subnet gives way too. That still left one /24 with 16 places of 25,
+so a /24 now gets eight. Trimming it only when others call was rejected: it would redial into the room that this made.
 
 ## The pool
 
@@ -49,6 +50,8 @@ once its sender has gone.
 
 Two blocks are taken for each author, slot and rank. A hard cap was rejected: a node that held two wrong rivals
 could never have followed the third, which the network chose. So each origin may bring two more a slot, when asked.
+Ten addresses turned that into about 110 rivals of 200 during a stall (`bin/attack rival-blocks`). Past 16, a rival is now taken only on
+the way to a block that a vote, a heartbeat or a justification names, and the attack gets 16.
 
 ## Left
 
