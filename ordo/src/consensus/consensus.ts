@@ -148,6 +148,13 @@ export class Consensus {
     return this.signers.filter(({ key, contested }) => !contested && this.set.has(key));
   }
 
+  /** The silent keys that may take an anchor, or resume (S5, S6, S8). */
+  get returning(): Signer[] {
+    return this.signers.filter(({ key, voting, contested, mustShowItself }) => {
+      return !voting && !contested && !(mustShowItself && this.set.has(key));
+    });
+  }
+
   /** Returns false for a bad signature. */
   takeVote(vote: Vote): boolean {
     if (!this.rounds.wants(vote)) return true;
@@ -198,9 +205,7 @@ export class Consensus {
     const mark = { setId: this.set.id, round: this.tree.marks.get(block)!.round };
     this.tree.finalize(block);
     this.caughtUp ||= block.isFresh;
-    for (const signer of this.signers) {
-      if (block.isFresh && !signer.voting && !signer.contested) signer.anchor ??= mark;
-    }
+    for (const signer of block.isFresh ? this.returning : []) signer.anchor ??= mark;
     if (announcement) {
       this.rounds = new Rounds(this.tree, new ValidatorSet(mark.setId + 1, announcement), 1);
       this.heartbeats = new Heartbeats(this.clock, this.set);

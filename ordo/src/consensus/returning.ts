@@ -72,6 +72,7 @@ export function beat(node: Consensus): Firing | undefined {
     const beat = { ...view, challenge, standing: signer.standing };
     signer.lastBeatSlot = slot;
     signer.fold = undefined;
+    if (tree.head.isFresh) signer.mustShowItself = false;
     if (!signer.pair) return { type: "wishBeat", key: signer.key, beat };
     const heartbeat = signer.beat(node.genesis.hash, beat);
     heartbeats.hold(heartbeat);
@@ -82,7 +83,7 @@ export function beat(node: Consensus): Firing | undefined {
 /** S8 */
 export function resume(node: Consensus): Firing | undefined {
   const { clock, tree, position } = node;
-  const due = node.signers.filter(({ voting, log }) => !voting && log.trusted);
+  const due = node.returning.filter(({ log }) => log.trusted);
   if (due.length === 0 || clock.millisIntoSlot < 2 * clock.slots.T) return undefined;
   const reassures = (beat: Heartbeat) =>
     beat.standing !== UNTRUSTED && tree.isFresh(beat.head) && comparePositions(beat, position) <= 0;

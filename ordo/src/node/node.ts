@@ -92,6 +92,7 @@ export class Node extends EventEmitter<Events> {
       if (log.retired) report(`key ${key} was exported, and signs nothing here`);
     }
     const active = signers.filter(({ log }) => !log.retired);
+    for (const signer of active) signer.mustShowItself = true;
     const start = { wallMillis: this.time.wall, challenge: toHex(randomBytes(16)), isLaunch };
     this.consensus = new Consensus(store.genesis, this.records.load(), active, start);
     this.tree = this.consensus.tree;

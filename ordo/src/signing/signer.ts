@@ -14,6 +14,8 @@ export class Signer {
   contested = false;
   anchor?: Position;
   lastBeatSlot?: number;
+  /** A running node's key waits to sign a heartbeat with a fresh head, which a twin would see (S6). */
+  mustShowItself = false;
   /** For its next heartbeat to carry (N12). */
   fold?: Challenge;
   /** Held votes of this key that its log did not know. */
