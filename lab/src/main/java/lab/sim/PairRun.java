@@ -9,8 +9,10 @@ import kestrel.signer.SignerStatus;
 
 /** What happens in a run with pairs, between its boot and its end. */
 final class PairRun {
-  /** For a hung node to be dropped, and the rounds to start again. */
   private static final int SLOTS_LOST_AT_MOST = 5;
+
+  /** G3's wait comes twice: for the author's partner on the draft, and for the rest on the block. */
+  private static final int SLOTS_LOST_TO_A_HANG = SLOTS_LOST_AT_MOST + 2;
 
   private final World world;
   private final PairPlan plan;
@@ -44,9 +46,10 @@ final class PairRun {
     world.agenda.runUntil(world.agenda.now() + world.slots(1));
     List<Long> signedAlone = signedAlone();
     sendMarkedTransactions();
-    for (int slots = 0; slots < world.scenario.faultySlots(); slots += SLOTS_LOST_AT_MOST) {
+    int lost = plan.quirk() == Quirk.HANGS ? SLOTS_LOST_TO_A_HANG : SLOTS_LOST_AT_MOST;
+    for (int slots = 0; slots < world.scenario.faultySlots(); slots += lost) {
       int height = world.promises.chain().size();
-      world.agenda.runUntil(world.agenda.now() + world.slots(SLOTS_LOST_AT_MOST));
+      world.agenda.runUntil(world.agenda.now() + world.slots(lost));
       boolean hasMoved = world.promises.chain().size() > height;
       Promises.require(hasMoved, "one client's bug stops nothing", plan.quirk(), run.describeAll());
     }

@@ -262,10 +262,11 @@ public final class PairSigner {
     };
   }
 
+  /** A draft outlasts the wait for a node that hangs, or pairs alone would never make a block. */
   private boolean isOver(Seat.Waiting waiting) {
     return freeKeys(waiting.wish()).isEmpty()
         || (waiting.wish() instanceof WishSeal
-            && nowMillis - waiting.sinceMillis() >= params.slotMillis());
+            && nowMillis - waiting.sinceMillis() >= 3 * params.slotMillis());
   }
 
   /** The rule that keeps a key honest: one signature for each place above its floors. */

@@ -117,6 +117,13 @@ class PairSignerTest {
   }
 
   @Test
+  void aDraftIsStillSealedOnceAHungNodeIsDropped() throws SignerException {
+    say(A, draft(7, 1));
+    pass(13_000);
+    assertThat(heard(A, Sealed.class)).hasSize(1);
+  }
+
+  @Test
   void whileNeitherIsCaughtUpEachStillChecksTheOther() throws SignerException {
     say(A, new Progress(false, position(5), GENESIS, 0));
     say(B, new Progress(false, position(5), GENESIS, 0));

@@ -1,0 +1,72 @@
+package kestrel.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
+import kestrel.protocol.pair.SignerMessage;
+import kestrel.protocol.wire.Address;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class SignerChannelTest {
+  private final Identity signer = Identity.random();
+  private final Identity node = Identity.random();
+  private final ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+
+  SignerChannelTest() throws IOException {}
+
+  @AfterEach
+  void close() throws IOException {
+    listener.close();
+  }
+
+  @Test
+  void aMessageOfSeveralFramesArrivesWhole() throws Exception {
+    SignerMessage large =
+        new SignerMessage.Reject(Hash.ZERO, true, Collections.nCopies(30_000, 7L));
+    Future<SignerChannel> accepted = accept();
+    try (SignerChannel near = dial(node, signer.key());
+        SignerChannel far = accepted.get()) {
+      near.send(large);
+      assertThat(far.receive()).containsExactly(large);
+    }
+  }
+
+  @Test
+  void aSignerRefusesANodeThatItDoesNotList() throws Exception {
+    Future<SignerChannel> accepted = accept();
+    try (var _ = dial(Identity.random(), signer.key())) {
+      assertThatThrownBy(accepted::get).hasMessageContaining("not in the settings");
+    }
+  }
+
+  @Test
+  void aNodeRefusesAnotherSigner() {
+    var _ = accept();
+    assertThatThrownBy(() -> dial(node, node.key())).hasMessageContaining("not in the settings");
+  }
+
+  private SignerChannel dial(Identity own, Key pinned) throws IOException {
+    return SignerChannel.dial(own, new Address("127.0.0.1", listener.getLocalPort()), pinned, 0);
+  }
+
+  private Future<SignerChannel> accept() {
+    FutureTask<SignerChannel> task =
+        new FutureTask<>(() -> {
+          Socket socket = listener.accept();
+          return SignerChannel.accept(signer, socket, List.of(node.key()));
+        });
+    Thread.startVirtualThread(task);
+    return task;
+  }
+}
