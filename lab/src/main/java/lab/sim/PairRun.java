@@ -11,7 +11,9 @@ import kestrel.signer.SignerStatus;
 final class PairRun {
   private static final int SLOTS_LOST_AT_MOST = 5;
 
-  /** G3's wait comes twice: for the author's partner on the draft, and for the rest on the block. */
+  /**
+   * G3's wait comes twice: for the author's partner on the draft, and for the rest on the block.
+   */
   private static final int SLOTS_LOST_TO_A_HANG = SLOTS_LOST_AT_MOST + 2;
 
   private final World world;

@@ -54,6 +54,8 @@ public final class PairLog implements KeyLogs {
   /** The keys that had no log at opening, though the mirror showed none to be lost. */
   private final Set<Key> newcomers = new TreeSet<>();
 
+  private boolean wasBehindMirror;
+
   private PairLog(Hash genesisHash, Collection<Key> keys, Disk disk, CountedFile file) {
     this.genesisHash = genesisHash;
     this.ownKeys = new TreeSet<>(keys);
@@ -97,6 +99,14 @@ public final class PairLog implements KeyLogs {
   /** What opening found that the operator should hear of, a sentence each. */
   public List<String> warnings() {
     return List.copyOf(warnings);
+  }
+
+  /** S2: whether the log or its mirror shows that the chain has run, so that this is no launch. */
+  public boolean mayHaveSigned() {
+    return wasBehindMirror
+        || !votes.isEmpty()
+        || !seals.isEmpty()
+        || standings.stream().anyMatch(standing -> standing.floor().isAfter(Position.ZERO));
   }
 
   Hash genesisHash() {
@@ -230,6 +240,7 @@ public final class PairLog implements KeyLogs {
 
   private void load(boolean autoResume) throws IOException, SignerException {
     file.read().forEach(this::apply);
+    wasBehindMirror = file.isBehindMirror();
     String doubt = doubt(autoResume);
     if (doubt != null && standings.stream().anyMatch(Standing::trusted)) {
       warnings.add(file + " is now untrusted: " + doubt);
@@ -238,7 +249,7 @@ public final class PairLog implements KeyLogs {
     for (Key key : ownKeys) {
       if (!indices.containsKey(key)) {
         apply(new Standing(key, false, false, Position.ZERO, 0));
-        if (!file.isBehindMirror()) {
+        if (!wasBehindMirror) {
           newcomers.add(key);
         }
       } else if (standing(key).retired()) {

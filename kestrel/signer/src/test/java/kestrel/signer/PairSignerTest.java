@@ -186,6 +186,16 @@ class PairSignerTest {
   }
 
   @Test
+  void aLogThatHasSignedOrWasLostIsNoLaunch() throws SignerException {
+    assertThat(log.mayHaveSigned()).isFalse();
+    agree(wish(5, 1));
+    assertThat(log.mayHaveSigned()).isTrue();
+    disk = new MemoryDisk();
+    signer = restart();
+    assertThat(log.mayHaveSigned()).isTrue();
+  }
+
+  @Test
   void aLostLogTakesTheHigherFloorsOfBothNodesOnceBothHavePassedThem() throws SignerException {
     disk = new MemoryDisk();
     signer = restart();

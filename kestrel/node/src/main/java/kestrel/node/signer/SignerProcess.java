@@ -67,7 +67,7 @@ public final class SignerProcess {
     List<Key> keys = ValidatorKeys.keys(config);
     this.signingLog = ValidatorKeys.openPairLog(config, keys);
     signingLog.warnings().forEach(log::warn);
-    if (new Launch(config.genesis()).claim(keys, config.data())) {
+    if (new Launch(config.genesis()).claim(keys, config.data()) && !signingLog.mayHaveSigned()) {
       signingLog.trust(keys);
     }
     boolean failsOver = config.serving().failOver();
