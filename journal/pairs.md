@@ -31,6 +31,10 @@ an order to sign becomes a wish, and the key's log in memory is whatever the sig
 It was therefore never dropped for long, and finality stopped for more than five slots in 3 of the first 1,161 runs of one seed. An answer now counts only if the node has accepted a block as high as its partner's last prevote or draft.
 Our first cure took a draft to stand for its parent, and two of those three runs still failed.
 
+A hang can also cost the two slots twice: the author's signer waits on the draft, and only then do the others have a vote to wait on. We had expected five slots without finality at most, and one run in 2,000 took longer.
+That follows from the rule, since a node cannot be seen to hang on a block before it has it, so the simulator now allows a hang seven. The same run showed a real flaw: a draft was dropped after one slot,
+before the wait for a hung partner had ended, so a network of pairs with few keys each could go long without a block. Drafts now last three.
+
 It also found a stall that we left. One node of a pair signs alone for a block that only it has, and then dies for good. That vote names a block that nobody can fetch, just as when a single node loses its disk.
 The simulator had let any number of pairs lose a node for good, which assumes more than the spec does, so it now counts such a pair among the f faulty members. Runs in which every node of one client dies on a block are unchanged.
 
