@@ -117,6 +117,13 @@ class PairSignerTest {
   }
 
   @Test
+  void aDraftIsStillSealedOnceAHungNodeIsDropped() throws SignerException {
+    say(A, draft(7, 1));
+    pass(13_000);
+    assertThat(heard(A, Sealed.class)).hasSize(1);
+  }
+
+  @Test
   void whileNeitherIsCaughtUpEachStillChecksTheOther() throws SignerException {
     say(A, new Progress(false, position(5), GENESIS, 0));
     say(B, new Progress(false, position(5), GENESIS, 0));
@@ -176,6 +183,16 @@ class PairSignerTest {
     agree(wish(5, 2));
     assertThat(votes()).containsExactly(wish(9, 1).ballot());
     assertThat(keys().keys()).containsExactly(new Keys.Trust(KEY, false));
+  }
+
+  @Test
+  void aLogThatHasSignedOrWasLostIsNoLaunch() throws SignerException {
+    assertThat(log.mayHaveSigned()).isFalse();
+    agree(wish(5, 1));
+    assertThat(log.mayHaveSigned()).isTrue();
+    disk = new MemoryDisk();
+    signer = restart();
+    assertThat(log.mayHaveSigned()).isTrue();
   }
 
   @Test
