@@ -11,6 +11,7 @@ import kestrel.chain.HighestFinalized;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.SavedRounds;
 import kestrel.node.config.Config;
+import kestrel.node.monitor.DiskSpeed;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
@@ -38,7 +39,7 @@ public final class DbCommand {
       row("Finalized", "#" + finalized.number() + " " + finalized.hash());
       row("State root", finalized.stateRoot());
       row("Set", store.blocks().setId() + ", of " + store.authorsAfter(finalized.hash()).size());
-      row("Blocks from", "#" + oldestBlockNumber(store));
+      row("Blocks from", "#" + store.blocks().oldest());
       store.blocks().unexecuted().ifPresent(blocks -> row("Not executed", blocks));
       row("States from", "#" + store.oldestStateNumber());
       row("Unfinalized", store.unfinalized().size() + " blocks");
@@ -73,6 +74,12 @@ public final class DbCommand {
     }
   }
 
+  @Command(name = "measure", description = "Says whether the data folder's disk is fast enough.")
+  void measure(@Mixin ConfigOptions options) throws IOException {
+    DiskSpeed speed = DiskSpeed.measure(options.read().data());
+    System.out.println(speed + " " + speed.complaint().orElse("That is enough."));
+  }
+
   @Command(name = "export", description = "Writes finalized blocks, with their justifications.")
   void export(
       @Mixin ConfigOptions options,
@@ -82,7 +89,7 @@ public final class DbCommand {
           @Nullable Long to)
       throws IOException {
     try (Store store = openExisting(options.read())) {
-      long first = Math.max(1, oldestBlockNumber(store));
+      long first = Math.max(1, store.blocks().oldest());
       long last = store.finalized().number();
       long until = to == null ? last : to;
       if (from < first || until > last || from > until) {
@@ -140,7 +147,7 @@ public final class DbCommand {
   private static long verifyBlocks(Store store) {
     ProgressLine progress = new ProgressLine("blocks");
     Hash expected = store.finalized().hash();
-    long first = Math.max(1, oldestBlockNumber(store));
+    long first = Math.max(1, store.blocks().oldest());
     for (long number = store.finalized().number(); number >= first; number--) {
       Block block = item(store, number, progress).block();
       if (!block.hash().equals(expected) || !block.bodyMatches()) {
@@ -158,12 +165,6 @@ public final class DbCommand {
     }
     progress.step();
     return new BlockFile.Item(block, store.blocks().justification(block.hash()));
-  }
-
-  /** A node that joined without history (N11) has whole blocks only from there on. */
-  private static long oldestBlockNumber(Store store) {
-    long joinedAt = store.blocks().joinedAt();
-    return joinedAt == 0 ? 0 : joinedAt + 1;
   }
 
   private static @Nullable Block finalizedBlock(Store store, long number) {

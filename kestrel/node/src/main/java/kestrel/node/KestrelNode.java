@@ -10,6 +10,7 @@ import kestrel.node.config.Config;
 import kestrel.node.keys.ValidatorKeys;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.SystemThreads;
+import kestrel.node.monitor.DiskSpeed;
 import kestrel.node.monitor.MonitorServer;
 import kestrel.node.monitor.StatusCollector;
 import kestrel.protocol.Version;
@@ -72,6 +73,8 @@ public final class KestrelNode {
 
     Signer signer = openSigner();
 
+    // Before the chain is opened, so that the node's own reads do not count against the disk.
+    DiskSpeed.report(config.data(), config.chainFolder());
     Blockchain chain = openChain();
     Header finalized = chain.store().finalized();
     Identity identity = config.identity();
@@ -98,7 +101,9 @@ public final class KestrelNode {
     listeners.push(
         new MonitorServer(
             config.http(), rpc.access(), status::take, status.activity(), transport.traffic()));
-    listeners.push(new RpcServer(config.rpc().listen(), rpc, threads.executor(NodeThread.RPC)));
+    listeners.push(
+        new RpcServer(
+            config.rpc().listen(), rpc, threads.executor(NodeThread.RPC), config.threads()));
     logStart(finalized, signer);
   }
 

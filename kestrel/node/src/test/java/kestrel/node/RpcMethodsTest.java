@@ -62,6 +62,19 @@ class RpcMethodsTest {
   }
 
   @Test
+  void aTransactionIsFoundByItsHashOnceItIsFinal() {
+    String hash = rpc.call("author_submitExtrinsic", TRANSACTION).asString();
+    assertThat(rpc.call("tessera_findTransaction", hash).get("found").isNull()).isTrue();
+    network.runUntil(() -> node.durable().number() == 5);
+
+    JsonNode search = rpc.call("tessera_findTransaction", hash);
+    JsonNode block = rpc.call("chain_getBlock", search.at("/found/block").asString());
+    assertThat(block.at("/block/extrinsics").get(search.at("/found/index").asInt()).asString())
+        .isEqualTo(TRANSACTION);
+    assertThat(search.get("searchedFrom").asInt()).isEqualTo(1);
+  }
+
+  @Test
   void stateIsReadListedAndProved() {
     assertThat(rpc.call("state_getStorage", SOURCE).asString()).isEqualTo(VALUE);
     assertThat(rpc.call("state_getStorage", COPY).isNull()).isTrue();

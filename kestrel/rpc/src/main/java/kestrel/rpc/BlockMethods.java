@@ -7,10 +7,15 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Justification;
 import kestrel.rpc.json.Arguments;
 import kestrel.rpc.json.Methods;
+import kestrel.store.api.TransactionSearch;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes, headers, blocks and justifications (R1). */
-record BlockMethods(ChainView view) {
+record BlockMethods(ChainView view, EncodedResults results) {
+  record Found(long searchedFrom, long searchedTo, @Nullable Inclusion found) {}
+
+  record Inclusion(String block, long number, int index) {}
+
   void addTo(Methods methods) {
     methods.add("chain_getBlockHash", this::blockHash);
     methods.add("chain_getHead", this::blockHash);
@@ -18,6 +23,7 @@ record BlockMethods(ChainView view) {
     methods.add("chain_getHeader", this::header);
     methods.add("chain_getBlock", this::block);
     methods.add("tessera_justification", this::justification);
+    methods.add("tessera_findTransaction", this::findTransaction);
   }
 
   private @Nullable String blockHash(Arguments arguments) {
@@ -35,14 +41,30 @@ record BlockMethods(ChainView view) {
 
   private @Nullable Object block(Arguments arguments) {
     Header header = view.header(arguments.optionalHash(0));
-    if (header == null) {
-      return null;
-    }
+    return header == null ? null : results.block(header.hash(), () -> read(header));
+  }
+
+  private Block read(Header header) {
     Block block = view.store().blocks().block(header.hash());
     if (block == null) {
       throw Errors.pruned();
     }
-    return JsonShapes.block(block);
+    return block;
+  }
+
+  /** Finding nothing means little without the range, since old blocks are forgotten. */
+  private Found findTransaction(Arguments arguments) {
+    Hash hash = arguments.parsed(0, Hash::fromHex);
+    view.caughtUp();
+    TransactionSearch search = view.store().findTransaction(hash);
+    // The store hears of a new F before clients do.
+    long last = Math.min(search.last(), view.standing().finalized().number());
+    TransactionSearch.Place place = search.place();
+    if (place == null || place.number() > last) {
+      return new Found(search.first(), last, null);
+    }
+    String block = view.finalizedHeader(place.number()).hash().toString();
+    return new Found(search.first(), last, new Inclusion(block, place.number(), place.index()));
   }
 
   private @Nullable String justification(Arguments arguments) {

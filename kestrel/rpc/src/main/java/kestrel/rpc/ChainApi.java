@@ -22,12 +22,13 @@ public final class ChainApi {
       String version,
       IntSupplier peers,
       RpcLimits limits) {
-    StateMethods state = new StateMethods(view, importer, limits.answerBytes());
+    EncodedResults results = new EncodedResults();
+    StateMethods state = new StateMethods(view, importer, results, limits.answerBytes());
     subscriptions = new Subscriptions(view, state);
     subscriptions.addTo(methods);
     state.addTo(methods);
     new ProgramMethods(view, importer).addTo(methods);
-    new BlockMethods(view).addTo(methods);
+    new BlockMethods(view, results).addTo(methods);
     new PoolMethods(view, pool, custody, hasLatestBlocks).addTo(methods);
 
     methods.add("rpc_methods", _ -> Map.of("methods", methods.names()));

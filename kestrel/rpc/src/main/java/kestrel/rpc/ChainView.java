@@ -1,5 +1,6 @@
 package kestrel.rpc;
 
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import kestrel.chain.ChainHead;
 import kestrel.crypto.Hash;
@@ -12,7 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The chain as clients may see it. The node publishes; any thread reads. */
 public final class ChainView {
+  private static final int REMEMBERED_BLOCKS = 1024;
+
+  private record Final(Header header, State state) {}
+
   private final Store store;
+
+  /** Finalized blocks that were read lately, since finding one's state takes five disk lookups. */
+  private final AtomicReferenceArray<@Nullable Final> remembered =
+      new AtomicReferenceArray<>(REMEMBERED_BLOCKS);
+
   private volatile ChainHead standing;
 
   public ChainView(Store store, ChainHead first) {
@@ -71,6 +81,9 @@ public final class ChainView {
     if (at == null) {
       return caughtUp().head();
     }
+    if (recall(at) instanceof Final known) {
+      return known.header;
+    }
     ChainHead now = standing;
     Header header = store.blocks().header(at);
     if (header != null
@@ -81,8 +94,9 @@ public final class ChainView {
     if (!now.caughtUp()) {
       throw Errors.catchingUp();
     }
-    if (header == null && store.blocks().joinedAt() > 0) {
-      // It may be a finalized block that this node skipped, and null would deny it.
+    long oldest = store.blocks().oldest();
+    if (header == null ? oldest > 0 : header.number() < oldest) {
+      // It may be a finalized block that this node skipped or forgot, and null would deny it.
       throw Errors.pruned();
     }
     return store.hasState(at) ? header : null;
@@ -107,6 +121,27 @@ public final class ChainView {
   }
 
   State state(Header block) {
-    return store.state(block.hash());
+    if (recall(block.hash()) instanceof Final known) {
+      return known.state;
+    }
+    State state = store.state(block.hash());
+    // No rival of a finalized block still has a state.
+    if (block.number() <= standing.finalized().number() && store.hasState(block.hash())) {
+      remembered.set(placeOf(block.hash()), new Final(block, state));
+    }
+    return state;
+  }
+
+  private @Nullable Final recall(Hash block) {
+    Final known = remembered.get(placeOf(block));
+    return known != null
+            && known.header.hash().equals(block)
+            && known.header.number() >= store.oldestStateNumber()
+        ? known
+        : null;
+  }
+
+  private static int placeOf(Hash block) {
+    return Math.floorMod(block.hashCode(), REMEMBERED_BLOCKS);
   }
 }

@@ -13,7 +13,8 @@ import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
 
 /** Storage, proofs and the program's description, at any block whose state is kept (R1). */
-record StateMethods(ChainView view, BlockImporter importer, int answerBytes) {
+record StateMethods(
+    ChainView view, BlockImporter importer, EncodedResults results, int answerBytes) {
   static final int MAX_KEYS = 1_000;
 
   void addTo(Methods methods) {
@@ -36,8 +37,9 @@ record StateMethods(ChainView view, BlockImporter importer, int answerBytes) {
     return version == null ? null : JsonShapes.version(version);
   }
 
-  private @Nullable String storage(Arguments arguments) {
-    return JsonShapes.hex(value(arguments));
+  private @Nullable Object storage(Arguments arguments) {
+    byte[] key = arguments.bytes(0);
+    return view.at(arguments.optionalHash(1), at -> results.value(at.hash(), view.state(at), key));
   }
 
   private @Nullable String storageHash(Arguments arguments) {

@@ -22,8 +22,10 @@ import kestrel.store.api.StoreOptions;
 import kestrel.store.api.StoreRefused;
 import kestrel.store.api.StoreStats;
 import kestrel.store.api.StoredBlock;
+import kestrel.store.api.TransactionSearch;
 import kestrel.store.api.UnknownState;
 import kestrel.store.blocks.BlockStore;
+import kestrel.store.blocks.BlockUpkeep;
 import kestrel.store.disk.DatabaseKeys;
 import kestrel.store.disk.RocksDatabase;
 import kestrel.store.disk.StoreFolder;
@@ -48,6 +50,7 @@ public final class Store implements AutoCloseable {
   private final BlockStore blocks;
   private final RowStore rows;
   private final StateStore states;
+  private final BlockUpkeep upkeep;
   private final Header genesis;
 
   /** Held while F moves. Imports and reads do not wait for it. */
@@ -80,6 +83,8 @@ public final class Store implements AutoCloseable {
       closers.add(rows::close);
       states = new StateStore(stateDatabase, rows, blocks);
       closers.add(states::close);
+      upkeep = new BlockUpkeep(chain, blocks, states, options.keptBodies());
+      closers.add(upkeep::close);
       if (isStateless()) {
         folder.claim();
         ifStateless.accept(this);
@@ -188,6 +193,11 @@ public final class Store implements AutoCloseable {
     return blocks;
   }
 
+  /** Looks in the recent finalized blocks. */
+  public TransactionSearch findTransaction(Hash hash) {
+    return upkeep.find(hash);
+  }
+
   /** Every stored block above F, parents before children. */
   public List<StoredBlock> unfinalized() {
     return blocks.unfinalized().stream()
@@ -255,6 +265,7 @@ public final class Store implements AutoCloseable {
       }
       blocks.finalizeAll(newlyFinal);
       states.settle(path);
+      upkeep.follow();
     }
   }
 
@@ -274,6 +285,7 @@ public final class Store implements AutoCloseable {
       if (target.number() <= finalized().number() || !load.root().equals(target.stateRoot())) {
         throw new IllegalArgumentException(target + " is not above F with the loaded state's root");
       }
+      upkeep.awaitIdle();
       states.join(target, load, () -> blocks.skipTo(proven));
     }
   }
@@ -332,6 +344,7 @@ public final class Store implements AutoCloseable {
   /** Waits until nothing is being written or pruned behind. */
   public void awaitIdle() {
     states.awaitIdle();
+    upkeep.awaitIdle();
   }
 
   /** Writes out what was behind, so that the next start finds every state again. */

@@ -147,7 +147,8 @@ public record Config(
     }
   }
 
-  public record Storage(long cacheBytes, int keptBlocks, boolean archive, boolean directReads) {
+  public record Storage(
+      long cacheBytes, int keptBlocks, int keptBodies, boolean archive, boolean directReads) {
     static Storage from(TomlTable table) {
       return new Storage(
           (long)
@@ -155,6 +156,11 @@ public record Config(
                       "cache_mib", (int) (StoreOptions.defaults().cacheBytes() >> 20), 0, 1 << 20)
               << 20,
           table.number("kept_blocks", 256, 256, Integer.MAX_VALUE),
+          table.number(
+              "kept_bodies",
+              StoreOptions.KEPT_BODIES,
+              StoreOptions.MIN_KEPT_BODIES,
+              Integer.MAX_VALUE),
           table.flag("archive", false),
           table.flag("direct_reads", false));
     }
@@ -215,6 +221,7 @@ public record Config(
         .withCacheBytes(storage.cacheBytes())
         .withDirectReads(storage.directReads())
         .withThreads(threads())
+        .withKeptBodies(storage.keptBodies())
         .withHistoryBlocks(storage.archive() ? StoreOptions.ARCHIVE : storage.keptBlocks());
   }
 

@@ -16,6 +16,9 @@ public enum Condition {
   CONTESTED(
       false,
       "Another process signs with one of this node's keys. Find it, and stop one of the two."),
+  MUST_JOIN(
+      false,
+      "Its peers have pruned the blocks that this node needs. Stop it and run kestrel join, or add an archive node to network.boot_nodes."),
   CATCHING_UP(
       false,
       "No block made since this node started is final yet. If this lasts, check its peers and its clock."),

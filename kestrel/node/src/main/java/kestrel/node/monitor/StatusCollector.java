@@ -156,6 +156,9 @@ public record StatusCollector(
     if (status.keys().stream().anyMatch(KeyState::contested)) {
       return Condition.CONTESTED;
     }
+    if (warnings.mustJoin()) {
+      return Condition.MUST_JOIN;
+    }
     if (!chain.isCaughtUp(status)) {
       return Condition.CATCHING_UP;
     }

@@ -26,6 +26,8 @@ public final class Warnings {
   private final Clock clock;
   private final Set<Key> contested = new HashSet<>();
   private volatile ClockReport report = new ClockReport(0, 0, 0);
+  private final HistoryGap gap = new HistoryGap();
+  private volatile boolean mustJoin;
   private long wallOffsetMillis;
   private long jumps;
   private Condition condition = Condition.CATCHING_UP;
@@ -39,6 +41,10 @@ public final class Warnings {
     return report;
   }
 
+  boolean mustJoin() {
+    return mustJoin;
+  }
+
   /** Call on the consensus thread, after the engine has handled the event. */
   void look(Event event, Engine engine, Function<ConsensusStatus, Condition> conditionOf) {
     if (event instanceof Event.WallClockMoved(long offsetMillis)) {
@@ -49,8 +55,14 @@ public final class Warnings {
       ConsensusStatus status = engine.consensus().status();
       note(new ClockReport(offsetFrom(engine.peers()), status.ledMillis(), jumps));
       status.keys().forEach(this::note);
+      noteGap(status, engine.peers());
       note(conditionOf.apply(status));
     }
+  }
+
+  private void noteGap(ConsensusStatus status, List<PeerSummary> peers) {
+    List<Long> finalized = peers.stream().map(peer -> peer.status().finalized().number()).toList();
+    mustJoin = gap.isUnbridgeable(status.head().number(), finalized, lookedMillis);
   }
 
   private void noteMove(long offsetMillis) {

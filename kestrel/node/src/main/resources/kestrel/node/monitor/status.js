@@ -7,6 +7,7 @@ const CONDITIONS = {
   healthy: (now) => ["Healthy.", `${now.advice} ${turnout(now)}`],
   no_margin: (now) => ["No margin.", `${now.advice} ${turnout(now)}`],
   not_voting: (now) => ["Not voting.", `${now.advice} ${turnout(now)}`],
+  must_join: (now) => ["Must join.", now.advice],
   cut_off: (now) => ["Cut off.", now.advice],
   behind: (now) => ["Behind.", now.advice],
   catching_up: (now) => [

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The bytes held for all clients together: requests that wait, and answers that are not yet read.
- * Any client may have a large answer waiting, but not all of them at once.
+ * Results that clients share are counted apart, in {@link SharedAnswers}.
  */
 final class Backlog {
   private static final Logger log = LoggerFactory.getLogger(Backlog.class);
@@ -35,10 +35,6 @@ final class Backlog {
       service.count(Refusal.BACKLOG);
       fullest.close();
     }
-  }
-
-  void remove(Channel client, long bytes) {
-    add(client, -bytes);
   }
 
   private synchronized @Nullable Channel count(Channel client, long bytes) {

@@ -2,7 +2,6 @@ package kestrel.rpc.json;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -27,9 +26,12 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
-import java.util.concurrent.CompletableFuture;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import kestrel.protocol.Setback;
 import org.slf4j.Logger;
@@ -38,36 +40,55 @@ import org.slf4j.LoggerFactory;
 /** Carries one client's HTTP requests or WebSocket frames to the workers, and the answers back. */
 final class Connection extends SimpleChannelInboundHandler<Object> implements Places.Client {
   private static final Logger log = LoggerFactory.getLogger(Connection.class);
-  private static final int MAX_WAITING_REQUESTS = 64;
+  private static final int MAX_WAITING_REQUESTS = 256;
+
+  /** While a client has this much unread, its requests wait. */
+  private static final int CONGESTED_BYTES = 256 << 10;
+
+  /** A reply in its frame or response, on its way to the I/O thread. */
+  private record Letter(Reply reply, Object wrapped, boolean isAnswer, boolean isLast) {}
 
   private final Channel channel;
   private final InetAddress address;
   private final Service service;
+  private final Commons commons;
   private final Gate gate;
-  private final Executor workers;
   private final Session overHttp;
   private final Session overWebSocket;
-  private final Backlog backlog;
-  private int waitingRequests;
-  private long activeAtNanos = System.nanoTime();
+  private final RequestQueue requests;
+  private final Outflow outflow;
+  private final Queue<Letter> letters = new ConcurrentLinkedQueue<>();
+  private final AtomicLong letterBytes = new AtomicLong();
+  private final AtomicBoolean isWoken = new AtomicBoolean();
+  private volatile long activeAtNanos = System.nanoTime();
+
+  // The rest is the I/O thread's.
+  private boolean isWebSocket;
 
   /** What has come in since the last whole request. */
   private long arrivingBytes;
 
-  Connection(
-      Channel channel,
-      Service service,
-      Executor workers,
-      Backlog backlog,
-      Semaphore subscriptions) {
-    this.backlog = backlog;
+  /** The large answers that are being written, and the part of them that is shared. */
+  private long largeBytes;
+
+  private long sharedBytes;
+  private long toldToBacklog;
+
+  Connection(Channel channel, Commons commons, Executor writeTurns) {
     this.channel = channel;
+    this.commons = commons;
+    this.service = commons.service();
     this.address = ((InetSocketAddress) channel.remoteAddress()).getAddress();
-    this.service = service;
     this.gate = new Gate(service);
-    this.workers = workers;
-    this.overHttp = new Session(service, null, channel::close, subscriptions);
-    this.overWebSocket = new Session(service, this::sendFrame, channel::close, subscriptions);
+    this.overHttp = new Session(service, null, channel::close, commons.subscriptions());
+    this.overWebSocket =
+        new Session(
+            service,
+            message -> sendFrame(Reply.of(message), false),
+            channel::close,
+            commons.subscriptions());
+    this.requests = new RequestQueue(channel, commons, this::isCongested, this::wake);
+    this.outflow = new Outflow(writeTurns, this::settle);
   }
 
   @Override
@@ -77,7 +98,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
 
   @Override
   public boolean isIdle() {
-    return waitingRequests == 0 && !overWebSocket.hasSubscriptions();
+    return requests.size() == 0 && outflow.queuedBytes() == 0 && !overWebSocket.hasSubscriptions();
   }
 
   @Override
@@ -94,28 +115,30 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
     return gate;
   }
 
-  /** Goes first in the pipeline, since a request takes memory long before it is whole. */
+  Outflow outflow() {
+    return outflow;
+  }
+
+  /** Goes before the decoders, since a request takes memory long before it is whole. */
   ChannelHandler meter() {
     return new ChannelInboundHandlerAdapter() {
       @Override
       public void channelRead(ChannelHandlerContext context, Object message) {
-        // Netty answers a ping by itself, so sending is not the only way to fill the queue.
-        dropUnlessReading();
-        int bytes = ((ByteBuf) message).readableBytes();
-        arrivingBytes += bytes;
-        backlog.add(channel, bytes);
+        arrivingBytes += ((ByteBuf) message).readableBytes();
         context.fireChannelRead(message);
+        settle();
       }
     };
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, Object message) {
-    backlog.remove(channel, arrivingBytes);
     arrivingBytes = 0;
     activeAtNanos = System.nanoTime();
     if (message instanceof WebSocketFrame frame) {
-      dispatch(overWebSocket, ByteBufUtil.getBytes(frame.content()), this::sendFrame);
+      isWebSocket = true;
+      dispatch(
+          overWebSocket, ByteBufUtil.getBytes(frame.content()), answer -> sendFrame(answer, true));
     } else if (message instanceof FullHttpRequest request) {
       boolean wellFormed = request.decoderResult().isSuccess();
       boolean keepAlive = wellFormed && HttpUtil.isKeepAlive(request);
@@ -123,18 +146,20 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
         byte[] body = ByteBufUtil.getBytes(request.content());
         dispatch(overHttp, body, answer -> respond(HttpResponseStatus.OK, answer, keepAlive));
       } else if (wellFormed && request.method().equals(HttpMethod.OPTIONS)) {
-        respond(HttpResponseStatus.OK, new byte[0], keepAlive);
+        respond(HttpResponseStatus.OK, Reply.NONE, keepAlive);
       } else {
         String hint = "{\"error\":\"send JSON-RPC by POST or over a WebSocket\"}";
         respond(
-            HttpResponseStatus.METHOD_NOT_ALLOWED, hint.getBytes(StandardCharsets.UTF_8), false);
+            HttpResponseStatus.METHOD_NOT_ALLOWED,
+            Reply.of(hint.getBytes(StandardCharsets.UTF_8)),
+            false);
       }
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    workers.execute(overWebSocket::close);
+    commons.workers().execute(overWebSocket::close);
   }
 
   @Override
@@ -149,70 +174,98 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
     channel.close();
   }
 
-  private void dispatch(Session session, byte[] message, Consumer<byte[]> reply) {
+  private void dispatch(Session session, byte[] message, Consumer<Reply> send) {
     boolean fromOperator = address.isLoopbackAddress() && !gate.isRelayed();
-    countWaiting(1);
-    backlog.add(channel, message.length);
-    workers.execute(() -> {
-      CompletableFuture<?> replied =
-          channel.isActive()
-              ? session.handle(message, fromOperator, reply)
-              : CompletableFuture.completedFuture(false);
-      replied.whenComplete((_, failure) -> {
-        backlog.remove(channel, message.length);
-        channel.eventLoop().execute(() -> countWaiting(-1));
-        if (failure != null) {
-          channel.pipeline().fireExceptionCaught(failure);
-        }
-      });
-    });
+    requests.add(new RequestQueue.Request(session, message, fromOperator, send));
   }
 
-  private void countWaiting(int change) {
-    waitingRequests += change;
-    channel.config().setAutoRead(waitingRequests < MAX_WAITING_REQUESTS);
-  }
-
-  private void sendFrame(byte[] message) {
-    if (message.length > 0 && isReading()) {
-      write(new TextWebSocketFrame(Unpooled.wrappedBuffer(message)), message.length);
+  private void sendFrame(Reply message, boolean isAnswer) {
+    if (message.length() > 0) {
+      post(new Letter(message, new TextWebSocketFrame(message.wrap()), isAnswer, false));
     }
   }
 
-  private void respond(HttpResponseStatus status, byte[] body, boolean keepAlive) {
-    if (!isReading()) {
-      return;
-    }
+  private void respond(HttpResponseStatus status, Reply body, boolean keepAlive) {
     FullHttpResponse response =
-        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body.wrap());
     response.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
     // A page that may not read this never got past the gate.
     response.headers().set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
     response.headers().set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "content-type");
-    HttpUtil.setContentLength(response, body.length);
+    HttpUtil.setContentLength(response, body.length());
     HttpUtil.setKeepAlive(response, keepAlive);
-    var written = write(response, body.length);
-    if (!keepAlive) {
-      written.addListener(ChannelFutureListener.CLOSE);
+    post(new Letter(body, response, true, !keepAlive));
+  }
+
+  private void post(Letter letter) {
+    if (channel.isActive()) {
+      letterBytes.addAndGet(letter.reply.length());
+      letters.add(letter);
+      wake();
     }
   }
 
-  private ChannelFuture write(Object answer, int bytes) {
-    backlog.add(channel, bytes);
-    return channel.writeAndFlush(answer).addListener(_ -> backlog.remove(channel, bytes));
+  private boolean isCongested() {
+    return letterBytes.get() + outflow.queuedBytes() > CONGESTED_BYTES;
   }
 
-  private boolean isReading() {
-    dropUnlessReading();
-    return channel.isWritable();
+  /** Whatever is posted before the I/O thread comes to it shares one write to the socket. */
+  private void wake() {
+    if (!isWoken.get() && isWoken.compareAndSet(false, true)) {
+      try {
+        channel.eventLoop().execute(this::deliver);
+      } catch (RejectedExecutionException stopped) {
+        log.debug("The RPC server has stopped", stopped);
+      }
+    }
   }
 
-  /** Drops the client if its unread answers have passed the channel's high water mark. */
-  private void dropUnlessReading() {
-    if (channel.isActive() && !channel.isWritable()) {
+  private void deliver() {
+    isWoken.set(false);
+    for (Letter letter; (letter = letters.poll()) != null; ) {
+      write(letter);
+      letterBytes.addAndGet(-letter.reply.length());
+    }
+    channel.flush();
+    settle();
+  }
+
+  private void write(Letter letter) {
+    ChannelFuture written = channel.write(letter.wrapped);
+    if (letter.isLast) {
+      written.addListener(ChannelFutureListener.CLOSE);
+    }
+    if (letter.isAnswer && letter.reply.isLarge()) {
+      countLarge(letter.reply, 1);
+      written.addListener(_ -> {
+        countLarge(letter.reply, -1);
+        if (letter.reply.shared() instanceof Encoded shared) {
+          commons.sharedAnswers().release(channel, shared);
+        }
+      });
+    }
+  }
+
+  private void countLarge(Reply reply, long sign) {
+    largeBytes += sign * reply.length();
+    sharedBytes += sign * (reply.length() - reply.own().length);
+  }
+
+  /** Acts on whatever has changed in what the client has asked, and has yet to read. */
+  private void settle() {
+    // Answers wait for the client. Notifications, and Netty's replies to pings, cannot.
+    if (channel.isActive() && outflow.queuedBytes() - largeBytes > service.limits().unreadBytes()) {
       log.info("Dropping the RPC client {}, which is not reading", channel.remoteAddress());
       service.count(Refusal.BACKLOG);
       channel.close();
     }
+    long held = arrivingBytes + requests.bytes() + Math.max(0, outflow.queuedBytes() - sharedBytes);
+    long change = held - toldToBacklog;
+    if (change != 0) {
+      toldToBacklog = held;
+      commons.backlog().add(channel, change);
+    }
+    channel.config().setAutoRead(requests.size() < MAX_WAITING_REQUESTS);
+    requests.startTurns(!isWebSocket);
   }
 }

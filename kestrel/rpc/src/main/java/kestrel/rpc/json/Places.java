@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Which clients may stay connected. Only the server's one I/O thread uses it. */
+/** Which clients may stay connected. */
 final class Places {
   interface Client {
     InetAddress address();
@@ -34,7 +34,7 @@ final class Places {
   }
 
   /** Says whether the newcomer has a place, which may have been another's. */
-  boolean take(Client newcomer) {
+  synchronized boolean take(Client newcomer) {
     InetAddress address = newcomer.address();
     boolean hasItsShare =
         !LOCALHOST.contains(address) && heldBy(address) >= service.limits().connectionsPerAddress();
@@ -53,7 +53,7 @@ final class Places {
     return true;
   }
 
-  void release(Client client) {
+  synchronized void release(Client client) {
     if (clients.remove(client)) {
       held.computeIfPresent(client.address(), (_, count) -> count == 1 ? null : count - 1);
     }

@@ -7,9 +7,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -20,45 +20,50 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import kestrel.protocol.wire.Address;
 
 /** Listens on one port for both WebSocket and HTTP clients. */
 public final class RpcServer implements AutoCloseable {
-  private final EventLoopGroup loop =
-      new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("rpc-io", true), NioIoHandler.newFactory());
+  private static final int MAX_IO_THREADS = 4;
+  private static final AttributeKey<Connection> CONNECTION = AttributeKey.valueOf("connection");
+
+  private final EventLoopGroup loop;
   private final Service service;
   private final Places places;
-  private final Semaphore subscriptions;
-  private final Backlog backlog;
+  private final Commons commons;
+  private final Map<EventLoop, Executor> writeTurns = new ConcurrentHashMap<>();
   private final Channel listener;
 
-  public RpcServer(Address address, Service service, Executor workers) throws IOException {
+  /** Half of the cores go to sockets, and large answers get as many of the workers. */
+  public RpcServer(Address address, Service service, Executor workers, int cores)
+      throws IOException {
+    int half = Math.clamp(cores / 2, 1, MAX_IO_THREADS);
     this.service = service;
+    loop =
+        new MultiThreadIoEventLoopGroup(
+            half, new DefaultThreadFactory("rpc-io", true), NioIoHandler.newFactory());
     places = new Places(service);
-    subscriptions = new Semaphore(service.limits().subscriptions());
-    backlog = new Backlog(service);
-    int unreadBytes = service.limits().unreadBytes();
+    commons = new Commons(service, workers, half);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loop)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
-            .childOption(
-                ChannelOption.WRITE_BUFFER_WATER_MARK,
-                new WriteBufferWaterMark(unreadBytes / 2, unreadBytes))
+            .handler(new Admission())
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    accept(channel, workers);
+                    accept(channel);
                   }
                 })
             .bind(address.host(), address.port())
@@ -82,16 +87,42 @@ public final class RpcServer implements AutoCloseable {
     loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private void accept(Channel channel, Executor workers) {
-    Connection connection = new Connection(channel, service, workers, backlog, subscriptions);
-    if (!places.take(connection)) {
-      channel.close();
-      return;
+  /** A scheduled task, unlike a plain one, runs only after the loop has looked at its sockets. */
+  private static Executor oneTaskEachRound(EventLoop loop) {
+    return new Throttle(task -> loop.schedule(task, 0, TimeUnit.NANOSECONDS), 1);
+  }
+
+  /** Gives out places on the listener's thread, and so in the order in which clients came. */
+  private final class Admission extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      Channel channel = (Channel) message;
+      Connection connection =
+          new Connection(
+              channel,
+              commons,
+              task ->
+                  writeTurns
+                      .computeIfAbsent(channel.eventLoop(), RpcServer::oneTaskEachRound)
+                      .execute(task));
+      if (places.take(connection)) {
+        channel.attr(CONNECTION).set(connection);
+        context.fireChannelRead(channel);
+      } else {
+        // It has no thread yet to close it in the usual way.
+        channel.unsafe().closeForcibly();
+      }
     }
+  }
+
+  private void accept(Channel channel) {
+    Connection connection = channel.attr(CONNECTION).get();
     channel.closeFuture().addListener(_ -> places.release(connection));
-    backlog.open(channel);
+    commons.backlog().open(channel);
+    commons.sharedAnswers().open(channel);
     channel
         .pipeline()
+        .addLast(connection.outflow())
         .addLast(connection.meter())
         .addLast(new HttpServerCodec())
         .addLast(connection.gate())

@@ -1,5 +1,7 @@
 package kestrel.rpc.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -49,9 +51,9 @@ final class Session {
   }
 
   /** Replies exactly once, perhaps later; with no bytes if the message held only notifications. */
-  CompletableFuture<?> handle(byte[] message, boolean fromOperator, Consumer<byte[]> reply) {
+  CompletableFuture<?> handle(byte[] message, boolean fromOperator, Consumer<Reply> reply) {
     Exchange exchange = new Exchange(fromOperator, new ArrayList<>(), new ArrayList<>());
-    byte[] answer = answer(message, exchange);
+    Reply answer = answer(message, exchange);
     return CompletableFuture.allOf(exchange.holds().toArray(CompletableFuture<?>[]::new))
         .thenRun(() -> {
           reply.accept(answer);
@@ -90,7 +92,7 @@ final class Session {
     stopsById.keySet().forEach(this::unsubscribe);
   }
 
-  private byte[] answer(byte[] message, Exchange exchange) {
+  private Reply answer(byte[] message, Exchange exchange) {
     JsonNode request;
     try {
       request = JSON.readTree(message);
@@ -108,31 +110,31 @@ final class Session {
     return answerBatch(request, exchange);
   }
 
-  private byte[] answerBatch(JsonNode batch, Exchange exchange) {
+  private Reply answerBatch(JsonNode batch, Exchange exchange) {
     List<Subscription> started = exchange.started();
     var out = new ByteArrayOutputStream();
     // The first notifications wait for the answer, and so count as part of it.
     long notifiedBytes = 0;
     for (JsonNode request : batch) {
       int before = started.size();
-      byte[] answer =
+      Reply answer =
           out.size() + notifiedBytes < service.limits().answerBytes()
               ? answerOne(request, exchange)
               : failure(
                   idOf(request), refuse(Refusal.ANSWER_SIZE, "the batch's answer is too large"));
       notifiedBytes += started.size() > before ? started.getLast().earlyBytes() : 0;
-      if (answer.length > 0) {
+      if (answer.length() > 0) {
         out.write(out.size() == 0 ? '[' : ',');
-        out.writeBytes(answer);
+        out.writeBytes(answer.toBytes());
       }
     }
     if (out.size() > 0) {
       out.write(']');
     }
-    return out.toByteArray();
+    return Reply.of(out.toByteArray());
   }
 
-  private byte[] answerOne(JsonNode request, Exchange exchange) {
+  private Reply answerOne(JsonNode request, Exchange exchange) {
     JsonNode id = idOf(request);
     JsonNode name = request.path("method");
     if (!name.isString() || !request.path("jsonrpc").equals(JSON.stringNode("2.0"))) {
@@ -141,11 +143,11 @@ final class Session {
     if (id.isNull() && request.hasNonNull("id")) {
       return failure(id, RpcError.invalidRequest("an id is a string or a number"));
     }
-    byte[] answer;
+    Reply answer;
     try {
       answer = envelope(id, "result", call(name.stringValue(), request.path("params"), exchange));
       service.methods().holdAfter(name.stringValue()).ifPresent(exchange.holds()::add);
-      if (answer.length > service.limits().answerBytes()) {
+      if (answer.length() > service.limits().answerBytes()) {
         throw refuse(
             Refusal.ANSWER_SIZE,
             "the answer would pass " + service.limits().answerBytes() + " bytes");
@@ -157,7 +159,7 @@ final class Session {
       service.failures().accept(e);
       answer = failure(id, RpcError.internal(String.valueOf(e.getMessage())));
     }
-    return request.has("id") ? answer : new byte[0];
+    return request.has("id") ? answer : Reply.NONE;
   }
 
   private @Nullable Object call(String name, JsonNode params, Exchange exchange) {
@@ -228,7 +230,7 @@ final class Session {
     return id.isString() || id.isNumber() ? id : NullNode.instance;
   }
 
-  private static byte[] failure(JsonNode id, RpcError error) {
+  private static Reply failure(JsonNode id, RpcError error) {
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     fields.put("code", error.code());
     fields.put("message", error.getMessage());
@@ -238,8 +240,14 @@ final class Session {
     return envelope(id, "error", fields);
   }
 
-  private static byte[] envelope(JsonNode id, String field, @Nullable Object value) {
-    return JSON.writeValueAsBytes(
-        JSON.createObjectNode().put("jsonrpc", "2.0").set("id", id).putPOJO(field, value));
+  private static Reply envelope(JsonNode id, String field, @Nullable Object value) {
+    String idText = id.isIntegralNumber() ? id.asString() : id.toString();
+    byte[] start =
+        ("{\"jsonrpc\":\"2.0\",\"id\":" + idText + ",\"" + field + "\":").getBytes(UTF_8);
+    if (value instanceof Encoded shared && shared.length() > Encoded.LARGE_BYTES) {
+      return new Reply(start, shared);
+    }
+    Encoded result = value instanceof Encoded encoded ? encoded : Encoded.of(value);
+    return Reply.of(new Reply(start, result).toBytes());
   }
 }

@@ -13,7 +13,7 @@ class BacklogTest {
   void theClientThatHoldsTheMostGoesWhenAllTogetherHoldTooMuch() {
     Channel greedy = holding(40);
     Channel modest = holding(20);
-    backlog.remove(holding(4), 4 << 20);
+    backlog.add(holding(4), -(4 << 20));
     assertThat(greedy.isOpen()).isTrue();
 
     Channel last = holding(5);

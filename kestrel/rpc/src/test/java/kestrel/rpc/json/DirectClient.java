@@ -62,7 +62,9 @@ public final class DirectClient {
     Map<String, Object> request =
         Map.of("jsonrpc", "2.0", "id", 1, "method", method, "params", params);
     List<byte[]> replies = new ArrayList<>();
-    var replied = session.handle(Session.JSON.writeValueAsBytes(request), true, replies::add);
+    var replied =
+        session.handle(
+            Session.JSON.writeValueAsBytes(request), true, reply -> replies.add(reply.toBytes()));
     while (!replied.isDone()) {
       assertThat(step.getAsBoolean()).as("something will release the reply").isTrue();
     }

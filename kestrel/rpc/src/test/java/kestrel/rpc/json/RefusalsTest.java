@@ -33,7 +33,7 @@ class RefusalsTest {
     RpcAccess access = new RpcAccess(List.of("https://wallet.example"), List.of("node.example"));
     RpcLimits limits = new RpcLimits(8, 8, 1, 1, 500, 1_000, 2);
     Service service = new Service(methods, access, limits, refusals::add, failures::add);
-    server = new RpcServer(new Address("127.0.0.1", 0), service, Thread::startVirtualThread);
+    server = new RpcServer(new Address("127.0.0.1", 0), service, Thread::startVirtualThread, 4);
   }
 
   @AfterEach

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -43,10 +44,12 @@ class RpcServerTest {
       Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
       \r
       """;
+  private static final Encoded SHARED = Encoded.hex(new byte[1 << 20]);
   private static final String SUBSCRIBE = "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"sub\"}";
 
   private final CompletableFuture<Subscription> subscribed = new CompletableFuture<>();
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+  private final AtomicInteger largeAnswers = new AtomicInteger();
   private final HttpClient client = HttpClient.newHttpClient();
   private final RpcServer server;
 
@@ -54,6 +57,8 @@ class RpcServerTest {
     Methods methods = new Methods();
     methods.add("length", arguments -> arguments.bytes(0).length);
     methods.add("number", arguments -> arguments.number(0, 99));
+    methods.add("shared", _ -> counted(SHARED));
+    methods.add("fresh", _ -> counted(Encoded.hex(new byte[1 << 20])));
     methods.addFeed(
         "sub",
         "unsub",
@@ -64,7 +69,8 @@ class RpcServerTest {
           return () -> stopped.complete(true);
         });
     server =
-        new RpcServer(new Address("127.0.0.1", 0), serviceOf(methods), Thread::startVirtualThread);
+        new RpcServer(
+            new Address("127.0.0.1", 0), serviceOf(methods), Thread::startVirtualThread, 4);
   }
 
   static Service serviceOf(Methods methods) {
@@ -141,6 +147,56 @@ class RpcServerTest {
   }
 
   @Test
+  void aClientThatAsksFasterThanItReadsWaitsAndIsNotDropped() throws Exception {
+    try (Socket slow = deafClient()) {
+      for (int i = 0; i < 60; i++) {
+        slow.getOutputStream().write(frame(call("fresh", "")));
+      }
+      for (int i = 0; i < 20; i++) {
+        assertThat(post(call("number", "7")).at("/result").intValue()).isEqualTo(7);
+      }
+      assertThat(largeAnswers).hasValueLessThan(30);
+      readLargeAnswers(slow, 60);
+    }
+  }
+
+  /** Together they have twice as much unread as the server may hold. */
+  @Test
+  void aCrowdIsServedTheSameLargeAnswer() throws Exception {
+    List<Socket> crowd = new ArrayList<>();
+    for (int i = 0; i < 64; i++) {
+      crowd.add(deafClient());
+      for (int request = 0; request < 4; request++) {
+        crowd.getLast().getOutputStream().write(frame(call("shared", "")));
+      }
+    }
+    for (Socket reader : crowd) {
+      try (reader) {
+        readLargeAnswers(reader, 4);
+      }
+    }
+    assertThat(post(call("shared", "")).get("result").asString()).hasSize(SHARED.length() - 2);
+  }
+
+  private Encoded counted(Encoded answer) {
+    largeAnswers.incrementAndGet();
+    return answer;
+  }
+
+  private static void readLargeAnswers(Socket socket, int count) throws IOException {
+    socket.setSoTimeout(60_000);
+    DataInputStream in = new DataInputStream(socket.getInputStream());
+    while (in.readUnsignedByte() != 0x81) {
+      // The rest of the handshake.
+    }
+    for (int i = 0; i < count; i++) {
+      in.skipNBytes(i == 0 ? 1 : 2);
+      byte[] answer = in.readNBytes((int) in.readLong());
+      assertThat(answer).startsWith('{').endsWith('0', '"', '}').hasSizeGreaterThan(2 << 20);
+    }
+  }
+
+  @Test
   void aBatchStopsOnceItsSubscriptionsHaveTooMuchToTell() {
     Methods methods = new Methods();
     AtomicInteger started = new AtomicInteger();
@@ -169,7 +225,8 @@ class RpcServerTest {
     Session first = new Session(serviceOf(methods), _ -> {}, () -> {}, places);
     Session second = new Session(serviceOf(methods), _ -> {}, () -> {}, places);
     List<Boolean> accepted = new ArrayList<>();
-    Consumer<byte[]> reply = answer -> accepted.add(Session.JSON.readTree(answer).has("result"));
+    Consumer<Reply> reply =
+        answer -> accepted.add(Session.JSON.readTree(answer.toBytes()).has("result"));
 
     first.handle(SUBSCRIBE.getBytes(US_ASCII), false, reply);
     second.handle(SUBSCRIBE.getBytes(US_ASCII), false, reply);

@@ -7,6 +7,8 @@ package kestrel.store.api;
  * @param directReads bypass the operating system's page cache
  * @param threads how many threads hash a block's changes
  * @param historyBlocks how many finalized blocks below the last keep their state
+ * @param keptBodies how many keep their header and body, and can be searched for a transaction. A
+ *     block is also kept for as long as its state is
  * @param rowBytes the largest subtree that goes in one row; 0 gives each node a row
  * @param fileBytes an update with this many bytes of rows gets a file of its own
  * @param synced false to sync only on closing, which no node may do (F11)
@@ -16,11 +18,18 @@ public record StoreOptions(
     boolean directReads,
     int threads,
     long historyBlocks,
+    long keptBodies,
     int rowBytes,
     int fileBytes,
     boolean synced) {
   /** N11: what every node must serve. */
   public static final long MIN_HISTORY_BLOCKS = 256;
+
+  /** N11: how many blocks every node must serve. */
+  public static final int MIN_KEPT_BODIES = 4096;
+
+  /** Eight hours of six-second slots. */
+  public static final int KEPT_BODIES = 4800;
 
   public static final long ARCHIVE = Long.MAX_VALUE;
 
@@ -40,42 +49,55 @@ public record StoreOptions(
     long heapBytes = runtime.maxMemory();
     long cacheBytes = Math.min(Math.max(heapBytes / 8, (heapBytes - (1 << 30)) / 2), 2L << 30);
     return new StoreOptions(
-        cacheBytes, false, runtime.availableProcessors(), MIN_HISTORY_BLOCKS, 3072, 1 << 20, true);
+        cacheBytes,
+        false,
+        runtime.availableProcessors(),
+        MIN_HISTORY_BLOCKS,
+        KEPT_BODIES,
+        3072,
+        1 << 20,
+        true);
   }
 
   public StoreOptions withCacheBytes(long bytes) {
     return new StoreOptions(
-        bytes, directReads, threads, historyBlocks, rowBytes, fileBytes, synced);
+        bytes, directReads, threads, historyBlocks, keptBodies, rowBytes, fileBytes, synced);
   }
 
   public StoreOptions withDirectReads(boolean direct) {
     return new StoreOptions(
-        cacheBytes, direct, threads, historyBlocks, rowBytes, fileBytes, synced);
+        cacheBytes, direct, threads, historyBlocks, keptBodies, rowBytes, fileBytes, synced);
   }
 
   public StoreOptions withThreads(int count) {
     return new StoreOptions(
-        cacheBytes, directReads, count, historyBlocks, rowBytes, fileBytes, synced);
+        cacheBytes, directReads, count, historyBlocks, keptBodies, rowBytes, fileBytes, synced);
   }
 
   public StoreOptions withHistoryBlocks(long blocks) {
-    return new StoreOptions(cacheBytes, directReads, threads, blocks, rowBytes, fileBytes, synced);
+    return new StoreOptions(
+        cacheBytes, directReads, threads, blocks, keptBodies, rowBytes, fileBytes, synced);
+  }
+
+  public StoreOptions withKeptBodies(long blocks) {
+    return new StoreOptions(
+        cacheBytes, directReads, threads, historyBlocks, blocks, rowBytes, fileBytes, synced);
   }
 
   public StoreOptions withRowBytes(int bytes) {
     return new StoreOptions(
-        cacheBytes, directReads, threads, historyBlocks, bytes, fileBytes, synced);
+        cacheBytes, directReads, threads, historyBlocks, keptBodies, bytes, fileBytes, synced);
   }
 
   public StoreOptions withFileBytes(int bytes) {
     return new StoreOptions(
-        cacheBytes, directReads, threads, historyBlocks, rowBytes, bytes, synced);
+        cacheBytes, directReads, threads, historyBlocks, keptBodies, rowBytes, bytes, synced);
   }
 
   /** For tools whose data need not outlive a power cut. */
   public StoreOptions unsynced() {
     return new StoreOptions(
-        cacheBytes, directReads, threads, historyBlocks, rowBytes, fileBytes, false);
+        cacheBytes, directReads, threads, historyBlocks, keptBodies, rowBytes, fileBytes, false);
   }
 
   /** Buffers follow the cache, so that one setting scales the whole store. */

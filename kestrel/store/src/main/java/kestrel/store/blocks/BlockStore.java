@@ -17,6 +17,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.Justification;
 import kestrel.store.api.FinalHeader;
 import kestrel.store.api.Unexecuted;
@@ -42,6 +43,7 @@ public final class BlockStore {
   private static final char SKIPPED_FROM = 'K';
   private static final char SKIPPED_TO = 'k';
   private static final char HASH_BY_NUMBER = 'n';
+  private static final char OLDEST = 'o';
   private static final char CHANGE_BY_SET = 's';
 
   /** Marks a block above F, and says whether its body is held. */
@@ -53,9 +55,13 @@ public final class BlockStore {
   private final long historyBlocks;
   private volatile @Nullable Tip tip;
 
+  /** Moves before any block goes, so a reader that misses one can tell why. */
+  private volatile long forgottenBelow;
+
   public BlockStore(RocksDatabase database, long historyBlocks) {
     this.database = database;
     this.historyBlocks = historyBlocks;
+    this.forgottenBelow = database.number(OLDEST, 0);
     this.tip =
         database.read(
             RECORDS, DatabaseKeys.of(FINALIZED), in -> new Tip(Header.read(in), in.u64()));
@@ -103,20 +109,30 @@ public final class BlockStore {
     return body == null ? null : new Block(header, body);
   }
 
-  /** Kept for ever for a change block and the first in a span (F11), else as long as the state. */
+  /** Kept with the header for a change block and the first in a span (F11), else with the state. */
   public @Nullable Justification justification(Hash hash) {
     return database.read(RECORDS, DatabaseKeys.of(JUSTIFICATION, hash), Justification::read);
   }
 
-  /** Null above F, and for a block that this node skipped when it joined. */
+  /** Null above F, and for a block that this node has forgotten, or skipped when it joined. */
   public @Nullable Hash finalizedHash(long number) {
     return database.read(RECORDS, DatabaseKeys.of(HASH_BY_NUMBER, number), ScaleReader::hash);
   }
 
-  /** The number of the block at which this node last joined (N11), or 0. It has all later ones. */
+  /** The number of the block at which this node last joined (N11), or 0. */
   public long joinedAt() {
     Long number = database.read(RECORDS, DatabaseKeys.of(SKIPPED_TO), ScaleReader::u64);
     return number == null ? 0 : number;
+  }
+
+  /** Every finalized block from this number on is here, whole. */
+  public long oldest() {
+    long joinedAt = joinedAt();
+    return Math.max(forgottenBelow, joinedAt == 0 ? 0 : joinedAt + 1);
+  }
+
+  long forgottenBelow() {
+    return forgottenBelow;
   }
 
   public Optional<Unexecuted> unexecuted() {
@@ -258,10 +274,75 @@ public final class BlockStore {
   private void pruneJustification(Batch batch, long number) {
     Hash hash = finalizedHash(number);
     if (hash != null
-        && database.get(RECORDS, DatabaseKeys.of(CHANGE_BY_NUMBER, number)) == null
+        && !isChange(number)
         && LongStream.range(number - number % JUSTIFIED_SPAN, number).anyMatch(this::isJustified)) {
       batch.delete(RECORDS, DatabaseKeys.of(JUSTIFICATION, hash));
     }
+  }
+
+  private boolean isChange(long number) {
+    return database.get(RECORDS, DatabaseKeys.of(CHANGE_BY_NUMBER, number)) != null;
+  }
+
+  /** N11: durably forgets the blocks below this one, but for what proves the change blocks. */
+  void forgetBelow(long number) {
+    List<KeyValue> hashes =
+        database.scan(
+            DatabaseKeys.of(HASH_BY_NUMBER, forgottenBelow),
+            DatabaseKeys.of(HASH_BY_NUMBER, number));
+    byte[] firstBody = DatabaseKeys.of(BODY, 0);
+    byte[] firstKeptBody = DatabaseKeys.of(BODY, number);
+    forgottenBelow = number;
+    database.writeDurably(batch -> {
+      for (KeyValue record : hashes) {
+        BlockId block =
+            new BlockId(Hash.fromBytes(record.value()), DatabaseKeys.numberIn(record.key()));
+        if (block.number() > 0 && !isChange(block.number())) {
+          forget(batch, block);
+        }
+      }
+      batch.deleteRange(BULK, firstBody, firstKeptBody);
+      batch.putNumber(OLDEST, number);
+    });
+    database.reclaim(BULK, firstBody, firstKeptBody);
+  }
+
+  /**
+   * F11: forgets each change block whose set can no longer be punished, and authored none of the
+   * blocks that are kept. Genesis stays.
+   */
+  void forgetUnlockedSets(StakeRules rules) {
+    List<KeyValue> changes =
+        database.scan(DatabaseKeys.of(CHANGE_BY_SET), DatabaseKeys.after(CHANGE_BY_SET));
+    for (int i = 0; i + 1 < changes.size(); i++) {
+      KeyValue change = changes.get(i);
+      Header end = changeBlock(changes.get(i + 1));
+      if (end.number() >= forgottenBelow || rules.lockEnd(end.slot()) >= finalized().slot()) {
+        return;
+      }
+      BlockId start = changeBlock(change).id();
+      if (start.number() > 0) {
+        database.write(batch -> {
+          forget(batch, start);
+          batch.delete(RECORDS, DatabaseKeys.of(CHANGE_BY_NUMBER, start.number()));
+          batch.delete(RECORDS, change.key());
+        });
+      }
+    }
+  }
+
+  private Header changeBlock(KeyValue record) {
+    Header header = header(Hash.fromBytes(record.value()));
+    if (header == null) {
+      throw database.corrupt("the header of a change block is missing");
+    }
+    return header;
+  }
+
+  private static void forget(Batch batch, BlockId block) {
+    batch.delete(RECORDS, DatabaseKeys.of(HASH_BY_NUMBER, block.number()));
+    batch.delete(RECORDS, DatabaseKeys.of(HEADER, block.hash()));
+    batch.delete(RECORDS, DatabaseKeys.of(JUSTIFICATION, block.hash()));
   }
 
   private boolean isJustified(long number) {

@@ -31,7 +31,12 @@ public final class DatabaseKeys {
   }
 
   public static BlockId blockOf(byte[] key) {
-    return new BlockId(Hash.read(key, 1 + Long.BYTES), ByteBuffer.wrap(key).getLong(1));
+    return new BlockId(Hash.read(key, 1 + Long.BYTES), numberIn(key));
+  }
+
+  /** The number that follows the kind. */
+  public static long numberIn(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(1);
   }
 
   public static byte[] number(long number) {

@@ -192,7 +192,7 @@ public final class PagedFile implements AutoCloseable {
   }
 
   /** The JDK exports this option, but naming it is a warning that nothing can suppress. */
-  private static OpenOption directOption() throws IOException {
+  public static OpenOption directOption() throws IOException {
     try {
       Class<?> options = Class.forName("com.sun.nio.file.ExtendedOpenOption");
       return (OpenOption) options.getField("DIRECT").get(null);

@@ -170,6 +170,11 @@ public final class RocksDatabase implements AutoCloseable {
     });
   }
 
+  /** Frees at once the files that lie wholly in a range, which must already be durably deleted. */
+  public void reclaim(Table table, byte[] from, byte[] until) {
+    run(() -> rocks.deleteFilesInRanges(handle(table), List.of(from, until), false));
+  }
+
   public void sync() {
     if (synced) {
       run(rocks::syncWal);

@@ -10,6 +10,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows on disk. A large update gets a {@link RowFile}; a small one goes into the database, and
- * so do the last few rows of a file, which bounds the number of files.
+ * so do the last few rows of a file, and the smallest files when there are too many.
  *
  * <p>The database alone says what exists. A file is durable before the database names it, and is
  * deleted only once the database has durably stopped naming it. Deleting a row from a file only
@@ -49,6 +50,9 @@ public final class DiskRows implements AutoCloseable {
 
   /** A file this dead is cheap to rewrite, so it need not wait until room is short. */
   private static final double CHEAP_DEAD_SHARE = 0.6;
+
+  /** Each holds a descriptor. A state of 40 GB is loaded into fewer. */
+  private static final int MAX_FILES = 16_384;
 
   private interface FileWork {
     void run() throws IOException;
@@ -190,7 +194,8 @@ public final class DiskRows implements AutoCloseable {
   /** A sweep writes an entry for each file that it touches, so it waits for a few blocks' notes. */
   void sweepIfDue() {
     sweeper.check();
-    if (unswept.get() >= fileBytes / 16 && scheduled.compareAndSet(false, true)) {
+    boolean isDue = unswept.get() >= fileBytes / 16 || files.size() > MAX_FILES;
+    if (isDue && scheduled.compareAndSet(false, true)) {
       sweeper.submit(this::sweep);
     }
   }
@@ -204,6 +209,7 @@ public final class DiskRows implements AutoCloseable {
     scheduled.set(false);
     unswept.set(0);
     markDead();
+    keepAtMost(MAX_FILES);
     long bytes = files.values().stream().mapToLong(RowFile::bytes).sum();
     long dead = files.values().stream().mapToLong(RowFile::deadBytes).sum();
     List<RowFile> worstFirst = new ArrayList<>(files.values());
@@ -216,6 +222,18 @@ public final class DiskRows implements AutoCloseable {
       dead -= file.deadBytes();
       bytes -= file.deadBytes();
     }
+  }
+
+  synchronized void keepAtMost(int count) {
+    while (files.size() > count && !closing) {
+      RowFile smallest =
+          Collections.min(files.values(), Comparator.comparingLong(DiskRows::liveBytes));
+      io(() -> dissolve(smallest));
+    }
+  }
+
+  private static int liveBytes(RowFile file) {
+    return file.bytes() - file.deadBytes();
   }
 
   private void markDead() {
@@ -240,15 +258,23 @@ public final class DiskRows implements AutoCloseable {
 
   /** The durable write also covers whatever gave up the dead rows, so no crash wants them back. */
   private void shrink(RowFile file) throws IOException {
-    long serial = file.entry.serial();
-    if (file.bytes() - file.deadBytes() > fileBytes / 4) {
-      RowFile next = file.rewrite(folder, direct);
-      database.writeDurably(batch -> name(batch, next));
-      files.put(serial, next);
-    } else {
-      database.writeDurably(batch -> moveToDatabase(batch, file));
-      files.remove(serial);
+    if (liveBytes(file) <= fileBytes / 4) {
+      dissolve(file);
+      return;
     }
+    RowFile next = file.rewrite(folder, direct);
+    database.writeDurably(batch -> name(batch, next));
+    files.put(file.entry.serial(), next);
+    discard(file);
+  }
+
+  private void dissolve(RowFile file) throws IOException {
+    database.writeDurably(batch -> moveToDatabase(batch, file));
+    files.remove(file.entry.serial());
+    discard(file);
+  }
+
+  private void discard(RowFile file) throws IOException {
     prefetcher.awaitSubmitted();
     file.delete();
   }

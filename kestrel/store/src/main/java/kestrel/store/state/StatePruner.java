@@ -38,6 +38,11 @@ final class StatePruner implements AutoCloseable {
     return oldest;
   }
 
+  /** The same, by the database, which hears later. */
+  long writtenOldest() {
+    return database.number(OLDEST, 0);
+  }
+
   /** Starts to prune what is too old, now that F is durably this block. */
   void advanceTo(long finalizedNumber) {
     pruner.check();

@@ -6,15 +6,19 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.stake.StakeRules;
 import kestrel.store.api.PrunedState;
+import kestrel.store.api.StateGone;
 import kestrel.store.api.UnknownState;
 import kestrel.store.blocks.BlockStore;
+import kestrel.store.blocks.BlockUpkeep;
 import kestrel.store.disk.DatabaseKeys;
 import kestrel.store.disk.RocksDatabase;
 import kestrel.store.disk.WriteBehind;
@@ -25,7 +29,7 @@ import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
 
 /** Which blocks have a state: F and its valid descendants in memory, and history on disk. */
-public final class StateStore implements AutoCloseable {
+public final class StateStore implements BlockUpkeep.States, AutoCloseable {
   /** How many blocks' rows may wait in memory for the disk. */
   private static final int MAX_UNWRITTEN = 4;
 
@@ -131,8 +135,27 @@ public final class StateStore implements AutoCloseable {
         : new PrunedState(hash);
   }
 
+  @Override
   public long oldest() {
     return history.oldest();
+  }
+
+  @Override
+  public long durableOldest() {
+    long written = history.writtenOldest();
+    // The layers of those blocks may still be waiting to be marked as final.
+    writer.await(writer.submit(() -> {}));
+    database.sync();
+    return written;
+  }
+
+  @Override
+  public Optional<StakeRules> stakeRules() {
+    try {
+      return StakeRules.of(state(blocks.finalized().hash()).get(StakeRules.KEY));
+    } catch (StateGone overtaken) {
+      return Optional.empty();
+    }
   }
 
   public synchronized boolean put(Header header, State state) {

@@ -69,6 +69,19 @@ class DiskRowsTest {
   }
 
   @Test
+  void theSmallestFilesMoveIntoTheDatabaseWhenThereAreTooMany() {
+    NewRows small = new NewRows(8, added.rows().subList(0, 400), 240_000, new long[0]);
+    database.write(batch -> disk.put(batch, small));
+    disk.keepAtMost(1);
+    close();
+    open(OPTIONS);
+
+    assertThat(folder.toFile().list()).hasSize(1);
+    assertThat(disk.liveInFiles()).hasSize(ROWS);
+    assertThat(disk.read(NewRows.id(8, 399))).isEqualTo(small.rows().get(399));
+  }
+
+  @Test
   void aFileShrinksAndAtLastMovesIntoTheDatabaseUnderAReader() throws IOException {
     AtomicBoolean done = new AtomicBoolean();
     CompletableFuture<Void> reader =

@@ -1,0 +1,136 @@
+package kestrel.rpc.json;
+
+import io.netty.channel.Channel;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's requests. They get the workers in short turns, so a client's share does not grow
+ * with how much it asks, and they wait while the client has answers to read.
+ */
+final class RequestQueue {
+  private static final long TURN_NANOS = 500_000;
+  private static final int MAX_TURNS = 8;
+  private static final long LOOK_FOR_ROOM_MILLIS = 50;
+
+  /** A client counts as a bulk reader until it has had this many small answers in a row. */
+  private static final int SMALL_ANSWERS = 4;
+
+  record Request(Session session, byte[] message, boolean fromOperator, Consumer<Reply> send) {}
+
+  private final Channel channel;
+  private final Commons commons;
+  private final BooleanSupplier isCongested;
+  private final Runnable changed;
+  private final Deque<Request> waiting = new ConcurrentLinkedDeque<>();
+  private final AtomicInteger unanswered = new AtomicInteger();
+  private final AtomicLong unansweredBytes = new AtomicLong();
+  private final AtomicInteger turns = new AtomicInteger();
+  private final AtomicInteger awaitingRoom = new AtomicInteger();
+  private final AtomicInteger smallAnswersOwed = new AtomicInteger();
+
+  RequestQueue(Channel channel, Commons commons, BooleanSupplier isCongested, Runnable changed) {
+    this.channel = channel;
+    this.commons = commons;
+    this.isCongested = isCongested;
+    this.changed = changed;
+  }
+
+  int size() {
+    return unanswered.get();
+  }
+
+  long bytes() {
+    return unansweredBytes.get();
+  }
+
+  void add(Request request) {
+    unanswered.incrementAndGet();
+    unansweredBytes.addAndGet(request.message.length);
+    waiting.add(request);
+  }
+
+  /** Call on the I/O thread. Two turns start, so that one slow request does not stop the next. */
+  void startTurns(boolean inOrder) {
+    int most = Math.min(size(), inOrder || isBulk() ? 1 : MAX_TURNS);
+    for (int i = 0; i < 2 && turns.get() < most && !waiting.isEmpty() && mayWork(); i++) {
+      turns.incrementAndGet();
+      (isBulk() ? commons.bulkWorkers() : commons.workers()).execute(this::takeTurn);
+    }
+  }
+
+  private boolean isBulk() {
+    return smallAnswersOwed.get() > 0;
+  }
+
+  private boolean mayWork() {
+    return channel.isActive() && awaitingRoom.get() == 0 && !isCongested.getAsBoolean();
+  }
+
+  private void takeTurn() {
+    long startNanos = System.nanoTime();
+    try {
+      while (mayWork() && waiting.poll() instanceof Request request) {
+        request
+            .session
+            .handle(request.message, request.fromOperator, reply -> take(request, reply))
+            .whenComplete((_, failure) -> closeIfFailed(failure));
+        if (System.nanoTime() - startNanos > TURN_NANOS) {
+          break;
+        }
+      }
+    } finally {
+      turns.decrementAndGet();
+      changed.run();
+    }
+  }
+
+  private void closeIfFailed(@Nullable Throwable failure) {
+    if (failure != null) {
+      channel.pipeline().fireExceptionCaught(failure);
+    }
+  }
+
+  /** A reply that its method held back comes after the turn has ended. */
+  private void take(Request request, Reply reply) {
+    if (reply.isLarge()) {
+      smallAnswersOwed.set(SMALL_ANSWERS);
+    } else if (isBulk()) {
+      smallAnswersOwed.decrementAndGet();
+    }
+    if (reply.shared() instanceof Encoded shared
+        && !commons.sharedAnswers().tryHold(channel, shared)) {
+      // Keeping the answer would take the very memory that is short.
+      awaitingRoom.incrementAndGet();
+      waiting.addFirst(request);
+      awaitRoom(shared.length());
+      return;
+    }
+    unanswered.decrementAndGet();
+    unansweredBytes.addAndGet(-request.message.length);
+    request.send.accept(reply);
+    changed.run();
+  }
+
+  private void awaitRoom(int bytes) {
+    if (!channel.isActive()) {
+      return;
+    }
+    Runnable look =
+        () -> {
+          if (commons.sharedAnswers().makeRoom(bytes)) {
+            awaitingRoom.decrementAndGet();
+            changed.run();
+          } else {
+            awaitRoom(bytes);
+          }
+        };
+    channel.eventLoop().schedule(look, LOOK_FOR_ROOM_MILLIS, TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,45 @@
+package kestrel.rpc.json;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
+import org.junit.jupiter.api.Test;
+
+/** Two of these answers are more than the server may hold. */
+class SharedAnswersTest {
+  private final Encoded first = Encoded.hex(new byte[17 << 20]);
+  private final Encoded second = Encoded.hex(new byte[17 << 20]);
+  private long nowNanos;
+  private final SharedAnswers answers =
+      new SharedAnswers(RpcServerTest.serviceOf(new Methods()), () -> nowNanos);
+
+  @Test
+  void anAnswerCountsOnceAndUntilItsLastReaderIsDone() {
+    Channel one = client();
+    Channel two = client();
+    assertThat(answers.tryHold(one, first) && answers.tryHold(two, first)).isTrue();
+    answers.release(one, first);
+    assertThat(answers.tryHold(one, second)).isFalse();
+    two.close();
+    assertThat(answers.tryHold(one, second)).isTrue();
+  }
+
+  @Test
+  void aSlowReaderGoesOnlyWhenItHasKeptAnotherWaiting() {
+    Channel slow = client();
+    answers.tryHold(slow, first);
+    assertThat(answers.makeRoom(second.length())).isFalse();
+    nowNanos += SharedAnswers.PATIENCE_NANOS + 1;
+    assertThat(answers.makeRoom(1 << 20) && slow.isOpen()).isTrue();
+
+    assertThat(answers.makeRoom(second.length())).isTrue();
+    assertThat(slow.isOpen()).isFalse();
+  }
+
+  private Channel client() {
+    Channel client = new EmbeddedChannel();
+    answers.open(client);
+    return client;
+  }
+}

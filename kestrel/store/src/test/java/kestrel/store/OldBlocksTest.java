@@ -1,0 +1,138 @@
+package kestrel.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.crypto.Hash;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.stake.StakeRules;
+import kestrel.protocol.vote.Position;
+import kestrel.store.api.StoreOptions;
+import kestrel.store.api.TransactionSearch;
+import kestrel.store.api.TransactionSearch.Place;
+import kestrel.store.blocks.BlockStore;
+import kestrel.trie.Changes;
+import kestrel.trie.State;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What is kept of the finalized chain (F11, N11). Every hundredth block changes the set. */
+class OldBlocksTest {
+  private static final StoreOptions OPTIONS = TestChain.SMALL.withKeptBodies(300).unsynced();
+
+  @TempDir Path temp;
+  private final List<Block> made = new ArrayList<>();
+  private TestChain chain;
+
+  @BeforeEach
+  void open() {
+    chain = new TestChain(temp, 1, OPTIONS);
+  }
+
+  @AfterEach
+  void close() {
+    chain.close();
+  }
+
+  @Test
+  void wholeSpansGoButChangeBlocksStayWhereThereIsNoLock() {
+    growTo(700, Changes.builder().build());
+    chain.reopen();
+
+    BlockStore blocks = chain.store.blocks();
+    assertThat(blocks.oldest()).isEqualTo(384);
+    for (Block block : made) {
+      long number = block.header().number();
+      boolean isProven = number >= 384 || number % 100 == 0;
+      assertThat(blocks.block(block.hash())).isEqualTo(number >= 384 ? block : null);
+      assertThat(blocks.header(block.hash())).isEqualTo(isProven ? block.header() : null);
+      assertThat(blocks.finalizedHash(number)).isEqualTo(isProven ? block.hash() : null);
+    }
+    assertThat(blocks.justification(hash(130))).isNull();
+    assertThat(blocks.justification(hash(100))).isNotNull();
+    assertThat(blocks.justification(hash(390))).isNotNull();
+    assertThat(blocks.block(chain.genesis.hash())).isNotNull();
+  }
+
+  @Test
+  void aChangeBlockGoesOnceTheLockOfItsSetHasEnded() {
+    growTo(700, lockOf(450));
+
+    long firstSet = Position.first(chain.genesis.hash()).setId();
+    BlockStore blocks = chain.store.blocks();
+    assertThat(blocks.endOfSet(firstSet)).isNull();
+    assertThat(blocks.justification(hash(100))).isNull();
+    assertThat(blocks.endOfSet(firstSet + 1)).isEqualTo(made.get(199).header());
+    assertThat(blocks.justification(hash(200))).isNotNull();
+  }
+
+  @Test
+  void howeverShortTheLockTheAuthorsOfKeptBlocksAreKnown() {
+    growTo(700, lockOf(0));
+    chain.reopen();
+
+    assertThat(chain.store.blocks().header(hash(200))).isNull();
+    assertThat(chain.store.authorsAfter(hash(384))).isEqualTo(TestChain.set(3));
+  }
+
+  @Test
+  void anArchiveForgetsNoBlock() {
+    chain.close();
+    chain = new TestChain(temp, 1, OPTIONS.withHistoryBlocks(StoreOptions.ARCHIVE));
+    growTo(700, lockOf(0));
+
+    assertThat(made).allMatch(block -> block.equals(chain.store.blocks().block(block.hash())));
+  }
+
+  @Test
+  void aTransactionIsFoundForAsLongAsItsBlockIsKept() {
+    growTo(1100, Changes.builder().build());
+    assertThat(find(1000)).isEqualTo(new TransactionSearch(800, 1100, new Place(1000, 0)));
+    assertThat(find(1100).place()).isEqualTo(new Place(1100, 0));
+    assertThat(find(799).place()).isNull();
+
+    chain.reopen();
+    growTo(1400, Changes.builder().build());
+    assertThat(find(1000)).isEqualTo(new TransactionSearch(1100, 1400, null));
+    assertThat(find(1100).place()).isEqualTo(new Place(1100, 0));
+  }
+
+  private TransactionSearch find(int number) {
+    return chain.store.findTransaction(
+        made.get(number - 1).body().transactions().getFirst().hash());
+  }
+
+  private Hash hash(int number) {
+    return made.get(number - 1).hash();
+  }
+
+  private static Changes lockOf(long slots) {
+    Changes.Builder changes = Changes.builder();
+    changes.put(StakeRules.KEY, new StakeRules(0, slots).encode());
+    return changes.build();
+  }
+
+  /** Finalizes every tenth block. */
+  private void growTo(int last, Changes changes) {
+    Header tip = chain.store.finalized();
+    for (int number = made.size() + 1; number <= last; number++) {
+      State state = chain.store.state(tip.hash()).apply(changes);
+      ValidatorSet set = number % 100 == 0 ? TestChain.set(number / 100) : null;
+      Block block = chain.child(tip, state.root(), set);
+      tip = block.header();
+      chain.store.blocks().put(block);
+      chain.store.putState(tip, state);
+      made.add(block);
+      if (number % 10 == 0) {
+        chain.finalize(tip);
+      }
+    }
+    chain.store.awaitIdle();
+  }
+}
