@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "bench",
     description = "Measures one node.",
-    subcommands = {ImportBench.class, JoinBench.class})
+    subcommands = {ImportBench.class, JoinBench.class, RpcBench.class})
 public final class BenchCommand {}

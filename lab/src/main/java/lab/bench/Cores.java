@@ -22,17 +22,17 @@ record Cores(String measured, String rest, String all) {
    */
   void confineLab() throws IOException, InterruptedException {
     System.gc();
-    pinLab(rest);
+    pin(Proc.self(), rest);
   }
 
   void releaseLab() throws IOException, InterruptedException {
-    pinLab(all);
+    pin(Proc.self(), all);
   }
 
   /** {@code taskset} gives up if a thread ends while it works through them. */
-  private static void pinLab(String cores) throws IOException, InterruptedException {
+  static void pin(Proc process, String cores) throws IOException, InterruptedException {
     ProcessBuilder taskset =
-        new ProcessBuilder("taskset", "-apc", cores, Long.toString(Proc.self().pid()))
+        new ProcessBuilder("taskset", "-apc", cores, Long.toString(process.pid()))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD);
     for (int tries = 0; tries < 10; tries++) {
@@ -40,7 +40,7 @@ record Cores(String measured, String rest, String all) {
         return;
       }
     }
-    throw new IOException("taskset cannot move the lab to cores " + cores);
+    throw new IOException("taskset cannot move process " + process.pid() + " to cores " + cores);
   }
 
   static String list(List<Integer> cores) {

@@ -22,8 +22,7 @@ final class Outputs {
 
   @Option(
       names = "--dir",
-      description =
-          "Keep the state, blocks and logs here. Later runs of either benchmark use them.")
+      description = "Keep the state, blocks and logs here. Later runs of any benchmark use them.")
   private @Nullable Path dir;
 
   @Option(names = "--report", description = "Write the figures here, as JSON.")
