@@ -15,8 +15,8 @@ import lab.ledger.TrafficMix;
 
 /**
  * The blocks that a node gets after it was killed: one for each of two restarts, some to warm it up
- * again, the {@link CostlyBlocks}, three that upgrade the program, and last two forks with no
- * transaction in common, which empty blocks put ahead in turn.
+ * again, the {@link CostlyBlocks}, some with wrong roots, three that upgrade the program, and last
+ * two forks with no transaction in common, which empty blocks put ahead in turn.
  */
 final class Aftermath {
   /** {@code costly} is the number of blocks of each kind. */
@@ -27,13 +27,15 @@ final class Aftermath {
 
     int blocks() {
       int costlyBlocks = costly == 0 ? 0 : CostlyBlocks.count(costly, deepKeys);
-      return 2 + warmUpBlocks() + costlyBlocks + 3 + 2 * forkDepth + SWITCHES;
+      return 2 + warmUpBlocks() + costlyBlocks + 2 * WRONG_ROOTS + 3 + 2 * forkDepth + SWITCHES;
     }
   }
 
   enum Role {
     PREPARES,
     TIMED,
+    HAS_WRONG_ROOT,
+    FOLLOWS_AT_ONCE,
     FORKS,
     SWITCHES
   }
@@ -42,6 +44,7 @@ final class Aftermath {
   record Part(Role role, String name) {}
 
   private static final int SWITCHES = 5;
+  private static final int WRONG_ROOTS = 2;
   private static final Part PREPARATION = new Part(Role.PREPARES, "");
 
   private final Workload workload;
@@ -70,6 +73,9 @@ final class Aftermath {
     if (shape.costly > 0) {
       addCostly(shape);
     }
+    for (int i = 0; i < WRONG_ROOTS; i++) {
+      behindAWrongRoot();
+    }
     upgrade();
     fork(shape.forkDepth);
     return parts;
@@ -86,6 +92,17 @@ final class Aftermath {
         parts.add(new Part(Role.TIMED, "costly_" + kind));
       }
     }
+  }
+
+  /** Two children of one parent: the first has a wrong root, and the second is valid. */
+  private void behindAWrongRoot() throws IOException {
+    long slot = nextSlot();
+    maker.addWithWrongRoot(tip, slot, take(blockSize));
+    parts.add(new Part(Role.HAS_WRONG_ROOT, ""));
+    add(
+        new Part(Role.FOLLOWS_AT_ONCE, "behind_wrong_root"),
+        committee.slotAfter(slot),
+        take(blockSize));
   }
 
   private void upgrade() throws IOException {

@@ -14,6 +14,9 @@ record AftermathRun(
   /** A node that comes back waits half a slot, on average, for its first new block. */
   private static final long MEAN_WAIT_MILLIS = 3000;
 
+  /** Time to confirm a rejection, so that it slows no later block. */
+  private static final long REFUSAL_MILLIS = 3000;
+
   private static final long POOL_POLL_MILLIS = 25;
   private static final long POOL_QUIET_MILLIS = 1500;
 
@@ -57,6 +60,19 @@ record AftermathRun(
       case TIMED -> {
         time(part.name(), announcement);
         timingsOf(part.name() + "_own").add((double) stage.courier().ownMillis(block));
+        stage.peer().finalizeBehind(block);
+      }
+      case HAS_WRONG_ROOT -> {
+        stage.peer().announce(announcement);
+        stage
+            .node()
+            .await("receive " + block, () -> stage.node().timesOf(block).hasNonNull("received"));
+      }
+      case FOLLOWS_AT_ONCE -> {
+        long sentNanos = System.nanoTime();
+        timingsOf(part.name())
+            .add(Timings.millisBetween(sentNanos, stage.courier().deliverAndRead(announcement)));
+        Thread.sleep(REFUSAL_MILLIS);
         stage.peer().finalizeBehind(block);
       }
       case FORKS -> stage.courier().deliver(announcement);

@@ -16,15 +16,18 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import kestrel.chain.BlockImporter;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.SigningKey;
 import kestrel.execution.BuildResult;
 import kestrel.execution.ExecutionOptions;
 import kestrel.execution.Receipt;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.Witness;
 import kestrel.store.Store;
 import kestrel.wallet.Call;
@@ -105,6 +108,17 @@ final class BlockMaker implements AutoCloseable {
       throw new IllegalStateException("a call did not end as meant in the block after " + parent);
     }
     return keep(draft);
+  }
+
+  /** A block that fails only the last step of its execution. */
+  void addWithWrongRoot(Header parent, long slot, List<Transaction> candidates) throws IOException {
+    Body body = draft(parent, slot, candidates).body();
+    UnsealedHeader header =
+        new UnsealedHeader(
+                parent.hash(), parent.number() + 1, Hash.ZERO, body.root(), slot, 0, null)
+            .with(null, parent.seed());
+    BlockFile.append(out, new Block(committee.seal(header), body));
+    bar.step();
   }
 
   private BuildResult.Draft draft(Header parent, long slot, List<Transaction> candidates) {

@@ -33,6 +33,8 @@ final class ChainRun {
   private final Timings pooledOwn = new Timings("pooled_own");
   private final Timings unseenOwn = new Timings("unseen_own");
   private final Timings builtOwn = new Timings("build_own");
+  private final Timings pooledCpu = new Timings("pooled_cpu");
+  private final Timings unseenCpu = new Timings("unseen_cpu");
   private double catchUpBlocksPerSecond;
   private int shortBuilds;
 
@@ -83,12 +85,14 @@ final class ChainRun {
 
   /**
    * The three kinds are mixed, so that they meet the same sweeps and collections. The two kinds of
-   * import come first, so that even the shortest run has both.
+   * import come first, so that even the shortest run has both. Their processor time is all that the
+   * node used since the block before, and so includes the pool's work.
    */
   void keepPace(List<Header> blocks, long intervalMillis) throws InterruptedException {
     Pace pace = new Pace(MILLISECONDS.toNanos(intervalMillis));
     boolean poolsNext = true;
     for (Header block : blocks) {
+      long cpuBeforeMillis = node.proc().cpuMillis();
       Announce announcement = courier.prepare(block);
       peer.finalizeBehind(stage.library().ancestor(block, 1));
       if (followsALongSkip(block)) {
@@ -101,9 +105,11 @@ final class ChainRun {
       } else if (poolsNext) {
         fillPool(block);
         timeImport(announcement, pace, pooled, pooledOwn);
+        pooledCpu.add((double) (node.proc().cpuMillis() - cpuBeforeMillis));
         poolsNext = false;
       } else {
         timeImport(announcement, pace, unseen, unseenOwn);
+        unseenCpu.add((double) (node.proc().cpuMillis() - cpuBeforeMillis));
         poolsNext = true;
       }
       progress.accept(block.number());
@@ -111,7 +117,9 @@ final class ChainRun {
   }
 
   void report(ObjectNode report) {
-    List<Timings> all = List.of(catchUp, pooled, pooledOwn, unseen, unseenOwn, built, builtOwn);
+    List<Timings> all =
+        List.of(
+            catchUp, pooled, pooledOwn, unseen, unseenOwn, built, builtOwn, pooledCpu, unseenCpu);
     report.put("catch_up_blocks_per_s", catchUpBlocksPerSecond);
     all.forEach(timings -> timings.summarize(report));
     report.put("builds_not_full", shortBuilds);
@@ -138,8 +146,9 @@ final class ChainRun {
         && node.clockMillis() < backupMillis(block);
   }
 
+  /** Finality lags here, so the first backup waits for a third of the slot (B7). */
   private long backupMillis(Header block) {
-    return params.windowMillis(block.slot(), 1);
+    return params.thirdsMillis(block.slot(), 1);
   }
 
   /** A pool that is still not full after that makes the block slow or short, and shows there. */

@@ -42,6 +42,9 @@ final class ImportBench implements Callable<Integer> {
   @Option(names = "--accounts", description = "145000000 make about 40 GB.")
   private int accounts = 1_000_000;
 
+  @Option(names = "--half-storage", description = "Add stored items, about as large as the accounts.")
+  private boolean halfStorage;
+
   @Option(names = "--blocks", description = "Each has 2,000 transactions.")
   private int blocks = 120;
 
@@ -81,7 +84,13 @@ final class ImportBench implements Callable<Integer> {
   @Option(names = "--interval-millis", description = "Between paced blocks; at most 2000.")
   private long intervalMillis = 1000;
 
-  @Option(names = "--page-cache", description = "Let Kestrel read through the page cache.")
+  @Option(
+      names = "--direct-reads",
+      description = "Have Kestrel bypass the page cache, which by default it does not.")
+  private boolean directReads;
+
+  /** It is now the default, and stays for scripts that give it. */
+  @Option(names = "--page-cache", hidden = true)
   private boolean pageCache;
 
   @Option(names = "--row-bytes", description = "The largest subtree in one row; 0 for one node.")
@@ -108,7 +117,7 @@ final class ImportBench implements Callable<Integer> {
     Workspace workspace = new Workspace(folder);
     Cores shares = Cores.setAside(cores);
     Plan plan = plan();
-    Workload workload = new Workload(seed, accounts);
+    Workload workload = new Workload(seed, accounts, halfStorage ? Workload.MANY_OWNERS : Workload.FEW_OWNERS);
     StoreOptions making = StoreOptions.defaults().withRowBytes(rowBytes);
     report.put("client", client.toString()).put("seed", seed);
     report.put("accounts", accounts).put("blocks", blocks).put("cores", cores);
@@ -152,7 +161,7 @@ final class ImportBench implements Callable<Integer> {
         intervalMillis,
         new Aftermath.Shape(forkDepth, costly, deepKeys),
         rowBytes,
-        !pageCache,
+        directReads && !pageCache,
         "-XX:MaxRAM=%dm %s".formatted(memoryMb, javaOptions));
   }
 }

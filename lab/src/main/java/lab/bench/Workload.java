@@ -16,14 +16,23 @@ import lab.ledger.TrafficMix;
 import me.tongfei.progressbar.ProgressBar;
 
 /** A large first state, from a seed. Up to a million of its accounts have keys and send. */
-record Workload(long seed, int accounts) {
+record Workload(long seed, int accounts, int accountsPerOwner) {
+  /** One account in so many has stored items, which are then a twentieth of the state. */
+  static final int FEW_OWNERS = 100;
+
+  /** With this, they are about half of it. */
+  static final int MANY_OWNERS = 6;
+
   private static final int MAX_USERS = 1_000_000;
   private static final int VALIDATORS = 4;
-  private static final int ACCOUNTS_PER_OWNER = 100;
   private static final int ITEMS_EACH = 4;
   private static final int MEAN_ITEM_BYTES = 200;
   private static final int ACCOUNTS_PER_AGED = 100;
   private static final int AGED_PER_PART = 4000;
+
+  Workload(long seed, int accounts) {
+    this(seed, accounts, FEW_OWNERS);
+  }
 
   int users() {
     return Math.min(accounts / 2, MAX_USERS);
@@ -36,7 +45,7 @@ record Workload(long seed, int accounts) {
   Genesis genesis() {
     return new Genesis(seed, ChainParams.preset(0, 6000), VALIDATORS, users())
         .fillers(fillers())
-        .userStorage(accounts / ACCOUNTS_PER_OWNER, ITEMS_EACH, MEAN_ITEM_BYTES);
+        .userStorage(accounts / accountsPerOwner, ITEMS_EACH, MEAN_ITEM_BYTES);
   }
 
   TrafficMix traffic(Accounts senders, Hash genesis, long trafficSeed) {
@@ -46,7 +55,7 @@ record Workload(long seed, int accounts) {
 
   Header load(StateLoader loader) {
     Genesis genesis = genesis();
-    long pairs = accounts + (long) accounts / ACCOUNTS_PER_OWNER * ITEMS_EACH;
+    long pairs = accounts + (long) accounts / accountsPerOwner * ITEMS_EACH;
     try (ProgressBar bar = Progress.of("Making the state", pairs)) {
       genesis
           .pairs()
