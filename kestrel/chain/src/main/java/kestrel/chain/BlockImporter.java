@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every method blocks, and any thread may call it; a {@link kestrel.sandbox.SandboxThread} saves
  * a change of thread. A failure of this node is thrown as a {@link kestrel.protocol.LocalFault}.
- * Except in {@link #importBlock}, so is a missing state, as a {@link StateGone}.
+ * Except where the result is an {@link ImportResult}, so is a missing state, as a {@link
+ * StateGone}.
  */
 public final class BlockImporter {
 
@@ -64,6 +65,14 @@ public final class BlockImporter {
 
   /** Checks a block (B3, E6), executes it (X3), and stores it if it is valid. */
   public ImportResult importBlock(Block block) {
+    ImportResult result = importQuickly(block);
+    return result instanceof ImportResult.Executed(Verdict.Rejected suspicion, Key author)
+        ? confirm(block, author, suspicion)
+        : result;
+  }
+
+  /** The first half of {@link #importBlock}. A rejection is no verdict until {@link #confirm}ed. */
+  public ImportResult importQuickly(Block block) {
     try {
       BlockContext context = contextOf(block);
       return VerifiedBlock.check(
@@ -72,6 +81,16 @@ public final class BlockImporter {
           block,
           verified -> execute(context, verified),
           ImportResult.Refused::new);
+    } catch (StateGone _) {
+      return new ImportResult.Orphaned();
+    }
+  }
+
+  /** The slow second half, which trusts no cache. Finality may have orphaned the block by now. */
+  public ImportResult confirm(Block block, Key author, Verdict.Rejected suspicion) {
+    try {
+      executor.confirm(contextOf(block), block, author, suspicion);
+      return new ImportResult.Executed(suspicion, author);
     } catch (StateGone _) {
       return new ImportResult.Orphaned();
     }
@@ -189,7 +208,7 @@ public final class BlockImporter {
 
   private ImportResult execute(BlockContext context, VerifiedBlock verified) {
     BlockExecutor.Executed executed =
-        executor.execute(context, verified.block(), verified.author());
+        executor.executeQuickly(context, verified.block(), verified.author());
     if (executed.state() != null) {
       keep(verified, executed.state());
     }

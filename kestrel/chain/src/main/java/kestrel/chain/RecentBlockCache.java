@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The blocks that the node holds: those in the store, and those still on their way to it. */
 public final class RecentBlockCache implements StoredChain {
-  private static final long RECENT_BYTES = 2 << 20;
+  private static final long LEAST_RECENT_BYTES = 2 << 20;
+  private static final int HEADER_WEIGHT = 1024;
 
   /** A shorter answer is mostly the upper branches, which are in the cache. */
   private static final int MIN_SCAN_BYTES = 256 << 10;
@@ -32,16 +33,18 @@ public final class RecentBlockCache implements StoredChain {
   private final Map<Hash, Block> unwritten = new ConcurrentHashMap<>();
 
   /** A new block is executed, served and shown to the pool, and need not be decoded for each. */
-  private final Cache<Hash, Block> recent =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(RECENT_BYTES)
-          .weigher((Hash _, Block block) -> 1024 + (int) block.body().encodedLength())
-          .build();
+  private final Cache<Hash, Block> recent;
 
   RecentBlockCache(Store store, BlockImporter importer) {
     this.store = store;
     this.importer = importer;
+    long largestWeight = HEADER_WEIGHT + (long) store.genesis().params().maxBodyBytes();
+    recent =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(Math.max(LEAST_RECENT_BYTES, largestWeight))
+            .weigher((Hash _, Block block) -> HEADER_WEIGHT + (int) block.body().encodedLength())
+            .build();
   }
 
   /** Makes the block findable at once, and returns the write that is still to be done. */

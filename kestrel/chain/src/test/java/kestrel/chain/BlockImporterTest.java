@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -156,6 +157,44 @@ class BlockImporterTest {
     BuildResult.Draft draft = draft(transactions(19));
     assertThat(draft.body().transactions()).isEqualTo(transactions(4));
     assertThat(draft.leftOut()).hasSize(15).allMatch(left -> left.rule() == Rule.END);
+  }
+
+  @Test
+  void aRunningNodeKeepsAllThatEndAllows() {
+    int most = 19;
+    while (!draft(transactions(most)).leftOut().isEmpty()) {
+      most--;
+    }
+    BuildResult.Draft draft = draftKeepingMost(transactions(19), () -> false);
+    assertThat(most).isGreaterThan(4);
+    assertThat(draft.header()).isEqualTo(draft(transactions(most)).header());
+    assertThat(draft.leftOut()).hasSize(19 - most);
+  }
+
+  @Test
+  void pastItsDeadlineTheBuilderTakesTheFirstSizeThatFits() {
+    AtomicInteger polls = new AtomicInteger();
+    BuildResult.Draft draft =
+        draftKeepingMost(transactions(19), () -> polls.incrementAndGet() > 19);
+    assertThat(draft.header()).isEqualTo(draft(transactions(4)).header());
+  }
+
+  private BuildResult.Draft draftKeepingMost(List<Transaction> pool, BooleanSupplier stop) {
+    Candidates once = Candidates.of(pool);
+    Candidates candidates =
+        new Candidates() {
+          @Override
+          public List<Transaction> nextBatch() {
+            return once.nextBatch();
+          }
+
+          @Override
+          public boolean keepsMost() {
+            return true;
+          }
+        };
+    return (BuildResult.Draft)
+        importer.build(genesis, new Authorship(1, 0, AUTHOR, null), candidates, stop);
   }
 
   @Test

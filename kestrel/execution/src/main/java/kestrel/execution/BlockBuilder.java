@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import kestrel.execution.BuildResult.LeftOut;
 import kestrel.execution.host.BlockContext;
 import kestrel.execution.speculation.Candidates;
@@ -25,18 +24,18 @@ final class BlockBuilder {
     this.turn = turn;
   }
 
-  /** Each attempt takes a new session, and has half the candidates of the last at most. */
   BuildResult build(
-      Supplier<CallSession> sessions,
+      CallSession session,
       Candidates candidates,
       Iterator<SpeculatedTransaction> trials,
       BooleanSupplier stop) {
     BlockRun run;
     try {
-      run = new BlockRun(context, turn, sessions.get());
+      run = new BlockRun(context, turn, session);
     } catch (Rejection rejection) {
       return new BuildResult.NoBlock(rejection.verdict());
     }
+    List<SpeculatedTransaction> included = new ArrayList<>();
     int room = candidates.limit();
     while (room > 0 && !run.isFull() && !stop.getAsBoolean() && trials.hasNext()) {
       SpeculatedTransaction candidate = trials.next();
@@ -45,32 +44,64 @@ final class BlockBuilder {
       }
       try {
         run.include(candidate);
+        included.add(candidate);
         room--;
       } catch (Rejection rejection) {
         leaveOut(candidate.transaction(), rejection);
         candidates.leftOut(candidate.transaction());
       }
     }
-    List<Transaction> included = run.transactions();
     try {
-      return draft(new Body(included), run.end());
-    } catch (Rejection rejection) {
-      if (included.isEmpty()) {
+      return draft(run);
+    } catch (Rejection whole) {
+      try {
+        shrink(run, included, candidates.keepsMost() ? stop : () -> true, whole);
+        return draft(run);
+      } catch (Rejection rejection) {
         return new BuildResult.NoBlock(rejection.verdict());
       }
-      int half = included.size() / 2;
-      included.subList(half, included.size()).forEach(dropped -> leaveOut(dropped, rejection));
-      List<Transaction> kept = included.subList(0, half);
-      return build(
-          sessions, Candidates.of(kept), SpeculatedTransaction.eachUntried(kept), () -> false);
     }
+  }
+
+  /**
+   * After end has failed, halves the block until it does not. Then, until told to stop, searches
+   * between that size and the last one that failed.
+   */
+  private void shrink(
+      BlockRun run, List<SpeculatedTransaction> included, BooleanSupplier stop, Rejection why)
+      throws Rejection {
+    if (included.isEmpty()) {
+      throw why;
+    }
+    int fits = included.size();
+    int fails;
+    do {
+      fails = fits;
+      fits /= 2;
+      run.keepFirst(fits);
+    } while (fits > 0 && !run.canEnd());
+    while (fails - fits > 1 && !stop.getAsBoolean()) {
+      int middle = (fits + fails) / 2;
+      for (SpeculatedTransaction next : included.subList(fits, middle)) {
+        run.include(next);
+      }
+      if (run.canEnd()) {
+        fits = middle;
+      } else {
+        fails = middle;
+        run.keepFirst(fits);
+      }
+    }
+    included.subList(fits, included.size()).forEach(cut -> leaveOut(cut.transaction(), why));
   }
 
   private void leaveOut(Transaction candidate, Rejection why) {
     leftOut.add(new LeftOut(candidate, why.rule, why.detail));
   }
 
-  private BuildResult.Draft draft(Body body, BlockRun.Ended ended) {
+  private BuildResult.Draft draft(BlockRun run) throws Rejection {
+    BlockRun.Ended ended = run.end();
+    Body body = new Body(run.transactions());
     Header parent = context.parent();
     Verdict.Valid verdict = ended.verdict();
     UnsealedHeader header =

@@ -116,16 +116,28 @@ public final class BlockExecutor {
     return trace(context, witness.block(), witness.author(), detail, null);
   }
 
-  /** A rejection stands only if a second run, which trusts no cache, ends the same way. */
+  /**
+   * Both runs, one after the other: {@link #executeQuickly}, and {@link #confirm} if it rejects.
+   */
   public Executed execute(BlockContext context, Block block, Key author) {
     Executed executed = executeQuickly(context, block, author);
-    if (executed.verdict() instanceof Verdict.Rejected rejected
-        && !rejected.equals(executeAfresh(context, block, author).verdict())) {
+    if (executed.verdict() instanceof Verdict.Rejected rejected) {
+      confirm(context, block, author, rejected);
+    }
+    return executed;
+  }
+
+  /**
+   * A rejection stands only if a second run, which trusts no cache, ends the same way.
+   *
+   * @throws LocalFault if it does not
+   */
+  public void confirm(BlockContext context, Block block, Key author, Verdict.Rejected rejected) {
+    if (!rejected.equals(executeAfresh(context, block, author).verdict())) {
       throw new LocalFault(
           "block %s broke the rule %s (%s), but not without caches: suspect this machine's memory"
               .formatted(block.header(), rejected.rule(), rejected.detail()));
     }
-    return executed;
   }
 
   /** X5. */
@@ -138,14 +150,14 @@ public final class BlockExecutor {
         try (var trials =
             new CandidateTrials(
                 candidates, first, batch -> new SpeculationPipeline(batch, _ -> List.of()))) {
-          return builder.build(() -> session(context), candidates, trials, stop);
+          return builder.build(session(context), candidates, trials, stop);
         }
       }
       Speculator scout = scouts.forBlock(context, first.size());
       try (var trials =
           new CandidateTrials(
               candidates, first, batch -> scouts.aheadOfBuilding(scout, batch, candidates))) {
-        return builder.build(() -> new CallSession(scout), candidates, trials, stop);
+        return builder.build(new CallSession(scout), candidates, trials, stop);
       }
     });
   }

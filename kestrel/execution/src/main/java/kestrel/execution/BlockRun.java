@@ -28,6 +28,9 @@ final class BlockRun {
   /** What end returned. */
   private record Outlook(@Nullable ValidatorSet announcement, @Nullable Hash seed) {}
 
+  /** Where the block stood before one of its transactions. */
+  private record Step(int storageMark, long transactionBytes, long fuelUsed) {}
+
   private static final int END_FUEL_PER_BYTE = 200;
 
   private final BlockContext context;
@@ -40,6 +43,7 @@ final class BlockRun {
   private final long beginFuel;
   private final List<Transaction> transactions = new ArrayList<>();
   private final List<Receipt> receipts = new ArrayList<>();
+  private final List<Step> steps = new ArrayList<>();
   private long transactionBytes;
   private long fuelUsed;
 
@@ -103,6 +107,7 @@ final class BlockRun {
       session.storage.undoTo(beforeDispatch);
     }
 
+    steps.add(new Step(beforeAdmit, transactionBytes, fuelUsed));
     transactions.add(transaction);
     transactionBytes += transaction.encodedLength();
     fuelUsed += admit.fuelUsed() + dispatch.fuelUsed();
@@ -112,7 +117,33 @@ final class BlockRun {
     return receipts.getLast();
   }
 
-  Ended end() throws Rejection {
+  /** Undoes all but the first so many transactions, as if the others had never been tried. */
+  void keepFirst(int count) {
+    if (count < transactions.size()) {
+      Step step = steps.get(count);
+      session.storage.undoTo(step.storageMark);
+      transactionBytes = step.transactionBytes;
+      fuelUsed = step.fuelUsed;
+      for (List<?> list : List.of(transactions, receipts, steps)) {
+        list.subList(count, list.size()).clear();
+      }
+    }
+  }
+
+  /** Whether {@link #end} would succeed now. It leaves no trace in the block. */
+  boolean canEnd() {
+    int mark = session.storage.mark();
+    try {
+      outlookOf(callEnd());
+      return true;
+    } catch (Rejection _) {
+      return false;
+    } finally {
+      session.storage.undoTo(mark);
+    }
+  }
+
+  private CallResult callEnd() {
     byte[] input =
         new ScaleWriter()
             .raw(sharedInput)
@@ -121,7 +152,12 @@ final class BlockRun {
             .toBytes();
     long fuel =
         params.endFuel() + Math.min((long) END_FUEL_PER_BYTE * input.length, params.endFuel());
-    CallResult end = session.call(Entry.END, input, fuel);
+    return session.call(Entry.END, input, fuel);
+  }
+
+  /** If it fails, only {@link #keepFirst} with fewer transactions can follow. */
+  Ended end() throws Rejection {
+    CallResult end = callEnd();
     Outlook outlook = outlookOf(end);
     ScheduleSeed seed =
         outlook.seed == null

@@ -217,6 +217,22 @@ class NetworkedNodesTest {
     }
   }
 
+  @Test
+  void aRejectionCountsOnlyOnceConfirmedAndTheImportThreadDoesNotWaitForThat() {
+    TestNode liar = network.add(Map.of());
+    finalizeAWrongRoot(liar.config);
+    liar.start();
+    TestNode node = network.start();
+    node.threads().stick(NodeThread.CONFIRM);
+    network.runUntil(() -> node.threads().isDue(NodeThread.CONFIRM));
+    network.runSlots(3);
+    assertThat(node.threads().isDue(NodeThread.IMPORT)).isFalse();
+    assertThat(node.overview().divergence()).isNull();
+
+    node.threads().stick();
+    network.runUntil(() -> node.overview().divergence() != null);
+  }
+
   /** In the order of the set. */
   private static List<SigningKey> keys() {
     return IntStream.range(0, 4)

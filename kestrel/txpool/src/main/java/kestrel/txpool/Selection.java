@@ -87,6 +87,11 @@ final class Selection implements Candidates {
     return batchSize;
   }
 
+  @Override
+  public boolean keepsMost() {
+    return true;
+  }
+
   /** The pool may lag the block's parent, and a nonce that is merely used bars no later one. */
   @Override
   public void leftOut(Transaction transaction) {

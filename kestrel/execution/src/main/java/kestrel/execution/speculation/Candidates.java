@@ -14,6 +14,11 @@ public interface Candidates {
     return Integer.MAX_VALUE;
   }
 
+  /** Whether a block whose end fails keeps as many as fit, and not just half (X5). */
+  default boolean keepsMost() {
+    return false;
+  }
+
   /** Hears that the builder tried one and left it out. */
   default void leftOut(Transaction transaction) {}
 

@@ -39,6 +39,8 @@ public enum NodeThread {
   /** Signs and pools reports of presence and offences (X12). */
   REPORTS(Priority.SERVICE, 1, Wait.DISK, Wait.PROGRAM, Wait.POOL),
 
+  /** Executes a block that IMPORT would reject again, with no caches, and gives the verdict. */
+  CONFIRM(Priority.BACKGROUND, 1, Wait.DISK, Wait.PROGRAM),
   /** Validates pooled transactions again after each head. */
   POOL_CHECK(Priority.BACKGROUND, 1, Wait.DISK, Wait.PROGRAM, Wait.POOL),
   /** Reads bodies ahead of POOL_FOLLOW when the head has moved by many blocks. */

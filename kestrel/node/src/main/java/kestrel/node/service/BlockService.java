@@ -9,11 +9,13 @@ import kestrel.chain.Blockchain;
 import kestrel.chain.ImportResult;
 import kestrel.chain.RecentBlockCache;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
 import kestrel.engine.api.Drop;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.Reasons;
 import kestrel.execution.BuildResult;
+import kestrel.execution.Rule;
 import kestrel.execution.Verdict;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.NodeThread;
@@ -47,6 +49,7 @@ public final class BlockService {
   private final Reasons reasons;
   private final Consumer<Event> events;
   private final Executor importing;
+  private final Executor confirming;
   private final Executor building;
 
   private record Drafted(BuildResult.Draft draft, long startedMillis, long builtMillis) {}
@@ -72,6 +75,7 @@ public final class BlockService {
     this.reasons = reasons;
     this.events = events;
     this.importing = threads.executor(NodeThread.IMPORT);
+    this.confirming = threads.executor(NodeThread.CONFIRM);
     this.building = threads.executor(NodeThread.BUILD);
     threads.executor(NodeThread.REHEARSE).execute(this::rehearse);
   }
@@ -127,20 +131,30 @@ public final class BlockService {
       return;
     }
     long startedMillis = clock.timerMillis();
-    switch (importer.importBlock(block)) {
+    switch (importer.importQuickly(block)) {
       case ImportResult.Executed(Verdict.Valid _, _) -> {
         announce("Imported", block, clock.timerMillis() - startedMillis);
         events.accept(new Event.Executed(header.hash(), true));
       }
-      case ImportResult.Executed(Verdict.Rejected rejected, _) -> {
-        log.warn("Rejected {} by rule {}: {}", header, rejected.rule(), rejected.detail());
-        events.accept(new Event.Executed(header.hash(), false));
-      }
+      case ImportResult.Executed(Verdict.Rejected suspicion, Key author) ->
+          confirming.execute(() -> confirm(header, author, suspicion));
       case ImportResult.Orphaned _ -> reasons.dropped(Drop.BLOCK_ORPHANED, header);
       case ImportResult.Refused(BlockFault fault) ->
           throw new LocalFault(
               header + " passed its checks on arrival, but now " + fault.explanation());
     }
+  }
+
+  /** Consensus hears nothing of a rejection before this. Only the header has waited in memory. */
+  private void confirm(Header header, Key author, Verdict.Rejected suspicion) {
+    Block block = blocks.block(header.hash());
+    if (block == null
+        || importer.confirm(block, author, suspicion) instanceof ImportResult.Orphaned) {
+      reasons.dropped(Drop.BLOCK_ORPHANED, header);
+      return;
+    }
+    log.warn("Rejected {} by rule {}: {}", header, suspicion.rule(), suspicion.detail());
+    events.accept(new Event.Executed(header.hash(), false));
   }
 
   /** A block that this node has just built need not be executed again. */
@@ -176,6 +190,22 @@ public final class BlockService {
         header.stateRoot().brief());
   }
 
+  private static void explainShortfall(BuildResult.Draft draft, boolean isLate) {
+    long number = draft.header().number();
+    int kept = draft.body().size();
+    long cut = draft.leftOut().stream().filter(out -> out.rule() == Rule.END).count();
+    if (cut > 0) {
+      log.warn(
+          "Block {} keeps {} of {} transactions, since the program's end failed with more",
+          number,
+          kept,
+          kept + cut);
+    }
+    if (isLate) {
+      log.warn("Building block {} ran out of time, with {} transactions in it", number, kept);
+    }
+  }
+
   /** A block that took longer than T to build would arrive as its backup begins. */
   private Event draft(Effect.Build order) {
     ChainParams params = store.genesis().params();
@@ -189,6 +219,7 @@ public final class BlockService {
             () -> clock.timerMillis() > deadlineMillis);
     return switch (build) {
       case BuildResult.Draft draft -> {
+        explainShortfall(draft, clock.timerMillis() > deadlineMillis);
         drafted = new Drafted(draft, startedMillis, clock.wallMillis());
         yield new Event.Built(draft.header(), draft.body());
       }
