@@ -47,9 +47,11 @@ public final class BlockExecutor {
 
   private static final int PROGRAMS_KEPT = 8;
 
-  /** For signatures, and twice as much again for trials. */
-  private static final long RECENT_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 64, 1 << 20, 32 << 20);
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long SIGNATURE_BYTES = Math.clamp(HEAP_BYTES / 64, 1 << 20, 32 << 20);
+
+  /** Half of the most is about the largest block that a chain can allow. */
+  private static final long TRIAL_BYTES = Math.clamp(HEAP_BYTES / 32, 2 << 20, 160 << 20);
 
   private final ExecutionOptions options;
   private final ProgramCache programs;
@@ -61,11 +63,11 @@ public final class BlockExecutor {
     programs = options.caches() ? new ProgramCache(PROGRAMS_KEPT) : ProgramCache.UNCACHED;
     signatures =
         options.caches()
-            ? new SignatureCache(new TwoGenerationCache<>(RECENT_BYTES))
+            ? new SignatureCache(new TwoGenerationCache<>(SIGNATURE_BYTES))
             : SignatureCache.UNCACHED;
     scouts =
         new SpeculationPool(
-            options.threads(), programs, signatures, new TwoGenerationCache<>(2 * RECENT_BYTES));
+            options.threads(), programs, signatures, new TwoGenerationCache<>(TRIAL_BYTES));
   }
 
   /** H2's sizes. */
@@ -153,7 +155,7 @@ public final class BlockExecutor {
           return builder.build(session(context), candidates, trials, stop);
         }
       }
-      Speculator scout = scouts.forBlock(context, first.size());
+      Speculator scout = scouts.forBlock(context, Math.max(first.size(), candidates.expected()));
       try (var trials =
           new CandidateTrials(
               candidates, first, batch -> scouts.aheadOfBuilding(scout, batch, candidates))) {

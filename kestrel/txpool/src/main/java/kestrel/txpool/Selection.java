@@ -39,10 +39,15 @@ final class Selection implements Candidates {
   private static final int BLOCKS_OF_A_FLOOD = 3;
   private static final long NEVER = Long.MAX_VALUE;
 
+  /** Drawing takes time and the pool's lock, and the builder can do nothing meanwhile. */
+  private static final int MAX_BATCH = 4096;
+
   private final PriorityQueue<Front> fronts;
-  private final int batchSize;
+  private final int pooled;
+  private final int limit;
   private final boolean isFlood;
   private final Set<Hash> shunned;
+  private final Object poolLock;
   private final Function<PooledTransaction, @Nullable PooledTransaction> successor;
   private final ToLongFunction<Key> nonceAtParent;
   private final Map<Hash, PooledTransaction> drawn = new ConcurrentHashMap<>();
@@ -53,20 +58,30 @@ final class Selection implements Candidates {
   Selection(
       List<PooledTransaction> firsts,
       int pooled,
-      int batchSize,
+      int limit,
       Set<Hash> shunned,
+      Object poolLock,
       Function<PooledTransaction, @Nullable PooledTransaction> successor,
       ToLongFunction<Key> nonceAtParent) {
     this.fronts = new PriorityQueue<>(firsts.stream().map(first -> new Front(first, 0)).toList());
-    this.batchSize = batchSize;
-    this.isFlood = pooled > (long) BLOCKS_OF_A_FLOOD * batchSize;
+    this.pooled = pooled;
+    this.limit = limit;
+    this.isFlood = pooled > (long) BLOCKS_OF_A_FLOOD * limit;
     this.shunned = shunned;
+    this.poolLock = poolLock;
     this.successor = successor;
     this.nonceAtParent = nonceAtParent;
   }
 
+  /** It takes the lock once, since each time it may have to queue behind every admission. */
   @Override
   public List<Transaction> nextBatch() {
+    synchronized (poolLock) {
+      return draw(Math.min(limit, MAX_BATCH));
+    }
+  }
+
+  private List<Transaction> draw(int batchSize) {
     List<Transaction> batch = new ArrayList<>();
     while (batch.size() < batchSize
         && fronts.poll() instanceof Front(PooledTransaction entry, int turn)) {
@@ -81,10 +96,14 @@ final class Selection implements Candidates {
     return batch;
   }
 
-  /** A batch is one block's worth. */
   @Override
   public int limit() {
-    return batchSize;
+    return limit;
+  }
+
+  @Override
+  public int expected() {
+    return Math.min(limit, pooled);
   }
 
   @Override

@@ -112,7 +112,8 @@ public final class TransactionPool {
         queues.size(),
         count,
         shunned,
-        this::readyAfter,
+        this,
+        queues::readyAfter,
         sender -> nonceAt(parent, sender));
   }
 
@@ -199,10 +200,6 @@ public final class TransactionPool {
     return validator.validate(at, entry.transaction) instanceof Validity.Valid valid
         ? new Finding(true, valid.accountNonce())
         : new Finding(false, nonceAt(at, entry.sender));
-  }
-
-  private synchronized @Nullable PooledTransaction readyAfter(PooledTransaction entry) {
-    return queues.readyAfter(entry);
   }
 
   private long nonceAt(Header at, Key account) {

@@ -3,6 +3,7 @@ package kestrel.txpool;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Set;
@@ -140,6 +141,20 @@ class FairnessTest extends PoolFixture {
     extend(sentBy(1, 0, 9));
     assertThat(gossiped).containsExactly(sentBy(2, 0, 0), sentBy(2, 1, 0));
     assertThat(pool.size()).isEqualTo(2);
+  }
+
+  @Test
+  void aLargeBlockIsDrawnInPartsThatLoseNothingAndKeepTheOrder() {
+    TransactionPool large = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
+    List<Transaction> inTurn =
+        IntStream.range(0, 5000).mapToObj(i -> sentBy(i % 100, i / 100, 0)).toList();
+    inTurn.forEach(large::offer);
+    Candidates candidates = large.candidates(large.head(), 65_535, Set.of());
+    List<Transaction> drawn = new ArrayList<>(candidates.nextBatch());
+    assertThat(drawn).hasSizeLessThan(inTurn.size());
+    drawn.addAll(candidates.nextBatch());
+    assertThat(drawn).isEqualTo(inTurn);
+    assertThat(candidates.expected()).isEqualTo(inTurn.size());
   }
 
   @Test

@@ -14,6 +14,11 @@ public interface Candidates {
     return Integer.MAX_VALUE;
   }
 
+  /** About how many the block will take, if that is more than the first batch. */
+  default int expected() {
+    return 0;
+  }
+
   /** Whether a block whose end fails keeps as many as fit, and not just half (X5). */
   default boolean keepsMost() {
     return false;

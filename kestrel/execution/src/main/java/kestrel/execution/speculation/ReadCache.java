@@ -19,10 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadCache implements State {
   private static final int KEYS_PER_TRANSACTION = 3;
-  private static final int MAX_KEYS = 16_384;
+  private static final int LEAST_ROOM = 16_384;
   private static final int MAX_VALUE_BYTES = 512;
 
   private final State state;
+  private final int maxKeys;
   private final Map<StorageKey, Reading> readings;
 
   /** For keys that were only written. */
@@ -30,8 +31,8 @@ final class ReadCache implements State {
 
   ReadCache(State state, int transactions) {
     this.state = state;
-    this.readings =
-        new ConcurrentHashMap<>(Math.min(KEYS_PER_TRANSACTION * transactions, MAX_KEYS));
+    this.maxKeys = Math.max(LEAST_ROOM, KEYS_PER_TRANSACTION * transactions);
+    this.readings = new ConcurrentHashMap<>(KEYS_PER_TRANSACTION * transactions);
   }
 
   @Override
@@ -68,14 +69,14 @@ final class ReadCache implements State {
     Lookup lookup = Lookup.start(state, key);
     if (!lookup.isDone()) {
       unfinished.accept(lookup);
-    } else if (paths.size() < MAX_KEYS) {
+    } else if (paths.size() < maxKeys) {
       paths.put(new StorageKey(key), lookup.pathNodes());
     }
   }
 
   private Reading remember(StorageKey key, Reading reading) {
     byte[] value = reading.value();
-    if ((value == null || value.length <= MAX_VALUE_BYTES) && readings.size() < MAX_KEYS) {
+    if ((value == null || value.length <= MAX_VALUE_BYTES) && readings.size() < maxKeys) {
       readings.put(key, reading);
     }
     return reading;

@@ -74,8 +74,8 @@ public final class SpeculationPool {
 
   /** For a block of so many transactions. A dispatch with no limit gets its share of the fuel. */
   public Speculator forBlock(BlockContext context, int transactions) {
-    ReadCache state = new ReadCache(context.state(), transactions);
     int sharers = Math.max(1, Math.min(transactions, context.params().maxTransactions()));
+    ReadCache state = new ReadCache(context.state(), sharers);
     long share = Math.min(context.params().blockFuel() / sharers, MAX_DISPATCH_FUEL);
     return new Speculator(context, state, programs.of(state), signatures, share, MAX_DISPATCH_FUEL);
   }
