@@ -42,7 +42,9 @@ final class ImportBench implements Callable<Integer> {
   @Option(names = "--accounts", description = "145000000 make about 40 GB.")
   private int accounts = 1_000_000;
 
-  @Option(names = "--half-storage", description = "Add stored items, about as large as the accounts.")
+  @Option(
+      names = "--half-storage",
+      description = "Add stored items, about as large as the accounts.")
   private boolean halfStorage;
 
   @Option(names = "--blocks", description = "Each has 2,000 transactions.")
@@ -117,7 +119,8 @@ final class ImportBench implements Callable<Integer> {
     Workspace workspace = new Workspace(folder);
     Cores shares = Cores.setAside(cores);
     Plan plan = plan();
-    Workload workload = new Workload(seed, accounts, halfStorage ? Workload.MANY_OWNERS : Workload.FEW_OWNERS);
+    Workload workload =
+        new Workload(seed, accounts, halfStorage ? Workload.MANY_OWNERS : Workload.FEW_OWNERS);
     StoreOptions making = StoreOptions.defaults().withRowBytes(rowBytes);
     report.put("client", client.toString()).put("seed", seed);
     report.put("accounts", accounts).put("blocks", blocks).put("cores", cores);

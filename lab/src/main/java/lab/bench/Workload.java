@@ -21,7 +21,7 @@ record Workload(long seed, int accounts, int accountsPerOwner) {
   static final int FEW_OWNERS = 100;
 
   /** With this, they are about half of it. */
-  static final int MANY_OWNERS = 6;
+  static final int MANY_OWNERS = 5;
 
   private static final int MAX_USERS = 1_000_000;
   private static final int VALIDATORS = 4;
