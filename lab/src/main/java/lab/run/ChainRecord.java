@@ -2,6 +2,7 @@ package lab.run;
 
 import static java.util.Objects.requireNonNull;
 
+import kestrel.protocol.scale.ScaleReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -180,9 +181,17 @@ final class ChainRecord {
     return !json.isNull();
   }
 
+  private static List<JsonNode> fetchMoreEvents(RpcClient rpc, String at, JsonNode pages) {
+    long count = pages.isNull() ? 0 : new ScaleReader(Json.bytes(pages)).u32();
+    return LongStream.rangeClosed(1, count)
+        .mapToObj(page -> rpc.call("state_getStorage", Hex.encode(StorageItem.moreEvents(page)), at).join())
+        .toList();
+  }
+
   private boolean fetchBody(RpcClient rpc, Header header) {
     String at = header.hash().toString();
     var events = rpc.call("state_getStorage", Hex.encode(StorageItem.EVENTS.key()), at);
+    var pages = rpc.call("state_getStorage", Hex.encode(StorageItem.EVENT_PAGES.key()), at);
     var lastBlock = rpc.call("state_getStorage", Hex.encode(StorageItem.LAST_BLOCK.key()), at);
     JsonNode transactions = rpc.call("chain_getBlock", at).join().at("/block/extrinsics");
     if (!transactions.isArray()) {
@@ -192,7 +201,11 @@ final class ChainRecord {
     transactions.forEach(each -> block.raw(Json.bytes(each)));
     ObjectNode line = Recorder.line("block").put("block", Hex.encode(block.toBytes()));
     try {
+      List<JsonNode> moreEvents = fetchMoreEvents(rpc, at, pages.join());
       line.set("events", events.join()).set("last_block", lastBlock.join());
+      if (!moreEvents.isEmpty()) {
+        line.putArray("more_events").addAll(moreEvents);
+      }
     } catch (CompletionException e) {
       // A node that no longer has the state still gives the body. One that has gone is no source.
       if (RpcFailure.of(e).code() == RpcFailure.NO_ANSWER) {

@@ -15,6 +15,7 @@ public enum StorageItem {
   NUMBER("26aa394eea5630e07c48ae0c9558cef702a5c1b19ab7a04f536c519aca4983ac"),
   LAST_BLOCK("26aa394eea5630e07c48ae0c9558cef7f14a0235fb533a56819d689bfe4cf36d"),
   EVENTS("26aa394eea5630e07c48ae0c9558cef780d41e5e16056765bc8461851072c9d7"),
+  MORE_EVENTS("26aa394eea5630e07c48ae0c9558cef7c874b96bc7ecce46de790548f9f07438"),
   EVENT_PAGES("26aa394eea5630e07c48ae0c9558cef7aaa7fcb6c02c3d37ee5ab9865a10f118"),
   PARAMS("26aa394eea5630e07c48ae0c9558cef79a6912ecfeb5c6102fecac8201de0a8f"),
   MULTIPLIER("3f1467a096bcd71a5b6a0c8155e20810c301f7fd14cfae58594ab1d1b631fe93"),
@@ -57,6 +58,11 @@ public enum StorageItem {
 
   public static byte[] blockHash(long number) {
     return BLOCK_HASH.start().u32(number).toBytes();
+  }
+
+  /** Pages count from 1, after {@link #EVENTS}. */
+  public static byte[] moreEvents(long page) {
+    return MORE_EVENTS.start().u32(page).toBytes();
   }
 
   public static byte[] userData(Key owner, byte[] key) {
