@@ -2,7 +2,6 @@ package lab.run;
 
 import static java.util.Objects.requireNonNull;
 
-import kestrel.protocol.scale.ScaleReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,7 @@ import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.vote.Justification;
 import kestrel.wallet.StorageItem;
@@ -184,7 +184,8 @@ final class ChainRecord {
   private static List<JsonNode> fetchMoreEvents(RpcClient rpc, String at, JsonNode pages) {
     long count = pages.isNull() ? 0 : new ScaleReader(Json.bytes(pages)).u32();
     return LongStream.rangeClosed(1, count)
-        .mapToObj(page -> rpc.call("state_getStorage", Hex.encode(StorageItem.moreEvents(page)), at).join())
+        .mapToObj(page ->
+            rpc.call("state_getStorage", Hex.encode(StorageItem.moreEvents(page)), at).join())
         .toList();
   }
 
