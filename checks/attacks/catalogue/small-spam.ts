@@ -12,7 +12,6 @@ import { call, TSR } from "../protocol/transactions.js";
 const SPAMMERS = 17;
 /** The exchange shuffles this many withdrawals at a time. */
 const WINDOW = 100;
-const MOST_TRIES = 3;
 
 export const smallSpam: Attack = {
   name: "small-spam",
@@ -46,10 +45,11 @@ export const smallSpam: Attack = {
 /** Sends them over half of the attack, and counts the refusals. */
 async function pipeline(scene: Scene, transactions: Hex[]): Promise<number> {
   const { nodes } = scene.network;
+  const mostTries = scene.isShort ? 2 : 3;
   let refusals = 0;
   const send = async (transaction: Hex, delaySlots: number) => {
     await scene.sleepSlots(delaySlots);
-    for (let tries = 0; tries < MOST_TRIES; tries++) {
+    for (let tries = 0; tries < mostTries; tries++) {
       const [reply] = await scene.random.pick(nodes).submit([transaction]);
       if (reply.result) return;
       refusals++;
