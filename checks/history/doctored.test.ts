@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import type { LineTypes } from "./record.js";
+import { Code, type LineTypes } from "./record.js";
 import { Key } from "./ledger/state.js";
 import { checkRecord, CHECKS, describeReport } from "./report.js";
 import type { Hex } from "./scale.js";
@@ -562,6 +562,35 @@ test("a check with nothing to judge does not say that it held", () => {
     ],
   );
 });
+
+/** Records that have lines for a check to read, but nothing in them to judge. */
+const BLANKS: Record<string, Record<string, Doctor>> = {
+  watches: {
+    "every watch times out with no update": ({ lines }) =>
+      lines.watch.forEach((watch) => Object.assign(watch, { updates: [], error: Code.NoAnswer })),
+  },
+  "catching-up": {
+    "no node restarts": ({ lines }) => {
+      lines.exit.pop();
+      lines.start.pop();
+      lines.status.pop();
+    },
+  },
+  "nodes-answer": {
+    "the only question gets no answer": (story) => {
+      const answers = ["read", "proof", "body", "keys", "version", "block_hash", "nonce"] as const;
+      answers.forEach((type) => (story.lines[type] = []));
+      deny(story, "state_getStorage", Code.NoAnswer);
+    },
+  },
+};
+
+for (const [promise, { name }] of CHECKS.entries()) {
+  for (const [blank, doctor] of Object.entries(BLANKS[name] ?? {})) {
+    test(`${name} has no evidence when ${blank}`, () =>
+      assert.equal(check(doctor).checks[promise].verdict, "no evidence"));
+  }
+}
 
 for (const [promise, { name }] of CHECKS.entries()) {
   describe(`${name} fails when`, () => {

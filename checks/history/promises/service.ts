@@ -32,10 +32,14 @@ function failures(history: History): (Answer & { method: string; code: number })
 
 export const catchingUp: Check = {
   name: "catching-up",
-  unit: "answers after a restart, or once a node had caught up",
+  unit: "answers of a node that had caught up after a restart",
   run(history, findings) {
     const { timeline, chain, lines, manifest } = history;
-    const caughtUpAt = new Map<Incarnation | undefined, number>();
+    // A first start is judged too, but is no evidence: at a launch there is nothing to catch up with.
+    const expect = (incarnation: Incarnation, holds: boolean, describe: () => string) => {
+      if (incarnation.previous || !holds) findings.expect(holds, describe);
+    };
+    const caughtUpAt = new Map<Incarnation, number>();
     const firstFinality = history.finalities.find(({ number }) => number > 0)?.t;
     const current = history.statuses
       .filter(({ status }) => status.caughtUp)
@@ -50,7 +54,8 @@ export const catchingUp: Check = {
       const seen = block.parent ? block.seen : firstFinality;
       if (seen === undefined) continue;
       // Only a block that was made after a start shows that the node has caught up (spec S9).
-      findings.expect(
+      expect(
+        incarnation,
         seen + (manifest.clock_error_millis ?? 0) >= incarnation.start,
         () => `${node} was caught up at ${t} with ${label(block)}, which is older than its start`,
       );
@@ -63,16 +68,17 @@ export const catchingUp: Check = {
       ...failures(history).map((line) => ({ ...line, isBehind: line.code === Code.CatchingUp })),
     ];
     for (const { node, sent, t, isBehind } of answers) {
-      const since = caughtUpAt.get(timeline.at(node, t)) ?? Infinity;
+      const incarnation = timeline.at(node, t)!;
+      const since = caughtUpAt.get(incarnation) ?? Infinity;
       if (sent <= since || !timeline.isUndisturbed(node, since, t)) continue;
-      findings.expect(!isBehind, () => `${node} had caught up by ${since}, but not at ${t}`);
+      expect(incarnation, !isBehind, () => `${node} had caught up by ${since}, but not at ${t}`);
     }
   },
 };
 
 export const nodesAnswer: Check = {
   name: "nodes-answer",
-  unit: "questions to a node with no fault on it",
+  unit: "answers of a node with no fault on it",
   run(history, findings) {
     const { timeline, lines } = history;
     const upSince = groupBy(history.statuses, ({ node, t }) => timeline.at(node, t));
@@ -82,8 +88,9 @@ export const nodesAnswer: Check = {
 
     const failed = failures(history).filter(isOwed);
     for (const { node, t, method, code } of failed) {
+      if (code === Code.NoAnswer) continue;
       findings.expect(
-        code === Code.NoAnswer || (ALLOWED[method] ?? DENIALS).includes(code),
+        (ALLOWED[method] ?? DENIALS).includes(code),
         () => `${node} at ${t} answered ${method} with error ${code}`,
       );
     }

@@ -100,11 +100,12 @@ export const invalidIsFinal: Check = {
 
 export const watches: Check = {
   name: "watches",
-  unit: "watched transactions",
+  unit: "watches that got an update",
   run(history, findings) {
     for (const watch of history.honest(history.lines.watch)) {
       const flaw = flawIn(history, watch);
       const { node, t, hash, updates } = watch;
+      if (!flaw && updates.length === 0) continue;
       findings.expect(
         !flaw,
         () => `${node}'s watch of ${hash} until ${t} ${flaw}: ${storyOf(updates)}`,
