@@ -7,6 +7,9 @@ public final class RpcFailure extends RuntimeException {
   /** No JSON-RPC error has this code: the connection was down, broke or timed out. */
   public static final int NO_ANSWER = 0;
 
+  /** The node no longer has the state of the block (spec R3). */
+  public static final int PRUNED = 4002;
+
   private final int code;
 
   RpcFailure(int code, String message) {

@@ -208,8 +208,9 @@ final class ChainRecord {
         line.putArray("more_events").addAll(moreEvents);
       }
     } catch (CompletionException e) {
-      // A node that no longer has the state still gives the body. One that has gone is no source.
-      if (RpcFailure.of(e).code() == RpcFailure.NO_ANSWER) {
+      // A node that no longer has the state still gives the body. Any other refusal may pass, as
+      // when the node imported the block between the two questions.
+      if (RpcFailure.of(e).code() != RpcFailure.PRUNED) {
         return false;
       }
     }
