@@ -8,7 +8,9 @@ import { PREVOTE, voteMessage } from "../src/codec/votes.js";
 import { hashOf } from "../src/crypto.js";
 import { entryOf } from "../src/network/announces.js";
 import type { Message, MessageType } from "../src/network/messages.js";
-import { transfer } from "./program.js";
+import { Executor } from "../src/node/executor.js";
+import type { Node } from "../src/node/node.js";
+import { FULL_PRESET, transfer } from "./program.js";
 import { dialler } from "./stranger.js";
 import { member, Testnet, until } from "./testnet.js";
 
@@ -96,4 +98,18 @@ test("entries go to those who ask, and one whose check is wrong is fetched", asy
   b.peer.send({ type: "wantEntries", block: header.hash });
   assert.equal((await b.hears("announce", 1)).entries?.length, 2);
   assert.deepEqual(a.all("announce"), []);
+});
+
+test("an author takes fewer for peers that are behind, but not for those that are cut off", () => {
+  function most(...silences: number[]): number {
+    const peers = silences.map((silentMillis) => ({ status: { headNumber: 1 }, silentMillis }));
+    const tree = { head: { header: { number: 3 } }, finalized: { header: { number: 1 } } };
+    const store = { params: FULL_PRESET, body: () => Array(2000) };
+    return new Executor({
+      tree,
+      store,
+      peers: new Set(peers),
+    } as unknown as Node).mostTransactions();
+  }
+  assert.deepEqual([most(0, 0), most(12_000, 12_000), most()], [1000, 2000, 2000]);
 });

@@ -11,6 +11,8 @@ import type { Divergence } from "./records.js";
 import { describe, report } from "../report.js";
 
 const LAGGING_BLOCKS = 2;
+/** A Status comes each slot. A peer that is silent for longer is cut off, and no smaller block helps. */
+const SILENT_SLOTS = 1.5;
 
 export class Executor {
   /** Why each rejected block was, in case it is later justified (D3). */
@@ -127,8 +129,10 @@ export class Executor {
     const { tree, store, peers } = this.node;
     const { number, hash } = tree.head.header;
     const { maxTransactions } = store.params;
-    const behind = [...peers].filter(({ status }) => status.headNumber < number);
-    if (!this.isLagging || 3 * behind.length < peers.size) return maxTransactions;
+    const behind = [...peers].filter(({ status, silentMillis }) => {
+      return status.headNumber < number && silentMillis < SILENT_SLOTS * store.params.slotMillis;
+    });
+    if (!this.isLagging || 3 * behind.length < Math.max(peers.size, 1)) return maxTransactions;
     return Math.max(store.body(hash)!.length / 2, maxTransactions / 16);
   }
 

@@ -67,7 +67,7 @@ export class Node extends EventEmitter<Events> {
   /** Set if a signer holds the keys. */
   pairing?: Pairing;
   /** The network keeps this. */
-  peers: ReadonlySet<{ status: { headNumber: number } }> = new Set();
+  peers: ReadonlySet<{ status: { headNumber: number }; silentMillis: number }> = new Set();
 
   /** What listeners were last told. */
   readonly told: { head: Header; finalized: Header; voting: number; alarm: boolean };
