@@ -19,7 +19,7 @@ record Commons(
     this(
         service,
         workers,
-        new Throttle(workers, bulkWidth),
+        new Funnel(workers, bulkWidth),
         new Backlog(service),
         new SharedAnswers(service, System::nanoTime),
         new Semaphore(service.limits().subscriptions()));

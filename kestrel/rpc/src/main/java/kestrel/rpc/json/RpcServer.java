@@ -89,7 +89,7 @@ public final class RpcServer implements AutoCloseable {
 
   /** A scheduled task, unlike a plain one, runs only after the loop has looked at its sockets. */
   private static Executor oneTaskEachRound(EventLoop loop) {
-    return new Throttle(task -> loop.schedule(task, 0, TimeUnit.NANOSECONDS), 1);
+    return new Funnel(task -> loop.schedule(task, 0, TimeUnit.NANOSECONDS), 1);
   }
 
   /** Gives out places on the listener's thread, and so in the order in which clients came. */

@@ -1,0 +1,23 @@
+# Old blocks go a span at a time, behind the states
+
+**Problem.** States were pruned but blocks never were, so a node under full load grew by 2 TB a year.
+
+**Choice.** A background thread forgets whole spans of 128 blocks, so every span that is left still has its justification (F11).
+The default is 4,800 blocks: above the 4,096 that N11 demands, and eight hours, so a night's outage may need a join. A week would take 40 GB.
+
+The order of the writes is the only hard part. States and blocks are in two databases, and the state's follows behind without syncing.
+After a power cut it finishes its work by looking blocks up by number, and it discards a layer whose block it cannot find.
+So before a span goes, the state's database is synced, and no block goes that it could still have a state for. That is one more sync in 128 blocks.
+
+**Transactions by hash.** A plain index has random keys, and deleting from it means reading every old body again. Ours puts a span of 1,024 blocks before the hash.
+A search reads one key in each of six spans, and an old span goes in one range deletion. The price is that a search costs more the further back it reaches,
+so even an archive indexes only `kept_bodies` blocks. We did not build the plain index to compare.
+
+**"Must join" is a guess.** No message says what a peer has forgotten. The node says it when its head has stood still for 30 s while most peers are over 4,096 blocks ahead.
+It misses a smaller gap, which happens if every peer has itself joined lately.
+
+**Row files** are capped at 16,384, beyond which the smallest move into RocksDB. Merging them would be cheaper, but a file can hold only one update's rows.
+
+**What we saw.** With the store alone, 14,000 blocks of 2,000 transactions and no changes of state (an early experiment, one run): the chain's database grew to 2.3 GB
+by block 5,000. Sampled every 1,000 blocks from there, it held 2.1 to 2.5 GB, but once 3.2, in 34 to 48 files. We put that peak down to a compaction, without having looked.
+A whole node has not yet been run for that long.
