@@ -34,6 +34,7 @@ Our first cure took a draft to stand for its parent, and two of those three runs
 A hang can also cost the two slots twice: the author's signer waits on the draft, and only then do the others have a vote to wait on. We had expected five slots without finality at most, and one run in 2,000 took longer.
 That follows from the rule, since a node cannot be seen to hang on a block before it has it, so the simulator now allows a hang seven. The same run showed a real flaw: a draft was dropped after one slot,
 before the wait for a hung partner had ended, so a network of pairs with few keys each could go long without a block. Drafts now last three.
+That in turn let a stale draft be sealed alone: nobody had answered it, because finality had passed its slot, and the key had nothing else to sign for two slots. Such a draft is now dropped, and needs no answer.
 
 It also found a stall that we left. One node of a pair signs alone for a block that only it has, and then dies for good. That vote names a block that nobody can fetch, just as when a single node loses its disk.
 The simulator had let any number of pairs lose a node for good, which assumes more than the spec does, so it now counts such a pair among the f faulty members. Runs in which every node of one client dies on a block are unchanged.

@@ -124,10 +124,7 @@ public final class PairSigner {
   public void receive(int node, SignerMessage message) {
     Seat seat = seats.get(node);
     switch (message) {
-      case Progress progress -> {
-        seat.tell(progress);
-        noteLowest(progress);
-      }
+      case Progress progress -> progress(seat, progress);
       case Wish wish -> wish(seat, wish);
       case Consent(Hash id) -> consent(seat, id);
       case Reject reject -> reject(seat, reject);
@@ -178,6 +175,23 @@ public final class PairSigner {
   }
 
   // Wishes and consent (G2, G3).
+
+  /** A draft that finality has passed needs no answer, and a node must not go absent over it. */
+  private void progress(Seat seat, Progress progress) {
+    seat.tell(progress);
+    noteLowest(progress);
+    Seat partner = partnerOf(seat);
+    boolean hasDropped =
+        partner
+            .wishes
+            .values()
+            .removeIf(waiting ->
+                waiting.wish() instanceof WishSeal seal
+                    && seal.draft().header().slot() <= progress.finalizedSlot());
+    if (hasDropped && partner.wishes.isEmpty()) {
+      seat.noteAnswer();
+    }
+  }
 
   private void wish(Seat seat, Wish wish) {
     Seat partner = partnerOf(seat);

@@ -124,6 +124,16 @@ class PairSignerTest {
   }
 
   @Test
+  void aDraftThatFinalityHasPassedMakesNobodyAbsent() throws SignerException {
+    say(A, draft(7, 1));
+    say(B, new Progress(true, position(6), hash(2), 7));
+    pass(13_000);
+    say(A, wish(6, 1));
+    assertThat(heard(A, Sealed.class)).isEmpty();
+    assertThat(votes()).isEmpty();
+  }
+
+  @Test
   void whileNeitherIsCaughtUpEachStillChecksTheOther() throws SignerException {
     say(A, new Progress(false, position(5), GENESIS, 0));
     say(B, new Progress(false, position(5), GENESIS, 0));
