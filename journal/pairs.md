@@ -36,6 +36,8 @@ That follows from the rule, since a node cannot be seen to hang on a block befor
 before the wait for a hung partner had ended, so a network of pairs with few keys each could go long without a block. Drafts now last three.
 That in turn let a stale draft be sealed alone: nobody had answered it, because finality had passed its slot, and the key had nothing else to sign for two slots. Such a draft is now dropped, and needs no answer.
 
+One run found a key that never voted again. After its signer restarted it needed its new challenge echoed, its clock was too far behind for its heartbeats to serve, and the node had stopped asking peers for echoes once it was caught up. It now asks again.
+
 It also found a stall that we left. One node of a pair signs alone for a block that only it has, and then dies for good. That vote names a block that nobody can fetch, just as when a single node loses its disk.
 The simulator had let any number of pairs lose a node for good, which assumes more than the spec does, so it now counts such a pair among the f faulty members. Runs in which every node of one client dies on a block are unchanged.
 

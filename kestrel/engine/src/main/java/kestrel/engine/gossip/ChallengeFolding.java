@@ -75,11 +75,12 @@ public final class ChallengeFolding {
   }
 
   public void advance() {
-    if (askTimer.fires() && !context.consensus.isCaughtUp()) {
-      askTimer.after(context.slots(1));
-      if (context.consensus.needsEcho()) {
-        ask(ownAsk());
-      }
+    if (askTimer.fires() && context.consensus.needsEcho()) {
+      ask(ownAsk());
+    }
+    // A node that is caught up needs an echo again when its signer restarts (G5).
+    if (context.consensus.needsEcho() || !context.consensus.isCaughtUp()) {
+      askTimer.paced(context.slots(1));
     }
     if (foldTimer.fires() && !asks.isEmpty()) {
       fold();
