@@ -7,9 +7,7 @@ import { ROOT } from "../clients/repository.js";
 import { ATTACKS } from "./catalogue/index.js";
 import { NO_NAMESPACE } from "./catalogue/private-addresses.js";
 
-/** Their full forms still get through (docs/results/attacks.md). Each joins this test once mended. */
-const NOT_YET_WITHSTOOD = ["take-places", "rival-blocks"];
-const NAMES = ATTACKS.map(({ name }) => name).filter((name) => !NOT_YET_WITHSTOOD.includes(name));
+const NAMES = ATTACKS.map(({ name }) => name);
 
 test("both clients withstand the attacks' short forms", async (t) => {
   const folder = mkdtempSync(`${tmpdir()}/tessera-checks-`);

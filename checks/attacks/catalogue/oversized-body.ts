@@ -30,7 +30,7 @@ export const oversizedBody: Attack = {
     const peer = await scene.mustConnect({ onMessage });
     // On a busy machine the slot may be over before the target has asked.
     for (let turn = 0; turn < 3 && served.length === 0; turn++) {
-      const header = (await awaitTurn(scene))(root);
+      const header = (await awaitTurn(scene, { early: true }))(root);
       held.set(header.hash, { header, body });
       peer.send(wire.announce(header));
       await waitFor(ASKING_MILLIS, () => served.length > 0);

@@ -17,8 +17,13 @@ const MARGIN_MILLIS = 20;
 /**
  * Waits for the spare key's slot, and gives a way to seal children of the target's head. Until then
  * the key prevotes as others do, since a key that is not heard has the last turn (spec B8).
+ * With `early` it returns half a slot ahead, which leaves time to be asked for a body before a
+ * backup's block is final.
  */
-export async function awaitTurn(scene: Scene): Promise<(bodyRoot: Buffer) => wire.Header> {
+export async function awaitTurn(
+  scene: Scene,
+  { early = false } = {},
+): Promise<(bodyRoot: Buffer) => wire.Header> {
   const { network, target } = scene;
   const { members, spareKey, clock } = network;
   const voted = new Set<string>();
@@ -33,10 +38,10 @@ export async function awaitTurn(scene: Scene): Promise<(bodyRoot: Buffer) => wir
   });
   const slot = network.nextSpareSlot();
   // On a busy machine another author may still go first, so the head is taken before the slot.
-  await sleepUntil(slotStart(clock, slot - 0.2));
+  await sleepUntil(slotStart(clock, slot - (early ? 0.5 : 0.2)));
   const head = (await target.ask("tessera_status"))?.head;
   scene.mustHappen(head, "the target did not name its head");
-  await sleepUntil(slotStart(clock, slot) + MARGIN_MILLIS);
+  if (!early) await sleepUntil(slotStart(clock, slot) + MARGIN_MILLIS);
   voter.close();
   return (bodyRoot) => wire.makeHeader(head, slot, bodyRoot, spareKey);
 }
