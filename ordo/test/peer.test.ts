@@ -9,7 +9,7 @@ import { sealHeader, ZERO_HASH } from "../src/codec/block.js";
 import { AddressBook, originOf } from "../src/network/addresses.js";
 import { frame } from "../src/network/link.js";
 import { Peer } from "../src/network/peer.js";
-import { Share, SHARES } from "../src/steps.js";
+import { attentiveMillis, Share, SHARES } from "../src/steps.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
 import { member, until } from "./testnet.js";
 
@@ -42,6 +42,7 @@ test("an answer that was not asked for is not decoded", async () => {
 test("a peer is not silent while it waits for its turn, or while this node is stalled", async (context) => {
   const { peer, socket } = connect();
   await until("it has been silent", () => peer.silentMillis > 200);
+  const spokeMillis = attentiveMillis();
   SHARES.strangers.charge(10);
   socket.push(Buffer.of(1, 1, 0, 11));
   await breathe();
@@ -49,6 +50,7 @@ test("a peer is not silent while it waits for its turn, or while this node is st
 
   await until("it has had its turn", () => !socket.isPaused());
   const before = peer.silentMillis;
+  assert.ok(before <= attentiveMillis() - spokeMillis, "part of a message did not end its silence");
   context.mock.method(performance, "now", () => 1e9);
   assert.ok(peer.silentMillis - before < 100, "a stall here was held against it");
 });
