@@ -5,7 +5,7 @@ and how we knew of it, the options with their numbers, the choice, and what fail
 
 | About | Entries |
 |---|---|
-| The aim | [The main job](main-job-and-target.md), [the spec first](spec-first.md), [public formats](public-formats.md) |
+| The aim | [The main job](main-job-and-target.md), [the spec first](spec-first.md), [why it was amended](spec-amendments.md), [public formats](public-formats.md) |
 | Finality | [Voting at once](fast-finality.md), [backup authors](backup-authors.md), [which backup goes next](voters-first.md), [counting votes](counting-votes.md), [vote gossip](vote-gossip.md), [overload](overload.md), [conflicting finality](conflicting-finality.md) |
 | Never signing twice | [Coming back](coming-back.md), [freshness by challenge](freshness-by-challenge.md), [wrong clocks](wrong-clocks.md), [chain clocks that part](parted-clocks.md), [the order of signing](signing-order.md), [switching and shadowing](switching-and-shadowing.md), [a vote that nobody had](own-votes-dropped.md), [two nodes behind one signer](pairs.md), [a log in any order](signing-in-any-order.md) |
 | Execution | [The program](the-program.md), [the sandbox](sandbox.md), [the allocator](bump-allocator.md), [outcomes](outcomes-not-events.md), [fuel prices](fuel-prices.md), [running ahead](running-ahead.md), [replaying calls](replaying-calls.md), [confirming a rejection](confirming-a-rejection.md), [large blocks](large-blocks.md), [building the stake](building-stake.md), [a wallet's questions](queries.md) |
