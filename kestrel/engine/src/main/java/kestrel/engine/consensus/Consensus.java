@@ -125,7 +125,7 @@ public final class Consensus {
   /** G2. A mad partner can have far rounds signed, which must not be kept as own votes are. */
   public void arrived(SignerClient.Arrivals signatures) {
     for (Vote vote : signatures.votes) {
-      hold(List.of(vote), vote.ballot().position().round() <= position().round() + 1);
+      hear(hold(List.of(vote), vote.ballot().position().round() <= position().round() + 1));
     }
     heartbeats(signatures.heartbeats);
     signatures.sealed.forEach(block -> sealed(block.header()));
