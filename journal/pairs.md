@@ -41,6 +41,9 @@ One run found a key that never voted again. After its signer restarted it needed
 It also found a stall that we left. One node of a pair signs alone for a block that only it has, and then dies for good. That vote names a block that nobody can fetch, just as when a single node loses its disk.
 The simulator had let any number of pairs lose a node for good, which assumes more than the spec does, so it now counts such a pair among the f faulty members. Runs in which every node of one client dies on a block are unchanged.
 
+**What only the measurement found.** With no fault, pairs added 4 to 11 s to the p99, and only a tenth to a quarter of their blocks were on time. We blamed the saturated machine, and then TLS in the signer's cold JVM, but 360 KB crossed that in 50 ms.
+The blocks were late by whole windows. Voters go first (B8), and the votes that came back from the signer were not counted as heard, so each Kestrel gave its own keys the last turn. No promise of the simulator's is about being on time, so it could not see this. Mended, pairs add 0.4 to 0.6 s.
+
 **Naming the transaction.** Each node prints eight bytes for each transaction: a hash of its receipt and its writes. On real nodes, up to five prints differed in one small block, and a wrong fee can change the writes of those after it.
 So all that differ are left out of that slot's next draft, but only the first is left out from then on. Otherwise innocent transactions would be shunned for good.
 
