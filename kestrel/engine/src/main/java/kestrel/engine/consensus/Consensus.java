@@ -105,7 +105,7 @@ public final class Consensus {
     finalizing = new Finalizer(checkpoint, tree, votes, outbox);
     voting = new Voter(genesis.params(), tree, votes, keys, shadow, outbox);
     if (!limits.equals(EngineLimits.NONE)) {
-      keys.expectTwins();
+      keys.actAsRunningNode();
     }
     hold(saved.votes(), false);
     keys.repeatLoggedVotes();

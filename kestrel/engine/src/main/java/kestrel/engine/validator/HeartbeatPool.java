@@ -170,10 +170,13 @@ public final class HeartbeatPool {
   }
 
   private boolean isNear(Beat beat) {
-    long slot = clock.slot();
-    return slot >= 0
-        && ((beat.slot() >= slot - nearSlots && beat.slot() <= slot + nearSlots)
-            || (clock.isLed() && beat.slot() >= clock.finalizedSlot()));
+    return clock.slot() >= 0
+        && (agreesOnTheTime(beat) || (clock.isLed() && beat.slot() >= clock.finalizedSlot()));
+  }
+
+  /** A led node also holds heartbeats that do not, and those must not license a far seal (S4). */
+  boolean agreesOnTheTime(Beat beat) {
+    return Math.abs(beat.slot() - clock.slot()) <= nearSlots;
   }
 
   private static long slotOf(List<Held> held) {

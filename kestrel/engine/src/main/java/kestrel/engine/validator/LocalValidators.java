@@ -41,7 +41,7 @@ public final class LocalValidators {
   private final WriteSequencer writes;
   private final Map<Key, LocalValidator> keys = new TreeMap<>();
   private boolean failed;
-  private boolean expectsTwins;
+  private boolean isRunningNode;
 
   public LocalValidators(
       StartState start,
@@ -68,9 +68,9 @@ public final class LocalValidators {
     return failed || keys.values().stream().allMatch(own -> own.contested);
   }
 
-  /** A running node is more careful here than a conformance target (S6). */
-  public void expectTwins() {
-    expectsTwins = true;
+  /** A running node is more careful here than a conformance target (S4, S6). */
+  public void actAsRunningNode() {
+    isRunningNode = true;
   }
 
   public boolean hasFailed() {
@@ -126,7 +126,7 @@ public final class LocalValidators {
       return false;
     }
     return (own.voting && slot <= progress.slotByHead() + SLOTS_AHEAD)
-        || (own.log.trusted() && heartbeats.hasQuorum(_ -> true));
+        || (own.log.trusted() && heartbeats.hasQuorum(this::licensesSeal));
   }
 
   void seal(Key key, UnsealedHeader header) {
@@ -282,7 +282,11 @@ public final class LocalValidators {
    * seals differed. Each must first have sent a heartbeat that the other cannot mistake (S6).
    */
   private boolean mayComeBack(LocalValidator own) {
-    return !expectsTwins || own.hasShownItself || !isMember(own);
+    return !isRunningNode || own.hasShownItself || !isMember(own);
+  }
+
+  private boolean licensesSeal(Beat beat) {
+    return !isRunningNode || heartbeats.agreesOnTheTime(beat);
   }
 
   private boolean vouches(Beat beat) {
