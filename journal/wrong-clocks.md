@@ -47,10 +47,11 @@ A chain that is in the future and then stalls for longer than its lead has block
 
 `bin/sim-plants` caught all four new ones: `fresh-by-clock` in run 1, `never-led` in run 40, `no-folding` in run 1 and `own-seal-contested` in run 0.
 
-## A slot sealed twice, still open
+## A slot sealed twice
 
 At `722bd33`, `bin/lab sim --seed 20270105 --replay 3083` breaks "no double block", once in 4,000 runs. A node whose wall clock was an hour slow, and which was therefore led, restarted and sealed slot 28 while the true slot was 20.
 Its machine was then emptied. It rejoined with a slot floor of 27, and sealed slot 28 again when that came.
 
-This is the README's third way to sign twice, so the spec does not promise against it, but it needs less than we meant it to. By reading, a led node counts heartbeats of any slot toward S4's quorum, and more than f
-wrong clocks are enough to move its chain clock. Asking for t heartbeats that are really close to the slot should narrow it to a quorum of wrong clocks. That has not been tried, and the simulator's promise is left as it is.
+The cure for the stalls above had a led node hold heartbeats of any slot, and those also counted toward S4's quorum. Kestrel now counts only the ones that agree on the time, and that run seals nothing far ahead.
+It then had no violation in 8,000 runs of that seed. In 12,000 of seed 515, two missed the ten slots by a sixth of a slot or less, and both had passed before: that is the price.
+Ordo does not have this rule yet. With a quorum of wrong clocks, the README's third way to sign twice remains in both.
