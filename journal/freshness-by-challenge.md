@@ -43,7 +43,9 @@ chain, so a finalized slot leads the clock, which then runs slow until true time
 
 ## Wrong guesses
 
-- We first moved a led clock by whole slots. A node 500 ms slow then saw one block finalized "early", and ran 5.5 s fast.
+These were dropped on paper, before anything was built.
+
+- We first moved a led clock by whole slots. A node 500 ms slow could then see one block finalized "early", and would run 5.5 s fast.
 - We first let more than a third of the heartbeats justify a far slot. That is exactly four of ten.
 - A foreign vote was to renew the challenge each time. It is not needed: an earlier run is covered by the first challenge, and a twin that is running now gives itself away by naming a fresh block.
 
