@@ -21,8 +21,8 @@ and room for blocks of twice the target, which we would have to take from the 2,
 
 ## Five designs
 
-`node runtime/dist/tools/floods/main.js` plays each against eighteen cases, with one pool that every author sees. For five minutes 6,000 senders offer three times what blocks hold,
-up to 16 times the base price. Wallets send 330 payments a slot, a fifth of them from twenty busy ones. All figures here are from this **model**, with seed 1.
+`node runtime/dist/tools/floods/main.js` plays each against twenty-two cases, with one pool that every author sees. For five minutes 6,000 senders offer three times what blocks hold,
+up to 16 times the base price. Wallets send 330 payments a slot, a fifth of them from twenty busy ones. All figures here are from this **model**, with seed 1. This section's are from its first version (`eb5758e0`), which sent no applications' puts.
 
 | Design | A transaction pays | Goes first | The price counts |
 |---|---|---|---|
@@ -92,10 +92,9 @@ Floods that were written separately found four faults, and the model had none of
 
 ## Whole steps
 
-**Tried, and not shipped:** it came too late for the whole suite of tests. The priority's low half is the tip itself, so a flood that adds one unit to a fee of 200 million goes before every wallet of its rank.
-The variant, last at `b7e2fd0d`, drops that half: `priority = max(level + lead, 0) × 2^32`. Equals then take turns. A replacement must rise by a step, an eighth of the fee, much as Ethereum's pools ask for a tenth. The state is not affected.
-To redo it, change `priority` in `runtime/assembly/bid.ts`, the README's formula, the two tests that expect the low half and the build's hashes, and run `bin/vectors`.
-`empty-blocks` and `ghost-tips` must then tip five fees, and not one unit, to go before payments.
+The priority's low half used to be the tip itself, so a flood that added one unit to a fee of 200 million went before every wallet of its rank.
+Now only a tip's whole steps count. A replacement must rise by a step, an eighth of the fee, much as Ethereum's pools ask for a tenth. The state is not affected.
+The figures below are from `e6592851`, before the two changes that follow.
 
 | The flood | Ordinary payments | Tips break ties | Whole steps |
 |---|---|---|---|
@@ -117,18 +116,51 @@ No put got through `tipping-transfers`. Before, none did in one run, and 59% in 
 
 We first blamed the price, since a payment ranks behind all that arrive after the price has changed. That is not needed: in a run of `lost-slots` that lost 778 payments, the price never moved.
 
-The cause is X11's turns. Ten lost slots leave 18,000 payments, which drain at 200 a block, so the pool counts as flooded for sixty blocks. Meanwhile a sender with one payment goes before one with several, whose queue then grows, and keeps it last.
+The cause was X11's [turns](sharing-a-queue.md), which applied while over three blocks' worth was pooled. Ten lost slots leave 18,000 payments, which drain at 200 a block, so that lasted sixty blocks. Meanwhile a sender with one payment went before one with several, whose queue then grew, and kept it last.
 On real nodes a block's median wait fell to 5 s while its longest rose to 297 s in one run and 371 s in another. Once the pool was no longer flooded, all waits fell to 18 s. An era ends after 384 s, so whether any expire is chance. One that does strands its sender's later ones.
 
-**The system is at fault, and not the load,** which order of arrival serves in about a minute. We patched the model to send 1,800 payments a slot from 24,000 senders, with a skew of 0.5 and one seed:
+**The system was at fault, and not the load,** which order of arrival serves in about a minute. The model now has outages, with 1,800 payments a slot from 24,000 skewed senders.
+Each design below is named as `main.js` takes it. The outages show the p99 in seconds, or the share that never got in. The floods, all of transfers, show the share of ordinary payments that took over 30 s.
 
-| Among equals | Never finalized | Longest wait of the rest | Over 30 s in a flood of transfers; signed again |
-|---|---|---|---|
-| Turns, and the fewest pooled first (X11) | 2,185, and 4,105 with no skew | 427 s | 20%; 20% |
-| Turns alone | 1,127 | 404 s | 34%; 87% |
-| Order of arrival | 0 | 68 s | 34%; 87% |
-| X11, but what has waited 32 slots goes first | 0 | 200 s | 20%; 38% |
-| X11, but flooded only beyond ten blocks' worth | 0 | 68 s | 19%; 20% |
+| Among equals | Ten lost slots | Thirty | 6,000 senders | Signing again | 30,000 senders | 20 senders, beside 90% load |
+|---|---|---|---|---|---|---|
+| `whole steps`: turns, beyond three blocks' worth | 1% never | 6% never | 21% | 21% | 24% | 1% |
+| `ten blocks`: turns, beyond ten | 65 | 6% never | 20% | 20% | 24% | 9% |
+| `arrival` | 65 | 185 | 34% | 87% | 34% | 34% |
+| `aged`: turns, but what has waited 32 slots goes first | 199 | 200 | 20% | 39% | 24% | 1% |
+| `quarters`: one place to the oldest, then three to the sender with fewest pooled | 139 | 3% never | 20% | 20% | 32% | 5% |
+| **`halves`**: one and one | 70 | 259 | 20% | 20% | 34% | 20% |
 
-The last looks free, but only moves the edge: a longer outage crosses it, and a flood that stays just under it makes every wallet wait a minute, where now it is 18 s.
-Either cure changes both clients' pools, and neither has run on real nodes, so X11 stands and this is [a known issue](../docs/known-issues.md#fees-and-floods).
+**We chose halves.** A larger threshold only moves the edge. Ageing has none, but it makes busy senders wait 200 s after any long outage, gives whole blocks to a flood that has aged, and adds a constant.
+Halves has no threshold, no clock and no turns, so X11 lost a term and a line. Nobody waits much more than twice as long as in order of arrival.
+
+**It costs something.** The last column is why we [once rejected it](sharing-a-queue.md): a flood of equal rank gets half of each block, however few its senders, and that hurts once wallets need more than the other half.
+But accounts are cheap, and a flood from many always did that harm. An outage needs no attacker.
+Applications also lose a little when a flood of puts is short of fuel: 33% of theirs were late, where 3% had been.
+
+On real nodes, three runs of `lost-slots` then finalized every payment, and the longest wait was 93 s.
+
+Gossip had to follow. A Kestrel that holds two blocks' worth leaves the rest where it was submitted, and offers went to senders in turn, which would have starved the same senders on the way. Now the oldest of equals is offered first (spec N9).
+
+## A put in a flood of transfers
+
+The lead that takes payments past a flood of puts also took a flood of transfers past every put, though a put pays twice as much for its place. **One order cannot serve both.**
+Whichever kind it puts first can fill every block, and if the two tie, busy wallets starve behind puts. The shares that took over 30 s, in the model:
+
+| | Puts, behind transfers | The same, signed again | Payments, behind puts that tip half a fee | Payments with no expiry, behind puts |
+|---|---|---|---|---|
+| `halves` | 100% | 100% | 0 | 0 |
+| `short lead`: one step, so that a newer put passes a backlog | 22% | 88% | 41% | 20% |
+| **`shipped`**: a block's last places have a second order | 0 | 0 | 0 | 0 |
+
+The second order is the priority's low half, which whole steps had left empty, and in it the heavier call has the lead. No format changed, and no state. The payments' figures hardly moved.
+
+- **The places are the last,** because only then are places what is short. Were they spread through the block, two calls of the greatest weight could take a block's fuel from the payments.
+- **They are a sixty-fourth,** which is what a busy block may lack. We first shipped a sixteenth, and gave the lead only to a current call. An attack that was written separately sent calls that grew old in the pool, and kept their rank.
+  With 32 of those no block was busy, so a flood of transfers could shut out every untipped payment at the base price for ever. Counting a block busy at 15/16 would keep 125 places, but changes the state, and every flood's course. We have not tried it.
+- **Only a transfer has the lead, and no longer its weight.** A loop of that weight burned more fuel, so a flood of them filled each block before its last places began, and none of 46 puts got in.
+- **They are not blind to priority.** Giving them to the smallest senders would need nothing of the program, but anyone with many accounts could then have them at the base price. We did not build that.
+- **A peer's `least_priority` had to ask in both orders** (spec N13), or a put never reaches an author whose pool is stocked with transfers. The model, with its one pool, does not show that.
+
+On real nodes every put then got through `tipping-transfers`, with a p99 of 7.7 s, and through `transfers`, with 12 s. With 31 places, the first was 8.9 s.
+What a full pool drops still goes by the whole priority. A put is then safe only as a small sender's.

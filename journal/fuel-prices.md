@@ -38,7 +38,7 @@ stayed at 8,000.
 **Signatures that only ZIP-215 accepts** take the exact verifier: 3.6 times the transfers on Ordo in the
 first run, and 3.2 on Kestrel. That first run signed with zero scalars, which may flatter it; the others use
 full ones. A price cannot tell these signatures from others without writing one library's quirks into
-the spec, and pricing all of them so would cut the block's transfers. We left it.
+the spec, and pricing all of them so would cut the block's transfers. We left it, [and later made them cheaper](#slow-signatures).
 
 **Depth is not priced.** Keys that each extend the last put a value under hundreds of branches, and a
 write there rehashes them all: 3.8 ms on Ordo, against 0.22 ms for a whole transfer. The body has room
@@ -50,3 +50,29 @@ as not promised. A program meant for the public would hash its users' keys.
 
 On the 40 GB state a read can miss every cache: [those blocks](replaying-calls.md#blocks-made-to-spoil-it) came later. Not measured: blocks full of
 upgrades, which only the authority can send.
+
+## Slow signatures
+
+*2027-01-05.* `bin/attack costly-blocks` was breached once: Kestrel took 5.2 times the transfers for odd signatures, and just over 5 for sr25519 ones. Fuel cannot cure that, since it is the count of 2,000 that fills such a block, and sr25519 wallets must be able to fill one.
+Both paths used a small Java library of curve arithmetic, which took five to six times as long as an honest signature. These are microseconds of one core, once compiled:
+
+| Signature | Before | Now | By |
+|---|---|---|---|
+| Honest Ed25519 | 42 | 43 | Corretto |
+| Odd or false, with ordinary points | 224 | 130 | BouncyCastle, after Corretto refuses it. Its equation is E7's, so its "no" is final too |
+| With a point that is unreduced, or of small order | Up to 224 | 183 | The small library alone |
+| sr25519 | 250 | 116 | libsodium's Ristretto255, which needs no JIT |
+
+The attack's odd signatures all had ordinary points, so it would now have missed the slowest path. We added unreduced ones, which are [its costliest blocks](../docs/results/floods.md#the-costliest-blocks).
+Trusting BouncyCastle's "no" makes a stricter version of it a fork, so a test tries every part of small order in the key and in R.
+
+- **We did not write our own curve arithmetic,** though we expected about 60 µs from it.
+- **Nothing is warmed.** The first 2,000 signatures through either Java library took about 0.35 s on three cores, where later ones took 0.12 to 0.25. Lower thresholds, no inlining and compiling in the foreground each left that as it was, or made it worse.
+  Warming both at each start would add to a restart, which is already too slow, to save a quarter of a second once.
+- **One block of bad proofs had taken 11 times the transfers.** We did not find why. It did not recur in 30 such blocks, and no pause of the collector in another run was over 63 ms.
+
+## Counting Ordo's disk
+
+The attacks counted all that a client wrote for a block and a reopening. Ordo then rewrites most of its database, so transfers came to 44 to 100 MB, and hardly any block could fail beside them.
+Counting without a reopening failed the other way: Ordo puts its writes off, and most blocks came to nothing. The growth of the folder, once the process has stopped writing, is steady: 3.0 to 3.2 MB for Ordo's transfers, and 3.7 to 4.0 for Kestrel's.
+Both counts are now judged, since growth alone would miss a database that rewrites in place. The crafted tries had seemed to cost Ordo half as much as transfers, and in truth cost it nearly four times as much.

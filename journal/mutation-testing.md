@@ -19,3 +19,7 @@ The new tests are mostly tables in which exactly one thing is wrong, with a row 
 
 **What failed.** We deleted `State.contains` as dead, because no test reached it, and broke the lab, which uses it. Shards of equal code took from 14 to 31 minutes, since a survivor in the trie meets nearly every test.
 PIT reports in order, so one slow class holds back all results after it, and we had to cut the last run short. It then marked the untried mutants as errors, which our script at first counted as kills.
+
+**The last open survivors.** Of the last 80, 34 were in a joining node's connections, which could be tested only through real sockets and real seconds.
+Waiting out 20 s in a test was the other option. We moved the rules into `SyncLinks`, which is handed its network and counts ticks, and its new tests take about a second.
+Classes that had changed since the list was made had 26 new survivors that needed a test, so a list ages in hours while the code moves.

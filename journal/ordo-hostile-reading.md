@@ -55,3 +55,24 @@ In return it also gives way while a vote waits for the disk, and its rest ends w
 | From a slot's start to finality, the worst | 1.0 s | 1.4 s |
 
 This moves the limit and does not remove it. A flood that takes over three quarters of a core to validate brings the wait back.
+
+## A second reading
+
+It looked for lost data, double signatures and halts under the newest rules. It found no way to sign twice.
+
+| What | Now |
+|---|---|
+| A program whose `nonce` entry aborts makes valid blocks, but ended every node that asked it, and again at each start if the node kept a transaction | The pool goes by `validate` alone, and the RPC gives an error |
+| A node behind a signer saved the rounds before each draft. With a lost chain, that replaced what its votes needed | Only votes and rejoining save |
+| An expired transaction's watch stayed open while a lower nonce of its sender waited for room in the pool | The review goes on past that one |
+| A node with no keys did not open its saved rounds | It does, if they are there |
+
+**A node whose peers have pruned its chain** now says so. Our first test was that the head had stood still. That never fired, because such a node's keys go on authoring on genesis
+while a quorum's heartbeats bear out the time. The node now asks its vetted peers for the block after F, once F has stood behind theirs for ten slots.
+Both ways out, a copied chain folder and a peer with every block, were run beside a Kestrel that had joined without history, in a stall that needed the node's keys.
+
+**Late subscribers** are only partly mended. While clients give way to a vote, a slice of 8 ms was followed by a rest of 120 ms, which every client had to wait out. Slices are now 1 ms there.
+But `watch-flood --deep` still gave 98 to 179 ms in five runs, against 114 ms in one run before, with twelve nodes on four cores and a load average of 65 to 90.
+A trace showed the process stalled for 40 to 110 ms at a time as each block came. Such a stall within a slice is also charged as the clients' work.
+
+**The test of a huge answer** failed under load because its own peer took 16 s to encode the answer, and was dropped as silent. It now has slots of an hour.

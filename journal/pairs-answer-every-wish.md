@@ -51,6 +51,42 @@ Among hundreds of pairs every block is some pair's first, so the first draft now
 - **Durable bans,** their confirmations, and the command that lifted them. A running node refuses again, so a ban need only outlast a crash, in the signer's memory. It is an answer to a wish, so there is nothing to flood.
 - **Floors in `Rejoined`.** See below.
 
+## A pair with nothing to sign
+
+Twelve of 72,000 simulated runs failed. We had put most down to waits that add up when nodes hang one after another, and expected to need a shorter wait. That was the wrong guess.
+In all five hangs that we read, **the last pair to wait was out of the set** when its node hung. It had no wishes, so nothing showed the hang until its votes were needed.
+A deaf node in such a pair asked for nothing either, and was 17 blocks behind when its key was seated.
+
+| Option | Why not |
+|---|---|
+| A node is late while its F is behind its partner's | A node that overstates its F could then sign alone |
+| A node says in Progress that it is busy | Two nodes on one slow machine would both be late. And it does nothing for a deaf one |
+| Out of the set, wish for a prevote with no keys | Written first, and dropped for the run below |
+| **Wish for each new head, as a proposal with no keys** | Chosen. It needs no new message and no new kind of lateness, and costs one wish and its answers for each block |
+
+The run that decided it (seed 24002, run 28285, at `eb5758e0`) had three rival change blocks. No vote names a block above one, so a deaf node never learnt which had been built on, and held its pair to another, round after round.
+
+A hang can still cost two waits, of 3 s each. The author's signer waits on the draft, and no other node can hang on that block before it is sealed.
+
+Three smaller faults were mended with it:
+
+- **The wire's time counted as lateness.** A node was late from the moment that the signer passed on a block until its next Ask came, which is half of each round trip. It now has T/4, as for a wish.
+- **Only the node closed a silent connection.** If just its own direction was dead, it went on hearing the signer, and never dialled again. Both ends now use the same limit.
+- **A floor could rise past the saved rounds.** The signer took it from where the nodes stood, which might be rounds after their Rejoined. A power cut could then bar the key from a round that needed it. The floor now comes from the positions of the Rejoined themselves.
+  We first asked for both at one position, and two nodes whose slots were out of phase never managed that.
+
+The storm of requests was the simulator's. In 64 s of that run the nodes were sent 30,507 offers and made 26,908 requests, which its strangers echoed to all as 4 million.
+
+## A pair hid its own twin
+
+Once the simulator judged a pair's twin in every run, it showed both voting, although they could hear each other. A node held two heartbeats of a key for a slot, and a pair's two nodes took both places.
+
+| Option | Why not |
+|---|---|
+| After a start, a pair listens a slot longer, since the twin answers again | Tried, at `4972b1c2`. In a stall both nodes beat in every slot, and hid that answer too (seed 240011, run 884, at `74bcab59`). It also cost a block after a start |
+| The signer signs one heartbeat for a key and slot | Each node needs its own challenge echoed, and the slower would starve |
+| **Hold three** | Chosen. A faulty member can cause half as many heartbeats again, and an echo needs a bound, since 1,000 members could now overfill it |
+
 ## Three simulated runs that had been left open
 
 None fails at `c016f4d`, where the dice fall differently. The last two were replayed at `28823b5`. We found no commit at which the first fails, so its cause is from the code and the earlier note.
@@ -60,3 +96,34 @@ None fails at `c016f4d`, where the dice fall differently. The last two were repl
 | 9551, 1727 | The signer kept a node's last word on the floors, which was a lie, and nothing replaced it | A node says only that it has rejoined. The floors come from where both nodes stand at that moment, once they agree |
 | 9541, 4562 | A liar set a far floor while its partner was restarting. The log took it, the mirror's write failed, and the signer died, so the watcher never saw that step, and did not know that two faults had met | The watcher looks at failed steps too. The key is still locked by those two faults |
 | 2, 4071 | A node's clock was most of a slot slow, so only a slow author echoed its heartbeats, and that author's blocks always lost | The run passes with the change of `eb9824c`, which asks peers for an echo |
+
+## Twins, floods and late alarms
+
+The guide had been weakened to fit the signer. We mended the signer instead, and [measured it](../docs/results/pairs.md#floods-false-refusals-and-the-alarm).
+
+**Twins.** A node of a pair ignored every heartbeat of its keys, since most are its partner's. With twins as the only fault, both sealed a slot in 1 of 1,000 simulated runs, and afterwards in none of 1,600. That is too rare to prove much, so `TwinsTest` checks the answer itself.
+
+| How to tell a twin from the partner | Verdict |
+|---|---|
+| Mark the pair's challenges with the signer's run | A fold cannot carry the mark |
+| Have the signer tell each node what it signs for the other | Gossip can outrun that, and a node would give its key up to its own partner |
+| **Have the node ask the signer about each heartbeat** | Chosen. The signer knows of a heartbeat before anyone else can, so there is no race |
+
+Those runs also found a fault that has nothing to do with twins. Folds come a slot apart, so once they fell in a slot's last moments they always did, and no block echoed one. Such a fold now waits for the next slot.
+
+**Floods.** Our first flood, of Progress, changed nothing, because that costs the signer nothing. A flood of requests for signatures did: the flooder's own answers waited behind it.
+Reading it more slowly would only have made those later. So a node that is over its share is absent at once, and then read slowly.
+Bytes do not count, because a node could put its partner over such a share by asking for large blocks.
+
+**Bans.** Letting old bans expire by finality would trust the wisher's word for a block's number. So none gives way, and a node that fills the table is no longer signed for alone.
+
+**Work.** Charging a wisher for its partner's time would also punish a sound node with a slow partner. One draft at a time is enough: each that is executed ends in a seal, or in a dispute, where work is not lateness.
+
+**The alarm.** Where others finalize, a draft is gone within a third of a slot, so no timer of a slot and a quarter could see it. The lost slot is itself the sign, since a wisher concedes a draft that has lost fairly.
+
+**What a second reader broke.** The signer remembered each node's last 256 statements of any kind. A Kestrel that asked for 300 secrets after each heartbeat so made its own heartbeats a stranger's. After the signer's restart its Ordo gave the key up,
+and when the Kestrels exited the chain stood for 29 and 33 s, until they were back. Remembering only heartbeats would not do, since a flood of those did the same. So the signer signs no more of them than it can remember.
+And with a full table of bans, the alarm ended 16 slots after the refusing node had gone, while the key stayed silent. So it did when a node refused a precommit and then crashed. It now lasts as long as the silence.
+Both stalls remain, because the signer cannot tell those refusals from true ones.
+
+All this made the signer's rules about 100 lines longer, where we had hoped to shorten them.

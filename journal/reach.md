@@ -48,3 +48,28 @@ Now only what a vote stands on is saved, since nobody has acted on the rest, and
 A lookup is not a turn, either. 66 members' votes for hashes that do not exist used up every request, since lookups were walked in a fixed order and the early ones retried each slot. They now go by how long each has been idle.
 
 The cure for the saved rounds took two tries. The first left each saved header in the chain database too, and read back every header of any file that one thin header kept alive.
+
+## Bodies and live headers need a bound too
+
+*2027-01-05.* The reach bounds the headers that a vote needs. A third attempt to break the rules went round it in two ways.
+
+| Attack | Before | Cure | After |
+|---|---|---|---|
+| 199 of 601 members each vote for another costly, invalid block of one author. Being needed, each became live, and was fetched and executed ahead of the honest block | Finality lagged by 7 slots in Kestrel, and by 13 in Ordo with 30 of 100 | A vote counts without its target's body. An author's third body for a slot is fetched only if more than f back it, or it is built on (F10) | A lag of 1 in Kestrel, with 10,000 rivals in 14 slots |
+| In a stall, one member announces a set of its own keys, and piles 72 kB headers of past slots under it. Each brought in 16 ancestors | Up to 39 MB for each slot of the stall. Kestrel ran out of heap, and then hung | A crowded tree takes one block for each proven author and slot, with no more ancestors than a vote could reach. The JVM now exits when it is out of heap | 1.5 GB sent, and the process stayed under 1 GB |
+
+Both figures after the cure are from its first form, which the paragraphs below replace.
+
+The first form of the first cure drew the line at two blocks, and gave the others no turn. The simulator found a halt within 2,000 runs: an honest chain ran through a surplus change block, whose children
+have no proven author, and which no vote could reach. So now one surplus block is tried every T, and Kestrel draws the line at four, since two also split more rounds.
+
+Nor did it limit bodies: three faulty members of ten made Kestrel store 110 MB of junk for each slot of a stall. Now a surplus body is fetched only once its parent is valid, and none above a rejected block.
+
+A fourth attempt made the surplus blocks valid. After a cut of 12 slots, three faulty members of ten gave Kestrel more work than it could do, and finality had not returned after 265 s, since blocks were executed in order of arrival.
+Limiting what comes in had been the wrong half of the problem. Now an author's first block for a slot, and a backed one, go at once, and the rest one at a time, those most built on first.
+We did not skip blocks that cannot move the head, since a node in a pair must judge whatever its partner wishes.
+
+The same person broke that within a quarter of an hour, twice. For a node that is behind, every slot is a past one, so first blocks alone held it to 12 blocks in 90 s. And valid surplus chains made it store 300 MB for each slot of a stall.
+Both cures took something away: a first block of a past slot is no longer urgent, and being built on no longer gets a surplus body fetched, but only moves it up the turns.
+
+We thought of evicting live headers instead. That gives no hard bound either, since faulty authors can make their blocks valid. So the tree still grows in a stall: by arithmetic, by about 400 kB a slot at worst with a third of the members faulty.

@@ -61,7 +61,7 @@ Four allowances replace one. Within a kind the oldest seat goes first, and a rot
 ## Fuel
 
 An election makes at most 32 changes of each kind. The costliest that we could build has 1,000 seats, 900 offenders, every allowance used and a queue 28 branches deep. Its `end` takes 149 million fuel in both clients (`checks/attacks/elections.test.ts`).
-The first version took 219 million, because it compared the two lists key by key.
+With [a queue of 32 places](#free-answers) it takes 111 million. The first version took 219 million, because it compared the two lists key by key.
 
 The price is that offenders no longer go at once, and that a great many go over several epochs. Their stake is burned at once all the same.
 
@@ -69,3 +69,24 @@ The price is that offenders no longer go at once, and that a great many go over 
 
 Every report first had the same priority, and ties go to the first arrival. Someone who had not written it registered 440 candidates of the least stake, on a network with blocks of 40, and had them answer late in each roll call.
 The members whose turn came last were never heard, were evicted while they ran, and their seats went to the stranger, who then stopped finality. A seated owner's answer now outranks every candidate's, and candidates' rank by stake.
+
+## Free answers
+
+That rank had a price. Answers pay no fee and go before every payment, so 18,000 candidates, at 1 TSR each that is only locked, could fill all nine blocks of a roll call. In a test of the program, a block took every answer that it was offered.
+
+| Option | Why not, or why |
+|---|---|
+| Rank candidates below payments | Any flood then keeps newcomers out |
+| Refuse a stake that is below the poorest seat's | A free seat can go to any stake, and the election itself frees seats |
+| Charge for an answer | It would still outrank any tip |
+| Take 32 candidates' answers in each block | The rest stay valid, and every author must try them again |
+| Walk the queue in the trie, and refuse what is behind its 32nd place | Candidates choose the keys, and so the tolls. A deep queue could make a newcomer's answer run out of fuel |
+| **The queue is one value with 32 places, and an answer that cannot enter it is refused** | Chosen. An election never read further, so it seats the same stakes. The trie's ranking is gone |
+
+Two more rules were needed, both found on paper.
+
+- **Those in a full queue cannot withdraw.** Otherwise 32 rich accounts answer, turn everyone away, and step down before the election, at no cost. Now they can keep a newcomer out only by standing, as they always could.
+- **An answer's priority is its whole stake.** It had dropped the low 32 bits. A crowd could then arrive in rising order at one priority, and each would have pushed the last out.
+
+Offered 18,000 answers and then 2,000 payments, the conformance target of each client built a block of 32 answers and 1,968 payments. Refusing costs time, though no signature is checked.
+On a busy machine Kestrel took 1.3 and 2.7 s, against 0.6 for the payments alone, and Ordo 4.4 and 4.9 s, against 1.2.

@@ -24,9 +24,25 @@ With that, 400 runs of `lost-chains,partition,crash,deaths`, which lose 4,300 ch
 ## What was easy to get wrong
 
 - **The position must wait for the chain.** A node that enters its saved round with a lower F cannot place the last round's votes. Its estimate is then too low, and it may vote against a finalized block.
-  We first meant to drop the position, and let the saved votes bring the node back by Jump. But a round that was completable need not stay so once F has moved past a faulty member's precommit. So F's number is saved too, and the round is entered when F reaches it.
+  We first meant to drop the position, and let the saved votes bring the node back by Jump. But a round that was completable did not then stay so once F had moved past a faulty member's precommit. So F's number is saved too, and the round is entered when F reaches it.
 - **One save can be larger than memory.** After a stall of two hours the next vote names 1,200 blocks. They are written in records of 4 MiB, to files that are deleted whole once finality has passed them, so nothing is ever copied to compact.
 - **A killed process leaves unsynced records** that the next one reads, takes for saved, and does not write again. Opening now syncs them.
+
+## What broke it
+
+Someone who had written none of this found three more halts on real processes. All three were the spec's.
+
+| Halt | Cause | Cure |
+|---|---|---|
+| Two faulty members of ten, and no loss at all | One site left a round, and F then moved to a rival of that round's ghost. A faulty precommit for the rival's child made the round incompletable, so a site two rounds behind could never follow | Settled prevotes also make a round completable (F4). A block that t prevotes oppose cannot be finalized in that round |
+| One lost chain | The only node that had seen a set end voted in the next, and lost the justification. Its key could not vote in the old set again | That justification, and F's, are saved with the rounds |
+| One lost chain, and a faulty vote | A saved dead header named an old finalized block as its parent. With F back at genesis it was checked, and discarded | A saved header waits until it is dead again |
+
+We had seen the first coming, as the list above shows, and cured it only for a node that restarts. The lesson is to state the property: a completable round stays so.
+`FollowingRoundsTest` holds random rounds to that, and fails at its 165th under the old rule. Jumping to the round of any justification would have been unsafe, since a justification may name a block below the round's estimate.
+
+The simulator had missed the second because it always spared some node that had *finalized* every block. Now it is enough that some node has saved them, and a chain may be lost just after a vote.
+We first saved only the handover's justification, reasoning that within a set the saved votes would finalize F again. The same person showed within minutes that one faulty member can prevent that, so F's is saved too.
 
 ## What it costs
 

@@ -12,9 +12,11 @@ But the p99 of the two faults was 30 and 31 s. Traffic is uneven, and with turns
 | Always take turns | A few senders bear the whole queue |
 | Always take the oldest | Whoever fills the pool makes everyone wait 30 blocks |
 | Half of each block by either rule | In a flood, honest senders get little more than half a block, and at peak they need nine tenths |
-| The oldest, but turns while over three blocks' worth is pooled | Chosen (X11) |
+| The oldest, but turns while over three blocks' worth is pooled | Chosen at first |
 
 A sender can now delay others of its own priority by up to two slots, by keeping just under three blocks' worth pooled. It pays the fees of full blocks to do so, and any tip gets past it.
 After a long outage the queue is longer than three blocks, and the busiest senders again bear most of it until it has shrunk.
 
-[docs/results/outages.md](../docs/results/outages.md) has the figures with the new rule.
+[docs/results/outages.md](../docs/results/outages.md) has the figures with that rule.
+
+**Later** that proved worse than it sounds: after ten lost slots, the busiest senders' payments expired. X11 now gives half of each block to either rule, and [the comparison](fees-in-a-flood.md#why-payments-expire-after-an-outage) says what that costs.

@@ -30,11 +30,12 @@ groups:
         annotations:
           summary: "The two clients of a pair disagree. The /health of {{ $labels.instance }} says on what."
       - alert: KestrelPairOnOneClient
-        expr: kestrel_condition{condition="one_client"} == 1 or kestrel_signer_present_nodes < kestrel_signer_nodes
+        # A share of the time, so that a node which keeps coming and going counts too.
+        expr: avg_over_time(kestrel_condition{condition="one_client"}[10m]) > 0.1 or avg_over_time(kestrel_signer_one_client[10m]) > 0.1
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "A node of the pair of {{ $labels.instance }} is absent, so the other signs unchecked."
+          summary: "The pair of {{ $labels.instance }} has run on one client, unchecked, for over a minute of the last ten."
       - alert: KestrelSignerUntrusted
         expr: kestrel_signer_untrusted_keys > 0
         for: 5m

@@ -14,8 +14,6 @@ import { bytes, call, Signer, TSR } from "./protocol/transactions.js";
 
 const EPOCH = 4;
 const STAKE = 1000n * TSR;
-/** Stakes just below this can branch at each of 28 nibbles, which makes the queue's keys deep. */
-const DEEP_STAKE = 2n ** 116n - 1n;
 
 /** An account, and the voting key whose node it runs. */
 class Staker {
@@ -132,8 +130,8 @@ const keysOf = (group: Staker[]) => group.map(({ key }) => key);
 test("the costliest elections of 1,000 seats leave a third of the fuel", async (context) => {
   const members = stakers("member", 1000);
   const [offenders, rotating] = [members.slice(0, 900), members.slice(900, 932)];
-  const deep = (index: number) => DEEP_STAKE - (index < 28 ? 16n ** BigInt(index) : 0n);
-  const candidates = stakers("candidate", 128, deep);
+  // Each pushes all those before it down the queue.
+  const candidates = stakers("candidate", 128, (index) => 2n * STAKE + BigInt(index));
   const spares = rotating.map((one) => one.keyAfter(0));
   const chain = await Chain.start(context, members, candidates, spares);
 

@@ -25,12 +25,14 @@ test("each target is met at its limit, and missed just past it", () => {
 });
 
 test("a block may cost five blocks of transfers and a third of a slot, or under any program half", () => {
-  const transfers = { millis: 400, diskBytes: 10 };
+  const transfers = { millis: 400, diskBytes: 10, keptBytes: 2 };
   const row = { block: "", client: "ordo", transactions: 1, fuel: 1, worstMillis: 0 } as const;
   const excesses = (changes: object) =>
-    excessCosts({ ...row, millis: 2000, diskBytes: 50, transfers, ...changes }).length;
+    excessCosts({ ...row, millis: 2000, diskBytes: 50, keptBytes: 10, transfers, ...changes })
+      .length;
   assert.equal(excesses({}), 0);
   assert.equal(excesses({ diskBytes: 51 }), 1);
+  assert.equal(excesses({ keptBytes: 11 }), 1);
   assert.equal(excesses({ millis: 2001 }), 2);
   assert.equal(excesses({ millis: 3000, transfers: undefined }), 0);
   assert.equal(excesses({ millis: 3001, transfers: undefined }), 1);

@@ -563,6 +563,10 @@ const LIES: Record<string, Record<string, Doctor>> = {
     },
     "it is lost, and then expires": (story) =>
       accept(story, { transaction: mortal, t: time(HEALED, 600), updates: ["ready", "invalid"] }),
+    "it is lost, and expires in less than a deadline": (story) => {
+      story.record.manifest.deadlines.finality_millis = time(LAST) - time(0);
+      accept(story, { transaction: mortal });
+    },
     "it is dropped at once": (story) => accept(story, { updates: ["ready", "dropped"] }),
     "it is dropped, and finalized when it is sent again": (story) =>
       accept(story, { transaction: main[5].transactions[0], updates: ["ready", "dropped"] }),
@@ -681,6 +685,10 @@ const ALIBIS: Record<string, Doctor> = {
       t: time(HEALED, 600),
       updates: ["ready", "invalid"],
     }),
+  "one has under a quarter of its era and three blocks before a partition outlasts it": (story) => {
+    story.record.manifest.deadlines.finality_millis = time(LAST) - time(0);
+    accept(story, { transaction: mortal, sent: time(3) });
+  },
   "one is dropped after 64 blocks": (story) =>
     accept(story, { transaction: spare[1], t: time(LAST), updates: ["future", "dropped"] }),
   "one is accepted too late to be finalized": (story) => accept(story, { sent: time(LAST - 2) }),

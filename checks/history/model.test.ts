@@ -4,8 +4,16 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { type Genesis, makeGenesis } from "../clients/genesis.js";
 import { Random } from "../clients/random.js";
-import { RICH } from "../clients/traffic.js";
-import { account, person, tx, valueOf, Wallet } from "../clients/wallet.js";
+import {
+  elections,
+  presence,
+  register,
+  type Staker,
+  stakerOf,
+  twoSeals,
+} from "../clients/stake.js";
+import { RICH, STAKE } from "../clients/traffic.js";
+import { account, person, stored, tx, valueOf, Wallet } from "../clients/wallet.js";
 import { Chain } from "./chain.js";
 import { readGenesis } from "./formats.js";
 import type { Audit } from "./ledger/audit.js";
@@ -15,7 +23,7 @@ import { Key } from "./ledger/state.js";
 import { Trie } from "./ledger/trie.js";
 import { noLines } from "./record.js";
 import { Cursor, type Hex, unhex } from "./scale.js";
-import { Builder, type StoryBlock, transactionHash } from "./stories/blocks.js";
+import { Builder, reseal, type StoryBlock, transactionHash } from "./stories/blocks.js";
 import { KEYS, Politics, type Temper } from "./stories/politics.js";
 
 const BLOCKS = 130;
@@ -107,6 +115,69 @@ test("the model follows random stakers, offenders, councillors and crowds", asyn
   }
   // The story of `doctored.test.ts` has an account reaped.
   assert.deepEqual([...unseen], ["KilledAccount", "DustLost", Failure.Expendability]);
+});
+
+test("it fills the queue for seats, turns candidates away, and lets none leave a full one", async () => {
+  const members = KEYS.slice(0, 16);
+  const crowd = KEYS.slice(16, 56).map(stakerOf);
+  const [offender, riser, early, poorest, pushedOut] = [0, 1, 2, 30, 31].map((at) => crowd[at]);
+  const richer = crowd.at(-1)!;
+  const stakeOf = (staker: Staker) => 2n * STAKE + (staker === richer ? 1n : 0n);
+  const genesis = await makeGenesis(
+    members,
+    [
+      ...elections(
+        { period: 4, epoch: 8, lock: 30, seats: 16, minStake: STAKE },
+        members.map((key) => [key, 2n * STAKE]),
+        RICH,
+      ),
+      // Each has served lately, so that it can still be shown to have offended.
+      ...crowd.flatMap((staker) => [
+        account(staker.owner.id, RICH, stakeOf(staker)),
+        stored("staking.stakers", { stake: stakeOf(staker), key: staker.key.id }, staker.owner.id),
+        stored("staking.keys", { owner: staker.owner.id, freeAt: 30 }, staker.key.id),
+      ]),
+    ],
+    { genesisMillis: 0, slotMillis: 6000 },
+  );
+  await builder.init(genesis);
+  const wallet = new Wallet(genesis.hash);
+  const blocks: StoryBlock[] = [];
+  const offered: Hex[][] = [];
+  /** Adds a block, and gives its size and the errors of its calls. */
+  async function add(...candidates: Hex[]) {
+    const parent = blocks.at(-1)?.hash ?? genesis.hash;
+    const block = await builder.offer(parent, blocks.length + 1, candidates);
+    blocks.push(block);
+    offered.push(candidates);
+    const errors = [...valueOf("system.events", block.line.events)]
+      .filter(({ event }) => event.method === "ExtrinsicFailed")
+      .map(({ event }) => event.data[0].toHex());
+    return [block.transactions.length, ...errors];
+  }
+  const answer = (key: Staker["key"]) => presence(genesis.hash, key, blocks.at(-1)!);
+  const stepDown = ({ owner }: Staker) => wallet.sign(owner, tx.staking.stepDown());
+  const bond = ({ owner }: Staker) => wallet.sign(owner, tx.staking.bond(STAKE));
+  const rotate = ({ owner }: Staker, key: Staker["key"]) =>
+    wallet.sign(owner, register(genesis.hash, { owner, key }));
+
+  await add(bond(offender));
+  await add(...members.map(answer), answer(early.key), stepDown(early));
+  // The one that has stepped down is refused, and so are the last six of the equals.
+  assert.deepEqual(await add(...crowd.map(({ key }) => answer(key))), [33]);
+  assert.deepEqual(
+    await add(stepDown(pushedOut), rotate(poorest, KEYS[60]), stepDown(crowd[32]), bond(riser)),
+    [4, Failure.Locked, Failure.Locked],
+  );
+  // A second answer moves only the one whose stake is above the last place's.
+  assert.deepEqual(await add(answer(riser.key), answer(poorest.key)), [1]);
+  const sealed = reseal(blocks[0], { author: offender.key });
+  const rival = reseal(sealed, { stateRoot: genesis.hash });
+  assert.deepEqual(await add(twoSeals(offender.key.id, sealed.header, rival.header)), [1]);
+  while (blocks.length < 16) await add(...[...members, riser.key, richer.key].map(answer));
+
+  assert.deepEqual(blocks.at(-1)!.announced!.slice(-2), [riser.key.id, richer.key.id]);
+  replay(genesis, blocks, offered);
 });
 
 test("it splits events into the same pages, and clears those that are not needed", async () => {

@@ -7,6 +7,8 @@ const SLICE_MILLIS = 8;
 const MAX_REST_MILLIS = 200;
 
 const YIELDING_FRACTION = 1 / 16;
+/** Everyone waits out the rest that follows a slice, and it is then fifteen times as long. */
+const YIELDING_SLICE_MILLIS = 1;
 
 const PULSE_MILLIS = 50;
 const pulse = { atMillis: performance.now(), attentiveMillis: 0 };
@@ -95,6 +97,10 @@ export class Share {
     this.isYielding = isYielding;
   }
 
+  get sliceMillis(): number {
+    return this.isYielding ? YIELDING_SLICE_MILLIS : SLICE_MILLIS;
+  }
+
   /** For work that could not be a job. */
   charge(millis: number): void {
     const fraction = this.isYielding ? YIELDING_FRACTION : this.fraction;
@@ -130,14 +136,16 @@ export async function inSlices<T>(steps: Steps<T>, share?: Share, origin?: strin
   for (;;) {
     await breathe();
     const step = share
-      ? await new Promise<Step<T>>((resolve) => share.run(() => resolve(slice(steps)), origin))
-      : slice(steps);
+      ? await new Promise<Step<T>>((resolve) =>
+          share.run(() => resolve(slice(steps, share.sliceMillis)), origin),
+        )
+      : slice(steps, SLICE_MILLIS);
     if (step.done) return step.value;
   }
 }
 
-function slice<T>(steps: Steps<T>): Step<T> {
-  const endMillis = performance.now() + SLICE_MILLIS;
+function slice<T>(steps: Steps<T>, millis: number): Step<T> {
+  const endMillis = performance.now() + millis;
   for (;;) {
     const step = steps.next();
     if (step.done || performance.now() > endMillis) return step;

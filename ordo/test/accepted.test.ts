@@ -60,6 +60,29 @@ test("a watch ends as invalid once its last block is final, and not before", asy
   assert.deepEqual(heard, ["ready", "invalid"]);
 });
 
+test("a watch ends on expiry even while a lower nonce waits for room", async () => {
+  const { watch, submit, move, finalize, ready } = newPool(8);
+  const [first, second] = [watch("a 0 1"), watch("a 1 1 5")];
+  submit(...[..."bcdefghijk"].map((sender) => `${sender} 0 9`));
+  await move({ number: 5 }, [], []);
+  await finalize({ number: 5 }, []);
+  assert.deepEqual(
+    [ready().includes("a 0 1"), first, second],
+    [false, ["ready"], ["ready", "invalid"]],
+  );
+});
+
+test("a program that gives no nonces stops nothing, and loses nothing", async () => {
+  const records = new Map<string, unknown>();
+  const earlier = newPool(100, records);
+  await earlier.move({ a: 3 }, [], []);
+  for (const text of ["a 3", "a 4"]) earlier.accept(text);
+  const { accepted, move, ready } = newPool(100, records);
+  await accepted.load();
+  await move({ a: 3, "no nonces": 1 }, [], []);
+  assert.deepEqual(ready(), ["a 3", "a 4"]);
+});
+
 test("one that has waited for 8,192 blocks is let go", async () => {
   const { watch, finalize } = newPool();
   const heard = watch("a 0");

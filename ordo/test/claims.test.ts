@@ -258,14 +258,11 @@ test("strangers that fill every place keep out neither a member nor, for long, a
   const strangers: Caller[] = [];
   for (const subnet of [1, 2, 3]) {
     strangers.push(await dial(`127.${subnet}.0.1`));
-    await strangers.at(-1)!.isRead();
+    assert.ok(await strangers.at(-1)!.isKept());
   }
-  await (await dial("127.4.0.1", member(0))).isRead();
+  assert.ok(await (await dial("127.4.0.1", member(0))).isKept());
   await until("the newest has gone", () => strangers[2].peer.closedBy);
-  await until("a newcomer is kept", async () => {
-    const { peer } = await dial("127.5.0.1");
-    return peer.request({ type: "getJustifications", setId: 0 });
-  });
+  await until("a newcomer is kept", async () => (await dial("127.5.0.1")).isKept());
 });
 
 test("a subnet that has as many places does not get the newest caller's", async (context) => {
@@ -274,8 +271,7 @@ test("a subnet that has as many places does not get the newest caller's", async 
   const node = net.add([], { max_peers: 2 }).start();
   await node.reaches("it answers", () => true);
   const dial = (from: string) => dialler(net.genesis)(node, {}, from);
-  const isKept = async (from: string) =>
-    !!(await (await dial(from)).peer.request({ type: "getJustifications", setId: 0 }));
+  const isKept = async (from: string) => (await dial(from)).isKept();
   assert.ok(await isKept("127.1.0.1"));
   // A Status comes each slot, so the newest has then been there for five.
   await (await dial("127.2.0.1")).hears("status", 8);

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { cpSync, existsSync, mkdirSync, rmSync } from "node:fs";
+import { cpSync, existsSync, mkdirSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
@@ -77,6 +77,30 @@ test("operators can skip to a later round, and never to an earlier one", async (
   await node.stop();
   assert.deepEqual(["1", "1e3", `${2 ** 47}`, "1000", "1000"].map(skip), [1, 1, 1, 0, 1]);
   assert.ok((await node.start().finalizesMore()).round > 1000);
+});
+
+test("a node that never votes keeps the blocks above F through a kill (F11)", async (context) => {
+  const net = testnet(context, 2);
+  const [author, other] = [0, 1].map((index) => net.addTrusted([index]).start());
+  const node = net.add([]).start();
+  await node.finalizesMore();
+  await other.stop();
+  const { head } = await node.reaches(
+    "it is stalled",
+    (it) => it.head.number > it.finalized.number + 3,
+  );
+  await node.reaches("those have long been written", (it) => it.head.number > head.number + 5);
+  await Promise.all([author.stop(), node.stop()]);
+  assert.ok((await node.start().reaches("it answers", () => true)).head.number >= head.number);
+});
+
+test("a node whose key has gone still takes up its saved rounds (S11)", async (context) => {
+  const node = testnet(context, 1).addTrusted([0]).start();
+  const { round } = await node.finalizesMore(4);
+  await node.stop("SIGTERM");
+  writeFileSync(join(node.folder, "seeds.txt"), "");
+  const { keys } = await node.start().reaches("it is in its round", (now) => now.round >= round);
+  assert.deepEqual(keys, []);
 });
 
 test("a node that has lost a finalized chain is not launched again", async (context) => {

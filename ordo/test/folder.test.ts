@@ -6,6 +6,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { ZERO_HASH } from "../src/codec/block.js";
+import { toHex } from "../src/codec/scale.js";
 import { PRECOMMIT, PREVOTE } from "../src/codec/votes.js";
 import type { ChainStore } from "../src/chain/store.js";
 import type { Consensus } from "../src/consensus/consensus.js";
@@ -109,7 +110,7 @@ test("the saved rounds are ahead of a node until it has their number and their p
   context.after(() => rmSync(folder, { recursive: true }));
   const open = () => RoundsStore.open(folder, { finalized: { number: 5 } } as ChainStore);
   const first = await open();
-  await first.skipTo({ setId: 1, round: 9 }).then(() => first.close());
+  await first.skipTo({ setId: 1, round: 9 }, []).then(() => first.close());
   const saved = await open();
   await saved.close();
   function isAhead(number: number, round: number) {
@@ -117,4 +118,34 @@ test("the saved rounds are ahead of a node until it has their number and their p
     return saved.isAheadOf(node as Consensus);
   }
   assert.deepEqual([isAhead(5, 9), isAhead(4, 9), isAhead(5, 8)], [false, true, true]);
+});
+
+test("the justifications outlast a save from a lower F, and a skip saves them", async (context) => {
+  const folder = mkdtempSync(join(tmpdir(), "ordo-rounds-"));
+  context.after(() => rmSync(folder, { recursive: true }));
+  /** Gives those that the next process finds. */
+  async function run(act: (store: RoundsStore) => Promise<void>) {
+    const open = () => RoundsStore.open(folder, { finalized: { number: 5 } } as ChainStore);
+    const store = await open();
+    await act(store).finally(() => store.close());
+    const next = await open();
+    await next.close();
+    return next.loaded!.justifications.map(({ targetNumber }) => targetNumber);
+  }
+  const justificationOf = (targetNumber: number) => {
+    const targetHash = toHex(Buffer.alloc(32, targetNumber));
+    return { round: 1, targetHash, targetNumber, precommits: [], ancestry: [] };
+  };
+  function saveAt(change: number, number: number) {
+    const tree = { finalized: { header: { number } } };
+    const justifications = [change, number].map(justificationOf);
+    const node = { tree, rounds: { votes: () => [] }, position: { setId: 1, round: 1 } };
+    return run((store) => store.save({ ...node, justifications } as unknown as Consensus));
+  }
+  assert.deepEqual(
+    [await saveAt(2, 2), await saveAt(2, 4), await saveAt(1, 3)],
+    [[2], [2, 4], [2, 4]],
+  );
+  const skip = (store: RoundsStore) => store.skipTo({ setId: 1, round: 9 }, [justificationOf(5)]);
+  assert.deepEqual(await run(skip), [5]);
 });

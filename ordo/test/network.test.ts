@@ -1,7 +1,7 @@
 /** Real processes, sockets and disks. */
 
 import assert from "node:assert/strict";
-import { cpSync, readFileSync, rmSync } from "node:fs";
+import { cpSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { availableParallelism } from "node:os";
 import { join } from "node:path";
@@ -166,6 +166,60 @@ describe("a network of four", { concurrency }, () => {
     await slow.finalizesMore(20);
   });
 
+  for (const way of ["a copy of another's", "a peer that keeps every block"]) {
+    it(`says that its peers have pruned the chain that it lost, and returns with ${way}`, async (context) => {
+      const net = new Testnet(4);
+      context.after(() => net.close());
+      const [pruning, lost] = [net.addTrusted([0, 1]), net.addTrusted([2, 3])];
+      const keeper = net.add([], { discovery: false }).start();
+      pruning.start("--plant", "prune-early");
+      await lost.start().reaches("the chain is long", ({ finalized }) => finalized.number > 24);
+      await keeper.finalizesMore();
+      await keeper.stop();
+      const { finalized } = await lost.finalizesMore();
+      await lost.stop();
+      assert.doesNotMatch(lost.output, /pruned/);
+      const chainOf = ({ folder }: TestNode) => join(folder, "data", "chain");
+      rmSync(chainOf(lost), { recursive: true });
+      lost.start();
+      await until("it says so", () => /stuck at #0 .* pruned .*data.chain/.test(lost.output));
+      const votes = async () =>
+        (await lost.call("tessera_signingHistory")).logs.map((log: Json) => log.votes);
+      const signed = await votes();
+      assert.equal(await lost.stop("SIGTERM"), 0);
+
+      if (way.includes("copy")) {
+        rmSync(chainOf(lost), { recursive: true });
+        cpSync(chainOf(keeper), chainOf(lost), { recursive: true });
+      } else {
+        const config = readFileSync(lost.config, "utf8");
+        writeFileSync(lost.config, config.replace("boot_nodes = [", `$& "${keeper.address}",`));
+        keeper.start();
+      }
+      // Its keys are needed, so they go on from their logs, in the round that they last voted in.
+      await pruning.stop();
+      await lost.start().reaches("it answers", () => true);
+      assert.deepEqual(await votes(), signed);
+      pruning.start("--plant", "prune-early");
+      await assertAgreement([pruning, lost]);
+      assert.equal(await lost.call("chain_getBlockHash", finalized.number), finalized.hash);
+      assert.doesNotMatch(lost.output, /untrusted|CONTESTED/);
+    });
+  }
+
+  it("catches up and pays, though its only peer passes on nothing and the member has no room", async (context) => {
+    const net = new Testnet(1);
+    context.after(() => net.close());
+    const full = net.add([0], { max_peers: 0, discovery: false, boot_nodes: ["@1"] });
+    const deaf = net.add([], { boot_nodes: [], discovery: false });
+    const ignored = net.add([], { max_peers: 1, boot_nodes: [deaf.address, full.address] });
+    writeFileSync(full.config, readFileSync(full.config, "utf8").replace("@1", deaf.address));
+    full.command("history", "trust");
+    deaf.start("--plant", "pass-nothing-on");
+    await full.start().finalizesMore();
+    await transfer(net, ignored.start(), full);
+  });
+
   it("redials a boot node that comes back, though it has no room", async (context) => {
     const net = new Testnet(1, { slotMillis: 60_000 });
     context.after(() => net.close());
@@ -173,7 +227,7 @@ describe("a network of four", { concurrency }, () => {
     const caller = net.add([], { boot_nodes: [full.address], discovery: false });
     boot.start();
     await full.start().reaches("it has the boot node", ({ peers }) => peers === 1);
-    await sleep(3500); // Longer than a refusal lasts.
+    await sleep(3500); // Long enough for its Wants to come.
     await boot.stop();
     caller.start();
     await caller.reaches("it has taken the place", ({ peers }) => peers === 1);

@@ -96,3 +96,25 @@ test("a key that is silenced while it waits for the disk lets nothing out", () =
     assert.equal(signed.length, count, `write ${silencedAt}`);
   }
 });
+
+test("a fold waits for the next slot unless more than T is left (S7.1)", () => {
+  const { request } = SCRIPTS.find(
+    ({ name }) => name === "S2: a launch before genesis votes, even with no log",
+  );
+  const fold = `0x${"ab".repeat(16)}`;
+  function carriedAt(millis: number): boolean[] {
+    const steps = [millis, 6000].map((it) => ({ tick: request.now + 1 + it }));
+    let settled = 0;
+    const { states } = runScript({ ...request, steps }, (node, effect) => {
+      if (!effect && settled++ === 0) node.signers[0].fold = fold;
+    });
+    return states.slice(1).map(({ signed }) => !!signed[0]?.heartbeat?.includes(fold.slice(2)));
+  }
+  assert.deepEqual(
+    [carriedAt(4999), carriedAt(5000)],
+    [
+      [true, false],
+      [false, true],
+    ],
+  );
+});

@@ -3,25 +3,32 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
+import { writeFileSync } from "node:fs";
 import type { AddressInfo } from "node:net";
+import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { createServer } from "node:tls";
 import { isDeepStrictEqual } from "node:util";
+import { authors } from "../src/chain/schedule.js";
 import { bodyRoot, draftHeader, sealHeader, ZERO_HASH } from "../src/codec/block.js";
 import type { Body, Hash, Header, UnsealedHeader } from "../src/codec/block.js";
 import { decode, encode, fromHex, toHex } from "../src/codec/scale.js";
-import { PRECOMMIT, PREVOTE, PROPOSAL, voteMessage, type Ballot } from "../src/codec/votes.js";
+import { heartbeatMessage, PRECOMMIT, PREVOTE, PROPOSAL, TRUSTED } from "../src/codec/votes.js";
+import { voteMessage, type Ballot, type Beat } from "../src/codec/votes.js";
 import { hashOf } from "../src/crypto.js";
 import { identityOf, newIdentityKey, remoteIdentity } from "../src/network/identity.js";
 import { inFrames, Link } from "../src/network/link.js";
 import { SignerMessage, type Answer } from "../src/pairing/messages.js";
 import { dialler } from "./stranger.js";
-import { member, Testnet, until } from "./testnet.js";
+import { member, Testnet, until, type TestNode } from "./testnet.js";
 
 const own = member(0);
 const voteFor = (ballot: Ballot) => {
   return { ...ballot, key: own.key, signature: own.sign(voteMessage(ballot)) };
 };
+
+const hasKeys = ({ keys }: SignerMessage<"wishVote">) => [...keys].length > 0;
 
 const CONSENT: Answer = { type: "consent" };
 const refusal = (block: Hash, rule: string): Answer => ({ type: "refusal", block, rule });
@@ -32,6 +39,7 @@ class FakeSigner {
   readonly identity = identityOf(newIdentityKey());
   heard: SignerMessage[] = [];
   run = toHex(randomBytes(16));
+  keys = [own.key];
   trusted = true;
   isGranting = false;
   drafts = true;
@@ -44,7 +52,7 @@ class FakeSigner {
     this.caller = remoteIdentity(socket);
     const take = (bytes: Buffer) => this.take(decode(SignerMessage, bytes));
     this.link = new Link(socket, take, () => 1);
-    const keys = [{ key: own.key, trusted: this.trusted }];
+    const keys = this.keys.map((key) => ({ key, trusted: this.trusted }));
     this.send({ type: "keys", genesisHash: this.net.genesis.hash, run: this.run, keys });
     this.tell({});
   });
@@ -59,8 +67,8 @@ class FakeSigner {
   }
 
   /** These two pass on a wish of the partner's, and give its id. */
-  wishVote(ballot: Ballot): Hash {
-    this.send({ type: "wishVote", ballot, keys: [own.key] });
+  wishVote(ballot: Ballot, keys = [own.key]): Hash {
+    this.send({ type: "wishVote", ballot, keys });
     return hashOf(voteMessage(ballot));
   }
 
@@ -89,7 +97,7 @@ class FakeSigner {
     this.heard.push(message);
     if (message.type === "sign") {
       this.send({ type: "signed", id: message.id, signature: own.sign(message.message) });
-    } else if (this.isGranting && message.type === "wishVote") {
+    } else if (this.isGranting && message.type === "wishVote" && hasKeys(message)) {
       this.send({ type: "voted", vote: voteFor(message.ballot) });
     } else if (this.isGranting && message.type === "wishSeal") {
       this.send({ type: "sealed", header: sealHeader(message.draft.header, own) });
@@ -141,7 +149,10 @@ test("a signer with another identity is told nothing", async (context) => {
 /** A node in a slot that does not end, with its own empty draft, which is a right one. */
 async function inOneSlot(context: TestContext) {
   const { net, signer, node } = await start(context, 600_000);
-  node.start();
+  await node.start().reaches("it answers", () => true);
+  // S4: it seals no slot that began under a second after its start.
+  await sleep(1100);
+  node.setClock(net.genesis.params!.genesisMillis + 2 * 600_000 - Date.now());
   const { header: empty } = (await signer.hears("wishSeal")).draft;
   const { setId } = await signer.hears("progress");
   const ballotFor = ({ hash: targetHash, number: targetNumber }: Header, kind = PREVOTE) => {
@@ -330,11 +341,8 @@ test("a node drafts if the drafter is late, or leaves out what is pooled", async
 });
 
 test("a held vote that the signer has not told of is shown to it", async (context) => {
-  const { net, signer, node } = await start(context, 600_000);
-  node.start();
+  const { net, signer, node } = await inOneSlot(context);
   const { setId } = await signer.hears("progress");
-  await signer.hears("wishSeal");
-  await node.reaches("it answers", () => true);
   const vote = voteFor({ kind: PREVOTE, targetHash: ZERO_HASH, targetNumber: 9, round: 1, setId });
   const { peer } = await dialler(net.genesis)(node);
   const bits = Buffer.of(1);
@@ -351,8 +359,117 @@ test("a key with an untrusted log rejoins, and says so again on reconnecting", a
   const before = signer.heard.slice(0, signer.heard.indexOf(rejoined));
   const { finalizedSlot } = before.findLast((it) => it.type === "progress")!;
   assert.ok(rejoined.run === signer.run && finalizedSlot > 0);
-  assert.ok(!before.some(({ type }) => type === "wishVote" || type === "wishSeal"));
+  assert.ok(
+    !before.some((it) => (it.type === "wishVote" && hasKeys(it)) || it.type === "wishSeal"),
+  );
   signer.heard = [];
   signer.link.close("to reconnect");
   assert.deepEqual(await signer.hears("rejoined"), rejoined);
+});
+
+test("each Rejoined waits for a sync of the saved rounds", async (context) => {
+  const { net, signer, node } = await start(context, 300, { members: 4 });
+  const file = join(node.folder, "stuck");
+  writeFileSync(file, "");
+  const preload = new URL("./stuck-disk.js", import.meta.url);
+  node.environment = { STUCK_DISK: file, NODE_OPTIONS: `--import ${preload}` };
+  signer.trusted = false;
+  node.start();
+  const others = net.addTrusted([1, 2, 3]).start();
+  await signer.hears("rejoined");
+  const count = (type: string) => signer.heard.filter((it) => it.type === type).length;
+  // Alone and with its votes granted, it has no other reason to save.
+  signer.isGranting = true;
+  await others.stop();
+  const syncs = () => node.output.match(/^syncing .*rounds$/gm)!.length;
+  const [rejoined, synced] = [count("rejoined"), syncs()];
+  await until("it has said so in many slots", () => count("rejoined") >= rejoined + 20);
+  await node.call("tessera_status");
+  assert.ok(syncs() >= synced + 18, `it saved ${syncs() - synced} times`);
+  writeFileSync(file, "rounds$");
+  await until("a sync hangs", () => /^stuck /m.test(node.output));
+  const progress = count("progress");
+  await until("what was sent has come", () => count("progress") > progress + 5);
+  const last = count("rejoined");
+  await until("many slots have passed", () => count("progress") > progress + 100);
+  assert.equal(count("rejoined"), last);
+});
+
+test("a node out of the set wishes for each head with no keys, and answers such a wish", async (context) => {
+  const { net, signer, node } = await start(context, 300);
+  signer.keys = [];
+  net.add([0]).command("history", "trust");
+  for (const one of net.nodes) one.start();
+  const { head } = await node.reaches("it is caught up", ({ caughtUp }) => caughtUp);
+  for (const number of [head.number + 1, head.number + 2]) {
+    const wish = await signer.hears("wishVote", ({ ballot }) => ballot.targetNumber >= number);
+    assert.deepEqual([wish.ballot.kind, hasKeys(wish)], [PROPOSAL, false]);
+  }
+  await net.nodes[1].stop();
+  const wishes = signer.heard.flatMap((it) => (it.type === "wishVote" ? it.ballot : []));
+  assert.equal(new Set(wishes.map(({ targetHash }) => targetHash)).size, wishes.length);
+  const { finalized } = await node.call("tessera_status");
+  const unknown = { ...wishes[0], targetHash: ZERO_HASH, targetNumber: finalized.number + 9 };
+  await signer.answers(signer.wishVote(unknown, []), waitFor("block"));
+  await signer.hears("ask", ({ lack }) => lack.type === "block" && lack.hash === ZERO_HASH);
+});
+
+/** Gives the node a heartbeat of its key from elsewhere, and returns it as the signer hears it. */
+async function beatElsewhere(net: Testnet, node: TestNode, signer: FakeSigner, head: Hash) {
+  const { setId } = await signer.hears("progress");
+  const { genesisMillis, slotMillis } = net.genesis.params!;
+  const { peer, hears } = await dialler(net.genesis)(node);
+  const slot = Math.floor(((await hears("status")).wallMillis - genesisMillis) / slotMillis) + 1;
+  const challenge = toHex(randomBytes(16));
+  const beat: Beat = { setId, round: 1, slot, head, challenge, standing: TRUSTED };
+  const signature = own.sign(heartbeatMessage(net.genesis.hash, beat));
+  peer.send({ type: "heartbeats", heartbeats: [{ ...beat, key: own.key, signature }] });
+  return signer.hears("heard", (it) => it.beat.challenge === challenge);
+}
+
+test("only a stranger's heartbeat contests a key, and a new run does not free it", async (context) => {
+  const { net, signer, node } = await start(context, 600_000, { members: 4 });
+  await node.start().reaches("it answers", () => true);
+  const { message } = await signer.hears("sign", (it) => it.message.includes("tessera/beat"));
+  const [author] = authors(net.genesis, net.genesis.announcement!, net.genesis, 1);
+  const place = { parentHash: net.genesis.hash, number: 1, slot: 1, announcement: null };
+  const unsealed = { ...net.genesis, ...place, echo: [toHex(message.subarray(-17, -1))] };
+  const fresh = sealHeader(
+    unsealed,
+    [0, 1, 2, 3].map(member).find(({ key }) => key === author)!,
+  );
+  signer.send({ type: "sealed", header: fresh });
+
+  const heard = await beatElsewhere(net, node, signer, fresh.hash);
+  const ballot = { kind: PROPOSAL, targetHash: net.genesis.hash, targetNumber: 0 };
+  const position = { setId: heard.beat.setId, round: 1 };
+  await signer.answers(signer.wishVote({ ...ballot, ...position }), CONSENT);
+  await node.call("tessera_status");
+  assert.doesNotMatch(node.output, /CONTESTED/, "it may be the partner's");
+  assert.equal(signer.heard.filter(({ type }) => type === "heard").length, 1);
+  signer.send(heard);
+  await until("it says so", () => node.output.includes("CONTESTED"));
+  assert.equal((await node.call("tessera_status")).keys[0].trusted, true);
+
+  Object.assign(signer, { run: toHex(randomBytes(16)), heard: [] });
+  signer.link.close("to restart");
+  assert.deepEqual(await signer.hears("heard"), heard);
+  await signer.answers(signer.wishVote({ ...ballot, ...position }), CONSENT);
+  await node.call("tessera_status");
+  assert.ok(!signer.heard.some((it) => it.type === "sign" && it.message.includes("tessera/beat")));
+});
+
+test("a key that has wished answers a stranger's heartbeat, and goes on", async (context) => {
+  const { net, signer, node } = await start(context, 1000);
+  signer.isGranting = true;
+  await node.start().finalizesMore(4);
+  const { finalized } = await node.call("tessera_status");
+  const heard = await beatElsewhere(net, node, signer, finalized.hash);
+  signer.heard = [];
+  signer.send(heard);
+  await signer.hears("sign", ({ message }) => {
+    return message.includes("tessera/beat") && message.subarray(-17, -1).some(Boolean);
+  });
+  await node.finalizesMore();
+  assert.doesNotMatch(node.output, /CONTESTED/);
 });

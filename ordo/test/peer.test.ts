@@ -10,7 +10,7 @@ import { sealHeader, ZERO_HASH } from "../src/codec/block.js";
 import { AddressBook, fairSample, originOf, type Contact } from "../src/network/addresses.js";
 import { frame, Link } from "../src/network/link.js";
 import { Peer } from "../src/network/peer.js";
-import { attentiveMillis, FairQueue, Share, SHARES } from "../src/steps.js";
+import { attentiveMillis, FairQueue, inSlices, Share, SHARES } from "../src/steps.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
 import { Random } from "./random.js";
 import { member, until } from "./testnet.js";
@@ -134,6 +134,24 @@ test("a message overtakes the bulk that has not begun, and splits none", async (
   assert.deepEqual(ids, [0, 9, 1, 2, 3, 4, 5, 6, 7, 8]);
 });
 
+test("small messages that waited for a turn are read in it, and not one to a turn", async () => {
+  const socket = new Duplex({ read() {} });
+  const turns: (() => void)[] = [];
+  class WaitingLink extends Link {
+    override get share() {
+      return { run: (job: () => void) => void turns.push(job) } as Share;
+    }
+  }
+  let read = 0;
+  new WaitingLink(socket, () => read++);
+  for (let id = 0; id < 20; id++) socket.push(frame({ type: "state", id, nodes: [] }).frames[0]);
+  await breathe();
+  assert.equal(read, 0);
+  // A turn may run out of time, but then the next needs nothing more from the socket.
+  for (let turn; (turn = turns.shift());) turn();
+  assert.equal(read, 20);
+});
+
 test("a share that has given way goes on as soon as the urgent work is done", async (context) => {
   context.mock.timers.enable({ apis: ["setTimeout"] });
   const share = new Share(1 / 2);
@@ -146,4 +164,23 @@ test("a share that has given way goes on as soon as the urgent work is done", as
   share.giveWay(false);
   await breathe();
   assert.equal(hasRun, true);
+});
+
+test("a share that has given way rests often and briefly, so that no client waits long", async (context) => {
+  let millis = 0;
+  const rests: number[] = [];
+  context.mock.method(performance, "now", () => millis);
+  context.mock.method(globalThis, "setTimeout", (end: () => void, restMillis: number) => {
+    rests.push(restMillis);
+    millis += restMillis;
+    end();
+  });
+  function* working() {
+    for (let step = 0; step < 400; step++) yield void (millis += 0.25);
+  }
+  const share = new Share(3 / 4);
+  share.giveWay(true);
+  await inSlices(working(), share);
+  assert.ok(Math.max(...rests) < 20, `it rested for ${Math.max(...rests)} ms`);
+  assert.ok(millis > 15 * 100, `100 ms of work took only ${millis}`);
 });

@@ -57,7 +57,7 @@ test("a full pool gives up what is not ready, then the cheapest, from the end of
   assert.match(reason("g 0 0")!, /need priority 2$/);
   assert.deepEqual([submit("g 0 2"), statusOf("a 1 9")], [[undefined], "dropped"]);
   assert.match(reason("d 2 5")!, /more than its share/);
-  assert.deepEqual(ready().slice(0, 5), ["d 0 5", "e 0 5", "d 1 5", "e 1 5", "g 0 2"]);
+  assert.deepEqual(ready().slice(0, 5), ["d 0 5", "d 1 5", "e 0 5", "e 1 5", "g 0 2"]);
 });
 
 test("a replacement that does not fit leaves its rival in place", () => {
@@ -108,27 +108,76 @@ test("what outbids a backlog counts neither gaps nor a heavy sender's tips", () 
   assert.deepEqual([2, 3].map(pool.priorityWithin, pool), [4n, 1n]);
 });
 
-test("among equals the oldest go first, unless over three blocks' worth is pooled", () => {
-  const { pool, submit } = newPool();
-  const order = () => [...pool.candidates(2, () => false)].join();
-  submit("c 1", "a 0", "a 1", "a 2", "c 0", "b 0");
-  assert.equal(order(), "a 0,a 1,a 2,c 0,c 1,b 0");
-  submit("d 0 1");
-  assert.equal(order(), "d 0 1,b 0,c 0,a 0,c 1,a 1,a 2");
+test("among equals, the oldest and the sender with fewest pooled go in turn", () => {
+  const { submit, ready } = newPool();
+  submit(...run("a", 0, 4), "c 1", "c 0", "b 0", "d 0");
+  assert.equal(ready().join(), "a 0 0,b 0,a 1 0,d 0,a 2 0,c 0,a 3 0,c 1");
 });
 
-test("in a flood, a wallet's only transaction goes first at the same priority, and last at a lower", () => {
+const [TRANSFER, PUT] = [9 * 2 ** 32 + 1, 2 ** 32 + 9];
+
+test("a flood shuts out neither wallets, nor a call that ranks higher in the last places", () => {
   const { pool, submit } = newPool(20_000);
-  for (let bot = 0; bot < 6000; bot++) submit(...run(`bot${bot}`, 0, 3, 5));
-  submit("wallet 0 5", "miser 0 4");
-  const order = [...pool.candidates(2000, () => false)].map(String);
-  assert.deepEqual([order[0], order.at(-1)], ["wallet 0 5", "miser 0 4"]);
+  for (let bot = 0; bot < 6000; bot++) submit(...run(`bot${bot}`, 0, 3, TRANSFER));
+  for (let wallet = 0; wallet < 1500; wallet++) submit(`wallet${wallet} 0 ${TRANSFER}`);
+  submit(`put 0 ${PUT}`);
+  const expected = Array.from({ length: 2000 }, (_, place) => ["bot", "wallet"][place % 2]);
+  const kinds = [...pool.candidates(2000)].map((it) => /[a-z]+/.exec(String(it))![0]);
+  assert.deepEqual(kinds, expected.with(1969, "put"));
+});
+
+test("the last places begin with what is taken, not tried, and reports lead there too", () => {
+  const { pool, submit } = newPool(1000);
+  submit(`refused 0 ${2 * TRANSFER}`, ...run("a", 0, 140, TRANSFER), `put 0 ${PUT}`);
+  const candidates = pool.candidates(128);
+  candidates.next();
+  const given = [candidates.next("admit").value!, ...candidates].map(String);
+  assert.deepEqual([given.length, given.indexOf(`put 0 ${PUT}`)], [128, 126]);
+
+  const other = newPool(1000);
+  other.submit(...run("a", 0, 126, TRANSFER), `a 126 ${2n ** 62n}`, `put 0 ${PUT}`);
+  const last = [...other.pool.candidates(128)].slice(126).map(String);
+  assert.deepEqual(last, [`a 126 ${2n ** 62n}`, `put 0 ${PUT}`]);
+});
+
+const reports = (count: number) =>
+  Array.from({ length: count }, (_, index) => `r${index} 0 ${2n ** 62n}`);
+
+test("a block that holds a report has every pooled report validated again, and no other block", async () => {
+  const { pool, submit, move, validated } = newPool(2000);
+  submit(...reports(1000));
+  const broke = Object.fromEntries(reports(900).map((it) => [`${it.split(" ")[0]} is broke`, 1]));
+  await move(broke, [], ["a payment"]);
+  assert.equal(validated.length, 1000);
+  const moved = move(broke, [], ["\x00\x04\x08"]);
+  const stale = () => [...pool.entries.values()].filter((it) => pool.mayBeStale(it)).length;
+  assert.equal(stale(), 1000);
+  await moved;
+  assert.deepEqual([pool.entries.size, stale()], [100, 0]);
+});
+
+test("an author passes over all reports once 2,000 have been left out", () => {
+  const { pool, submit } = newPool(5000);
+  submit(...reports(3000), "a 0");
+  pool.arrivals.stop();
+  const candidates = pool.candidates(2000);
+  const given = [candidates.next().value];
+  while (given.at(-1)) given.push(candidates.next("admit").value);
+  assert.deepEqual([given.length, String(given[2000])], [2002, "a 0"]);
+});
+
+test("an author that runs out of time still has last places", () => {
+  const { pool, submit } = newPool(1000);
+  submit(...run("a", 0, 200, TRANSFER), `put 0 ${PUT}`);
+  let tried = 0;
+  const given = [...pool.candidates(2000, () => ++tried / 128)].map(String);
+  assert.deepEqual([given.length, given.indexOf(`put 0 ${PUT}`)], [129, 127]);
 });
 
 test("a high priority goes as soon as its sender's lower nonces have", () => {
   const { pool, submit } = newPool();
   submit("a 0 1", "b 0 1", "a 1 9");
-  assert.equal([...pool.candidates(9, () => false)].join(), "a 0 1,a 1 9,b 0 1");
+  assert.equal([...pool.candidates(9)].join(), "a 0 1,a 1 9,b 0 1");
 });
 
 test("a sender with under half of the mean is let in at any priority, wanted, and kept", () => {
@@ -151,7 +200,7 @@ test("a run goes as soon as a block has left its sender unable to pay", async ()
 test("an author passes over the rest of a sender's run once one is left out", () => {
   const { pool, submit } = newPool();
   submit(...run("a", 0, 20, 1), "b 0");
-  const candidates = pool.candidates(0, () => false);
+  const candidates = pool.candidates(100);
   const given = [candidates.next(), candidates.next(), candidates.next("admit")];
   assert.deepEqual(
     given.map(({ value }) => String(value)),
@@ -163,7 +212,7 @@ test("a block takes its transactions out, and only its senders' next are validat
   const { submit, ready, move, validated, statusOf } = newPool();
   submit("a 0", "a 1", "a 2", "b 0");
   await move({ a: 1 }, [], ["a 0"]);
-  assert.deepEqual([ready(), statusOf("a 0")], [["b 0", "a 1", "a 2"], "ready"]);
+  assert.deepEqual([ready(), statusOf("a 0")], [["a 1", "b 0", "a 2"], "ready"]);
   assert.deepEqual(validated.slice(4), ["a 1"]);
 });
 

@@ -189,8 +189,7 @@ test("one address keeps nobody out, by taking places or by calling and saying no
       ),
     ),
   );
-  const { peer } = await dial("127.0.0.9");
-  assert.ok(await peer.request({ type: "getJustifications", setId: 0 }));
+  assert.ok(await (await dial("127.0.0.9")).isKept());
   await until("a squatter has gone", () => squatters.some(({ peer }) => peer.closedBy));
 });
 
@@ -212,10 +211,7 @@ test("unfinished handshakes from all over one network push out no other caller's
 
 test("an address gets few places, and a subnet gives up some of its own", async (context) => {
   const { dial } = await lone(context, { max_peers: 8 });
-  async function isKept(from: string) {
-    const { peer } = await dial(from);
-    return !!(await peer.request({ type: "getJustifications", setId: 0 }));
-  }
+  const isKept = async (from: string) => (await dial(from)).isKept();
   const kept = [];
   for (const last of [1, 1, 1, 1, 1, 2, 3, 4]) kept.push(await isKept(`127.9.9.${last}`));
   assert.deepEqual(kept, [true, true, true, true, false, true, true, true]);
@@ -227,8 +223,7 @@ test("a subnet gets eight places though there is room, and shares them out", asy
   const { dial } = await lone(context);
   const kept = [];
   for (const last of [1, 1, 2, 3, 4, 5, 6, 7, 8, 9]) {
-    const { peer } = await dial(`127.9.9.${last}`);
-    kept.push(!!(await peer.request({ type: "getJustifications", setId: 0 })));
+    kept.push(await (await dial(`127.9.9.${last}`)).isKept());
   }
   assert.deepEqual(kept, [...Array(9).fill(true), false]);
 });

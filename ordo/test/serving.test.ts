@@ -17,7 +17,8 @@ import { ValidatorSet } from "../src/consensus/set.js";
 import { hashOf } from "../src/crypto.js";
 import { parseAddress } from "../src/network/addresses.js";
 import { identityOf, newIdentityKey } from "../src/network/identity.js";
-import type { Message } from "../src/network/messages.js";
+import { inFrames } from "../src/network/link.js";
+import { Message } from "../src/network/messages.js";
 import { Peer } from "../src/network/peer.js";
 import { provenTrie } from "../src/trie/proof.js";
 import { dialler } from "./stranger.js";
@@ -201,28 +202,31 @@ test("peers that never end their messages share one budget", async () => {
   await node.finalizesMore();
 });
 
-test("an answer of millions of items is not decoded, asked for or not", async () => {
-  const hermit = net.add([], { boot_nodes: [] }).start();
-  await hermit.reaches("it answers", () => true);
-  const { peer, heard } = await dial(hermit);
-  const empty = Buffer.of(0);
-  const body = Array(65_535).fill(empty);
-  const blocks = Array(480).fill({ header: genesis, body, justification: null });
-  peer.send({ type: "blocks", id: 77, blocks });
-  peer.send({ type: "haveTransactions", ids: [ZERO_HASH.slice(0, 18)] });
-  await until("it reads on", () => heard.some(({ type }) => type === "wantTransactions"));
-
-  const status = heard.find((it) => it.type === "status")!;
-  peer.send({ ...status, head: ZERO_HASH, headNumber: 200 });
-  const { id } = await until("it asks", () => heard.find((it) => it.type === "getBlocks"));
+test("an answer of millions of items is not decoded, asked for or not", async (context) => {
+  // Making the answer can take many seconds, and a peer that is silent for five slots is dropped.
+  const slow = new Testnet(1, { slotMillis: 3_600_000 });
+  context.after(() => slow.close());
+  const victim = slow.add([]).start();
+  await victim.reaches("it answers", () => true);
+  const body = Array(65_535).fill(Buffer.of(0));
   const justification = { round: 1, targetHash: ZERO_HASH, targetNumber: 1, precommits: [] };
   const echo = Array.from({ length: 2000 }, () => toHex(randomBytes(16))).sort();
   const crowded = sealHeader({ ...genesis, number: 1, slot: 1, echo }, member(0));
   const ancestry = Array(300).fill(crowded);
   const bomb = { header: genesis, body, justification: { ...justification, ancestry } };
-  peer.send({ type: "blocks", id, blocks: [bomb, ...blocks.slice(300)] });
-  await until("the peer is dropped", () => hermit.output.includes("too many items"));
-  assert.equal(await hermit.stop("SIGTERM"), 0);
+  const blocks = [bomb, ...Array(180).fill({ header: genesis, body, justification: null })];
+  const answer = encode(Message, { type: "blocks", id: 77, blocks });
+
+  const { peer, status, hears } = await dialler(slow.genesis)(victim);
+  peer.send(inFrames(answer, 1));
+  peer.send({ type: "haveTransactions", ids: [ZERO_HASH.slice(0, 18)] });
+  await hears("wantTransactions");
+
+  peer.send({ ...status, head: ZERO_HASH, headNumber: 1000 });
+  answer.writeUInt32LE((await hears("getBlocks")).id, 1);
+  peer.send(inFrames(answer, 1));
+  await until("the peer is dropped", () => victim.output.includes("too many items"));
+  assert.equal(await victim.stop("SIGTERM"), 0);
 });
 
 test("justifications that wait for their targets count toward the peers' budget", async () => {

@@ -52,7 +52,12 @@ export function dialler(genesis: Header, member?: KeyPair) {
       if (peer.backlogBytes > 0) await until("it is sent", () => peer.backlogBytes === 0);
       assert.ok(await peer.request({ type: "getJustifications", setId: 0 }), "it has read that");
     }
-    return { peer, socket, heard, status, all, hears, isRead };
+    /** Whether the node had room. One that has none never sends Wants. */
+    async function isKept(): Promise<boolean> {
+      await until("it is kept or closed", () => all("wants").length > 0 || peer.closedBy);
+      return all("wants").length > 0;
+    }
+    return { peer, socket, heard, status, all, hears, isRead, isKept };
   };
 }
 

@@ -25,7 +25,7 @@ export function newPool(
     (at as unknown as Record<string, number>)[sender] ?? 0;
   const validated: string[] = [];
   const chain = {
-    nonce,
+    nonce: (at: Header, sender: string) => (nonce(at, "no nonces") ? undefined : nonce(at, sender)),
     validate(at: Header, bytes: Buffer) {
       validated.push(String(bytes));
       const [sender, own, tip = 0, last] = String(bytes).split(" ");
@@ -67,7 +67,7 @@ export function newPool(
     diverge: () => node.emit("diverged"),
     submit: (...texts: string[]) => texts.map((text) => pool.submit(transaction(text))?.why),
     reason: (text: string) => pool.submit(transaction(text))?.reason,
-    ready: () => [...pool.candidates(0, () => false)].map(String),
+    ready: () => [...pool.candidates(1e9)].map(String),
     statusOf: (text: string) => statuses.get(hashOf(transaction(text))),
     watch(text: string) {
       const heard: unknown[] = [];

@@ -13,6 +13,7 @@ import { Slots } from "../src/consensus/slots.js";
 import { hashOf } from "../src/crypto.js";
 import { entryOf } from "../src/network/announces.js";
 import type { Message } from "../src/network/messages.js";
+import { Offers } from "../src/network/offers.js";
 import type { Peer } from "../src/network/peer.js";
 import type { Peers } from "../src/network/peers.js";
 import { TransactionGossip } from "../src/network/transactions.js";
@@ -21,6 +22,7 @@ import type { Node } from "../src/node/node.js";
 import { FULL_PRESET, transfer } from "./program.js";
 import { dialler, type Caller } from "./stranger.js";
 import { member, Testnet, until } from "./testnet.js";
+import { newPool } from "./toy-pool.js";
 
 const NOTHING = { entries: false, offers: false, leastPriority: null, members: EMPTY };
 
@@ -125,6 +127,34 @@ test("offers wait until their priority is wanted, and the highest go first", asy
   assert.deepEqual((await b.hears("haveTransactions")).ids, [ids[2]]);
   await b.want({ offers: true, leastPriority: priorities[3] });
   assert.deepEqual((await b.hears("haveTransactions", 1)).ids, [ids[1], ids[3]]);
+});
+
+test("what ranks high enough for a block's last places is offered too (N13)", () => {
+  const { pool } = newPool();
+  const node = { pool, store: { params: FULL_PRESET }, consensus: { slots: { millis: 1 } } };
+  const peer = { wants: { offers: true } } as Peer;
+  const peers = Object.assign(new EventEmitter(), { connected: [peer] });
+  let sent: string[] = [];
+  const sendIds = (_: Peer, __: string, ids: string[]) => (sent = ids);
+  const gossip = { arrive() {}, isHeldBy() {}, sendTransactions() {}, sendIds };
+  const offers = new Offers(node as Node, peers as never, gossip as never);
+  offers.joined(peer);
+  const priority = (high: number, low: number) => BigInt(high * 2 ** 32 + low);
+  const texts = [
+    `a 0 ${priority(10, 0)}`,
+    `b 0 ${priority(1, 9)}`,
+    `c 0 ${priority(9, 1)}`,
+    `c 1 ${priority(1, 9)}`,
+  ];
+  for (const text of texts) pool.submit(Buffer.from(text), false);
+  function offeredAt(leastPriority: bigint): number[] {
+    peer.wants.leastPriority = leastPriority;
+    offers.flush(peer);
+    return sent.map((id) => texts.findIndex((it) => shortId(hashOf(Buffer.from(it))) === id));
+  }
+  assert.deepEqual(offeredAt(2n ** 62n), []);
+  assert.deepEqual(offeredAt(priority(9, 2)), [0, 1]);
+  assert.deepEqual(offeredAt(priority(11, 1)), [2, 3]);
 });
 
 test("a payment is offered soon, however long another sender's run of high tips is", async (context) => {

@@ -20,7 +20,6 @@ const MAX_ANSWER_SIZE: u32 = 72;
 const NOTE_SIZE: u32 = ACCOUNT_ID_SIZE + 21;
 
 const REPORT_FUEL: u64 = 4_000_000;
-/** Above any bid, so that no flood can get a member evicted or shield an offender. */
 
 export const enum Purpose {
   Block,
@@ -53,7 +52,8 @@ export function admit(context: Context, input: Reader, purpose: Purpose): Span {
 
   const answer = new Writer(MAX_ANSWER_SIZE).u8(ACCEPTED);
   if (purpose == Purpose.Pool) {
-    answer.accountId(account.id).u64(transaction.nonce).u64(account.nonce).u64(bid.priority());
+    const priority = bid.priority(fuel.transfers > 0);
+    answer.accountId(account.id).u64(transaction.nonce).u64(account.nonce).u64(priority);
     if (transaction.isMortal) answer.u64(transaction.lastBlock(context));
     return answer.written();
   }

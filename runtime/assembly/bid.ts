@@ -12,7 +12,7 @@ const LATE_CHANGES: u32 = 5;
 /** In blocks. An old backlog is not today's demand, even at an unchanged price. */
 const YOUNG: u32 = 16;
 /** In steps, so a doubling. */
-const LEAD: i64 = 8;
+const LEAD: u32 = 8;
 /** Keeps a tip in eighths within 64 bits. */
 const MOST_RANKED_TIP: u64 = 1 << 60;
 
@@ -62,20 +62,22 @@ export class Bid {
     return this.level() + u32(isOldTransfer) > this.today.changes;
   }
 
-  priority(): u64 {
-    const rank = max<i64>(i64(this.level()) + this.lead(), 0);
-    return (u64(rank) << 32) + min<u64>(this.transaction.tip, u32.MAX_VALUE);
-  }
-
   /**
-   * A transfer pays about twice as much for each unit of weight as a put does. A lighter call pays
-   * as little as half of a transfer for its place.
+   * Two ranks (spec X11). A transfer pays about twice as much for each unit of weight as a heavier
+   * call, and so leads in the high half. The heavier call pays about twice as much for its place,
+   * and so leads in the low half, which orders a block's last places. Those are for today's price, so
+   * it must be current. Any other call pays as little as half of a transfer, or burns more fuel for
+   * the same fee, and is behind in both.
    */
-  private lead(): i64 {
-    if (this.weight == TRANSFER_FUEL) return LEAD;
-    return this.weight < TRANSFER_FUEL ? -LEAD : 0;
+  priority(holdsTransfer: bool): u64 {
+    const level = this.level();
+    if (this.weight > TRANSFER_FUEL) return halves(level, level + (this.isCurrent() ? LEAD : 0));
+    if (holdsTransfer) return halves(level + LEAD, level);
+    const behind = max(level, LEAD) - LEAD;
+    return halves(behind, behind);
   }
 
+  /** Only a tip's whole steps count, or one unit would go before every wallet. */
   private level(): u32 {
     const eighths = (BASE_MULTIPLIER * min(this.transaction.tip, MOST_RANKED_TIP)) / this.price();
     return this.date + stepOf(BASE_MULTIPLIER + eighths);
@@ -84,4 +86,8 @@ export class Bid {
 
 function atStep(step: u32, amount: u64): u64 {
   return (amount * multiplierOf(step)) / BASE_MULTIPLIER;
+}
+
+function halves(high: u32, low: u32): u64 {
+  return (u64(high) << 32) + low;
 }

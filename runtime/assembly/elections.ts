@@ -1,16 +1,14 @@
 // An election makes a few changes to the set in force. Each kind of change has an allowance of its
 // own, so none can starve another, and all of them together have a bound on their fuel.
 
-import { ACCOUNT_ID_SIZE, addressOf, lengthOf, sameAccount, startsWith } from "./bytes";
+import { sameAccount } from "./bytes";
 import { Event, Events } from "./events";
 import { clear, set } from "./host";
+import { MOST_CHANGES, Queue } from "./queue";
 import { RollCall } from "./roll";
 import { capacity, Seat, Seats, tolerated } from "./seats";
 import { SERVING, Staker, VotingKey } from "./stakers";
-import { ABSENT, get, Keys, nextKey } from "./storage";
-
-/** Of one kind, in one election. */
-const MOST_CHANGES: u32 = 32;
+import { ABSENT, get, Keys } from "./storage";
 
 @unmanaged
 export class Election {
@@ -28,12 +26,12 @@ export class Election {
     }
   }
 
-  hold(events: Events): void {
+  hold(queue: Queue, events: Events): void {
     // After a stall every key looks silent, and the first quorum to answer would evict the rest.
     if (get(Keys.stalled()) == ABSENT) this.evict(events);
     else clear(Keys.stalled());
     this.retire();
-    this.admit();
+    this.admit(queue);
     this.rotate();
     set(Keys.elected(), this.seats.encode());
   }
@@ -67,23 +65,23 @@ export class Election {
   }
 
   /** So few that the set keeps its quorum if every key that is new, or in doubt, falls silent. */
-  private admit(): void {
+  private admit(queue: Queue): void {
     const spare = i32(max(1, tolerated(this.seats.count))) - i32(this.doubtful);
     const most = capacity();
-    // The trie keeps the queue in order, greatest stake first.
-    const queue = Keys.queue(this.roll.election).written();
-    let place = queue;
-    for (let left = min(i32(this.allowance), spare); left > 0; left--) {
-      place = nextKey(place);
-      if (!startsWith(place, queue)) return;
-      const candidate = new Staker(addressOf(place) + lengthOf(place) - ACCOUNT_ID_SIZE);
+    let left = min(i32(this.allowance), spare);
+    for (let index: u32 = 0; index < queue.count && left > 0; index++) {
+      const candidate = new Staker(queue.accountAt(index));
+      const key = new VotingKey(candidate.key);
+      // An offender keeps its place in the queue, but not its key.
+      if (!this.roll.isPresent(key)) continue;
       if (this.seats.count >= most) {
         const poorest = this.poorest();
         if (!candidate.stake.exceeds(this.seats.at(poorest).owner.stake)) return;
         this.remove(poorest);
       }
-      clear(place);
-      this.seat(new VotingKey(candidate.key), candidate);
+      key.since = this.roll.election;
+      this.seat(key, candidate);
+      left--;
     }
   }
 

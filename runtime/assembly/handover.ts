@@ -5,7 +5,8 @@
 import { sameBytes, span } from "./bytes";
 import { Election } from "./elections";
 import { Event, Events } from "./events";
-import { set, Span } from "./host";
+import { clear, set, Span } from "./host";
+import { Queue } from "./queue";
 import { RollCall } from "./roll";
 import { capacity, Seat, Seats } from "./seats";
 import { Rules } from "./stakers";
@@ -14,6 +15,8 @@ import { ABSENT, get, Keys } from "./storage";
 /** Returns the encoded set that this block announces, or `ABSENT`. */
 export function closeEpoch(number: u32, slot: u64, rules: Rules, events: Events): Span {
   const roll = new RollCall(number, rules);
+  const queue = new Queue();
+  clear(Keys.queue());
   const stored = get(Keys.validators());
   const serving = Seats.read(stored, new Seats());
   const next = get(Keys.elected());
@@ -38,7 +41,7 @@ export function closeEpoch(number: u32, slot: u64, rules: Rules, events: Events)
     events.emit(Event.NewValidators).u32(winner.count);
   }
 
-  new Election(winner, roll).hold(events);
+  new Election(winner, roll).hold(queue, events);
   return isNew ? incoming : ABSENT;
 }
 

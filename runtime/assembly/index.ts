@@ -36,7 +36,7 @@ export function Tessera_dispatch(address: usize, length: u32): Span {
   const version = readVersion(input);
   const events = new Events();
   if (version == UNSIGNED_VERSION_4) {
-    new Report(input).apply(context, events);
+    new Report(input).apply(events);
     return events.finish();
   }
   const result = dispatch(input, new Transaction(input, version).sender, context, events);

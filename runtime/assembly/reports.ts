@@ -6,6 +6,7 @@ import { Context } from "./context";
 import { Events } from "./events";
 import { Header } from "./header";
 import { blake2_256, Span } from "./host";
+import { Queue } from "./queue";
 import { Reader } from "./reader";
 import { RollCall } from "./roll";
 import { isSigned, Scheme, SIGNATURE_SIZE, statement } from "./signatures";
@@ -110,15 +111,15 @@ export class Report {
   }
 
   /**
-   * Reports are free, and anyone can have thousands of candidates. If theirs could crowd out a
-   * member's answer, the member would be evicted while it runs.
+   * Above any bid, so that no flood can get a member evicted or shield an offender. Candidates go by
+   * stake, so the first to enter a block fill the queue, and the rest are refused.
    */
   priority(): u64 {
     const staker = new Staker(new VotingKey(this.key).owner);
     if (this.kind != Kind.Presence || staker.seated) return LEAST_PRIORITY + SEATED_LEAD;
-    const stake = staker.stake;
-    const isHuge = stake.high >= 1 << 29;
-    return LEAST_PRIORITY + (isHuge ? SEATED_LEAD - 1 : (stake.high << 32) | (stake.low >> 32));
+    return (
+      LEAST_PRIORITY + (staker.stake.isBelow(SEATED_LEAD) ? staker.stake.low : SEATED_LEAD - 1)
+    );
   }
 
   judge(context: Context): Finding {
@@ -131,25 +132,23 @@ export class Report {
     return conflict ? Finding.True : Finding.Unproven;
   }
 
-  apply(context: Context, events: Events): void {
+  apply(events: Events): void {
     const key = new VotingKey(this.key);
     if (this.kind != Kind.Presence) {
       punish(key, events);
       return;
     }
     key.seen = this.number;
-    const staker = new Staker(key.owner);
-    if (!staker.seated && staker.standsWith(key)) {
-      staker.joinQueue(key, new RollCall(context.number, new Rules()).election);
-    }
     key.save();
+    const staker = new Staker(key.owner);
+    if (!staker.seated) new Queue().join(staker.id, staker.stake);
   }
 
   private judgePresence(key: VotingKey, context: Context): Finding {
     const rules = new Rules();
     if (rules.period == 0) return Finding.Stale;
-    if (key.freeAt != SERVING && !new Staker(key.owner).standsWith(key)) return Finding.Stale;
     if (!new RollCall(context.number, rules).wants(key, this.number)) return Finding.Stale;
+    if (key.freeAt != SERVING && !canGainSeat(key)) return Finding.Stale;
 
     const hash = context.hashOf(this.number);
     if (hash == ABSENT) return Finding.Unproven;
@@ -189,4 +188,10 @@ export class Report {
       isSigned(Scheme.Ed25519, second.seal, secondMessage, this.key)
     );
   }
+}
+
+/** As the successor of its owner's seated key, or through the queue. */
+function canGainSeat(key: VotingKey): bool {
+  const staker = new Staker(key.owner);
+  return staker.standsWith(key) && (staker.seated || new Queue().hasRoomFor(staker.stake));
 }

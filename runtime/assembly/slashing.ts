@@ -40,7 +40,6 @@ export function punish(key: VotingKey, events: Events): void {
   const slot = parentSlot();
   const lock = new Rules().lock;
   const staker = new Staker(key.owner);
-  staker.leaveQueue();
   staker.dropKey();
   staker.incident = countOffender(slot, lock);
   staker.freeAt = max(staker.freeAt, slot + lock);

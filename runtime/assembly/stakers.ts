@@ -112,21 +112,6 @@ export class Staker {
     return sameAccount(this.key, key.id) && this.mayStand();
   }
 
-  /** The caller saves the key. */
-  joinQueue(key: VotingKey, election: u32): void {
-    this.leaveQueue();
-    key.since = election;
-    set(Keys.place(election, this.stake, this.id), span(0, 0));
-  }
-
-  /** Returns whether it was waiting for a seat. */
-  leaveQueue(): bool {
-    const place = Keys.place(new VotingKey(this.key).since, this.stake, this.id);
-    if (get(place) == ABSENT) return false;
-    clear(place);
-    return true;
-  }
-
   save(): void {
     set(this.storageKey, span(this.fields, STAKER_SIZE));
   }
@@ -169,7 +154,7 @@ export class VotingKey {
     store<u32>(this.fields, number, 32);
   }
 
-  /** The election that seated it, or in whose queue it last stood, or 0. */
+  /** The election that last seated it, or 0. */
   get since(): u32 {
     return load<u32>(this.fields, 36);
   }

@@ -6,6 +6,7 @@ import { AccountId } from "./bytes";
 import { parentSlot } from "./clock";
 import { Context } from "./context";
 import { Event, Events, Result } from "./events";
+import { Queue } from "./queue";
 import { isSigned, Scheme, statement } from "./signatures";
 import { settlePenalty, SETTLED } from "./slashing";
 import { MIN_BOND, Staker, VotingKey } from "./stakers";
@@ -16,13 +17,8 @@ export function bond(sender: AccountId, value: Amount, events: Events): Result {
   const staker = new Staker(sender);
   if (staker.incident != 0) return Result.Ejected;
 
-  const wasWaiting = staker.leaveQueue();
   account.reserve(value);
   staker.stake.add(value);
-  if (wasWaiting) {
-    const key = new VotingKey(staker.key);
-    staker.joinQueue(key, key.since);
-  }
   events.emitAmount(Event.Bonded, sender, value);
   return save(account, staker);
 }
@@ -62,10 +58,10 @@ export function register(
   if (key.isRegistered) return Result.KeyTaken;
   const claim = statement("tessera/owns", context).accountId(sender).written();
   if (!isSigned(Scheme.Ed25519, proof, claim, id)) return Result.BadProof;
+  if (!new Queue().leave(sender)) return Result.Locked;
 
   key.owner = sender;
   key.save();
-  staker.leaveQueue();
   staker.key = id;
   staker.save();
   events.emit(Event.Registered).accountId(sender).accountId(id);
@@ -75,7 +71,7 @@ export function register(
 export function stepDown(sender: AccountId, events: Events): Result {
   const staker = new Staker(sender);
   if (!staker.hasKey()) return Result.NoKey;
-  staker.leaveQueue();
+  if (!new Queue().leave(sender)) return Result.Locked;
   staker.dropKey();
   staker.save();
   events.emit(Event.SteppedDown).accountId(sender);

@@ -1,6 +1,5 @@
 // Every key that the program uses, and reading them.
 
-import { Amount } from "./amount";
 import { ACCOUNT_ID_SIZE, AccountId, addressOf, lengthOf, span } from "./bytes";
 import { blake2_128, set, Span, storageGet, storageNextKey } from "./host";
 import { Reader } from "./reader";
@@ -124,15 +123,8 @@ export namespace Keys {
     return key.accountId(owner).raw(userKey).written();
   }
 
-  /** The stake is inverted and big-endian, so that key order is election order. */
-  export function place(election: u32, stake: Amount, id: AccountId): Span {
-    const key = queue(election, offsetof<Amount>() + ACCOUNT_ID_SIZE);
-    return key.u64BigEndian(~stake.high).u64BigEndian(~stake.low).accountId(id).written();
-  }
-
-  export function queue(election: u32, placeSize: u32 = 0): Writer {
-    const key = staking(sizeof<u32>() + placeSize);
-    return named(key, 0xb4bc022dd2accb88, 0xdfee31e318881f38).u32(election);
+  export function queue(): Span {
+    return named(staking(), 0x7a04cf465f6cde79, 0xf5825e350c74814a).written();
   }
 
   export function validators(): Span {

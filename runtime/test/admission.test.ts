@@ -94,7 +94,7 @@ test("a block admits only the next nonce, and a pool also later ones", () => {
   const answer = chain.ask("validate", later);
   assert.deepEqual(answer.subarray(0, 33), u8aConcat([0], alice.id));
   const numbers = [33, 41, 49].map((at) => u8aToBigInt(answer.subarray(at, at + 8)));
-  assert.deepEqual(numbers, [2n ** 31n, 1n, (8n << 32n) + 9n]);
+  assert.deepEqual(numbers, [2n ** 31n, 1n, 8n << 32n]);
 });
 
 test("a fee must leave the minimum balance", () => {

@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "900a5511d56b30a265d321478f1d72606ed6adcfbc40565e8b79678f646b6e28",
-  "f1f9a8d549cf90905953cac6ce8ed99816e7de8725d7313c1545d08ffc369caf",
+  "d8548191414f7db5c6acab55ed81a1333dfae9cbc9fbe278e6164cdb4c5c56c6",
+  "9521e484dae093382ffcb878276f896a6aedb33d2204755bd4db5d3222670362",
 ];
 
 test("the build gives the same bytes on every machine", () => {

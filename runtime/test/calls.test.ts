@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Call } from "@polkadot/types/interfaces";
-import { compactFromU8aLim } from "@polkadot/util";
-import { alice, author, bob, carol, Chain, MIN, RICH } from "./chain.js";
+import { compactAddLength, compactFromU8aLim, u8aConcat } from "@polkadot/util";
+import { alice, author, bob, carol, Chain, MIN, RICH, u64 } from "./chain.js";
 
 test("transfers carry amounts across the 64-bit boundary", () => {
   const chain = new Chain(alice);
@@ -175,6 +175,40 @@ test("the events of the largest block of transfers go on in further pages, for o
 
   chain.block();
   assert.ok(keys.every((key) => !chain.state.has(key)) && !chain.read("system.eventPages"));
+});
+
+/** The receipt of a call that succeeded, with events of these lengths. */
+function receiptWith(chain: Chain, lengths: number[]): Uint8Array {
+  const transaction = chain.sign(alice, chain.tx.store.put("0x01", "0x02"));
+  const events = lengths.map((length) => u8aConcat([length], new Uint8Array(length)));
+  const output = compactAddLength(u8aConcat([0], ...events));
+  return u8aConcat(chain.ask("admit", transaction).subarray(9), [0], output, u64(0), u64(0));
+}
+
+test("a page of events ends with the transaction that takes it to 2 MiB", () => {
+  const chain = new Chain(alice);
+  const lengthOfFirstPage = (receipts: Uint8Array[]): number => {
+    chain.endWith(receipts);
+    return chain.state.get(chain.key("system.events"))!.length;
+  };
+  const usual = receiptWith(chain, [100]);
+  const size = lengthOfFirstPage([usual, usual]) - lengthOfFirstPage([usual]);
+  // The size counts four bytes for the number of records, and not the last record's topics.
+  const room = 2 ** 21 - 4 + 1;
+  const [count, rest] = [Math.floor(room / size), room % size];
+  const withLonger = (longer: number) =>
+    Array(count)
+      .fill(usual)
+      .fill(receiptWith(chain, [101]), 0, longer);
+
+  assert.equal(lengthOfFirstPage([...withLonger(rest), usual]), 2 ** 21 + 1);
+  assert.equal(lengthOfFirstPage([...withLonger(rest - 1), usual]), 2 ** 21 + size);
+});
+
+test("events that outgrow their buffer trap, and overwrite nothing", () => {
+  const chain = new Chain(alice);
+  const receipt = receiptWith(chain, Array(10_000).fill(0));
+  assert.throws(() => chain.endWith([receipt]), /unreachable/);
 });
 
 test("an address that differs from the sender's in any one word is another account", () => {

@@ -71,6 +71,8 @@ export class Chain {
   dispatchFuel = 22;
   /** Counts what `end` does with storage. */
   endMeter?: Meter;
+  /** Counts what `dispatch` does with it. */
+  dispatchMeter?: Meter;
   readonly registry = new TypeRegistry();
   private module!: WebAssembly.Module;
   private api!: ReturnType<typeof expandMetadata>;
@@ -168,15 +170,24 @@ export class Chain {
     return [error.isModule ? this.registry.findMetaError(error.asModule).name : error.type];
   }
 
+  /** Runs a block of those candidates that are admitted (spec X5), which it counts, and then the rest. */
+  build(candidates: Uint8Array[], rest: Uint8Array[] = []): number {
+    let count = 0;
+    const takes = (one: Uint8Array) => rest.includes(one) || (!this.refusal(one) && ++count > 0);
+    this.block([...candidates, ...rest], author, undefined, takes);
+    return count;
+  }
+
   /** Runs a block as spec X3 does, and returns what `end` did. Its slot is its number plus 99, plus `lostSlots`. */
   block(
     transactions: Uint8Array[] = [],
     by = author,
     draw: Uint8Array = new Uint8Array(),
+    takes = (_transaction: Uint8Array) => true,
   ): Uint8Array {
     const header = u8aConcat(this.context(), u64(this.number + 100 + this.lostSlots), by.id);
     call(this.module, this.state, "begin", u8aConcat(header, draw));
-    const receipts = transactions.map((transaction) => this.apply(transaction));
+    const receipts = transactions.flatMap((one) => (takes(one) ? [this.apply(one)] : []));
     const input = u8aConcat(header, u64(7), compactToU8a(receipts.length), ...receipts);
     const code = this.state.get(CODE);
     const output = call(this.module, this.state, "end", input, { meter: this.endMeter });
@@ -192,9 +203,13 @@ export class Chain {
 
   /** The `end` of a block of this many copies of a transaction's receipt. */
   endWithCopies(transaction: Uint8Array, copies: number): void {
-    const receipts = Buffer.concat(Array(copies).fill(this.apply(transaction)));
+    this.endWith(Array(copies).fill(this.apply(transaction)));
+  }
+
+  endWith(receipts: Uint8Array[]): void {
     const header = u8aConcat(this.context(), u64(this.number + 100), author.id, u64(7));
-    call(this.module, this.state, "end", u8aConcat(header, compactToU8a(copies), receipts));
+    const input = u8aConcat(header, compactToU8a(receipts.length), Buffer.concat(receipts));
+    call(this.module, this.state, "end", input);
     this.number++;
   }
 
@@ -202,7 +217,8 @@ export class Chain {
     return [...this.read("system.events")];
   }
 
-  private apply(transaction: Uint8Array): Uint8Array {
+  /** Admits and dispatches, and gives the receipt. */
+  apply(transaction: Uint8Array): Uint8Array {
     const input = u8aConcat(this.context(), transaction);
     const admitted = call(this.module, this.state, "admit", input);
     if (admitted[0] !== 0) throw new Error(`refused: ${u8aToString(admitted.subarray(2))}`);
@@ -211,6 +227,7 @@ export class Chain {
     try {
       output = call(this.module, this.state, "dispatch", input, {
         keeps: ([first]) => first === 0,
+        meter: this.dispatchMeter,
       });
       outcome = output[0];
     } catch (error) {

@@ -40,10 +40,14 @@ class Market extends Chain {
     return BigInt(event.data[1].toString());
   }
 
-  /** The priority's high half. */
+  /** The priority's high half, and its low half. */
+  ranks(call: Call, options: SignOptions): number[] {
+    const answer = Buffer.from(this.ask("validate", this.sign(alice, call, options)));
+    return [answer.readUInt32LE(PRIORITY_AT + 4), answer.readUInt32LE(PRIORITY_AT)];
+  }
+
   rank(call: Call, options: SignOptions): number {
-    const answer = this.ask("validate", this.sign(alice, call, options));
-    return Number(u8aToBigInt(answer.subarray(PRIORITY_AT + 4, PRIORITY_AT + 8)));
+    return this.ranks(call, options)[0];
   }
 }
 
@@ -98,6 +102,37 @@ test("today's price outranks yesterday's, a transfer a put, and a tip counts by 
       market.rank(put, market.bornAt(18, (17n * putPrice) / 16n)),
     ],
     [17, 16, 8, 9, 9, 17],
+  );
+});
+
+test("a tip buys nothing until it is an eighth of the price", () => {
+  const market = new Market();
+  market.block();
+  const step = baseFee(market.sign(alice, market.pay, market.bornAt(1, 20_000_000n))) / 8n;
+  const tips = [0n, 1n, step - 1n, step];
+  assert.deepEqual(
+    tips.map((tip) => market.ranks(market.pay, market.bornAt(1, tip)).join()),
+    ["9,1", "9,1", "9,1", "10,2"],
+  );
+});
+
+test("for a block's last places a put leads a transfer, and a call that is no heavier is behind both", () => {
+  const market = new Market();
+  market.flood(22);
+  const idle = (fuel: number) => market.tx.compute.run(0, 0, 0, 0, fuel);
+  const calls = [market.put, market.pay, idle(0), idle(800_000)];
+  assert.deepEqual(
+    calls.map((call) => market.ranks(call, market.bornAt(22)).join()),
+    ["13,21", "21,13", "5,5", "5,5"],
+  );
+});
+
+test("a put at an old price, or with no expiry, has no lead for the last places", () => {
+  const market = new Market();
+  market.flood(22);
+  assert.deepEqual(
+    [market.bornAt(17), market.bornAt(16), {}].map((born) => market.ranks(market.put, born).join()),
+    ["13,21", "12,12", "0,0"],
   );
 });
 

@@ -143,29 +143,29 @@ test("without a stated epoch, the period is one", () => {
   assert.deepEqual([network.number, network.news()], [10, ["NewValidators 3"]]);
 });
 
-test("a place in the queue follows its stake, and goes with its key", () => {
-  const network = new Network(4);
-  const places = () => {
-    const prefix = network.key("staking.ranking", new Uint8Array(52)).slice(0, 66);
-    return [...network.state.keys()].filter((key) => key.startsWith(prefix));
-  };
-  const poor = network.candidate("poor", STAKE / 2n);
-  network.send(poor, network.tx.staking.bond(1n));
-  assert.deepEqual(places(), []);
-  network.epochs(3);
-  const [before, ...others] = places();
-  assert.deepEqual([others, network.state.get(before)], [[], new Uint8Array()]);
-  network.send(poor, network.tx.staking.bond(1n));
-  assert.ok(places().length === 1 && places()[0] < before);
-  assert.equal(places()[0].slice(0, 74), before.slice(0, 74));
-  network.rotate(poor);
-  assert.deepEqual(places(), []);
+test("the queue has one place for a staker, by stake and then by time, until the election", () => {
+  const network = new Network(4, 4, 3);
+  const crowd = [0n, 1n, 0n].map((more, index) => network.candidate(`${index}`, STAKE / 2n + more));
+  const places = () =>
+    network.read("staking.queue")?.map(([, id]: any) => crowd.findIndex((one) => id.eq(one.id)));
+  network.stop(...crowd);
   network.epochs();
-  network.stepDown(poor);
-  assert.deepEqual(places(), []);
-  const rich = network.candidate("rich");
-  network.epochs();
-  assert.ok(network.isElected(rich) && places().length === 0);
+  network.block(crowd.map(({ voter }) => network.presence(voter)));
+  assert.deepEqual([...places()], [1, 0, 2]);
+  network.block([network.presence(crowd[0].voter)]);
+  assert.deepEqual([...places()], [1, 2, 0]);
+  network.block();
+  assert.equal(places(), undefined);
+});
+
+test("a staker that steps down, or takes another key, gives up its place", () => {
+  const network = new Network(4, 4, 16);
+  const [leaver, rotating] = crowdOf(network, [1, 0]);
+  hear(network, [leaver, rotating]);
+  network.stepDown(leaver);
+  assert.ok(network.read("staking.queue").eq([[STAKE / 2n, rotating.id]]));
+  network.rotate(rotating);
+  assert.equal(network.read("staking.queue"), undefined);
 });
 
 test("an evicted member that returns keeps its seat wherever it stood in the set", () => {
@@ -189,15 +189,72 @@ test("a set is announced whole on either side of the size at which its count tak
   }
 });
 
+/** Offers the answers as an author would, by priority. Returns how many a block took. */
+function hear(network: Network, operators: Operator[]): number {
+  const taken = operators
+    .map(({ voter }) => network.presence(voter))
+    .filter((report) => !network.refusal(report, "validate"))
+    .map((report) => ({ report, priority: priorityOf(network, report) }))
+    .sort((a, b) => Number(b.priority - a.priority));
+  return network.build(taken.map(({ report }) => report));
+}
+
+function priorityOf(network: Network, report: Uint8Array): bigint {
+  return Buffer.from(network.ask("validate", report)).readBigUInt64LE(49);
+}
+
+/** Candidates whose stakes rise by these units from the least, just before a roll call. */
+function crowdOf(network: Network, units: number[]): Operator[] {
+  const crowd = units.map((more, index) =>
+    network.candidate(`${index}`, STAKE / 2n + BigInt(more)),
+  );
+  network.stop(...crowd);
+  network.epochs();
+  network.runTo(network.number + network.epoch - ROLL);
+  return crowd;
+}
+
+const range = (count: number) => Array.from({ length: count }, (_, index) => index);
+
+test("a crowd of candidates gets 32 answers into a block, even if each outbids the last", () => {
+  const network = new Network(4, 5, 128);
+  const crowd = crowdOf(network, range(100));
+  assert.equal(hear(network, crowd.slice(0, 50)), 32);
+  assert.equal(hear(network, crowd.slice(0, 50)), 0);
+  assert.equal(hear(network, crowd), 32);
+  network.epochs();
+  assert.ok(network.isElected(crowd[99]));
+});
+
+test("a full queue lets in a greater stake, and not an equal one", () => {
+  const network = new Network(4, 5, 128);
+  const [newcomer, ...crowd] = crowdOf(network, [1, ...Array(40).fill(0)]);
+  assert.equal(hear(network, crowd), 32);
+  assert.equal(network.refusal(network.presence(crowd[39].voter), "validate"), "stale");
+  assert.equal(hear(network, [newcomer, network.members[0]]), 2);
+  network.epochs();
+  assert.ok(network.isElected(newcomer));
+});
+
+test("those who fill the queue cannot withdraw until the election", () => {
+  const network = new Network(4, 4, 128);
+  const [outsider, first, second, ...others] = crowdOf(network, range(33));
+  hear(network, [outsider, first, second, ...others]);
+  assert.deepEqual(network.send(first, network.tx.staking.stepDown()), ["Locked"]);
+  assert.deepEqual(network.register(second, new Operator("another").voter), ["Locked"]);
+  assert.deepEqual(network.send(outsider, network.tx.staking.stepDown()), ["SteppedDown"]);
+  assert.deepEqual(network.send(first, network.tx.staking.stepDown()), ["SteppedDown"]);
+});
+
 test("a member's answer outranks every candidate's, and candidates' rank by stake", () => {
   const network = new Network(4);
   const [poor, rich] = [STAKE, 1000n * STAKE].map((stake) => network.candidate(`${stake}`, stake));
   network.stop(network.members[0], poor, rich);
   network.runTo(EPOCH - 1);
   const priorities = [poor, rich, network.members[0]].map(({ voter }) =>
-    Buffer.from(network.ask("validate", network.presence(voter))).readBigUInt64LE(49),
+    priorityOf(network, network.presence(voter)),
   );
-  const leads = [STAKE >> 32n, (1000n * STAKE) >> 32n, 2n ** 61n];
+  const leads = [STAKE, 1000n * STAKE, 2n ** 61n];
   assert.deepEqual(
     priorities,
     leads.map((lead) => 2n ** 62n + lead),
@@ -208,16 +265,15 @@ test("no stake, however great, lifts a candidate's answer to a member's", () => 
   const network = new Network(4);
   const { id, voter } = network.candidate("rich");
   network.runTo(EPOCH - 1);
-  const leads = [2n ** 70n, 2n ** 93n].map((stake) => {
+  const leads = [2n ** 61n - 2n, 2n ** 61n, 2n ** 64n].map((stake) => {
     network.write(
       "staking.stakers",
       { ...network.read("staking.stakers", id).toJSON(), stake },
       id,
     );
-    const answer = Buffer.from(network.ask("validate", network.presence(voter)));
-    return answer.readBigUInt64LE(49) - 2n ** 62n;
+    return priorityOf(network, network.presence(voter)) - 2n ** 62n;
   });
-  assert.deepEqual(leads, [2n ** 38n, 2n ** 61n - 1n]);
+  assert.deepEqual(leads, [2n ** 61n - 2n, 2n ** 61n - 1n, 2n ** 61n - 1n]);
 });
 
 test("a report may use four million units of fuel", () => {
@@ -248,4 +304,16 @@ test("a block with no draw commits its author to nothing", () => {
   assert.ok(!network.state.has(key));
   network.block([], author, new Uint8Array(64));
   assert.ok(network.state.has(key));
+});
+
+test("an owner whose address is all zeros is freed like any other", () => {
+  const network = new Network(10);
+  const [{ voter }] = network.members;
+  const id = new Uint8Array(32);
+  network.write("staking.stakers", { stake: 1, key: voter.id, freeAt: SERVING, seated: true }, id);
+  network.write("staking.keys", { owner: id, freeAt: SERVING }, voter.id);
+  network.running.delete(voter);
+  network.epochs(6);
+  assert.ok(!network.serves(voter));
+  assert.ok(network.read("staking.stakers", id).seated.isFalse);
 });

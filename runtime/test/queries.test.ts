@@ -54,7 +54,7 @@ test("a valid transaction requires what the one before it provides", () => {
   const { chain, pay } = story();
   const first = validity(chain, chain.sign(alice, pay, { tip: TIP })).asOk;
   const second = validity(chain, chain.sign(alice, pay, { nonce: 1 })).asOk;
-  assert.equal(first.priority.toBigInt(), (8n << 32n) + TIP);
+  assert.equal(first.priority.toBigInt(), 8n << 32n);
   assert.equal(first.requires.length, 0);
   assert.ok(first.longevity.eq(1) && first.propagate.isTrue);
   assert.equal(second.requires.toHex(), first.provides.toHex());

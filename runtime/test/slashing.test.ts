@@ -143,7 +143,7 @@ test("a report of no known kind, or with bytes left over, is malformed", () => {
   }
 });
 
-test("an offender that waits for a seat leaves the queue, and its lock starts anew", () => {
+test("an offender that waits for a seat is passed over, and its lock starts anew", () => {
   const network = new Network(4);
   const [operator] = network.members;
   network.send(operator, network.tx.staking.stepDown());
@@ -155,17 +155,16 @@ test("an offender that waits for a seat leaves the queue, and its lock starts an
     { stake: STAKE, key: operator.voter.id, freeAt: lockOf() },
     operator.id,
   );
-  const keysBefore = [...network.state.keys()];
   network.block([network.presence(operator.voter)]);
-  const place = [...network.state.keys()].filter((key) => !keysBefore.includes(key));
-  assert.ok(place.some((key) => network.state.get(key)!.length === 0));
+  assert.equal(network.read("staking.queue").length, 1);
 
   const now = BigInt(network.number + 99);
   network.block([doubleSeal(operator.voter)]);
 
-  assert.ok(place.every((key) => network.state.get(key)?.length !== 0));
   assert.equal(lockOf(), now + BigInt(LOCK));
   assert.equal(network.events()[0].event.method, "Offended");
+  network.epochs();
+  assert.equal(network.elected.length, 3);
 });
 
 test("offences are one incident until half a lock passes without any", () => {

@@ -114,3 +114,13 @@ test("neither a stranger nor one member alone can replace the council", () => {
   assert.deepEqual(chain.send(author, coup), ["NotAuthorized"]);
   assert.deepEqual(chain.send(bob, coup), ["NotAuthorized"]);
 });
+
+test("carrying a proposal clears the members' approvals, and nothing else", () => {
+  const { chain, schedule, approve } = council();
+  const cleared: string[] = [];
+  chain.send(alice, approve(program(2)));
+  chain.dispatchMeter = { charge: (action, key) => action === "clear" && cleared.push(key) };
+  chain.send(bob, schedule(2, 99));
+  const approvals = [alice, bob, carol].map(({ id }) => chain.key("upgrade.approvals", id));
+  assert.deepEqual(cleared, approvals);
+});

@@ -369,7 +369,7 @@ function utility(table: TypeTable, { call }: Common): Pallet {
 }
 
 function staking(table: TypeTable, types: Common): Pallet {
-  const { u8, u32, u64, u128, bool, unit, account, hash, amount, signature } = types;
+  const { u32, u64, u128, bool, unit, account, hash, amount, signature } = types;
   const staker = table.struct("pallet_staking::Staker", {
     stake: u128,
     slashed: u128,
@@ -396,7 +396,7 @@ function staking(table: TypeTable, types: Common): Pallet {
     storage: [
       map("Stakers", "Blake2_128Concat", account, staker),
       map("Keys", "Blake2_128Concat", account, key),
-      map("Ranking", "Identity", table.array(u8, 52), unit),
+      zerosIfAbsent(plain("Queue", table.vec(table.tuple(u128, account))), 1),
       keys("Validators"),
       keys("Elected"),
       plain("EpochBlocks", u32),

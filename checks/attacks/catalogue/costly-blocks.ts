@@ -6,7 +6,7 @@
 import { Outcome } from "../../clients/target.js";
 import { unhex } from "../../history/scale.js";
 import { type BlockAttack, type Offer, times } from "../harness/bench.js";
-import { OddSigner, Sr25519Signer } from "../protocol/signers.js";
+import { OddSigner, Sr25519Signer, UnreducedSigner } from "../protocol/signers.js";
 import { call, MAX_VALUE_BYTES, type Sender, Signer, TSR } from "../protocol/transactions.js";
 
 export const costlyBlocks: BlockAttack = {
@@ -17,7 +17,8 @@ export const costlyBlocks: BlockAttack = {
     const some = (count: number) => unhex(random.bytes(count));
     const odd = times(bench.size.transactions, () => new OddSigner(random.bytes(32)));
     const sr25519 = times(bench.size.transactions, () => new Sr25519Signer(random.bytes(32)));
-    await bench.begin([], [...odd, ...sr25519]);
+    const unreduced = times(bench.size.transactions, () => new UnreducedSigner(random.bytes(32)));
+    await bench.begin([], [...odd, ...sr25519, ...unreduced]);
     await bench.warmUp();
 
     const from = (senders: Sender[], make: (sender: Sender) => Buffer) => () =>
@@ -30,6 +31,7 @@ export const costlyBlocks: BlockAttack = {
     const workloads = {
       "transfers with odd signatures": from(odd, () => bench.payment()),
       "transfers with sr25519 signatures": from(sr25519, () => bench.payment()),
+      "transfers with unreduced signatures": from(unreduced, () => bench.payment()),
       "batches of transfers to new accounts": batches(400, () =>
         call.transfer(random.bytes(32), TSR),
       ),
@@ -47,7 +49,7 @@ export const costlyBlocks: BlockAttack = {
     for (const [name, offers] of Object.entries(workloads)) await bench.compare(name, offers);
 
     // A key's proof is a second signature in one transaction.
-    for (const senders of [bench.senders, odd])
+    for (const senders of [bench.senders, odd, unreduced])
       await bench.addCalls(from(senders, () => call.bond(TSR))());
     await bench.compare(
       "batches of keys with odd proofs",
@@ -56,6 +58,11 @@ export const costlyBlocks: BlockAttack = {
     await bench.compare(
       "bad proofs, under odd signatures",
       from(odd, () => call.register(bench.genesis, random.bytes(32), new Signer(random.bytes(32)))),
+      Outcome.Failed,
+    );
+    await bench.compare(
+      "bad unreduced proofs, under unreduced signatures",
+      from(unreduced, () => call.register(bench.genesis, random.bytes(32), random.pick(unreduced))),
       Outcome.Failed,
     );
   },

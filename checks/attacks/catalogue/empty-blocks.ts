@@ -1,11 +1,11 @@
 // Each slot an account pools a transfer of all that it has, and behind that 4,100 transactions that
-// look ready but will have nothing to pay with. All tip one unit, so an author tries them first.
+// look ready but will have nothing to pay with. All tip five fees, so an author tries them first.
 //
 // Must hold: honest payments, with no tip, still get into every block (spec X11).
 
 import type { Attack, Scene } from "../harness/scene.js";
 import { currentSlot, sleepUntil, slotStart } from "../harness/time.js";
-import { call } from "../protocol/transactions.js";
+import { call, OUTBIDDING_TIP } from "../protocol/transactions.js";
 
 const FOLLOWERS = 4100;
 
@@ -17,7 +17,7 @@ export const emptyBlocks: Attack = {
     const [sink, ...senders] = scene.network.takeAccounts(1 + (scene.isShort ? 1 : scene.slots));
     const rounds = senders.map((sender) =>
       [call.transferAll(sink.id), ...Array(FOLLOWERS).fill(call.put(Buffer.alloc(0)))].map(
-        (action, nonce) => sender.transaction(genesis, nonce, action, 1n),
+        (action, nonce) => sender.transaction(genesis, nonce, action, OUTBIDDING_TIP),
       ),
     );
     let accepted = 0;

@@ -2,9 +2,10 @@
 // and others, which have not seen its transactions, import and finalize it: for each client, one that is
 // timed, and one whose writes are counted.
 
-import { createWriteStream, mkdtempSync, rmSync } from "node:fs";
+import { createWriteStream, mkdtempSync, readdirSync, rmSync, statSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { pipeline } from "node:stream/promises";
+import { setTimeout as sleep } from "node:timers/promises";
 import { CODE, genesisHeader, PRESET } from "../../clients/genesis.js";
 import type { Random } from "../../clients/random.js";
 import type { Client } from "../../clients/repository.js";
@@ -18,6 +19,8 @@ import { accountKey, call, type Sender, Signer, TSR } from "../protocol/transact
 import { NotStaged } from "./scene.js";
 
 export const SLOT_MILLIS = 6000;
+/** A process that has written nothing for this long has no compaction under way. */
+const REST_MILLIS = 100;
 const FUNDS = 10n ** 9n * TSR;
 const SIZES = {
   full: { accounts: 100_000, transactions: PRESET.maxTransactions, repeats: 3, warmUps: 5 },
@@ -45,7 +48,10 @@ export interface BenchSettings {
 
 export interface Cost {
   millis: number;
+  /** All that was written, which for some databases is mostly the rewriting of older data. */
   diskBytes: number;
+  /** What the database's folder grew by, once it was at rest. */
+  keptBytes: number;
 }
 
 /** A block's cost to one client, beside that of the blocks of transfers just before it. */
@@ -78,6 +84,7 @@ export class Bench {
     rmSync(this.folder, { recursive: true, force: true, maxRetries: 5 });
   private head!: Hex;
   private slot = 0;
+  private chains = 0;
 
   constructor(readonly settings: BenchSettings) {
     const { random, programs, clients } = settings;
@@ -119,9 +126,14 @@ export class Bench {
       createWriteStream(file, { highWaterMark: 2 ** 20 }),
     );
 
-    const init = (target: Target) =>
-      target.ask("init", { genesis_file: file, seeds: [validator.seed] });
+    const oldFolders = this.writers.map((writer) => this.folderOf(writer));
+    this.chains++;
+    const init = (target: Target) => {
+      const dir = this.writers.includes(target) ? this.folderOf(target) : undefined;
+      return target.ask("init", { genesis_file: file, seeds: [validator.seed], dir });
+    };
     await Promise.all(this.targets().map(init));
+    for (const folder of oldFolders) rmSync(folder, { recursive: true, force: true });
     this.genesis = this.head = hex(blake256(header));
     this.nonces.clear();
   }
@@ -177,6 +189,10 @@ export class Bench {
     return [this.builder, ...this.importers, ...this.writers];
   }
 
+  private folderOf(writer: Target): string {
+    return `${this.folder}/${writer.client}-${this.chains}`;
+  }
+
   private transfers(): Offer[] {
     return this.fromEachSender(() => this.payment());
   }
@@ -222,10 +238,13 @@ export class Bench {
     }
     const costs = await Promise.all(
       this.writers.map(async (writer, index): Promise<Cost> => {
-        const before = writer.bytesWritten();
+        const folder = this.folderOf(writer);
+        const [written, size] = [writer.bytesWritten(), sizeOf(folder)];
         await takeIn(writer, built);
         await writer.ask("reopen", {});
-        return { millis: millis[index], diskBytes: writer.bytesWritten() - before };
+        const diskBytes = writer.bytesWritten() - written;
+        await comeToRest(writer);
+        return { millis: millis[index], diskBytes, keptBytes: sizeOf(folder) - size };
       }),
     );
     const used = receipts.reduce((sum, one) => sum + one.admit_fuel + one.dispatch_fuel, 0);
@@ -251,8 +270,26 @@ async function takeIn(target: Target, { block, hash }: BuiltBlock): Promise<void
   await target.ask("finalize", { hash });
 }
 
-/** The median time, and the least writing: a database's compactions come when they will. */
+async function comeToRest(target: Target): Promise<void> {
+  for (let written = -1; written !== target.bytesWritten();) {
+    written = target.bytesWritten();
+    await sleep(REST_MILLIS);
+  }
+}
+
+function sizeOf(folder: string): number {
+  return readdirSync(folder, { recursive: true, encoding: "utf8" })
+    .map((name) => statSync(`${folder}/${name}`, { throwIfNoEntry: false })?.size ?? 0)
+    .reduce((sum, size) => sum + size, 0);
+}
+
+/** The medians, but the least writing: a database's compactions come when they will. */
 function typical(costs: Cost[]): Cost {
-  const millis = costs.map((cost) => cost.millis).sort((a, b) => a - b)[costs.length >> 1];
-  return { millis, diskBytes: Math.min(...costs.map((cost) => cost.diskBytes)) };
+  const sorted = (field: keyof Cost) => costs.map((cost) => cost[field]).sort((a, b) => a - b);
+  const median = (field: keyof Cost) => sorted(field)[costs.length >> 1];
+  return {
+    millis: median("millis"),
+    diskBytes: sorted("diskBytes")[0],
+    keptBytes: median("keptBytes"),
+  };
 }

@@ -115,8 +115,8 @@ function describeRow({
   transfers,
   ...cost
 }: Row): string {
-  const costs = ({ millis, diskBytes }: Cost) =>
-    `${Math.round(millis)} ms, ${megabytes(diskBytes)}`;
+  const costs = ({ millis, diskBytes, keptBytes }: Cost) =>
+    `${Math.round(millis)} ms, ${megabytes(keptBytes)} kept, ${megabytes(diskBytes)} written`;
   const size = `${transactions} transactions, ${Math.round(fuel / 1e6)} M fuel`;
   const beside = transfers ? `; transfers ${costs(transfers)}` : "";
   return `${client}: ${block} (${size}): ${costs(cost)}, at worst ${Math.round(worstMillis)} ms${beside}`;

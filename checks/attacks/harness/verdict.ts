@@ -31,11 +31,16 @@ export function missedTargets(measured: Measurements, slotMillis: number): strin
 }
 
 /** Only a block of the shipped program has transfers to be compared with. */
-export function excessCosts({ block, client, millis, diskBytes, transfers }: Row): string[] {
+export function excessCosts(row: Row): string[] {
+  const { block, client, millis, diskBytes, keptBytes, transfers } = row;
   const excesses = [];
   if (millis > SLOT_MILLIS / (transfers ? 3 : 2)) excesses.push(seconds(millis));
   if (transfers) {
-    const ratios = { time: millis / transfers.millis, disk: diskBytes / transfers.diskBytes };
+    const ratios = {
+      time: millis / transfers.millis,
+      disk: diskBytes / transfers.diskBytes,
+      space: keptBytes / transfers.keptBytes,
+    };
     for (const [resource, ratio] of Object.entries(ratios)) {
       if (ratio > MAX_TIMES_TRANSFERS)
         excesses.push(`${ratio.toFixed(1)} times the ${resource} of transfers`);

@@ -22,7 +22,7 @@ function scalarOf(...parts: (Buffer | Hex)[]): bigint {
 /** Its R has a part of small order. Spec E7 accepts that, and the usual fast verifiers do not. */
 export class OddSigner extends Sender {
   readonly id: Hex;
-  private readonly secret: bigint;
+  protected readonly secret: bigint;
 
   constructor(seed: Hex) {
     super();
@@ -34,6 +34,14 @@ export class OddSigner extends Sender {
     const r = scalarOf(uint(32, this.secret), message);
     const R: Hex = `0x${BASE.multiply(r).add(TORSION).toHex()}`;
     return concat(R, uint(32, Fn.create(r + scalarOf(R, this.id, message) * this.secret)));
+  }
+}
+
+/** Its R is the identity, with a y that is not reduced. Even verifiers with E7's equation refuse that. */
+export class UnreducedSigner extends OddSigner {
+  override sign(message: Buffer): Buffer {
+    const R: Hex = `0xee${"ff".repeat(30)}7f`;
+    return concat(R, uint(32, Fn.create(scalarOf(R, this.id, message) * this.secret)));
   }
 }
 

@@ -8,6 +8,8 @@ import { hashedKey, Key, keyOf } from "../../history/ledger/state.js";
 import { concat, hex, type Hex, uint, unhex, vec } from "../../history/scale.js";
 
 export const TSR = 10n ** 12n;
+/** Five fees, with which even a put goes before a payment that has no tip. */
+export const OUTBIDDING_TIP = TSR / 1000n;
 export const MAX_VALUE_BYTES = 65_536;
 
 const PKCS8_PREFIX = "0x302e020100300506032b657004220420";

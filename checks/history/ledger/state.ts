@@ -30,7 +30,7 @@ export const Key = {
   Data: prefix("Store", "Data"),
   Stakers: prefix("Staking", "Stakers"),
   Keys: prefix("Staking", "Keys"),
-  Ranking: prefix("Staking", "Ranking"),
+  Queue: prefix("Staking", "Queue"),
   Validators: prefix("Staking", "Validators"),
   Elected: prefix("Staking", "Elected"),
   EpochBlocks: prefix("Staking", "EpochBlocks"),

@@ -5,6 +5,7 @@ import { advances, groupBy, lastBefore } from "../collections.js";
 import type { Check } from "../findings.js";
 import type { Finality, History } from "../history.js";
 import { model } from "../ledger/model.js";
+import type { Signed } from "../ledger/transactions.js";
 import type { Trie } from "../ledger/trie.js";
 import type { LineTypes } from "../record.js";
 import { unhex } from "../scale.js";
@@ -14,6 +15,8 @@ import { spendingIn } from "./spending.js";
 const REFUSED_BLOCKS = 64;
 /** A transaction is lost once this many blocks could have held it, and did not. */
 const CHANCES = 3;
+/** The stock libraries' era. A shorter one is its sender's risk. */
+const USUAL_ERA = 64;
 
 type Watch = LineTypes["watch"];
 type Suspect = { watch: Watch; parents: Block[] };
@@ -93,17 +96,18 @@ class Fates {
 
   /**
    * If it missed enough chances before its fate was decided: the parent of the last of them, and the
-   * block of a deadline earlier. It was lost if it could have run on both.
+   * block of a grace earlier. It was lost if it could have run on both.
    */
   whereItWasDue({ node, sent, hash }: Watch): Block[] | undefined {
-    const { manifest, finalChain } = this.history;
+    const { finalChain } = this.history;
     const spending = spendingIn(this.history);
     const signed = spending.of(hash);
     if (!signed) return undefined;
-    if (!this.chances.has(node)) this.chances.set(node, this.chancesOf(node));
-    const wait = manifest.deadlines.finality_millis;
+    const wait = this.graceOf(signed);
+    const key = `${node} after ${wait}`;
+    if (!this.chances.has(key)) this.chances.set(key, this.chancesOf(node, wait));
     const missed = this.chances
-      .get(node)!
+      .get(key)!
       .filter(
         ({ number, seen }) => seen! > sent + wait && number < (spending.decidedAt(signed) ?? 0),
       );
@@ -115,15 +119,25 @@ class Fates {
     return [earlier ?? finalChain[0], last.parent!];
   }
 
-  /** The finalized blocks with room that were made after this node had been well for a deadline. */
-  private chancesOf(node: string): Block[] {
-    const { finalities, chain, timeline, manifest } = this.history;
+  /**
+   * How long a node that is well may take to offer it: a deadline, but at most a quarter of its era.
+   * A longer wait would leave too few chances, and a loss would pass for an expiry.
+   */
+  private graceOf({ era }: Signed): number {
+    const { manifest, chain } = this.history;
+    const slots = era ? Math.max(era.period, USUAL_ERA) / 4 : Infinity;
+    return Math.min(manifest.deadlines.finality_millis, slots * chain.genesis.slotMillis);
+  }
+
+  /** The finalized blocks with room that were made after this node had been well for that long. */
+  private chancesOf(node: string, wait: number): Block[] {
+    const { finalities, chain, timeline } = this.history;
     const own = finalities.filter((one) => one.node === node && one.isCurrent);
     const byIncarnation = groupBy(own, ({ t }) => timeline.at(node, t));
     return [...byIncarnation.values()].flatMap((notices) =>
       advances(notices).flatMap(({ hash, t }) => {
         const block = chain.get(hash);
-        const from = (block?.seen ?? -Infinity) - manifest.deadlines.finality_millis;
+        const from = (block?.seen ?? -Infinity) - wait;
         const wasWell =
           from >= notices[0].t &&
           timeline.isUndisturbed(node, from, t) &&

@@ -3,7 +3,6 @@
 import { Key, type Block, type Header, type Transaction, type Witness } from "../codec/block.js";
 import {
   byteLength,
-  decode,
   fromHex,
   prefixed,
   struct,
@@ -97,8 +96,9 @@ export class Chain {
     return validation ?? { refused: reasonForRefusal(outcome) };
   }
 
-  nonce(at: Header, account: Key): number {
-    return decode(u64, this.ask(at, "Tessera_nonce", fromHex(account)).output);
+  /** Nothing if the program gives none. Its blocks are still valid, so the node must go on. */
+  nonce(at: Header, account: Key): number | undefined {
+    return tryDecode(u64, this.ask(at, "Tessera_nonce", fromHex(account)).output);
   }
 
   /** P12 */

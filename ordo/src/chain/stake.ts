@@ -27,6 +27,12 @@ export const TwoSeals = wrapped(
   prefixed("\x04\x08\x02", struct({ key: Key, first: Shown, second: Shown })),
 );
 
+/** By the two bytes after its length, for one that no pool has validated. */
+export function isReport(transaction: Buffer): boolean {
+  const at = [1, 2, 4, 5][transaction[0] & 3];
+  return transaction[at] === 0x04 && transaction[at + 1] === 0x08;
+}
+
 /** Undefined if the state has no stake. */
 export function periodIn(state: Trie): number | undefined {
   const terms = state.get(Buffer.from(":stake"));

@@ -1,7 +1,18 @@
 /** Votes, heartbeats and justifications, and the messages that are signed for them (E8). */
 
 import { Challenge, Hash, Header, Key, Signature, Slot } from "./block.js";
-import { encode, prefixed, ranged, struct, u32, u64, u8, vec, type Decoded } from "./scale.js";
+import {
+  encode,
+  prefixed,
+  ranged,
+  struct,
+  toHex,
+  u32,
+  u64,
+  u8,
+  vec,
+  type Decoded,
+} from "./scale.js";
 
 export const PREVOTE = 0;
 export const PRECOMMIT = 1;
@@ -36,6 +47,9 @@ const beat = {
 
 export type Beat = Decoded<typeof Beat>;
 export const Beat = struct(beat);
+
+/** What a heartbeat says, as a key for tables. */
+export const hexOf = (said: Beat) => toHex(encode(Beat, said));
 
 export type Heartbeat = Decoded<typeof Heartbeat>;
 export const Heartbeat = struct({ ...beat, key: Key, signature: Signature });

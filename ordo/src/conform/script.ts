@@ -3,7 +3,7 @@
 import { Challenge, EMPTY_BODY_ROOT, Header } from "../codec/block.js";
 import { decode, encode, fromHex, toHex, tryDecode, type Codec, type Hex } from "../codec/scale.js";
 import { Heartbeat, Justification, Vote } from "../codec/votes.js";
-import { Consensus, emptyChain, type Duty } from "../consensus/consensus.js";
+import { Consensus, emptyChain, toSave, type Duty } from "../consensus/consensus.js";
 import type { SavedChain, SavedRounds } from "../consensus/consensus.js";
 import { fire, type Effect } from "../consensus/rules.js";
 import type { Status } from "../consensus/tree.js";
@@ -150,12 +150,12 @@ function emptyBlock({ parent, slot, rank }: Duty) {
 }
 
 /** What C5 lets a restart keep in the chain database. */
-function chainOf({ tree, set }: Consensus): SavedChain {
+function chainOf({ tree, set, justifications }: Consensus): SavedChain {
   const live = [...tree.live.values()].map(({ header, status }) => {
     return { header, status: status === "rejected" ? "whole" : status };
   });
   const dead = [...tree.dead.values()].map((header) => ({ header, status: "header" as const }));
-  return { finalized: tree.finalized.header, set, blocks: [...live, ...dead] };
+  return { finalized: tree.finalized.header, set, justifications, blocks: [...live, ...dead] };
 }
 
 /** C5's one save. Blocks stay until F reaches them, and the rest until the next save (S3.2). */
@@ -166,5 +166,5 @@ function saveRounds(node: Consensus, earlier?: SavedRounds): SavedRounds {
   if (earlier && earlier.number > number) return { ...earlier, blocks: kept };
   const held = chainOf(node).blocks.map((it) => ({ ...it, isWhole: it.status !== "header" }));
   const votes = rounds.held.flatMap((round) => rounds.votes(round));
-  return { number, position, votes, blocks: [...kept, ...held] };
+  return { number, position, votes, justifications: toSave(node), blocks: [...kept, ...held] };
 }

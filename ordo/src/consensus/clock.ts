@@ -10,7 +10,7 @@ const LAG_SLOTS = 5;
 const PATIENCE_SLOTS = 100;
 /** S7's `STALL`. */
 export const STALL_AGE = 3;
-/** How far apart two good clocks may be. */
+/** How far apart two good clocks may be: S4's `SKEW`. */
 export const CLOCK_SPREAD_MILLIS = 1000;
 /** How far a led node may be past a new head. */
 const LED_PAST_HEAD_SLOTS = 3;

@@ -28,6 +28,8 @@ export interface Start {
 export interface SavedChain {
   finalized: Header;
   set: ValidatorSet;
+  /** That of the change block which began the set, and then F's. Genesis has none. */
+  justifications: (Justification | undefined)[];
   blocks: { header: Header; status: Status }[];
   /** B1.2, if one was saved with this F. */
   highSlot?: number;
@@ -38,11 +40,12 @@ export interface SavedRounds {
   number: number;
   position: Position;
   votes: Vote[];
+  justifications: Justification[];
   blocks: { header: Header; isWhole: boolean }[];
 }
 
 export function emptyChain(genesis: Header): SavedChain {
-  return { finalized: genesis, set: ValidatorSet.first(genesis), blocks: [] };
+  return { finalized: genesis, set: ValidatorSet.first(genesis), justifications: [], blocks: [] };
 }
 
 /** A block that a key is to author (B7). */
@@ -57,6 +60,11 @@ export interface Duty {
   isWished?: boolean;
 }
 
+/** The justifications that a save holds, each once (S3.2). */
+export function toSave({ justifications: [first, last] }: Pick<SavedChain, "justifications">) {
+  return [first, first?.targetHash === last?.targetHash ? undefined : last].filter((it) => !!it);
+}
+
 const byKey = (a: Signer, b: Signer) => (a.key < b.key ? -1 : 1);
 
 export class Consensus {
@@ -69,6 +77,8 @@ export class Consensus {
   signers: Signer[];
   readonly heartbeats: Heartbeats;
   rounds: Rounds;
+  /** As in `SavedChain`. */
+  justifications: SavedChain["justifications"];
   /** F6 */
   heights = { h0: 0, h1: -1, h2: -1 };
   wakeTimer?: number;
@@ -77,6 +87,8 @@ export class Consensus {
   readonly wishes = new Set<string>();
   /** In a pair, B7 is not enough (G6). */
   mayDraft = (_duty: Duty) => true;
+  /** G8 */
+  isRejoinedDue = () => false;
   caughtUp = false;
   /** It was caught up by a launch, so its challenge need never be echoed. */
   private isLaunched = false;
@@ -99,6 +111,7 @@ export class Consensus {
     this.tree = new BlockTree(genesis, this.clock, this.turns, chain.finalized, chain.set.keys);
     if (chain.highSlot) this.clock.resumeAt(chain.highSlot);
     this.rounds = new Rounds(this.tree, chain.set, 1);
+    this.justifications = chain.justifications;
     this.heartbeats = new Heartbeats(this.clock, chain.set);
     this.startKeys(start.isLaunch);
     this.tree.freshValues.add(start.challenge);
@@ -182,6 +195,11 @@ export class Consensus {
     return isDue ? position.round : 0;
   }
 
+  /** This node may be the only one that saw these quorums (S3.2). */
+  get savedJustifications(): Justification[] {
+    return this.savedRounds?.justifications ?? [];
+  }
+
   /** F10: whether a round has votes from the node's own disks, which nobody else may have. */
   isReloaded(round: number): boolean {
     const logged = this.signers.flatMap(({ log }) => log.votes);
@@ -237,10 +255,12 @@ export class Consensus {
   /** The rule Finalize, with what follows from it by S5 and S9. */
   finalize(block: TreeBlock): void {
     const { announcement } = block.header;
-    const mark = { setId: this.set.id, round: this.tree.marks.get(block)!.round };
+    const justification = this.tree.marks.get(block)!;
+    const mark = { setId: this.set.id, round: justification.round };
     this.tree.finalize(block);
     this.caughtUp ||= block.isFresh;
     for (const signer of block.isFresh ? this.returning : []) signer.anchor ??= mark;
+    this.justifications = [announcement ? justification : this.justifications[0], justification];
     if (announcement) this.changeSet(new ValidatorSet(mark.setId + 1, announcement));
   }
 

@@ -1,13 +1,14 @@
 /** The held heartbeats of the current set, and how they lead the clocks (S7.2, B1). */
 
 import { ZERO_CHALLENGE, type Header, type Key } from "../codec/block.js";
-import { encode } from "../codec/scale.js";
-import { Beat, type Heartbeat } from "../codec/votes.js";
+import { hexOf, type Heartbeat } from "../codec/votes.js";
 import type { Clock } from "./clock.js";
 import type { ValidatorSet } from "./set.js";
 import { STALL_SLOTS } from "./slots.js";
 
 const HELD_SLOTS = 4;
+/** Of one member: a pair's two, and a twin's. */
+const HELD_PER_SLOT = 3;
 /** B7 allows this much for a sender whose clock is behind. */
 const ECHO_MILLIS = 2000;
 
@@ -39,11 +40,11 @@ export class Heartbeats {
   wants(beat: Heartbeat): boolean {
     if (!this.set.has(beat.key) || !this.isNear(beat)) return false;
     // One from far ahead, which anyone can replay, must not hide one that agrees.
-    const [first, second] = this.of(beat.key).filter((held) => {
+    const rivals = this.of(beat.key).filter((held) => {
       return held.slot >= beat.slot && (this.agrees(held) || !this.agrees(beat));
     });
-    if (!first) return true;
-    return beat.slot === first.slot && !second && !encode(Beat, beat).equals(encode(Beat, first));
+    const isBeside = (held: Held) => held.slot === beat.slot && hexOf(held) !== hexOf(beat);
+    return rivals.length < HELD_PER_SLOT && rivals.every(isBeside);
   }
 
   hold(beat: Heartbeat): void {
@@ -90,7 +91,7 @@ export class Heartbeats {
     return agreeing.length >= this.set.t;
   }
 
-  private agrees(beat: Heartbeat): boolean {
+  agrees(beat: Heartbeat): boolean {
     return this.isCloseTo(this.clock.slot, beat);
   }
 

@@ -3,7 +3,7 @@
 import { ZERO_CHALLENGE, type Challenge } from "../codec/block.js";
 import { UNTRUSTED, VOTING, type Heartbeat } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
-import { STALL_AGE } from "./clock.js";
+import { CLOCK_SPREAD_MILLIS, STALL_AGE } from "./clock.js";
 import type { Consensus } from "./consensus.js";
 import type { Firing } from "./rules.js";
 import { comparePositions } from "./set.js";
@@ -18,12 +18,12 @@ export function contest(node: Consensus): Firing | undefined {
     signer.unknownVotes = signer.unknownVotes.filter(({ setId, round }) => {
       return setId === position.setId && round >= position.round - 1;
     });
-    signer.listenAgainIfDue(heartbeats.of(signer.key));
+    signer.listenAgainIfDue(heartbeats.of(signer.key).filter((it) => heartbeats.agrees(it)));
     const isElsewhere =
       signer.unknownVotes.some(({ targetHash }) => tree.isFresh(targetHash)) ||
-      tree.freshAuthors.has(signer.key) ||
+      (!!signer.pair && tree.freshAuthors.has(signer.key)) ||
       heartbeats.of(signer.key).some((beat) => tree.isFresh(beat.head) && signer.isForeign(beat));
-    return isElsewhere && !!signer.pair && !signer.contested;
+    return isElsewhere && !signer.contested;
   });
   tree.freshAuthors.clear();
   if (due.length === 0) return undefined;
@@ -48,12 +48,25 @@ export function rejoin(node: Consensus): Firing | undefined {
   return node.signers.some(isDue) ? firing() : undefined;
 }
 
+/** G8: the signer raises a floor to this position, so the position must outlast this process. */
+export function tellRejoined(node: Consensus): Firing | undefined {
+  return node.isRejoinedDue() ? [{ type: "saveRounds" }, { type: "rejoined" }] : undefined;
+}
+
+/** S7.1: a twin whose clock is a little ahead would hold no answer of a lower slot than its own. */
+function slotToBeatFor({ clock, slots, heartbeats }: Consensus, signer: Signer): number {
+  const latest = slots.at(clock.now + CLOCK_SPREAD_MILLIS);
+  const twins = heartbeats.of(signer.key).filter((it) => it.slot <= latest && signer.isOthers(it));
+  return Math.max(clock.slot, ...twins.map(({ slot }) => slot));
+}
+
 /** S7.1: what a key sends now, if anything. */
 function challengeToSend(node: Consensus, signer: Signer): Challenge | undefined {
   const { slot, clock, slots, tree, heartbeats } = node;
-  if (signer.lastBeatSlot === slot) return undefined;
+  if (signer.lastBeatSlot === slotToBeatFor(node, signer)) return undefined;
   if (signer.joined && clock.timer < signer.joined.atTimer + slots.T) return undefined;
-  if (signer.fold) return signer.fold;
+  // One that came at the end of every slot would never be echoed.
+  if (signer.fold && slots.millis - clock.millisIntoSlot > slots.T) return signer.fold;
   if (heartbeats.of(signer.key).some((held) => signer.isOthers(held))) return node.challenge;
   const mayNameBlock = tree.head.header.slot === slot || clock.millisIntoSlot >= slots.half;
   if (signer.lastBeatSlot !== undefined && !mayNameBlock) return undefined;
@@ -68,18 +81,19 @@ function challengeToSend(node: Consensus, signer: Signer): Challenge | undefined
 }
 
 export function beat(node: Consensus): Firing | undefined {
-  const { slot, clock, tree, heartbeats } = node;
-  if (slot < 0) return undefined;
+  const { clock, tree, heartbeats } = node;
+  if (clock.slot < 0) return undefined;
   const due = node.beaters
     .map((signer) => ({ signer, challenge: challengeToSend(node, signer) }))
     .filter(({ challenge }) => challenge);
   if (due.length === 0) return undefined;
   return due.map(({ signer, challenge }) => {
+    const slot = slotToBeatFor(node, signer);
     const view = { ...node.position, slot, head: tree.head.header.hash };
     const beat = { ...view, challenge: challenge!, standing: signer.standing };
     signer.lastBeatSlot = slot;
-    signer.fold = undefined;
-    if (tree.head.isFresh) signer.noteShown(clock);
+    if (challenge === signer.fold) signer.fold = undefined;
+    signer.noteBeat(beat, tree.head.isFresh, clock.timer);
     if (!signer.pair) return { type: "wishBeat", key: signer.key, beat };
     const heartbeat = signer.beat(node.genesis.hash, beat);
     heartbeats.hold(heartbeat);

@@ -80,7 +80,8 @@ export class Rounds {
   }
 
   isCompletable(round: number): boolean {
-    return this.isSettled(round, PRECOMMIT);
+    if (this.poll(round, PRECOMMIT).tally.seen < this.set.t) return false;
+    return this.isSettled(round, PREVOTE) || this.isSettled(round, PRECOMMIT);
   }
 
   /** F5 */

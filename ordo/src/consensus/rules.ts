@@ -9,10 +9,10 @@ import { PRECOMMIT, PREVOTE, PROPOSAL } from "../codec/votes.js";
 import type { UnsealedHeader } from "../codec/block.js";
 import type { Ballot, Beat, Heartbeat, Justification, Vote } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
-import { STALL_AGE } from "./clock.js";
+import { CLOCK_SPREAD_MILLIS, STALL_AGE } from "./clock.js";
 import type { Consensus, Duty } from "./consensus.js";
 import { justify } from "./justification.js";
-import { beat, contest, rejoin, resume } from "./returning.js";
+import { beat, contest, rejoin, resume, tellRejoined } from "./returning.js";
 import type { TreeBlock } from "./tree.js";
 
 export type Effect =
@@ -32,13 +32,17 @@ export type Effect =
   /** In place of the last three, when a signer holds the keys (G2, G9). */
   | { type: "wishSeal"; key: Key; header: UnsealedHeader }
   | { type: "wishVote"; keys: Key[]; ballot: Ballot }
-  | { type: "wishBeat"; key: Key; beat: Beat };
+  | { type: "wishBeat"; key: Key; beat: Beat }
+  | { type: "rejoined" };
 
 export type Firing = Iterable<Effect>;
 type Rule = (node: Consensus) => Firing | undefined;
 
 /** S4's `LED_ALONE`. */
 const LED_ALONE_SLOTS = 16;
+
+/** E4 */
+const MAX_ECHOED = 2000;
 
 const FIRED: Firing = [];
 const FINALITY: Rule[] = [mark, diverge, finalize, jump];
@@ -54,6 +58,7 @@ const RULES = [
   prevote,
   precommit,
   leave,
+  tellRejoined,
 ];
 
 /** Fires the first rule that applies, again and again, until none does. */
@@ -93,7 +98,11 @@ function confirm({ clock, heartbeats }: Consensus): undefined {
   if (heartbeats.quorumAgrees) clock.confirm(clock.now);
 }
 
-function mark({ tree, rounds }: Consensus): Firing | undefined {
+function mark(node: Consensus): Firing | undefined {
+  const { tree, rounds } = node;
+  const marks = tree.marks.size;
+  for (const saved of node.savedJustifications) node.takeJustification(saved);
+  if (tree.marks.size > marks) return FIRED;
   for (const round of rounds.held) {
     const decision = rounds.poll(round, PRECOMMIT).bestDecidedBy(rounds.set.t);
     if (decision && !tree.marks.has(decision.block)) {
@@ -183,6 +192,8 @@ function maySeal(
 ): boolean {
   const hasListened = signer.hasListened(clock);
   if (slot !== clock.slot || !signer.log.allowsSlot(slot)) return false;
+  // An earlier run may have sealed any slot that had begun, and a rolled-back log would not know.
+  if (clock.timer < CLOCK_SPREAD_MILLIS + clock.millisIntoSlot) return false;
   if (!signer.log.trusted || signer.contested) return false;
   if (!hasListened && heartbeats.of(signer.key).some((it) => signer.isForeign(it))) return false;
   if (!hasListened && caughtUp && clock.finalityAge < STALL_AGE) return false;
@@ -199,7 +210,6 @@ function* seal(node: Consensus, duty: Duty): Firing {
   if (!mayAuthor(node, duty) || !node.tree.get(parent.header.hash)) return;
   if (!signer.pair) {
     node.duty = { ...duty, built: null, isWished: true };
-    yield { type: "saveRounds" };
     return yield { type: "wishSeal", key: signer.key, header: withEcho(node, duty) };
   }
   signer.log.recordSlots([duty.slot], node.tree.finalized.header.slot);
@@ -214,7 +224,7 @@ function* seal(node: Consensus, duty: Duty): Firing {
 
 function withEcho({ heartbeats }: Consensus, { parent, built }: Duty): UnsealedHeader {
   const challenges = new Set(heartbeats.toEcho(parent.header).map(({ challenge }) => challenge));
-  return { ...built!, echo: [...challenges].sort() };
+  return { ...built!, echo: [...challenges].sort().slice(0, MAX_ECHOED) };
 }
 
 function wake(node: Consensus): Firing | undefined {

@@ -43,6 +43,12 @@ export class TreeBlock {
   announcer?: TreeBlock;
   /** Of its header, and of its ancestors' above F. */
   bytesAboveFinalized = 0;
+  /** A running node counts its author's blocks for its slot: all, and those that came before it. */
+  rivals = { count: 1 };
+  earlierRivals = 0;
+  /** F10: either makes its body needed, whatever its author has done. */
+  isBacked = false;
+  hasHadTurn = false;
 
   constructor(readonly header: Header) {}
 
@@ -68,11 +74,6 @@ export class TreeBlock {
     let block: TreeBlock = this;
     while (block.parent!.status !== "valid") block = block.parent!;
     return block;
-  }
-
-  /** N6: any member can announce authors of its own, so their bodies wait until that is executed. */
-  get wantsBody(): boolean {
-    return this.status === "header" && (this.announcer?.status ?? "valid") === "valid";
   }
 
   get isReady(): boolean {
@@ -236,7 +237,8 @@ export class BlockTree {
     const parent = this.get(header.parentHash);
     if (!parent) return false;
     block.author = authorIfPasses(this.genesis, parent.nextAuthors, parent.header, header) ?? "";
-    if (!block.author) return true;
+    // One that was saved as dead will be so again, once F is as high as it was (S3.2).
+    if (!block.author) return !this.reloaded.has(header.hash);
     if (!this.admits(block, parent)) return true;
     const isEchoed = parent.isFresh || !!header.echo?.some((value) => this.freshValues.has(value));
     block.isFresh = isEchoed && !this.reloaded.has(header.hash);

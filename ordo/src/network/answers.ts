@@ -9,7 +9,7 @@ import { inSlices, type Steps } from "../steps.js";
 import { provingRange } from "../trie/proof.js";
 import { frame } from "./link.js";
 import { answerType, MAX_JUSTIFICATIONS, MAX_MESSAGE_BYTES, Message } from "./messages.js";
-import type { Answers } from "./messages.js";
+import { REQUESTS, type Answers } from "./messages.js";
 import { MAX_OUTSTANDING, type Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 
@@ -20,14 +20,6 @@ const MAX_BACKLOG_BYTES = 2 ** 24;
 /** For each origin and type of request. */
 const BYTES_PER_SECOND = 2 ** 23;
 const NOTHING = { blocks: [], transactions: [], justified: [], nodes: [], witness: null };
-
-const REQUESTS = [
-  "getBlocks",
-  "getMissing",
-  "getJustifications",
-  "getState",
-  "getWitness",
-] as const;
 
 type Request = Message<keyof Answers>;
 

@@ -37,6 +37,8 @@ export class Folding {
   private readonly learnt = new Map<Challenge, number>();
   private routes: Route[] = [];
   private hasFolded = false;
+  /** For how many slots in a row it has sent its challenge. */
+  askingSlots = 0;
 
   constructor(
     private readonly node: Node,
@@ -46,7 +48,7 @@ export class Folding {
     peers.on("folded", this.takeFolded.bind(this));
     peers.on("slot", () => this.onSlot());
     peers.on("joined", (peer) => {
-      if (peers.connected.size <= ASKED_PEERS || peer.isMember) this.ask([peer]);
+      if (peers.connected.size <= ASKED_PEERS || peer.isMember || peer.dialled) this.ask([peer]);
     });
   }
 
@@ -61,10 +63,12 @@ export class Folding {
     this.hasFolded = false;
     this.fold();
     this.ask(this.choosePeers());
+    this.askingSlots = this.wantsEcho && clock.slot >= 0 ? this.askingSlots + 1 : 0;
   }
 
   takeChallenge(peer: Peer, message: Message<"challenge">): void {
     this.asking.set(peer, message);
+    peer.awaitsFold = true;
     this.fold();
   }
 
@@ -81,10 +85,15 @@ export class Folding {
     }
   }
 
+  /** Even after a launch, a key must have a fresh head by the time that it is next seated (S6.2). */
+  private get wantsEcho(): boolean {
+    const { needsEcho, signers, tree } = this.node.consensus;
+    return needsEcho || (!tree.head.isFresh && signers.length > 0);
+  }
+
   private ask(peers: Peer[]): void {
-    const { needsEcho, challenge, signers, tree } = this.node.consensus;
-    // Even after a launch, a key must have a fresh head by the time that it is next seated (S6.2).
-    if (!needsEcho && (tree.head.isFresh || signers.length === 0)) return;
+    if (!this.wantsEcho) return;
+    const { challenge } = this.node.consensus;
     for (const peer of peers) peer.send({ type: "challenge", challenge, hops: MAX_HOPS });
   }
 
@@ -111,7 +120,10 @@ export class Folding {
     const peers = asking.map(([peer]) => peer);
     const fold = foldOf(list);
     this.learn(fold);
-    for (const peer of peers) peer.send({ type: "folded", list });
+    for (const peer of peers) {
+      peer.send({ type: "folded", list });
+      peer.awaitsFold = false;
+    }
 
     const hops = Math.max(...asking.map(([, { hops }]) => hops)) - 1;
     const [carrier] = consensus.beaters;

@@ -153,11 +153,20 @@ export class Link {
   private awaitTurn(): void {
     this.isAwaitingTurn = true;
     this.share.run(() => {
+      this.gather();
       this.isAwaitingTurn = false;
       this.read();
       if (!this.isAwaitingTurn) this.socket.resume();
     }, this.origin);
     if (this.isAwaitingTurn) this.socket.pause();
+  }
+
+  /**
+   * Takes all that came during the wait. A resumed socket gives one chunk and is paused again, so
+   * a peer that writes little and often would get one message read for each turn of a flooder.
+   */
+  private gather(): void {
+    if (this.socket.isPaused() && this.unread.length < FRAME_BYTES) this.socket.read();
   }
 
   private read(): void {

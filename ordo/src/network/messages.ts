@@ -201,6 +201,14 @@ export interface Answers {
   getWitness: "witness";
 }
 
+export const REQUESTS = [
+  "getBlocks",
+  "getMissing",
+  "getJustifications",
+  "getState",
+  "getWitness",
+] as const;
+
 export function answerType(request: keyof Answers): MessageType {
   return TYPES[TYPES.indexOf(request) + 1];
 }

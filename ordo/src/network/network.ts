@@ -1,6 +1,7 @@
 /** Puts the parts of the protocol together, sends the node's Status, and keeps their time. */
 
 import { isDeepStrictEqual } from "node:util";
+import { STALL_SLOTS } from "../consensus/slots.js";
 import type { Node } from "../node/node.js";
 import { SHARES } from "../steps.js";
 import { Announces } from "./announces.js";
@@ -12,6 +13,7 @@ import type { Message } from "./messages.js";
 import { Offers } from "./offers.js";
 import type { Peer } from "./peer.js";
 import { Peers } from "./peers.js";
+import { PrunedWarning } from "./pruned.js";
 import { Sync } from "./sync.js";
 import { TransactionGossip } from "./transactions.js";
 import { VoteGossip } from "./votes.js";
@@ -43,9 +45,14 @@ export class Network {
     this.votes = new VoteGossip(node, peers);
     this.answerer = new Answerer(node, peers);
     new Wants(node, peers);
-    new Offers(node, peers, transactions);
+    const offers = new Offers(node, peers, transactions);
     new Announces(node, peers, transactions, this.sync);
-    new Folding(node, peers);
+    const folding = new Folding(node, peers);
+    peers.on("slot", () => {
+      peers.isIgnored = folding.askingSlots >= STALL_SLOTS || offers.overdue().length > 0;
+    });
+    const pruned = new PrunedWarning(node);
+    peers.on("slot", () => void pruned.onSlot([...peers.connected]));
     peers.on("status", () => this.onChange());
     node.on("changed", () => this.onChange());
     node.on("voted", () => this.flushVotes());

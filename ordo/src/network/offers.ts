@@ -4,14 +4,26 @@ import Heap from "tinyqueue";
 import { shortId, type Hash } from "../codec/block.js";
 import { STALL_SLOTS } from "../consensus/slots.js";
 import type { Node } from "../node/node.js";
-import { ABOVE_ALL, higher, highestFirst, type Priority } from "../pool/priority.js";
+import {
+  ABOVE_ALL,
+  higher,
+  highestFirst,
+  inLastPlaces,
+  lower,
+  type Priority,
+} from "../pool/priority.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 import type { TransactionGossip } from "./transactions.js";
 
+/** Of the overdue transactions, to each peer that it dials (N5). */
+const MAX_HANDED_ON = 256;
+
 interface Offer {
   readonly id: string;
+  /** The lowest on the way to it, in a block's first places and in its last (X11). */
   readonly rank: Priority;
+  readonly lastRank: Priority;
   /** Among equals: when it became ready, or else its nonce. Either keeps a sender's in order. */
   readonly order: number;
   /** How many of its sender's were to run before it, if it was ready. */
@@ -22,36 +34,47 @@ interface Offer {
   waited: number;
 }
 
-/** An offer in one peer's queue, where it stands in two orders until it is taken from either. */
+/** An offer in one peer's queue, where it stands in three orders until it is taken from one. */
 type Place = { readonly offer: Offer; isTaken: boolean };
 
 const byRank = ({ offer: a }: Place, { offer: b }: Place) =>
   highestFirst(a.rank, b.rank) || a.order - b.order;
+const byLastRank = ({ offer: a }: Place, { offer: b }: Place) =>
+  highestFirst(a.lastRank, b.lastRank) || a.order - b.order;
 const byDepth = ({ offer: a }: Place, { offer: b }: Place) =>
   a.depth! - b.depth! || a.order - b.order;
-const isWanted = ({ offer }: Place, least: Priority) => higher(offer.rank, 0n) >= least;
+const isWanted = ({ offer }: Place, least: Priority) =>
+  higher(offer.rank, 0n) >= least || offer.lastRank >= inLastPlaces(least);
 
 /** Every other offer goes to senders in turn, since a long run of high tips may never be paid. */
 class Lane {
   private readonly ranked = new Heap<Place>([], byRank);
+  private readonly lastRanked = new Heap<Place>([], byLastRank);
   private readonly inTurn = new Heap<Place>([], byDepth);
   /** Their turn came when they were not wanted. */
   private passedOver: Place[] = [];
 
   get length(): number {
-    return Math.max(this.ranked.length, this.inTurn.length + this.passedOver.length);
+    return Math.max(
+      this.ranked.length,
+      this.lastRanked.length,
+      this.inTurn.length + this.passedOver.length,
+    );
   }
 
   push(offer: Offer): void {
     const place = { offer, isTaken: false };
     this.ranked.push(place);
+    this.lastRanked.push(place);
     if (offer.depth !== undefined) this.inTurn.push(place);
   }
 
   highest(least: Priority): Place | undefined {
-    while (this.ranked.peek()?.isTaken) this.ranked.pop();
-    const place = this.ranked.peek();
-    return place && isWanted(place, least) ? place : undefined;
+    const tops = [this.ranked, this.lastRanked].flatMap((heap) => {
+      while (heap.peek()?.isTaken) heap.pop();
+      return heap.peek() ?? [];
+    });
+    return tops.find((place) => isWanted(place, least));
   }
 
   nextInTurn(least: Priority): Place | undefined {
@@ -109,6 +132,8 @@ export class Offers {
   private readonly queues = new WeakMap<Peer, Queue>();
   private slotMillis = performance.now();
   private count = 0;
+  /** In a row. */
+  private slotsWithRoom = 0;
 
   constructor(
     private readonly node: Node,
@@ -116,6 +141,8 @@ export class Offers {
     private readonly gossip: TransactionGossip,
   ) {
     peers.on("joined", this.joined.bind(this));
+    // A node with no room sends no Wants, but takes these.
+    peers.on("joined", (peer) => peer.dialled && gossip.sendTransactions(peer, this.overdue()));
     peers.on("turn", this.flush.bind(this));
     peers.on("slot", () => this.onSlot());
     node.pool.on("added", (hash, isLocal) => this.add(hash, isLocal));
@@ -127,16 +154,30 @@ export class Offers {
   }
 
   private add(hash: Hash, isLocal: boolean): void {
-    const { rank, nonce, account } = this.node.pool.entry(hash)!;
+    const { rank, priority, nonce, account } = this.node.pool.entry(hash)!;
     const order = rank < 0 ? nonce : this.count++;
     // Never below that of the one before it, which may still wait, so that they stay in order.
     const before = account.run[nonce - account.nonce - 1];
-    const least = (before && this.pooled.get(shortId(before.hash))?.depth) ?? 0;
+    const earlier = before && this.pooled.get(shortId(before.hash));
+    const least = earlier?.depth ?? 0;
     const depth = rank < 0 ? undefined : Math.max(nonce - account.nonce, least);
-    const offer = { id: shortId(hash), rank, order, depth, isLocal, waited: 0 };
+    const lastRank = rank < 0 ? 0n : lower(inLastPlaces(priority), earlier?.lastRank ?? ABOVE_ALL);
+    const offer = { id: shortId(hash), rank, lastRank, order, depth, isLocal, waited: 0 };
     this.pooled.set(offer.id, offer);
     if (isLocal) this.gossip.arrive(offer.id);
     this.enqueue(offer);
+  }
+
+  /** N5: some that are ready, and that blocks with room have passed over slot after slot. */
+  overdue(): string[] {
+    const { pool } = this.node;
+    const ids = [];
+    for (const { id, waited } of this.slotsWithRoom >= STALL_SLOTS ? this.pooled.values() : []) {
+      const entry = waited >= STALL_SLOTS && pool.entries.get(id);
+      if (entry && pool.status(entry.hash) === "ready" && !pool.mayBeStale(entry)) ids.push(id);
+      if (ids.length === MAX_HANDED_ON) break;
+    }
+    return ids;
   }
 
   private enqueue(offer: Offer): void {
@@ -152,8 +193,11 @@ export class Offers {
   onSlot(): void {
     const { chain, pool, store, tree } = this.node;
     const hasRoom = !chain.isFull(tree.head.header);
+    this.slotsWithRoom = hasRoom ? this.slotsWithRoom + 1 : 0;
     for (const offer of this.pooled.values()) {
-      if (!pool.entries.has(offer.id)) this.pooled.delete(offer.id);
+      const entry = pool.entries.get(offer.id);
+      if (!entry) this.pooled.delete(offer.id);
+      else if (pool.mayBeStale(entry)) continue;
       // After 5 slots, 10 more, 20 more and so on.
       else if (hasRoom && Math.log2(++offer.waited / STALL_SLOTS + 1) % 1 === 0)
         this.enqueue(offer);
@@ -176,7 +220,9 @@ export class Offers {
     const [ids, own]: string[][] = [[], []];
     for (let offer; queue.offered < most && !peer.isClogged && (offer = queue.pop(peer.wants));) {
       const { id, isLocal, waited } = offer;
-      if (!pool.entries.has(id) || this.gossip.isHeldBy(peer, id)) continue;
+      const entry = pool.entries.get(id);
+      if (!entry || this.gossip.isHeldBy(peer, id)) continue;
+      if (waited >= STALL_SLOTS && pool.mayBeStale(entry)) continue;
       (isLocal && waited < STALL_SLOTS ? own : ids).push(id);
       queue.offered++;
     }

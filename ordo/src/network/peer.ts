@@ -83,6 +83,12 @@ export class Peer extends Link {
   justifications: Justification[] = [];
   /** Its requests that are not yet answered. */
   unanswered = 0;
+  /** This node has no room for it, and serves it only until it closes (N5). */
+  isTurnedAway = false;
+  /** It has sent Wants, which a node with no room never does. */
+  hasKeptUs = false;
+  /** Its Challenge has yet to be answered with Folded. */
+  awaitsFold = false;
   /** Set as it joins. */
   ledger = new Ledger();
   /** A node that is dialled may send one Peers unasked (N5). More would wash out the address book. */

@@ -16,7 +16,7 @@ import { attentiveMillis, SHARES } from "../steps.js";
 import { AddressBook, formatAddress, GROUPINGS, isPrivate, originOf } from "./addresses.js";
 import { fairSample, parseAddress, sample, type Contact } from "./addresses.js";
 import { remoteIdentity, type Identity } from "./identity.js";
-import { MAX_ADDRESSES, VERSION, type Message, type MessageType } from "./messages.js";
+import { MAX_ADDRESSES, REQUESTS, VERSION, type Message, type MessageType } from "./messages.js";
 import { Ledger, Peer } from "./peer.js";
 
 const HANDSHAKE_MILLIS = 5000;
@@ -32,9 +32,15 @@ const PLACES_PER_SUBNET = 8;
 /** After an offence. A private address is never barred, since many nodes may share it. */
 const BARRED_MILLIS = 60_000;
 const REFUSAL_MILLIS = 1000;
-/** N5 lets a node with no room keep a newcomer for 2 s. */
-const LONGEST_REFUSAL_MILLIS = 3000;
+/** N5: strangers may hold every place, so a node with no room still takes these from a newcomer. */
+const TAKEN_WITHOUT_ROOM: MessageType[] = ["transactions", "challenge", ...REQUESTS];
 const DUPLICATE_MILLIS = 5000;
+
+const isAny = (_: Contact) => true;
+const isHinted = ({ validator }: Contact) => !!validator;
+const isLikely = (it: Contact) => it.isBoot || (it.isReached && isHinted(it));
+/** N5: where a node that is ignored looks for a member, slot by slot. */
+const DRAWS_WHEN_IGNORED = [isLikely, isHinted, isLikely, isAny];
 
 /** Each message from a connected peer, and the times that the parts of the protocol act at. */
 type Events = { [T in Exclude<MessageType, "status">]: [Peer, Message<T>] } & {
@@ -59,7 +65,9 @@ export class Peers extends EventEmitter<Events> {
   private readonly server;
   private readonly secureContext;
   private readonly proofs = new Map<Key, Buffer>();
-  private madeRoomInSlot = -1;
+  private readonly madeRoomInSlot = { caller: -1, dial: -1 };
+  /** N5: the chain shows that its peers pass on nothing of its own. The network keeps this. */
+  isIgnored = false;
   private askedMillis = 0;
   private lastPosition = { setId: 0, round: 0, slot: 0 };
 
@@ -154,9 +162,13 @@ export class Peers extends EventEmitter<Events> {
     let strangers = 0;
     for (const peer of this.connected) {
       peer.isPrompt = peer.isVetted || strangers++ < PROMPT_STRANGERS;
-      peer.ledger = this.ledgers.get(peer.origin) ?? new Ledger();
-      this.ledgers.set(peer.origin, peer.ledger);
+      this.giveLedger(peer);
     }
+  }
+
+  private giveLedger(peer: Peer): void {
+    peer.ledger = this.ledgers.get(peer.origin) ?? new Ledger();
+    this.ledgers.set(peer.origin, peer.ledger);
   }
 
   private noteChanges(headers: Header[]): void {
@@ -221,11 +233,11 @@ export class Peers extends EventEmitter<Events> {
     let isShort = lacking > 0;
     const chosen: Contact[] = [];
     for (const set of this.ownSets) {
-      const isHinted = ({ validator }: Contact) => set.has(validator!);
+      const isInSet = ({ validator }: Contact) => set.has(validator!);
       const lackingMembers = config.validatorPeers - this.membersOf([set]);
       isShort ||= lackingMembers > 0;
-      const count = lackingMembers - dialling.filter(isHinted).length;
-      chosen.push(...fairSample(due.filter(isHinted), count));
+      const count = lackingMembers - dialling.filter(isInSet).length;
+      chosen.push(...fairSample(due.filter(isInSet), count));
     }
     // A hint may be false, so those dials do not stand in for the others.
     chosen.push(...fairSample(due, lacking - dialling.filter((it) => !it.validator).length));
@@ -249,7 +261,11 @@ export class Peers extends EventEmitter<Events> {
     const { position, clock } = this.node.consensus;
     const hasMoved = comparePositions(position, this.lastPosition) !== 0;
     if (hasMoved) this.lastPosition = { ...position, slot: clock.timerSlot };
-    if (this.isCutOff) fairSample(this.unconnected(), 1).forEach((one) => this.dial(one));
+    if (!this.isCutOff && !this.isIgnored) return;
+    const unconnected = this.unconnected();
+    const draw = this.isIgnored ? DRAWS_WHEN_IGNORED[clock.timerSlot % 4] : isAny;
+    const drawn = unconnected.some(draw) ? unconnected.filter(draw) : unconnected;
+    for (const contact of fairSample(drawn, 1)) this.dial(contact);
   }
 
   /** N5: F is old, or this node is a member whose position has stood still. */
@@ -302,8 +318,7 @@ export class Peers extends EventEmitter<Events> {
     this.all.add(peer);
     socket.on("close", () => {
       this.all.delete(peer);
-      const wasPeer = attentiveMillis() - peer.openedMillis > LONGEST_REFUSAL_MILLIS;
-      if (this.connected.delete(peer) && wasPeer) this.noteBootNode(peer, true);
+      if (this.connected.delete(peer) && peer.hasKeptUs) this.noteBootNode(peer, true);
       this.classify();
       if (peer.closedBy?.startsWith("it ")) report(`dropped ${peer.name}: ${peer.closedBy}`);
       if (peer.remote.isPrivate || !/^it (broke|sent)/.test(peer.closedBy ?? "")) return;
@@ -347,7 +362,11 @@ export class Peers extends EventEmitter<Events> {
       for (const { address, validator } of message.peers) {
         this.book.hear(address.toString(), validator, peer.remote);
       }
-    } else if (this.connected.has(peer)) {
+    } else if (
+      this.connected.has(peer) ||
+      (peer.isTurnedAway && TAKEN_WITHOUT_ROOM.includes(message.type))
+    ) {
+      peer.hasKeptUs ||= message.type === "wants";
       this.node.now();
       (this as EventEmitter).emit(message.type, peer, message);
     }
@@ -373,17 +392,23 @@ export class Peers extends EventEmitter<Events> {
     for (const other of this.connected) {
       if (other !== twin && other.identity === peer.identity) other.close("duplicate");
     }
-    if (!twin && !this.findRoom(peer)) {
-      this.sendPeers(peer);
-      setTimeout(() => peer.close("no room"), REFUSAL_MILLIS);
-      return;
-    }
+    if (!twin && !this.findRoom(peer)) return this.turnAway(peer);
     this.callers.delete(`${peer.remote.host}/${peer.remote.port}`);
     this.connected.add(peer);
     this.classify();
     if (peer.dialled && this.node.config.discovery) peer.askForPeers();
     peer.send(this.status());
     this.emit("joined", peer);
+  }
+
+  private turnAway(peer: Peer): void {
+    peer.isTurnedAway = true;
+    this.giveLedger(peer);
+    this.sendPeers(peer);
+    setTimeout(() => {
+      const millis = peer.awaitsFold ? this.node.consensus.slots.millis : 0;
+      setTimeout(() => peer.close("no room"), millis).unref();
+    }, REFUSAL_MILLIS);
   }
 
   /** N1, for two connections with the same node. */
@@ -421,9 +446,11 @@ export class Peers extends EventEmitter<Events> {
       (crowd.findLast(({ isVetted }) => !isVetted) ?? crowd.at(-1)!).close("making room");
       return true;
     }
-    if (isCrowded || !this.isCutOff || this.madeRoomInSlot === consensus.clock.timerSlot)
+    const kind = peer.dialled ? "dial" : "caller";
+    const isLooking = this.isCutOff || (this.isIgnored && kind === "dial");
+    if (isCrowded || !isLooking || this.madeRoomInSlot[kind] === consensus.clock.timerSlot)
       return false;
-    this.madeRoomInSlot = consensus.clock.timerSlot;
+    this.madeRoomInSlot[kind] = consensus.clock.timerSlot;
     sample(this.connected, 1)[0]?.close("making room");
     return true;
   }

@@ -9,6 +9,7 @@ import type { Hash, Header } from "../codec/block.js";
 import { byteLength } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
 import { isValidJustification } from "../consensus/justification.js";
+import { giveTurns, noteBacking, wantsBody } from "../consensus/rationing.js";
 import { REACH_BYTES, upToBytes, type TreeBlock } from "../consensus/tree.js";
 import type { Node } from "../node/node.js";
 import { attentiveMillis } from "../steps.js";
@@ -77,6 +78,8 @@ export class Sync {
   private inquiries = new Map<string, Inquiry>();
   /** The best of the head and the blocks that are not yet executed. */
   private tip: TreeBlock;
+  /** When a third block last could have its turn (F10). */
+  private turnTimer = 0;
 
   constructor(
     private readonly node: Node,
@@ -97,7 +100,8 @@ export class Sync {
   /** Whether it is the turn of a peer that has just announced this block. */
   mayAskForBody(hash: Hash, peer: Peer): boolean {
     const { tree, consensus } = this.node;
-    if (!tree.live.get(hash)?.wantsBody) return false;
+    const block = tree.live.get(hash);
+    if (!block || !wantsBody(consensus, block)) return false;
     const inquiry = this.inquiries.get(`body/${hash}`) ?? new Inquiry(consensus.slots);
     this.inquiries.set(`body/${hash}`, inquiry);
     return inquiry.awaited === peer || inquiry.next([peer], this.patienceMillis / 2).length > 0;
@@ -108,6 +112,12 @@ export class Sync {
     if (consensus.diverged) return;
     this.tip = tree.best([tree.head, ...tree.unexecuted], () => true)!;
     for (const peer of this.peers) this.applyJustifications(peer);
+    noteBacking(consensus);
+    // A little sooner than T, since passes come only now and then.
+    if (consensus.clock.timer >= this.turnTimer + 0.75 * consensus.slots.T) {
+      this.turnTimer = consensus.clock.timer;
+      giveTurns(consensus);
+    }
 
     const earlier = this.inquiries;
     const needs = [...this.needs()];
@@ -180,7 +190,7 @@ export class Sync {
 
   /** Anyone can make up headers, so only these and their ancestors are sought and kept (F10). */
   private named(): Named[] {
-    const { rounds, heartbeats, tree, set } = this.node.consensus;
+    const { rounds, heartbeats, tree, set, savedJustifications } = this.node.consensus;
     const heads = new Set(heartbeats.all.map(({ head }) => head));
     const sought = new Map<string, Named>();
     // By number too, so that one who gives a false number hides no block that others name.
@@ -206,6 +216,7 @@ export class Sync {
         }
       }
     }
+    for (const saved of savedJustifications) name(targetOf(saved), undefined, Infinity);
     for (const base of this.node.pairing?.judge.bases ?? []) name(base);
     for (const peer of this.peers) {
       const { status, lead, justifications } = peer;
@@ -258,12 +269,13 @@ export class Sync {
    * branch has a run, and a block that execution has waited long for is asked for by itself.
    */
   private *bodyNeeds(): Generator<Need> {
-    const { tree, slots } = this.node.consensus;
+    const { consensus } = this.node;
+    const { tree, slots } = consensus;
     const span = tree.unexecuted.size > BODIES_PER_REQUEST ? BODIES_PER_REQUEST : 1;
     const spanOf = ({ header }: TreeBlock) => Math.floor(header.number / span);
     const lengths = new Map<TreeBlock, number>();
     for (const block of tree.unexecuted) {
-      if (!block.wantsBody || spanOf(block) > spanOf(tree.head) + BODIES_AHEAD / span) {
+      if (spanOf(block) > spanOf(tree.head) + BODIES_AHEAD / span || !wantsBody(consensus, block)) {
         continue;
       }
       const below = spanOf(block.parent!) === spanOf(block) ? lengths.get(block.parent!) : 0;

@@ -3,6 +3,7 @@
 import { isWithinLimits } from "../chain/execution.js";
 import { bodyRoot, type Body, type Hash, type Header } from "../codec/block.js";
 import type { Justification } from "../codec/votes.js";
+import { back, wantsBody } from "../consensus/rationing.js";
 import { STALL_SLOTS } from "../consensus/slots.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import { Recent } from "../recent.js";
@@ -19,7 +20,13 @@ const MAX_TIMED_BLOCKS = 4096;
 export type Moment = "buildStarted" | "built" | "received" | "imported" | "finalized";
 
 /** The allowance of the peer that a block was fetched from, and why it was sought (see sync.ts). */
-type Sponsor = { allowance: { rivals: number }; isVouched?: boolean; isNeeded?: boolean };
+type Sponsor = {
+  allowance: { rivals: number };
+  isVouched?: boolean;
+  isNeeded?: boolean;
+  /** By the partner, which waits for an answer on it (G5). */
+  isShown?: boolean;
+};
 
 export class Blocks {
   readonly times = new Map<Hash, Record<Moment, number | null>>();
@@ -55,7 +62,7 @@ export class Blocks {
    * Anyone can make a header that waits, so nothing of it is stored, and its body is fetched again.
    */
   add(header: Header, body: Body | null = null, sponsor?: Sponsor): boolean {
-    const { tree, records, store } = this.node;
+    const { consensus, tree, records, store } = this.node;
     const { hash } = header;
     if (!this.lacks(header)) return true;
     this.node.wake();
@@ -65,7 +72,9 @@ export class Blocks {
       this.sponsors.set(waiting, sponsor);
     // At once, so that checking the seal takes the sender's turn.
     tree.place();
-    if (!body || !tree.live.get(hash)?.wantsBody) return !!tree.header(hash);
+    const block = tree.live.get(hash);
+    if (block && sponsor?.isShown) back(block);
+    if (!body || !block || !wantsBody(consensus, block)) return !!tree.header(hash);
     if (!isWithinLimits(store.params, body) || bodyRoot(body) !== header.bodyRoot) return false;
     store.putBody(hash, body);
     this.note(hash, "received");
@@ -94,8 +103,16 @@ export class Blocks {
       !!sponsor?.isNeeded ||
       tree.reloaded.has(header.hash) ||
       (mayPay && sponsor.allowance.rivals-- > 0);
-    if (isAdmitted) rivals.count++;
-    return isAdmitted;
+    if (!isAdmitted) return false;
+    rivals.count++;
+    this.countRivals(block);
+    return true;
+  }
+
+  /** Once for each live block, also those that a start finds. */
+  countRivals(block: TreeBlock): void {
+    block.rivals = this.rivals.obtain(`${block.author}@${block.header.slot}`, () => ({ count: 0 }));
+    block.earlierRivals = block.rivals.count++;
   }
 
   note(hash: Hash, moment: Moment, millis = this.node.now()): void {

@@ -1,13 +1,14 @@
 /** The commands `run`, `init`, `identity`, `history` and `accepted`. */
 
 import { once } from "node:events";
-import { readdirSync, readFileSync } from "node:fs";
+import { existsSync, readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { Database } from "../chain/database.js";
 import { readGenesis } from "../chain/genesis.js";
 import { ChainStore } from "../chain/store.js";
 import type { Hash, Header } from "../codec/block.js";
+import { toSave } from "../consensus/consensus.js";
 import { hashOf } from "../crypto.js";
 import { makeFolder } from "../disk.js";
 import { loadIdentity } from "../network/identity.js";
@@ -45,10 +46,11 @@ function openSigning({ data, mirror, pairs, autoResume }: Config, genesis: Heade
   return SigningFolder.open({ folder, mirror, genesis: genesis.hash, keys, autoResume });
 }
 
-/** A node whose keys are in a signer has saved rounds too (G2). */
+/** A node whose keys are in a signer has saved rounds too (G2), as has one whose keys have gone (S11). */
 async function openRounds({ data, pairs, signer }: Config, store: ChainStore) {
-  if (pairs.length === 0 && !signer) return undefined;
-  return RoundsStore.open(join(data, "signing", "rounds"), store);
+  const folder = join(data, "signing", "rounds");
+  if (pairs.length === 0 && !signer && !existsSync(folder)) return undefined;
+  return RoundsStore.open(folder, store);
 }
 
 async function openAccepted({ data }: Config): Promise<Database> {
@@ -129,8 +131,11 @@ export async function skipRounds(config: Config, text: string): Promise<void> {
   const store = await openStore(config);
   const rounds = await openRounds(config, store);
   if (!rounds) throw new Error("the configuration has no validator keys");
-  const { id: setId } = new Records(store).setAfter(store.finalized.hash);
-  await rounds.skipTo({ setId, round });
+  const chain = new Records(store).load();
+  const { set } = chain;
+  await rounds.skipTo({ setId: set.id, round }, toSave(chain));
   await Promise.all([rounds.close(), store.database.close()]);
-  report(`the next start enters round ${round} of set ${setId}, from ${describe(store.finalized)}`);
+  report(
+    `the next start enters round ${round} of set ${set.id}, from ${describe(store.finalized)}`,
+  );
 }

@@ -4,6 +4,7 @@ import type { Draft } from "../chain/execution.js";
 import { drawMessages, drawOf } from "../chain/stake.js";
 import type { Draw, Header } from "../codec/block.js";
 import type { Duty } from "../consensus/consensus.js";
+import { isUndoubted, nextToExecute } from "../consensus/rationing.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import { inSlices } from "../steps.js";
 import type { Node } from "./node.js";
@@ -30,17 +31,20 @@ export class Executor {
     });
   }
 
-  /** A block that would become the head goes first, so that building starts from it. Early ones go last. */
+  /** An undoubted block that would become the head goes before building, so that it is built on. */
   startNext(): void {
     const { tree, consensus } = this.node;
     if (this.job || consensus.diverged) return;
-    const { ready } = this;
-    const next = tree.best(ready, (block) => !tree.isEarly(block));
+    const next = nextToExecute(consensus, this.ready);
     const { duty } = consensus;
     const mayBuild = duty && duty.built === undefined && this.draws.has(duty);
-    if (mayBuild && !(next && tree.isBetter(next.header, tree.head.header)))
-      this.run(this.build(duty));
-    else if (ready.length > 0) this.run(this.import(next ?? ready[0]));
+    const isNewHead =
+      next &&
+      isUndoubted(next) &&
+      !tree.isEarly(next) &&
+      tree.isBetter(next.header, tree.head.header);
+    if (mayBuild && !isNewHead) this.run(this.build(duty));
+    else if (next) this.run(this.import(next));
   }
 
   /** Gets the draw (X12). That is no job, since a signer may be slow to answer. */
@@ -102,17 +106,16 @@ export class Executor {
   }
 
   private async build(duty: Duty): Promise<void> {
-    const { chain, consensus, pool, store, tree } = this.node;
+    const { chain, consensus, pool, tree } = this.node;
     if (duty.parent !== tree.head || duty.slot !== consensus.slot) {
       consensus.duty = undefined;
       return;
     }
     const startMillis = this.node.now();
     // A late block loses to a backup, and delays finality, so a slow author takes fewer.
-    const endMillis = performance.now() + consensus.slots.T;
-    const most = this.mostTransactions();
-    const isEnough = (taken: number) => taken >= most || performance.now() > endMillis;
-    const candidates = pool.candidates(store.params.maxTransactions, isEnough);
+    const beganMillis = performance.now();
+    const partOfTimeUsed = () => (performance.now() - beganMillis) / consensus.slots.T;
+    const candidates = pool.candidates(Math.ceil(this.mostTransactions()), partOfTimeUsed);
     const { parent, slot, rank, signer } = duty;
     const order = {
       parent: parent.header,

@@ -108,6 +108,7 @@ export class Node extends EventEmitter<Events> {
       rounds?.loaded,
     );
     this.tree = this.consensus.tree;
+    for (const block of this.tree.live.values()) this.blocks.countRivals(block);
     this.tree.admits = (block, parent) => {
       if (!this.blocks.admits(block, parent)) return false;
       store.putHeader(block.header);
@@ -207,7 +208,6 @@ export class Node extends EventEmitter<Events> {
   async carryOut(effect: Effect): Promise<unknown> {
     switch (effect.type) {
       case "saveRounds":
-        this.records.saveTips(this.tree);
         return this.rounds?.save(this.consensus, effect.ballot);
       case "saveLogs":
         return this.signing?.save();
@@ -239,6 +239,8 @@ export class Node extends EventEmitter<Events> {
         return this.pairing!.wishVote(effect.ballot, effect.keys);
       case "wishBeat":
         return void this.wishBeat(effect.key, effect.beat);
+      case "rejoined":
+        return this.pairing!.tellRejoined();
     }
   }
 
@@ -248,6 +250,7 @@ export class Node extends EventEmitter<Events> {
   }
 
   private async wishBeat(key: Key, beat: Beat): Promise<void> {
+    this.pairing!.twins.noteAsked(beat);
     const signature = await this.sign(key, heartbeatMessage(this.store.genesis.hash, beat));
     if (!signature) return;
     this.consensus.heartbeats.hold({ ...beat, key, signature });
@@ -258,6 +261,7 @@ export class Node extends EventEmitter<Events> {
   /** Tells listeners what has changed. It runs before each wait for the disk, and at the end. */
   private publish(): void {
     const { told, tree, blocks } = this;
+    this.records.saveTips(tree);
     if (told.head !== tree.head.header || told.finalized !== tree.finalized.header) {
       this.records.saveHighSlot(tree.head.header, tree.finalized.header);
     }

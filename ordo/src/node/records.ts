@@ -23,6 +23,8 @@ const Divergence = struct({
 const SavedDivergence = option(Divergence);
 
 export class Records {
+  private tipsVersion?: number;
+
   constructor(private readonly store: ChainStore) {}
 
   /** The finalized change block that ended a set. */
@@ -39,8 +41,10 @@ export class Records {
     await this.store.database.flush();
   }
 
-  /** These only spare a restart some fetching, so nothing waits for the write. */
-  saveTips({ live }: BlockTree): void {
+  /** F11: one of these chains may be final elsewhere, and this its last copy. Nothing waits for the write. */
+  saveTips({ live, version }: BlockTree): void {
+    if (version === this.tipsVersion) return;
+    this.tipsVersion = version;
     const tips = [...live.values()].filter(({ children }) => children.length === 0);
     this.store.write(
       Tips,
@@ -64,6 +68,9 @@ export class Records {
     return {
       finalized,
       set: this.setAfter(finalized.hash),
+      justifications: [store.lastChange(finalized.hash), finalized].map(({ hash }) =>
+        store.justification(hash),
+      ),
       blocks,
       highSlot: this.highSlot(finalized),
     };

@@ -191,12 +191,13 @@ export class Drafts {
     const isInVain =
       rival && !this.mustDraft(unsealed.slot, place) && sizeOf(draft) <= sizeOf(rival);
     if (isInVain) rival.isUnbeaten = true;
-    // The parent may have been banned while the disk was busy.
+    // The parent may have been banned while the block was built.
     if (isInVain || tree.isBanned(tree.get(unsealed.parentHash)!)) {
       consensus.duty = undefined;
       return;
     }
     this.own = draft;
+    consensus.signer(key)?.noteSigning();
     this.drafted.obtain(place, () => true);
     this.kept.obtain(draft.header.hash, (): Kept => draft).verdict = built;
     this.line.send({ type: "wishSeal", key, draft });

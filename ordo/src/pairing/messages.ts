@@ -13,7 +13,7 @@ import {
   tagged,
 } from "../codec/scale.js";
 import { u32, u64, u8, vec, type Codec, type Decoded, type Tagged } from "../codec/scale.js";
-import { Ballot, Vote } from "../codec/votes.js";
+import { Ballot, Beat, Vote } from "../codec/votes.js";
 
 const KEY_BYTES = 32;
 const VOTE_BYTES = 149;
@@ -74,7 +74,7 @@ const FIELDS = {
   wishSeal: struct({ key: Key, draft: Block }),
   answer: struct({ id: Hash, answer: Answer }),
   pair: struct({
-    presence: oneOf("alone", "both", "partnerAbsent", "absent"),
+    presence: oneOf("alone", "both", "partnerAbsent", "absent", "oneClient"),
     drafts: bool,
     bans: vec(Hash),
     dispute: Text,
@@ -99,6 +99,7 @@ const FIELDS = {
     bodies: vec(struct({ body: Body, root: Hash })),
   }),
   tried: struct({ id: u32, agrees: vec(bool) }),
+  heard: struct({ beat: Beat }),
 };
 
 export type SignerMessage<T extends keyof typeof FIELDS = keyof typeof FIELDS> = Tagged<

@@ -1,9 +1,9 @@
 /** A node's dealings with the signer that holds its keys: wishes, results and coming back (G2, G8). */
 
 import { randomBytes } from "node:crypto";
-import type { Header, Key } from "../codec/block.js";
+import type { Hash, Header, Key } from "../codec/block.js";
 import { ensure, toHex } from "../codec/scale.js";
-import type { Ballot, Vote } from "../codec/votes.js";
+import { PROPOSAL, type Ballot, type Vote } from "../codec/votes.js";
 import type { Identity } from "../network/identity.js";
 import type { Node } from "../node/node.js";
 import { report } from "../report.js";
@@ -15,6 +15,7 @@ import { SignerLine } from "./line.js";
 import type { SignerMessage } from "./messages.js";
 import { Showing } from "./showing.js";
 import { tried } from "./trials.js";
+import { Twins } from "./twins.js";
 
 const LONGEST_TICK_MILLIS = 200;
 const PRESENCE = {
@@ -22,12 +23,14 @@ const PRESENCE = {
   both: "both nodes of the pair are present",
   partnerAbsent: "WARNING: the partner is absent, so nothing checks this node",
   absent: "WARNING: the signer takes this node for absent, and signs without it",
+  oneClient: "WARNING: both nodes of the pair are the same client, so neither checks the other",
 };
 
 export class Pairing {
   readonly line: SignerLine;
   readonly drafts: Drafts;
   readonly judge: Judge;
+  readonly twins: Twins;
   private readonly showing: Showing;
   /** The signer's last word. */
   pair: SignerMessage<"pair"> = {
@@ -40,13 +43,14 @@ export class Pairing {
   private timer?: NodeJS.Timeout;
   private trial: Promise<unknown> = Promise.resolve();
   private run = "";
-  /** The votes of its keys that the signer has told of, or been told of, on this connection. */
-  private knownVotes = new WeakSet<Vote>();
   /** Those that the last Keys called untrusted. */
   private untrusted = new Set<Key>();
   /** In this slot. */
   private readonly rejoined = new Set<Key>();
   private slot = 0;
+  private head?: Hash;
+  /** A new run does not clear these, as it does all else that is known of a key. */
+  private readonly contested = new Set<Key>();
 
   constructor(
     private readonly node: Node,
@@ -56,6 +60,8 @@ export class Pairing {
     this.drafts = new Drafts(node, this.line, () => this.pair);
     this.showing = new Showing(node, this.line);
     this.judge = new Judge(node, this.line, this.drafts, this.showing);
+    this.twins = new Twins(node.consensus, this.line);
+    node.consensus.isRejoinedDue = () => this.rejoining.length > 0;
     node.consensus.mayDraft = (duty) => this.drafts.mayDraft(duty);
     node.on("changed", () => this.review());
   }
@@ -75,8 +81,9 @@ export class Pairing {
 
   /** The target may have been banned while the disk was busy. */
   wishVote(ballot: Ballot, keys: Key[]): void {
-    const { tree } = this.node;
+    const { consensus, tree } = this.node;
     if (tree.isBanned(tree.get(ballot.targetHash)!)) return;
+    for (const key of keys) consensus.signer(key)?.noteSigning();
     this.line.send({ type: "wishVote", ballot, keys });
   }
 
@@ -107,6 +114,8 @@ export class Pairing {
         return this.showing.takeAsk(message);
       case "show":
         return this.showing.takeShow(message);
+      case "heard":
+        return this.twins.takeHeard(message.beat);
       case "trial":
         this.trial = this.trial.then(async () =>
           this.line.send(await tried(this.node, this.drafts, message)),
@@ -123,7 +132,9 @@ export class Pairing {
     if (run !== this.run) {
       report(`the signer has begun a run with ${keys.length} keys, which are silent for now`);
       const logs = keys.map(({ key }) => consensus.signer(key)?.log ?? new ToldLog(key));
-      const silent = logs.map((log) => new Signer(undefined, log));
+      const silent = logs.map((log) => new Signer(undefined, log, this.twins.strangers));
+      for (const { key, contested } of consensus.signers) if (contested) this.contested.add(key);
+      for (const signer of silent) signer.contested = this.contested.has(signer.key);
       consensus.beginRun(silent, toHex(randomBytes(16)));
       this.run = run;
     }
@@ -134,7 +145,7 @@ export class Pairing {
     consensus.wishes.clear();
     this.rejoined.clear();
     if (!isFirst) return;
-    this.knownVotes = new WeakSet();
+    this.twins.reconnect();
     this.judge.forget();
     this.drafts.reconnect();
     this.line.tellProgress();
@@ -161,7 +172,7 @@ export class Pairing {
     const { consensus } = this.node;
     const log = consensus.signer(vote.key)?.log;
     if (log && !log.find(vote)) log.record(vote);
-    this.knownVotes.add(vote);
+    this.twins.noteVoted(vote);
     ensure(consensus.takeVote(vote), "a vote has a bad signature");
     this.node.emit("voted", vote);
   }
@@ -184,24 +195,33 @@ export class Pairing {
       consensus.wishes.clear();
       this.rejoined.clear();
     }
-    for (const { key, voting } of consensus.signers) {
-      this.tellVotes(key);
-      if (!voting || !this.untrusted.has(key) || this.rejoined.has(key)) continue;
-      this.rejoined.add(key);
-      this.line.send({ type: "rejoined", run: this.run, key });
-    }
+    this.twins.review();
+    this.showHead();
     this.drafts.concedeIfDue();
     this.judge.review();
   }
 
-  /** In place of S6: only the signer knows whether its log lacks a vote. */
-  private tellVotes(key: Key): void {
-    const { rounds, set } = this.node.consensus;
-    for (const { byMember } of [...rounds.polls.values()].flat()) {
-      for (const vote of byMember.get(set.indexOf(key)!) ?? []) {
-        if (!this.knownVotes.has(vote)) this.line.send({ type: "voted", vote });
-        this.knownVotes.add(vote);
-      }
+  /** G2: only a wish shows that the partner is hung, or makes it ask for what it lacks. */
+  private showHead(): void {
+    const { caughtUp, position, tree } = this.node.consensus;
+    const { hash: targetHash, number: targetNumber } = tree.head.header;
+    if (caughtUp && targetHash !== this.head) {
+      this.wishVote({ kind: PROPOSAL, targetHash, targetNumber, ...position }, []);
+    }
+    this.head = targetHash;
+  }
+
+  /** The keys for which Rejoined is due. */
+  private get rejoining(): Key[] {
+    const voting = this.node.consensus.signers.filter(({ voting }) => voting).map(({ key }) => key);
+    return voting.filter((key) => this.untrusted.has(key) && !this.rejoined.has(key));
+  }
+
+  /** The rounds have just been saved, at the position that the signer is told. */
+  tellRejoined(): void {
+    for (const key of this.rejoining) {
+      this.rejoined.add(key);
+      this.line.send({ type: "rejoined", run: this.run, key });
     }
   }
 }

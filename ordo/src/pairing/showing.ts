@@ -128,7 +128,11 @@ export class Showing {
     const flaw = this.check(block);
     if (flaw) return void this.flaws.obtain(header.hash, () => flaw);
     this.shown.obtain(header.hash, () => block);
-    this.node.blocks.add(header, body, { allowance: { rivals: 1 }, isVouched: true });
+    this.node.blocks.add(header, body, {
+      allowance: { rivals: 1 },
+      isVouched: true,
+      isShown: true,
+    });
   }
 
   private check({ header, body }: Block): string | undefined {

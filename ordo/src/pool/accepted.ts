@@ -263,30 +263,34 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     const isWell = (kept: Kept) => !!kept.block || pool.status(kept.hash) === "ready";
     const needsLook = (kept: Kept) => !isWell(kept) || this.isOld(kept);
     const run = [...(this.bySender.get(sender) ?? [])].filter(needsLook);
+    let isPoolFull = false;
     let known: { head: Header; first: number; next: number } | undefined;
     for (const kept of run.sort((a, b) => a.nonce - b.nonce)) {
       if (this.isStopped || consensus.diverged) return;
       if (!this.byHash.has(kept.hash) || kept.block) continue;
       if (known?.head !== told.head) {
+        // If the program gives no nonce, each is offered, and `validate` alone decides.
         known = {
           head: told.head,
-          first: chain.nonce(told.head, sender),
-          next: pool.nextNonce(sender),
+          first: chain.nonce(told.head, sender) ?? 0,
+          next: pool.nextNonce(sender) ?? Infinity,
         };
       }
       if (kept.lastBlock <= told.finalized.number) {
         this.letGo(kept, "invalid");
       } else if (kept.nonce < known.first) {
         kept.trouble = undefined;
-        if (kept.nonce < chain.nonce(told.finalized, sender)) this.letGo(kept, "invalid");
+        if (kept.nonce < (chain.nonce(told.finalized, sender) ?? 0)) this.letGo(kept, "invalid");
       } else if (this.isOld(kept)) {
         this.letGo(kept, "dropped");
+      } else if (isPoolFull) {
+        kept.trouble = undefined;
       } else if (kept.nonce > known.next) {
         this.noteTrouble(kept, "gap", GAP_BLOCKS);
       } else {
         const why = this.offer(kept);
-        if (why === "full") return run.forEach((waiting) => (waiting.trouble = undefined));
-        if (why === "invalid") this.noteTrouble(kept, "refused", REFUSED_BLOCKS);
+        if (why === "full") [kept.trouble, isPoolFull] = [undefined, true];
+        else if (why === "invalid") this.noteTrouble(kept, "refused", REFUSED_BLOCKS);
         else [kept.trouble, known.next] = [undefined, pool.nextMissing(sender, known.next)];
       }
       yield;

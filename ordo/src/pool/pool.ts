@@ -4,20 +4,30 @@
  */
 
 import { EventEmitter } from "node:events";
-import Heap from "tinyqueue";
 import type { Chain } from "../chain/chain.js";
 import { MAX_TRANSACTION_BYTES, type Rule } from "../chain/execution.js";
+import { isReport } from "../chain/stake.js";
 import { shortId } from "../codec/block.js";
 import type { Body, Hash, Header, Key, Transaction } from "../codec/block.js";
 import { hashOf } from "../crypto.js";
 import { Arrivals, weightOf } from "./arrivals.js";
-import { ABOVE_ALL, higher, highestFirst, lower, type Priority } from "./priority.js";
+import { BuildingOrder } from "./building.js";
+import {
+  ABOVE_ALL,
+  higher,
+  highestFirst,
+  lower,
+  REPORT_PRIORITY,
+  type Priority,
+} from "./priority.js";
 import { Weakest } from "./weakest.js";
 
 const CAPACITY = 2 ** 25;
+/** A block's last places are one in so many (X11). */
+const LAST_PART = 64;
+/** Once so many are left out of a block, the other reports are passed over (X11). */
+const MAX_STALE_REPORTS = 2000;
 const RECHECKS_PER_HEAD = 256;
-/** Past this many blocks' worth, the pool is flooded. */
-const FLOOD_BLOCKS = 3;
 /** About the least that a transaction can be. */
 const SMALL_BYTES = 128;
 const NOT_READY = -1n;
@@ -68,6 +78,8 @@ export class Pool extends EventEmitter<{
   private weight = 0;
   private bytes = 0;
   private heads = 0;
+  /** How many heads there had been when a block last held a report. */
+  private reportedAt = 0;
   private submitted = 0;
   /** What outbids the last to go for want of room. It lapses once a block has made some. */
   private floor = 0n;
@@ -117,8 +129,14 @@ export class Pool extends EventEmitter<{
     return entry && (entry.rank === NOT_READY ? "future" : "ready");
   }
 
-  nextNonce(key: Key): number {
-    return this.nextMissing(key, this.chain.nonce(this.head, key));
+  /** X11: one block can make thousands of reports stale, and this one has not been validated since. */
+  mayBeStale({ priority, checkedAt }: Entry): boolean {
+    return priority >= REPORT_PRIORITY && checkedAt < this.reportedAt;
+  }
+
+  nextNonce(key: Key): number | undefined {
+    const first = this.chain.nonce(this.head, key);
+    return first === undefined ? undefined : this.nextMissing(key, first);
   }
 
   /** The sender's first nonce, from this one on, that is not pooled. */
@@ -266,8 +284,11 @@ export class Pool extends EventEmitter<{
   }
 
   /** Validates later what this node has held before. */
-  private reconsider({ hash, transaction }: Pick<Entry, "hash" | "transaction">): void {
-    this.arrivals.add(hash, transaction, "own");
+  private reconsider(
+    { hash, transaction }: Pick<Entry, "hash" | "transaction">,
+    queue = "own",
+  ): void {
+    this.arrivals.add(hash, transaction, queue);
   }
 
   /** Returns its priority, if it is pooled. */
@@ -283,7 +304,7 @@ export class Pool extends EventEmitter<{
     entry.checkedAt = this.heads;
     const result = this.chain.validate(this.head, transaction);
     if (!("refused" in result)) return this.settle(account, result.accountNonce);
-    const nonce = this.chain.nonce(this.head, account.key);
+    const nonce = this.chain.nonce(this.head, account.key) ?? account.nonce;
     this.settle(account, nonce);
     // One whose nonce is used says nothing of the others. Otherwise the run cannot be reached.
     const run = account.run.filter((it) => it === entry || it.rank !== NOT_READY);
@@ -302,6 +323,7 @@ export class Pool extends EventEmitter<{
     }
     const nonces = new Map<Account, number>();
     for (const body of enacted) {
+      if (body.some(isReport)) this.reportedAt = this.heads;
       for (const hash of body.map(hashOf)) {
         this.arrivals.delete(shortId(hash));
         const entry = this.entry(hash);
@@ -320,6 +342,9 @@ export class Pool extends EventEmitter<{
       this.settle(account, nonce);
       if (account.run.length > 0) this.reconsider(account.run[0]);
     }
+    for (const entry of this.entries.values()) {
+      if (this.mayBeStale(entry)) this.reconsider(entry, "reports");
+    }
     // A block may have closed a gap, or spent a balance, with a transaction never seen here.
     const suspects = [...this.accounts.values()]
       .map(({ run }) => run[0])
@@ -328,32 +353,35 @@ export class Pool extends EventEmitter<{
     for (const entry of suspects.slice(0, RECHECKS_PER_HEAD)) this.reconsider(entry);
   }
 
-  /** For a block, in X11's order. It is told why one was left out. */
+  /**
+   * For a block of at most so many, in X11's order. It is told why one was left out. An author that
+   * runs out of time fills fewer places, so the same part of its time is for the last places.
+   */
   *candidates(
-    maxTransactions: number,
-    isEnough: (taken: number) => boolean,
+    most: number,
+    partOfTimeUsed = () => 0,
   ): Generator<Transaction, void, Rule | undefined> {
-    const isFlooded = this.entries.size > FLOOD_BLOCKS * maxTransactions;
-    const senders = [...this.accounts.values()]
-      .map(({ run }) => ({
+    const order = new BuildingOrder(
+      [...this.accounts.values()].map(({ run }) => ({
         ready: run.filter(({ rank }) => rank !== NOT_READY),
         pooled: run.length,
-        turns: 0,
-      }))
-      .filter(({ ready }) => ready.length > 0);
-    const queue = new Heap(senders, (a, b) => {
-      const [first, second] = [a.ready[a.turns], b.ready[b.turns]];
-      const inFlood = isFlooded && (a.turns - b.turns || a.pooled - b.pooled);
-      return (
-        highestFirst(first.priority, second.priority) || inFlood || first.arrival - second.arrival
-      );
-    });
-    for (let sender, taken = 0; (sender = queue.pop());) {
-      const entry = sender.ready[sender.turns++];
+      })),
+    );
+    let staleReports = 0;
+    for (let entry, taken = 0; taken < most && (entry = order.choose());) {
+      const isFree = entry.priority >= REPORT_PRIORITY;
+      if (isFree && staleReports >= MAX_STALE_REPORTS) continue;
       const broken = yield entry.transaction;
+      if (broken && isFree) staleReports++;
       if (broken === "admit") this.reconsider(entry);
-      if (!broken && sender.turns < sender.ready.length) queue.push(sender);
-      if (isEnough(broken ? taken : ++taken)) return;
+      if (!broken) {
+        order.noteTaken();
+        taken++;
+      }
+      const used = partOfTimeUsed();
+      if (used > 1) return;
+      if (taken >= most - Math.floor(most / LAST_PART) || used > 1 - 1 / LAST_PART)
+        order.beginLastPlaces();
     }
   }
 }

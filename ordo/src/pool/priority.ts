@@ -16,6 +16,9 @@ export const ABOVE_ALL = 2n ** 64n;
 /** The least that a report has. */
 export const REPORT_PRIORITY = 2n ** 62n;
 
+/** X11: its rank for a block's last places. */
+export const inLastPlaces = (it: Priority) => (it < REPORT_PRIORITY ? BigInt.asUintN(32, it) : it);
+
 export const higher = (a: Priority, b: Priority) => (a > b ? a : b);
 export const lower = (a: Priority, b: Priority) => (a < b ? a : b);
 /** For sorting. */

@@ -158,7 +158,9 @@ export function methods(node: Node): Methods {
     state_getRuntimeVersion: (at) => runtimeVersion(node, withState(at)),
     system_accountNextIndex(account) {
       requireCaughtUp(node);
-      return node.pool.nextNonce(asAccount(account));
+      const nonce = node.pool.nextNonce(asAccount(account));
+      if (nonce === undefined) throw new RpcError("internal", "the program gives no nonce");
+      return nonce;
     },
     system_chain: () => "Tessera",
     system_name: () => CLIENT.name,

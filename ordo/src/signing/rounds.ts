@@ -7,8 +7,8 @@ import { Database } from "../chain/database.js";
 import type { ChainStore } from "../chain/store.js";
 import { Body, Header, type Hash } from "../codec/block.js";
 import { struct, u32, u64, vec } from "../codec/scale.js";
-import { Vote, type Ballot } from "../codec/votes.js";
-import type { Consensus, SavedRounds } from "../consensus/consensus.js";
+import { Justification, Vote, type Ballot } from "../codec/votes.js";
+import { toSave, type Consensus, type SavedRounds } from "../consensus/consensus.js";
 import { comparePositions, type Position } from "../consensus/set.js";
 import type { BlockTree } from "../consensus/tree.js";
 import { makeFolder } from "../disk.js";
@@ -19,6 +19,9 @@ const LastSave = struct({
   position: struct({ setId: u64, round: u64 }),
   votes: vec(Vote),
 });
+
+/** They change only with F, so they have a record of their own too. */
+const Justifications = vec(Justification);
 
 const ADVICE =
   "Delete that folder. If finality is stalled, its round may then need other nodes to end";
@@ -38,6 +41,7 @@ type Saved = { header: Header; isWhole: boolean; isDead?: boolean };
 export class RoundsStore {
   private readonly blocks = new Map<Hash, Saved>();
   private number = 0;
+  private lastJustification?: Justification;
   /** What it held when it was opened. */
   loaded?: SavedRounds;
 
@@ -68,7 +72,9 @@ export class RoundsStore {
     const last = database.read(LastSave, "last");
     if (!last) return undefined;
     this.number = last.number;
-    return { ...last, blocks: [...this.blocks.values()] };
+    const justifications = database.read(Justifications, "justifications") ?? [];
+    this.lastJustification = justifications.at(-1);
+    return { ...last, justifications, blocks: [...this.blocks.values()] };
   }
 
   /** A node that has not yet taken up the saved rounds has nothing better to save. */
@@ -77,14 +83,16 @@ export class RoundsStore {
     return isBehind || this.number > tree.finalized.header.number;
   }
 
-  async save({ tree, rounds, position }: Consensus, ballot?: Ballot): Promise<void> {
+  async save(node: Consensus, ballot?: Ballot): Promise<void> {
     const { database } = this;
+    const { tree, rounds, position } = node;
     const { number } = tree.finalized.header;
+    // It would lose what takes the node back to where it was.
+    if (number < this.number) return;
     const votes = [position.round - 1, position.round].flatMap((round) => rounds.votes(round));
     const headers = needed(tree, ballot ? [ballot, ...votes] : votes);
     for (const header of headers) if (this.saveBlock(header, tree)) await database.keepUp();
-    database.write(LastSave, "last", { number, position, votes });
-    this.number = number;
+    this.writeLast({ number, position, votes, justifications: toSave(node) });
     const hashes = new Set([...headers].map(({ hash }) => hash));
     for (const [hash, saved] of this.blocks) {
       saved.isDead ||= tree.dead.has(hash);
@@ -96,14 +104,24 @@ export class RoundsStore {
   }
 
   /** S12 */
-  async skipTo(position: Position): Promise<void> {
+  async skipTo(position: Position, justifications: Justification[]): Promise<void> {
     const last = this.loaded?.position;
     if (last && comparePositions(position, last) <= 0) {
       throw new Error(`that is not past round ${last.round} of set ${last.setId}, which is saved`);
     }
     const { number } = this.chain.finalized;
-    this.database.write(LastSave, "last", { number, position, votes: [] });
+    this.writeLast({ number, position, votes: [], justifications });
     await this.database.flush();
+  }
+
+  /** Both records go to disk in one batch. */
+  private writeLast({ justifications, ...last }: Omit<SavedRounds, "blocks">): void {
+    this.database.write(LastSave, "last", last);
+    if (justifications.at(-1) !== this.lastJustification) {
+      this.database.write(Justifications, "justifications", justifications);
+    }
+    this.number = last.number;
+    this.lastJustification = justifications.at(-1);
   }
 
   /** Returns false if there is nothing new to write. */

@@ -1,9 +1,16 @@
 /** One of the node's keys, with its log and its way back from silence (S2, S5, S6). */
 
 import type { Challenge, Hash, Key } from "../codec/block.js";
-import { encode, toHex, type Hex } from "../codec/scale.js";
-import { Beat, heartbeatMessage, TRUSTED, UNTRUSTED, VOTING, voteMessage } from "../codec/votes.js";
-import type { Ballot, Heartbeat, Vote } from "../codec/votes.js";
+import type { Hex } from "../codec/scale.js";
+import {
+  heartbeatMessage,
+  hexOf,
+  TRUSTED,
+  UNTRUSTED,
+  VOTING,
+  voteMessage,
+} from "../codec/votes.js";
+import type { Ballot, Beat, Heartbeat, Vote } from "../codec/votes.js";
 import type { Clock } from "../consensus/clock.js";
 import type { Position } from "../consensus/set.js";
 import type { KeyPair } from "../crypto.js";
@@ -19,7 +26,8 @@ export class Signer {
   lastBeatSlot?: number;
   /** When it first signed a heartbeat that names a fresh head, which a twin would see (S6.2). */
   shownAtTimer?: number;
-  private shownInSlot?: number;
+  /** That heartbeat's slot, and what it and the later ones of this process said. */
+  private showing?: { slot: number; beats: Set<Hex> };
   joined?: { setId: number; atTimer: number };
   /** For its next heartbeat to carry (N12). */
   fold?: Challenge;
@@ -29,10 +37,11 @@ export class Signer {
   private readonly ownBeats = new Set<Hex>();
   private hasActed = false;
 
-  /** There is no `pair` if a signer holds the key (G2). It is then never contested (G8). */
+  /** There is no `pair` if a signer holds the key (G2). It says which Beats are `strangers` (G8.1). */
   constructor(
     readonly pair: KeyPair | undefined,
     readonly log: SigningLog,
+    private readonly strangers = new Set<Hex>(),
   ) {
     this.key = log.key;
   }
@@ -46,13 +55,21 @@ export class Signer {
   }
 
   beat(genesis: Hash, beat: Beat): Heartbeat {
-    const signature = this.pair!.sign(heartbeatMessage(genesis, beat));
-    this.ownBeats.add(toHex(encode(Beat, beat)));
+    return { ...beat, key: this.key, signature: this.pair!.sign(heartbeatMessage(genesis, beat)) };
+  }
+
+  /** For each heartbeat that it signs, or asks a signer for. */
+  noteBeat(beat: Beat, isHeadFresh: boolean, timer: number): void {
+    if (isHeadFresh && this.shownAtTimer === undefined) {
+      this.shownAtTimer = timer;
+      this.showing = { slot: beat.slot, beats: new Set() };
+    }
+    this.ownBeats.add(hexOf(beat));
+    if (!this.hasActed) return void this.showing?.beats.add(hexOf(beat));
     // Until the key has acted, a heartbeat that it had forgotten would contest it.
-    for (const own of this.hasActed ? this.ownBeats : []) {
+    for (const own of this.ownBeats) {
       if (this.ownBeats.size > REMEMBERED_BEATS) this.ownBeats.delete(own);
     }
-    return { ...beat, key: this.key, signature };
   }
 
   /** It has acted: from its first vote or seal on, it is the other process that must give way. */
@@ -62,19 +79,19 @@ export class Signer {
 
   /** S6.2, when it leaves the set or joins it. */
   beginAgain(joined: Signer["joined"]): void {
-    this.shownAtTimer = undefined;
+    this.shownAtTimer = this.showing = undefined;
     this.hasActed = false;
     this.joined = joined ?? this.joined;
   }
 
-  noteShown({ timer, slot }: Clock): void {
-    if (this.shownAtTimer === undefined) [this.shownAtTimer, this.shownInSlot] = [timer, slot];
-  }
-
-  /** S6.2: a twin that has already beaten in the slot can answer only in the next. */
-  listenAgainIfDue(held: Heartbeat[]): void {
-    const isDue = held.some((beat) => beat.slot === this.shownInSlot && this.isForeign(beat));
-    if (isDue) this.shownAtTimer = undefined;
+  /** S6.2: any of these may have hidden the key's showing, or a twin's answer to it. */
+  listenAgainIfDue(agreeing: Heartbeat[]): void {
+    const { showing } = this;
+    if (!showing || this.hasActed) return;
+    const isEarlier = (hex: Hex) => this.ownBeats.has(hex) && !showing.beats.has(hex);
+    const mayHide = (beat: Beat) =>
+      beat.slot >= showing.slot && (this.isOthers(beat) || isEarlier(hexOf(beat)));
+    if (agreeing.some(mayHide)) this.shownAtTimer = this.showing = undefined;
   }
 
   hasListened({ timer, slots }: Clock): boolean {
@@ -83,7 +100,8 @@ export class Signer {
 
   /** Whether another process signed this heartbeat of the key (S7.1). */
   isOthers(beat: Beat): boolean {
-    return !!this.pair && !this.ownBeats.has(toHex(encode(Beat, beat)));
+    const hex = hexOf(beat);
+    return this.pair ? !this.ownBeats.has(hex) : this.strangers.has(hex);
   }
 
   /** S6.3 */
@@ -112,7 +130,7 @@ export class Signer {
   }
 
   private silence(): void {
-    this.log.trusted = false;
+    if (this.pair) this.log.trusted = false;
     this.voting = false;
     this.anchor = undefined;
   }

@@ -9,8 +9,11 @@ import { ValidatorSet } from "../../src/consensus/set.js";
 import { BlockTree } from "../../src/consensus/tree.js";
 import { Announces } from "../../src/network/announces.js";
 import { Answerer } from "../../src/network/answers.js";
+import { Folding } from "../../src/network/folding.js";
 import { frame } from "../../src/network/link.js";
+import type { Message } from "../../src/network/messages.js";
 import { Network } from "../../src/network/network.js";
+import { TransactionGossip } from "../../src/network/transactions.js";
 import { Executor } from "../../src/node/executor.js";
 import { Node } from "../../src/node/node.js";
 import { Reports } from "../../src/node/reports.js";
@@ -79,6 +82,26 @@ export const MISBEHAVIOURS: Record<string, Plant> = {
         );
       });
     },
+  },
+  "pass-nothing-on": {
+    about: "serves the chain, but takes no peer's transactions or challenge",
+    apply() {
+      patch(TransactionGossip.prototype, "takeTransactions", () => {});
+      patch(Folding.prototype, "takeChallenge", () => {});
+    },
+  },
+  "prune-early": {
+    about: "serves no body that is over 16 blocks below its finalized one",
+    apply: () =>
+      patch(Answerer.prototype, "answer", function* (honest, answerer, request) {
+        const answer = yield* honest(request);
+        if (request.type !== "getBlocks") return answer;
+        const oldest = answerer["node"].tree.finalized.header.number - 16;
+        const { blocks } = answer as Message<"blocks">;
+        return {
+          blocks: blocks.map((it) => (it.header.number < oldest ? { ...it, body: null } : it)),
+        };
+      }),
   },
   "lie-state": {
     about: "flips a bit in one entry of every state range that it serves",

@@ -1,13 +1,20 @@
 /** Scripts about early blocks, wrong clocks and the slots that a key may seal (B1, B4, S4, S7). */
 
 import { authored, authorOnly, byKey, FIRST, SECOND, SLOT, Story, T, tell } from "./story.js";
-import { timeOf, TRUSTED, UNTRUSTED, type Block, type Log, type Stories } from "./story.js";
+import { SKEW, timeOf, TRUSTED, UNTRUSTED, type Block, type Log, type Stories } from "./story.js";
 import { ERROR, H, range, type Vector } from "./vector.js";
 
 const ALL = byKey([0, 1, 2, 3]);
 const OTHERS = [1, 2, 3];
 /** How long a chain clock takes over one slot. */
 const LED_SLOT = (SLOT * 16) / 15;
+
+/** By slot 0 the process is as old as S4's `SKEW`, so a jump of the clock may be followed by a seal. */
+const launchedSooner = (own: number) => ({
+  ...authorOnly(own),
+  now: timeOf(0, -SKEW),
+  launch: true,
+});
 
 /** With the wall clock at slot 1, F moves to slot 100. Blocks of the next three slots are valid. */
 function led(s: Story) {
@@ -27,14 +34,17 @@ function farAhead(s: Story) {
   return { d, far };
 }
 
-/** The first author of slot 1 starts in it, and then gets heartbeats from two others. */
-function silentAuthor(log: Log, isAllowed: boolean): Stories[string] {
+/** The first author of slot 1 starts just before it, and then gets heartbeats from two others. */
+function silentAuthor(log: Log, isAllowed: boolean, beforeMillis = SKEW): Stories[string] {
   return (s, genesis) => {
     const own = s.author(1);
     const [first, second] = ALL.filter((member) => member !== own);
-    const signed = s.asks([own], 1, { standing: log.trusted === false ? UNTRUSTED : TRUSTED });
-    s.start({ own: [own], now: timeOf(1), log }, { signed }).heartbeats(s.beats([first], 1));
-    const outcome = isAllowed ? { ...authored(s.fresh(genesis, 1)), contested: [] } : {};
+    const signed = s.asks([own], 0, { standing: log.trusted === false ? UNTRUSTED : TRUSTED });
+    s.start({ own: [own], now: timeOf(1, -beforeMillis), log }, { signed });
+    s.tick(1, 2 * T).heartbeats(s.beats([first], 1));
+    const head = s.fresh(genesis, 1);
+    const sealed = { head, signed: [{ header: head.bytes }, ...s.asks([own], 1, { head })] };
+    const outcome = isAllowed ? { ...sealed, contested: [] } : {};
     return s.heartbeats(s.beats([second], 1, { standing: UNTRUSTED, round: 9 }), outcome);
   };
 }
@@ -248,7 +258,7 @@ const LOCAL: Stories = {
 
   "B1.3: F takes the confirmed clock to its own slot, and no further": (s, genesis) => {
     const [a, b] = s.chain(genesis, 16, 2);
-    s.start(authorOnly(s.author(20)))
+    s.start(launchedSooner(s.author(20)))
       .tick(0)
       .valid(a, b)
       .jump(20, 0, { signed: s.beats([s.author(20)], 20, { head: b }) })
@@ -278,7 +288,7 @@ const LOCAL: Stories = {
     const own = s.author(slot);
     const [y, z] = ALL.filter((member) => member !== own);
     const head = s.child(genesis, slot);
-    s.start(authorOnly(own))
+    s.start(launchedSooner(own))
       .tick(0)
       .jump(slot, 0, { signed: s.beats([own], slot) });
     s.heartbeats([...s.beats([y], slot + 2), ...s.beats([z], slot - 3)]);
@@ -507,21 +517,21 @@ const JUMPS: Stories = {
 const SEALS: Stories = {
   "S4: a voting key seals 3 slots past the confirmed clock": (s, genesis) =>
     s
-      .start(authorOnly(s.author(3)))
+      .start(launchedSooner(s.author(3)))
       .tick(0)
       .jump(3, 0, authored(s.child(genesis, 3))),
 
   "S4: past that it seals nothing, and asks for the time, though F has not stood still": (s) => {
     const own = s.author(4);
     return s
-      .start(authorOnly(own))
+      .start(launchedSooner(own))
       .tick(0)
       .jump(4, 0, { signed: s.beats([own], 4) });
   },
 
   "S4: the confirmed clock runs with the timer": (s, genesis) => {
     const own = s.author(4);
-    s.start(authorOnly(own))
+    s.start(launchedSooner(own))
       .tick(0)
       .jump(600, 0, { signed: s.beats([own], 600) })
       .tick(601, -1)
@@ -530,7 +540,7 @@ const SEALS: Stories = {
   },
 
   "S4: a sealed slot is not sealed again on another parent": (s, genesis, a) => {
-    s.start(authorOnly(s.author(3)))
+    s.start(launchedSooner(s.author(3)))
       .tick(0)
       .jump(3, 0, authored(s.child(genesis, 3)));
     return s.jump(0, 0, { head: genesis }).give(a, "valid").jump(3, 0, { head: a });
@@ -553,8 +563,23 @@ const SEALS: Stories = {
   "S4: but not with an untrusted log": silentAuthor({ lastSlot: 0, trusted: false }, false),
   "S4: nor a slot in its log": silentAuthor({ lastSlot: 0, slots: [1] }, false),
 
+  "S4: nor one that began under SKEW after the process": silentAuthor(
+    { lastSlot: 0 },
+    false,
+    SKEW - 1,
+  ),
+
   "S4: nor while it holds a foreign heartbeat": afterForeignBeat(1, false),
   "S4: but once its answer has replaced that": afterForeignBeat(0, true),
+
+  "S4: a machine that is rolled back within a slot seals only the next": (s, genesis, a) => {
+    const beat = { challenge: SECOND };
+    s.start(authorOnly(...ALL)).tick(1, 0, authored(a));
+    const disk = { chain: "empty", log: { floor: 9, lastSlot: 0 } } as const;
+    s.restart(timeOf(1, T), disk, { head: genesis, signed: s.asks(ALL, 1, beat) }).tick(2, -1);
+    const head = s.child(genesis, 2, { echo: [SECOND] });
+    return s.tick(2, 0, { signed: [{ header: head.bytes }, ...s.asks(ALL, 2, { ...beat, head })] });
+  },
 
   "S4: a contested key seals nothing": (s, genesis) => {
     const own = s.author(2);
@@ -601,11 +626,11 @@ const SEALS: Stories = {
   },
 
   "S4: a node that loses everything does not author its slot twice": (s, genesis, a) => {
-    const signed = s.asks(ALL, 1, { challenge: SECOND, standing: UNTRUSTED });
+    const asks = (slot: number) => s.asks(ALL, slot, { challenge: SECOND, standing: UNTRUSTED });
     s.start(authorOnly(...ALL)).tick(1, 0, authored(a));
     return s
-      .restart(timeOf(1), { chain: "empty", log: null }, { head: genesis, signed })
-      .tick(1, 5 * T);
+      .restart(timeOf(0), { chain: "empty", log: null }, { head: genesis, signed: asks(0) })
+      .tick(1, 5 * T, { signed: asks(1) });
   },
 
   "S5: an untrusted log rejoins with a slot floor 32 past F": rejoinedAuthor(false, 34),
@@ -614,6 +639,23 @@ const SEALS: Stories = {
   "B7: with slots of 2,000 ms, an author echoes from one slot below its head": olderEcho(2000, [
     FIRST,
   ]),
+  "B7: an author that holds 2,001 challenges echoes the lowest 2,000": () => {
+    const s = new Story(668);
+    const own = s.author(1);
+    const asked = range(668)
+      .filter((member) => member !== own)
+      .flatMap((member) =>
+        range(3).map((index) => ({ member, challenge: H(`${member}/${index}`).subarray(0, 16) })),
+      );
+    s.start(authorOnly(own)).tick(0);
+    s.heartbeats(asked.flatMap(({ member, challenge }) => s.asks([member], 0, { challenge })));
+    const echo = asked
+      .map(({ challenge }) => challenge)
+      .sort(Buffer.compare)
+      .slice(0, 2000);
+    return s.tick(1, 0, authored(s.child(s.genesis, 1, { echo })));
+  },
+
   "B7: with 2,001 ms it does not": olderEcho(2001),
 
   "B7: an author echoes each challenge once, but no zero one, nor one from below its head": (

@@ -176,6 +176,26 @@ const ROUNDS: Stories = {
   "F5: the primary's proposal moves the base": proposal(2, true),
   "F5: another member's proposal does not": proposal(3, false),
 
+  "F4: a round stays completable when F moves to a rival of its ghost": () => {
+    const s = new Story(10);
+    const [ghost, rival] = [1, 2].map((slot) => s.child(s.genesis, slot));
+    const child = s.child(rival, 3);
+    s.tick(3).valid(ghost, rival, child);
+    const justification = s.justification(2, rival, s.precommits(range(7), 2, rival));
+    s.justify(justification, { finalized: rival, round: 1 });
+    s.votes([...s.prevotes(range(7), 1, ghost), ...s.precommits(range(6), 1, s.genesis)], {
+      round: 1,
+    });
+    return s.votes(s.precommits([9], 1, child), { round: 2 });
+  },
+
+  "F4: t precommits complete no round in which a child is possible in both kinds": (s, _, a, b) => {
+    s.tick(2).valid(a, b);
+    s.votes([...s.prevotes([0, 1], 1, a), ...s.prevotes([2], 1, b)]);
+    s.votes([...s.precommits([0, 1], 1, s.genesis), ...s.precommits([2], 1, b)], { round: 1 });
+    return s.votes(s.prevotes([3], 1, a), { round: 2 });
+  },
+
   "F9: a jump goes past the highest completable round, and older votes go": (s, genesis, a, b) => {
     s.start({ own: [0] }).tick(2);
     s.votes([...s.both(OTHERS, 3, genesis), ...s.both(OTHERS, 5, genesis)], { round: 6 });

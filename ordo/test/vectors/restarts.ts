@@ -1,6 +1,6 @@
 /** Scripts about the signing log and coming back (S1 to S10). */
 
-import { authored, authorOnly } from "./story.js";
+import { authored, authorOnly, SKEW, SLOT } from "./story.js";
 import { byKey, FIRST, PRECOMMIT, PREVOTE, SECOND, Story, T, tell, timeOf } from "./story.js";
 import { TRUSTED, unknown, UNTRUSTED, type Block, type Log, type Stories } from "./story.js";
 import { H, type Vector } from "./vector.js";
@@ -237,7 +237,8 @@ function backupAfterLoss(status: string, seals: boolean): Stories[string] {
     const own = s.author(1, 1);
     const others = [0, 1, 2, 3].filter((member) => member !== own);
     s.start(authorOnly(own)).give(a, status);
-    s.restart(timeOf(1, 5 * T), EMPTY, { signed: s.asks([own], 1, { challenge: SECOND }) });
+    const asks = (slot: number) => ({ signed: s.asks([own], slot, { challenge: SECOND }) });
+    s.restart(timeOf(0), EMPTY, asks(0)).tick(1, 5 * T, asks(1));
     const block = s.child(genesis, 1, { rank: 1, echo: [SECOND] });
     return s.heartbeats(s.beats(others, 1), seals ? authored(block) : {});
   };
@@ -286,11 +287,30 @@ const SAVED_ROUNDS: Stories = {
     return s.votes(s.both(OTHERS, 1, rival), { round: 1 }).give(rival, "header", { round: 2 });
   },
 
+  "S3.2: a saved header that does not pass waits, until it is dead again": (s, genesis, a, b) => {
+    const odd = s.child(genesis, 3, { number: 3 });
+    const child = s.child(odd, 4);
+    s.tick(4).valid(a, b).finalize(b, 1).give(odd, "header").give(child, "header");
+    s.restart(timeOf(4), EMPTY)
+      .valid(a)
+      .votes(s.both(OTHERS, 1, child), { round: 1 });
+    return s.finalize(a, 1, { round: 1 }).give(b, "valid", { finalized: b, round: 2 });
+  },
+
+  "S3.2: the same header is discarded if it was not saved": (s, genesis, a, b) => {
+    const odd = s.child(genesis, 3, { number: 3 });
+    s.tick(4)
+      .valid(a, b)
+      .give(odd, "header")
+      .votes(s.both(OTHERS, 1, odd));
+    return s.finalize(b, 1, { round: 1 }).give(odd, "header", { round: 2 });
+  },
+
   "S3.2: the saved round is entered only once F is as high as it was": (s, _, a, b) => {
     s.tick(2).valid(a, b).finalize(b, 1);
     s.votes(s.both(OTHERS, 6, unknown("low", 2)), { round: 7 });
-    s.restart(timeOf(2), EMPTY, { round: 1 }).valid(a, b).finalize(a, 1, { round: 1 });
-    return s.finalize(b, 1, { round: 7 });
+    s.restart(timeOf(2), EMPTY, { round: 1 }).valid(a).finalize(a, 1, { round: 1 });
+    return s.give(b, "valid", { finalized: b, round: 7 });
   },
 
   "S3.2: saved votes wait for their set, through a second restart": (s, genesis) => {
@@ -298,9 +318,76 @@ const SAVED_ROUNDS: Stories = {
     s.tick(1).valid(change).finalize(change, 1);
     s.votes(s.both(OTHERS, 4, change, 1), { set: 1, round: 5 });
     s.votes(s.prevotes(OTHERS, 5, change, 1));
-    s.restart(timeOf(1), EMPTY, { set: 0, round: 1 }).restart(timeOf(1), {}).valid(change);
-    s.finalize(change, 1, { set: 1, round: 5 });
+    s.restart(timeOf(1), EMPTY, { set: 0, round: 1 }).restart(timeOf(1), {});
+    s.give(change, "valid", { set: 1, round: 5 });
     return s.votes(s.precommits(OTHERS, 5, change, 1), { round: 6 });
+  },
+
+  "S3.2: the only node that saw a set end votes in the next, loses its chain, and ends it again": (
+    s,
+    genesis,
+  ) => {
+    const change = s.child(genesis, 1, { announce: [0, 1, 2, 4] });
+    const next = s.child(change, 2);
+    s.start({ own: [0] }).tick(2);
+    s.give(change, "valid", { signed: s.prevotes([0], 1, change) }).valid(next);
+    s.votes(s.prevotes([1, 2], 1, change), { signed: s.precommits([0], 1, change) });
+    s.votes(s.precommits([1, 2], 1, change), { set: 1, signed: s.prevotes([0], 1, next, 1) });
+    s.restart(timeOf(2), EMPTY, { set: 0, signed: s.asks([0], 2, { challenge: SECOND }) });
+    s.give(change, "whole", { finalized: genesis });
+    return s.give(change, "valid", { finalized: change, set: 1 });
+  },
+
+  "S3.2: a process that did not see the set begin saves that justification too": (s, genesis) => {
+    const change = s.child(genesis, 1, { announce: [1, 2, 3, 4] });
+    const next = s.child(change, 2);
+    s.tick(2).valid(change, next).finalize(change, 1);
+    s.justify(s.justification(1, next, s.precommits(OTHERS, 1, next, 1)), { finalized: next });
+    s.restart(timeOf(2), {}).restart(timeOf(2), EMPTY, { set: 0 });
+    s.give(change, "valid", { finalized: change, set: 1 });
+    return s.give(next, "valid", { finalized: next });
+  },
+
+  "S3.2: F's justification outlives the chain, and leads back to the saved round": (
+    s,
+    genesis,
+    a,
+    b,
+  ) => {
+    s.tick(2)
+      .valid(a, b)
+      .votes(s.both(OTHERS, 1, a), { finalized: a });
+    s.votes(s.both(OTHERS, 2, b), { finalized: b }).votes(s.both(OTHERS, 4, genesis), { round: 5 });
+    s.restart(timeOf(2), EMPTY).give(a, "valid", { finalized: genesis });
+    s.restart(timeOf(2), {}).give(b, "whole", { finalized: genesis });
+    return s.give(b, "valid", { finalized: b, round: 5 });
+  },
+
+  "S3.2: a saved justification waits for its set, and only the last change block's is saved": (
+    s,
+    genesis,
+  ) => {
+    const first = s.child(genesis, 1, { announce: [1, 2, 3, 4] });
+    const second = s.child(first, 2, { announce: [1, 2, 3, 5] });
+    s.tick(2).valid(first, second).finalize(first, 1);
+    s.justify(s.justification(1, second, s.precommits(OTHERS, 1, second, 1)), { set: 2 });
+    s.restart(timeOf(2), EMPTY).valid(first).give(second, "valid", { finalized: genesis });
+    return s.finalize(first, 1, { finalized: second, set: 2 });
+  },
+
+  "S3.2: a saved justification whose target is now rejected is a divergence": (s, genesis) => {
+    const change = s.child(genesis, 1, { announce: [1, 2, 3, 4] });
+    s.tick(1).valid(change).finalize(change, 1).restart(timeOf(1), EMPTY);
+    return s.give(change, "rejected", { diverged: true });
+  },
+
+  "S3.2: a new machine has no saved justification": (s, genesis) => {
+    const change = s.child(genesis, 1, { announce: [1, 2, 3, 4] });
+    s.tick(1)
+      .valid(change)
+      .finalize(change, 1)
+      .restart(timeOf(1), { ...EMPTY, log: null });
+    return s.give(change, "valid", { finalized: genesis, set: 0 });
   },
 };
 
@@ -326,6 +413,33 @@ function authoredFresh(s: Story): Block {
     .heartbeats(s.asks([0], 0));
   s.tick(1, 0, authored(block));
   return block;
+}
+
+/** Member 0 shows itself so far into slot 2, and is given a twin's heartbeat. 2T then pass. */
+function shownBeforeTwin(millis: number, twinSlot: number, votes: boolean): Stories[string] {
+  return (s) => {
+    const head = s.child(waiting(s), 2);
+    const beat = (slot: number) => s.beats([0], slot, { head, challenge: FIRST });
+    s.heartbeats(s.beats(OTHERS, 1, { head: s.fresh(s.genesis, 1) }), VOTING).valid(head);
+    s.tick(2, millis, { signed: beat(2) });
+    const isAhead = twinSlot === 3 && millis + SKEW >= SLOT;
+    const atOnce = { ...VOTING, signed: isAhead ? beat(3) : [] };
+    s.heartbeats(s.beats([0], twinSlot, { challenge: SECOND }), atOnce);
+    const answer = twinSlot === 3 && !isAhead ? beat(3) : [];
+    const signed = [...answer, ...(votes ? s.prevotes([0], 1, head) : [])];
+    return s.tick(2, millis + 2 * T, { signed });
+  };
+}
+
+/** Member 0 beats in a later slot, goes back to slot 1, and shows itself there. 2T then pass. */
+function shownAfterSetBack(slot: number, votes: boolean): Stories[string] {
+  return (s, genesis) => {
+    const head = s.fresh(genesis, 1);
+    s.start({ own: [0], now: timeOf(slot) }, { signed: s.asks([0], slot) }).jump(1, 2 * T);
+    s.give(head, "valid", { signed: s.asks([0], 1, { head }) });
+    s.heartbeats(s.beats(OTHERS, 1, { head }), VOTING);
+    return s.tick(1, 4 * T, { signed: votes ? s.prevotes([0], 1, head) : [] });
+  };
 }
 
 const TWINS: Stories = {
@@ -358,6 +472,23 @@ const TWINS: Stories = {
     s.votes(s.both(OTHERS, 1, change, 1), { round: 2 }).tick(3, 2 * T);
     return s.votes(s.both(OTHERS, 2, change, 1), { signed: s.both([4], 2, change, 1) });
   },
+
+  "S6.2: so does one of the next slot, which is answered at once within SKEW": shownBeforeTwin(
+    SLOT - SKEW,
+    3,
+    false,
+  ),
+  "S6.2: also if that slot starts later": shownBeforeTwin(SLOT - SKEW - 1, 3, false),
+  "S6.2: and the key's own earlier heartbeat, after its clock went back": shownAfterSetBack(
+    3,
+    false,
+  ),
+  "S6.2: but not once that no longer agrees": shownAfterSetBack(4, true),
+  "S6.2: nor one of the slot before, which the key's own keeps from being held": shownBeforeTwin(
+    0,
+    1,
+    true,
+  ),
 
   "S6.3: a heartbeat from before the key joined is not foreign": (s) => {
     const { twin } = elected(s);
@@ -428,6 +559,28 @@ const BEATING: Stories = {
     return s.heartbeats(answer(2)).tick(3, 3 * T);
   },
 
+  "S7.1: it answers at once in the other's slot, if that starts within SKEW, and not again": (
+    s,
+    _,
+    a,
+  ) => {
+    const twin = s.asks([0], 2, { challenge: SECOND });
+    const answer = (slot: number) => ({
+      signed: s.beats([0], slot, { head: a, challenge: FIRST }),
+    });
+    prevoted(s, a)
+      .heartbeats(twin, answer(1))
+      .tick(2, -SKEW - 1);
+    return s.tick(2, -SKEW, answer(2)).tick(2, 3 * T);
+  },
+
+  "S7.1: with short slots, that may be several slots ahead": () => {
+    const s = new Story(4, { slot_millis: 400 });
+    s.start({ own: [0], log: { floor: 9 } }).tick(0, 200);
+    const signed = s.beats([0], 3, { challenge: FIRST });
+    return s.heartbeats(s.asks([0], 3, { challenge: SECOND }), { signed }).tick(0, 1200);
+  },
+
   "S7: a key that resumed beats again if the fresh fork loses": (s, _, a, b) => {
     const head = waiting(s, { floor: 9 });
     s.heartbeats(s.beats(OTHERS, 1, { head }), VOTING);
@@ -459,14 +612,20 @@ const BEATING: Stories = {
     return s.heartbeats(s.beats([1], 3, { head }), VOTING);
   },
 
-  "S7: a member's first two heartbeats of its highest slot are held": (s) => {
+  "S7: a member's first three heartbeats of its highest slot are held": (s) => {
     const head = waiting(s, { floor: 9 });
-    s.heartbeats([...s.beats([1, 1, 2, 3], 1), ...s.beats([3], 1, LOST)]);
+    s.heartbeats([...s.beats([1, 1, 2, 3], 1), ...s.beats([3], 1, LOST), ...s.asks([3], 1)]);
     s.heartbeats(s.beats(OTHERS, 1, { head }), SILENT).heartbeats(
       s.beats([3], 0, { head }),
       SILENT,
     );
     return s.heartbeats(s.beats([3], 2, { head }), VOTING);
+  },
+
+  "S7.2: the third of them counts, and one that is repeated takes no place": (s) => {
+    const head = waiting(s, { floor: 9 });
+    s.heartbeats([...s.beats([3], 1), ...s.beats([3, 3], 1, LOST), ...s.beats([3], 1)], SILENT);
+    return s.heartbeats(s.beats(OTHERS, 1, { head }), VOTING);
   },
 
   "S8: t heartbeats that name a fresh head end the silence, 2T into the slot": (s, genesis) => {
@@ -506,27 +665,24 @@ const BEATING: Stories = {
 
   "S8: a set of one beats, echoes itself, beats on that block, and resumes": () => {
     const s = new Story(1);
-    const a = s.fresh(s.genesis, 1);
-    const b = s.fresh(a, 2);
-    const signed = [...s.asks([0], 1), { header: a.bytes }];
-    s.start({ own: [0], now: timeOf(1), log: { lastSlot: 0 } }, { signed }).tick(1, 5 * T, SILENT);
-    s.tick(2, 0, { ...SILENT, signed: [{ header: b.bytes }, ...s.asks([0], 2, { head: b })] });
+    const a = s.fresh(s.genesis, 2);
+    s.start({ own: [0], now: timeOf(1), log: { lastSlot: 0 } }, { signed: s.asks([0], 1) });
+    s.tick(1, 5 * T, SILENT);
+    s.tick(2, 0, { ...SILENT, signed: [{ header: a.bytes }, ...s.asks([0], 2, { head: a })] });
     return s.tick(2, 2 * T, {
       ...VOTING,
-      finalized: b,
+      finalized: a,
       caught_up: true,
-      signed: s.both([0], 1, b),
+      signed: s.both([0], 1, a),
     });
   },
 
   "S8: three of four restart together, seal, resume and finalize": (s, genesis) => {
     const own = byKey(OTHERS);
-    const a = s.fresh(genesis, 1);
-    const b = s.fresh(a, 2);
-    const signed = [...s.asks(own, 1), { header: a.bytes }];
-    s.start({ own, now: timeOf(1), log: { lastSlot: 0 } }, { signed });
-    s.tick(2, 0, { ...SILENT, signed: [{ header: b.bytes }, ...s.asks(own, 2, { head: b })] });
-    s.tick(2, 2 * T - 1, SILENT).tick(2, 2 * T, { finalized: b, signed: s.both(own, 1, b) });
+    const a = s.fresh(genesis, 2);
+    s.start({ own, now: timeOf(1), log: { lastSlot: 0 } }, { signed: s.asks(own, 1) });
+    s.tick(2, 0, { ...SILENT, signed: [{ header: a.bytes }, ...s.asks(own, 2, { head: a })] });
+    s.tick(2, 2 * T - 1, SILENT).tick(2, 2 * T, { finalized: a, signed: s.both(own, 1, a) });
     return s.tick(2, 5 * T, { voting: own });
   },
 

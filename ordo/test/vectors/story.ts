@@ -23,6 +23,7 @@ import {
 
 export const SLOT = FULL_PRESET.slot_millis;
 export const T = SLOT / 6;
+export const SKEW = 1000;
 export const [PREVOTE, PRECOMMIT, PROPOSAL] = [0, 1, 2];
 export const [UNTRUSTED, TRUSTED, VOTING] = [0, 1, 2];
 

@@ -13,7 +13,7 @@ const SIZES = {
   full: { members: [600, 1000], epochs: 10, epochsToSettle: 0 },
 };
 
-/** Stakes just below this can branch at each of 29 nibbles, which makes the queue's keys deep. */
+/** Stakes just below this differ in each of 29 nibbles, and a crowd of them overfills the queue. */
 const DEEP_STAKE = 2n ** 116n - 1n;
 
 class Dice {
@@ -131,7 +131,7 @@ export class Run {
   }
 }
 
-/** The first stakes make a branch at each nibble, and all later ones lie below those branches. */
+/** The first stakes each differ in one nibble, and all later ones are equal. */
 function deepening(index: number): bigint {
   return index < 28 ? 16n ** BigInt(index) : 0n;
 }

@@ -100,8 +100,7 @@ export class World {
     const calls = [...this.calls].map(([{ operator }, batch]) =>
       network.sign(operator, network.tx.utility.batchAll(batch)),
     );
-    const reports = this.reports.filter((report) => !network.refusal(report, "validate"));
-    network.block([...reports, ...calls, ...this.offences]);
+    network.build(this.reports, [...calls, ...this.offences]);
     this.calls.clear();
     this.offences = [];
     if (network.announced !== this.sets.at(-1)!.keys) {

@@ -1,5 +1,7 @@
 // The designs that the model compares. Each is a fee, a rank in the pool and a rule for the price.
 
+import { AGED, ARRIVAL, HALVES, type Order, QUARTERS, TURNS_ALONE, turnsBeyond } from "./orders.js";
+
 export interface Transaction {
   kind: Kind;
   /** The block whose hash it signed, or undefined if it has no expiry. */
@@ -32,8 +34,9 @@ export interface Design {
   quote(transaction: Transaction, prices: Price[]): number;
   priority(transaction: Transaction, prices: Price[]): number;
   pressure(block: Transaction[], lostSlots: number, prices: Price[]): number;
-  /** Whether, in a turn, the sender with the fewest waiting goes before the oldest transaction. */
-  fewestFirst: boolean;
+  order: Order;
+  /** The rank for a block's last places, if that is not the priority. */
+  lastRank?(transaction: Transaction): number;
 }
 
 const GRACE = 10;
@@ -47,10 +50,12 @@ export const today = (prices: Price[]) => prices[prices.length - 1];
 const todays = (_: Transaction, prices: Price[]) => multiple(today(prices).step);
 const births = ({ birth }: Transaction, prices: Price[]) => multiple(prices[birth ?? 0].step);
 
+export function shareUsed(block: Transaction[], resource: number): number {
+  return block.reduce((sum, { kind }) => sum + kind.shares[resource], 0);
+}
+
 function fills(block: Transaction[]): boolean {
-  const used = (resource: number) =>
-    block.reduce((sum, { kind }) => sum + kind.shares[resource], 0);
-  return FULL.some((full, resource) => used(resource) >= full);
+  return FULL.some((full, resource) => shareUsed(block, resource) >= full);
 }
 
 /** Lost slots earn credit, and a block that is not busy moves the pressure toward zero. */
@@ -68,7 +73,7 @@ const noCeiling: Design = {
     const { pressure } = today(prices);
     return fills(block) ? Math.min(pressure + 1, MOST_PRESSURE) : Math.max(0, pressure - 4);
   },
-  fewestFirst: false,
+  order: TURNS_ALONE,
 };
 
 /** As EIP-1559, with twice the price at birth for the fee cap. */
@@ -80,7 +85,7 @@ const ceiling: Design = {
   quote: todays,
   priority: ({ tip }) => tip,
   pressure: (block, lostSlots, prices) => creditedPressure(fills(block), lostSlots, prices),
-  fewestFirst: true,
+  order: turnsBeyond(3),
 };
 
 /** Each pays the price at its birth, and the highest bid goes first. */
@@ -93,11 +98,11 @@ const auction: Design = {
     const isBusy = fills(block.filter(({ priority }) => priority >= least));
     return creditedPressure(isBusy, lostSlots, prices);
   },
-  fewestFirst: true,
+  order: turnsBeyond(3),
 };
 
-/** The program's rule, which runtime/README.md gives exactly. */
-function dated(lateChanges: number, paymentLead: number): Design {
+/** With a lead of 8, and whole steps alone, it is the program's high half. See runtime/README.md. */
+function dated(lateChanges: number, paymentLead: number, tipsBreakTies = true): Design {
   const fee = (transaction: Transaction, prices: Price[]) =>
     Math.min(births(transaction, prices), todays(transaction, prices));
   const level = (transaction: Transaction, prices: Price[], isAgeless = false) => {
@@ -116,16 +121,25 @@ function dated(lateChanges: number, paymentLead: number): Design {
     priority: (transaction, prices) =>
       level(transaction, prices) +
       (transaction.kind.isPayment ? paymentLead : 0) +
-      transaction.tip / 1e4,
+      (tipsBreakTies ? transaction.tip / 1e4 : 0),
     pressure(block, lostSlots, prices) {
       const current = block.filter(
         (each) => level(each, prices, each.kind.isPayment) > today(prices).changes,
       );
       return creditedPressure(fills(current), lostSlots, prices);
     },
-    fewestFirst: true,
+    order: turnsBeyond(3),
   };
 }
+
+const wholeSteps = dated(5, 8, false);
+
+const shipped: Design = {
+  ...wholeSteps,
+  order: HALVES,
+  // The model's applications are all current when they arrive.
+  lastRank: ({ priority, kind }) => priority + (kind.isPayment ? -8 : 8),
+};
 
 export const DESIGNS: Record<string, Design> = {
   "no ceiling": noCeiling,
@@ -133,4 +147,12 @@ export const DESIGNS: Record<string, Design> = {
   auction,
   "dated, no lead": dated(5, 0),
   dated: dated(5, 8),
+  "whole steps": wholeSteps,
+  arrival: { ...wholeSteps, order: ARRIVAL },
+  "ten blocks": { ...wholeSteps, order: turnsBeyond(10) },
+  aged: { ...wholeSteps, order: AGED },
+  quarters: { ...wholeSteps, order: QUARTERS },
+  halves: { ...wholeSteps, order: HALVES },
+  "short lead": { ...dated(5, 1, false), order: HALVES },
+  shipped,
 };

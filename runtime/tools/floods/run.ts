@@ -1,19 +1,25 @@
 // One run of the model: a block each slot, built from a single pool that every author sees.
 
 import { type Design, type Kind, multiple, type Price, stepOf, today } from "./designs.js";
-import type { Transaction } from "./designs.js";
+import { shareUsed, type Transaction } from "./designs.js";
 
 const PLACES = 2000;
+const FIRST_PLACES = PLACES - Math.floor(PLACES / 64);
 const POOL = 65_536;
 const ERA = 64;
 const SLOT_SECONDS = 6;
 const FINALITY_SECONDS = 2;
 /** The flood lasts five minutes, and lost slots begin when it would. */
-const [START, STOP, END] = [10, 60, 170];
-const FLOOD_SENDERS = 6000;
+const [START, STOP] = [10, 60];
+/** Slots in which the last payment that is timed gets in, or expires. */
+const DRAIN = 110;
 const BUSY_WALLETS = 20;
+const OUTAGE_WALLETS = 24_000;
+const APPLICATIONS_PER_SLOT = 12;
 /** One unit, in base fees. */
 export const UNIT = 5e-9;
+
+type Rank = (transaction: Transaction) => number;
 
 function kind(bytes: number, fuel: number, isPayment = false): Kind {
   return { shares: [1 / PLACES, bytes / 2 ** 21, fuel / 2e9], isPayment };
@@ -26,6 +32,7 @@ export const HEAVY_PUT = kind(255, 4e6);
 
 export interface Flood {
   kind: Kind;
+  senders?: number;
   tip?: number;
   signsAgain?: boolean;
   isImmortal?: boolean;
@@ -48,6 +55,10 @@ export interface Outcome {
   p99Seconds: number;
   /** The share of ordinary payments that took over 30 s. */
   late: number;
+  /** The share of them that never got in. */
+  lost: number;
+  /** The share of applications' puts that took over 30 s. */
+  latePuts: number;
   outbidderSeconds: number;
   peak: number;
   slotsToBase: number;
@@ -66,11 +77,19 @@ export class Run {
     private seed: number,
   ) {}
 
+  /** At nine tenths of capacity, the queue of one lost slot takes nine more to drain. */
+  private get lastTimedSlot(): number {
+    return STOP + 10 * (this.setup.lostSlots ?? 0);
+  }
+
   play(): Outcome {
     let [lostSlots, lastDearSlot] = [0, STOP];
-    for (let slot = 0; slot < END; slot++) {
+    for (let slot = 0; slot < this.lastTimedSlot + DRAIN; slot++) {
       this.offerPayments(slot);
-      if (this.setup.flood && slot >= START && slot < STOP) this.offerFlood(this.setup.flood, slot);
+      if (this.setup.flood && slot >= START && slot < STOP) {
+        this.offerPuts(slot);
+        this.offerFlood(this.setup.flood, slot);
+      }
       if (slot >= START && slot < START + (this.setup.lostSlots ?? 0)) {
         lostSlots++;
         continue;
@@ -79,17 +98,21 @@ export class Run {
       if (step > 0) lastDearSlot = Math.max(lastDearSlot, slot + 1);
       lostSlots = 0;
     }
-    const sorted = (isTipped: boolean) =>
+    const sorted = (kind: Kind, isTipped: boolean) =>
       [...this.waits]
-        .filter(([{ tip }]) => tip > 0 === isTipped)
+        .filter(([each]) => each.kind === kind && each.tip > 0 === isTipped)
         .map(([, wait]) => wait)
         .sort((a, b) => (a === b ? 0 : a - b));
-    const ordinary = sorted(false);
+    const ordinary = sorted(TRANSFER, false);
+    const share = (waits: number[], least: number) =>
+      waits.filter((wait) => wait >= least).length / (waits.length || 1);
     return {
       overQuote: this.overQuote,
       p99Seconds: ordinary[Math.floor(0.99 * ordinary.length)],
-      late: ordinary.filter((wait) => wait > 30).length / ordinary.length,
-      outbidderSeconds: sorted(true).at(-1)!,
+      late: share(ordinary, 30),
+      lost: share(ordinary, Infinity),
+      latePuts: share(sorted(PUT, false), 30),
+      outbidderSeconds: sorted(TRANSFER, true).at(-1)!,
       peak: multiple(Math.max(...this.prices.map(({ step }) => step))),
       slotsToBase: lastDearSlot - STOP,
     };
@@ -112,25 +135,39 @@ export class Run {
         ...draft(this.prices),
         quote: this.design.quote(draft(quotedAt), quotedAt),
       };
-      const isBusy = index > 0 && this.random() < 0.2;
-      this.pool(isBusy ? `busy ${index % BUSY_WALLETS}` : `wallet ${this.wallets++}`, payment);
-      if (slot >= START && slot < STOP) this.waits.set(payment, Infinity);
+      this.pool(index === 0 ? `wallet ${this.wallets++}` : this.payer(index), payment);
+      if (slot >= START && slot < this.lastTimedSlot) this.waits.set(payment, Infinity);
+    }
+  }
+
+  /** Around an outage the senders are skewed as in `lost-slots.toml`, so most come back. */
+  private payer(index: number): string {
+    if (this.setup.lostSlots) return `user ${Math.floor(OUTAGE_WALLETS * this.random() ** 2)}`;
+    return this.random() < 0.2 ? `busy ${index % BUSY_WALLETS}` : `wallet ${this.wallets++}`;
+  }
+
+  private offerPuts(slot: number): void {
+    for (let left = APPLICATIONS_PER_SLOT; left > 0; left--) {
+      const birth = this.prices.length - 1 - Math.floor(4 * this.random());
+      const put = { kind: PUT, birth, tip: 0, priority: 0, sentAt: slot - this.random() };
+      this.pool(`wallet ${this.wallets++}`, put);
+      this.waits.set(put, Infinity);
     }
   }
 
   private offerFlood(flood: Flood, slot: number): void {
-    const { kind, tip = 0, budget = 16, signsAgain, isImmortal } = flood;
+    const { kind, senders = 6000, tip = 0, budget = 16, signsAgain, isImmortal } = flood;
     if (multiple(today(this.prices).step) > budget) return;
     const birth = isImmortal ? undefined : this.prices.length - 1;
     for (const queue of signsAgain ? this.queues.values() : []) {
-      for (const waiting of queue.filter(({ quote }) => quote === undefined)) {
+      for (const waiting of queue.filter((each) => !each.quote && !this.waits.has(each))) {
         waiting.birth = birth;
         waiting.priority = this.design.priority(waiting, this.prices);
       }
     }
     for (let left = 3 / Math.max(...kind.shares); left > 0; left--) {
-      const sender = `flood ${Math.floor(FLOOD_SENDERS * this.random())}`;
-      if ((this.queues.get(sender)?.length ?? 0) >= Math.floor(POOL / FLOOD_SENDERS)) continue;
+      const sender = `flood ${Math.floor(senders * this.random())}`;
+      if ((this.queues.get(sender)?.length ?? 0) >= Math.floor(POOL / senders)) continue;
       this.pool(sender, { kind, birth, tip, priority: 0, sentAt: slot - this.random() });
     }
   }
@@ -156,9 +193,20 @@ export class Run {
   }
 
   private build(slot: number): Transaction[] {
+    const isExpired = ({ birth }: Transaction) => this.prices.length - (birth ?? Infinity) >= ERA;
+    for (const [sender, queue] of this.queues) {
+      if (queue.length === 0 || isExpired(queue[0])) this.queues.delete(sender);
+    }
+    const { lastRank } = this.design;
     const block: Transaction[] = [];
-    let used = [0, 0, 0];
-    for (const { queue, transaction } of this.candidates()) {
+    this.fill(slot, block, lastRank ? FIRST_PLACES : PLACES, ({ priority }) => priority);
+    if (lastRank && block.length === FIRST_PLACES) this.fill(slot, block, PLACES, lastRank);
+    return block;
+  }
+
+  private fill(slot: number, block: Transaction[], places: number, rankOf: Rank): void {
+    let used = [0, 1, 2].map((resource) => shareUsed(block, resource));
+    for (const { queue, transaction } of this.candidates(slot, block, places, rankOf)) {
       const fee = this.design.fee(transaction, this.prices);
       const after = used.map((share, resource) => share + transaction.kind.shares[resource]);
       if (queue[0] !== transaction || fee === undefined || Math.max(...after) > 1.00001) continue;
@@ -168,31 +216,30 @@ export class Run {
       const wait = SLOT_SECONDS * (slot - transaction.sentAt) + FINALITY_SECONDS;
       if (this.waits.has(transaction)) this.waits.set(transaction, wait);
     }
-    return block;
   }
 
-  /** In the order of spec X11. A transaction ranks no higher than those that must run before it. */
-  private candidates() {
-    const isExpired = ({ birth }: Transaction) => this.prices.length - (birth ?? Infinity) >= ERA;
-    for (const [sender, queue] of this.queues) {
-      if (queue.length === 0 || isExpired(queue[0])) this.queues.delete(sender);
-    }
-    const ranked = [...this.queues.values()].flatMap((queue) => {
-      let [priority, sentAt] = [Infinity, -Infinity];
+  /** In the design's order, for as long as the block has fewer than so many. */
+  private *candidates(slot: number, block: Transaction[], places: number, rankOf: Rank) {
+    const waiting = [...this.queues.values()].flatMap((queue) => {
+      // A transaction ranks no higher than those that must run before it.
+      let [rank, waited] = [Infinity, Infinity];
       return queue.map((transaction, turn) => {
-        priority = Math.min(priority, transaction.priority);
-        sentAt = Math.max(sentAt, transaction.sentAt);
-        const holds = this.design.fewestFirst ? queue.length : 0;
-        return { queue, transaction, priority, turn, holds, sentAt };
+        rank = Math.min(rank, rankOf(transaction));
+        waited = Math.min(waited, slot - transaction.sentAt);
+        return { queue, transaction, rank, turn, holds: queue.length, waited, isTried: false };
       });
     });
-    const takeTurns = ranked.length > 3 * PLACES;
-    return ranked.sort(
-      (a, b) =>
-        b.priority - a.priority ||
-        (takeTurns ? a.turn - b.turn || a.holds - b.holds : 0) ||
-        a.sentAt - b.sentAt,
-    );
+    const lines = this.design
+      .order(waiting.length / PLACES)
+      .map((comparison) =>
+        [...waiting].sort((a, b) => a.rank - b.rank || comparison(b, a) || b.turn - a.turn),
+      );
+    while (block.length < places) {
+      const next = lines[block.length % lines.length].pop();
+      if (next === undefined) return;
+      if (!next.isTried) yield next;
+      next.isTried = true;
+    }
   }
 
   private close(block: Transaction[], lostSlots: number): number {

@@ -12,7 +12,6 @@ export function bond(state: State, sender: Hex, value: bigint): Failure | void {
   const [account, staker] = [state.account(sender), stake.staker(sender)];
   if (!account || account.free < value + MIN_BALANCE) return Failure.InsufficientBalance;
   if (staker.incident !== 0) return Failure.Ejected;
-  if (stake.leaveQueue(staker)) stake.takePlace({ ...staker, stake: staker.stake + value });
   state.events.emit("Bonded", sender, uint(16, value));
   return move(stake, staker, value);
 }
@@ -52,8 +51,8 @@ export function register(
   if (stake.key(key)) return Failure.KeyTaken;
   const message = concat(Buffer.from("tessera/owns"), state.genesisHash, sender);
   if (hasSmallOrder(key) || !isSigned(key, message, proof)) return Failure.BadProof;
+  if (!stake.queue.withdraw(sender)) return Failure.Locked;
   stake.saveKey({ id: key, owner: sender, seen: 0, since: 0, freeAt: 0n });
-  stake.leaveQueue(staker);
   stake.saveStaker({ ...staker, key });
   state.events.emit("Registered", sender, key);
 }
@@ -62,7 +61,7 @@ export function stepDown(state: State, sender: Hex): Failure | void {
   const stake = new Stake(state);
   const staker = stake.staker(sender);
   if (staker.key === NO_KEY) return Failure.NoKey;
-  stake.leaveQueue(staker);
+  if (!stake.queue.withdraw(sender)) return Failure.Locked;
   stake.saveStaker({ ...staker, key: NO_KEY });
   state.events.emit("SteppedDown", sender);
 }

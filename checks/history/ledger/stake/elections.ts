@@ -11,6 +11,7 @@ const MOST_CHANGES = 32;
 /** Hands over, and then elects the next set. Gives the set to announce, if any. */
 export function endEpoch(stake: Stake, slot: number): Hex[] | undefined {
   const { state } = stake;
+  const queue = stake.queue.take();
   const roll = new RollCall(stake);
   const sitting = stake.list(Key.Validators);
   const elected = state.trie.get(Key.Elected) ? stake.list(Key.Elected) : [...sitting];
@@ -31,7 +32,7 @@ export function endEpoch(stake: Stake, slot: number): Hex[] | undefined {
     stake.saveList(Key.Validators, winner);
     state.events.emit("NewValidators", uint(4, winner.length));
   }
-  stake.saveList(Key.Elected, new Election(roll, winner).run());
+  stake.saveList(Key.Elected, new Election(roll, winner).run(queue));
   return isNew ? winner : undefined;
 }
 
@@ -104,10 +105,10 @@ class Election {
     this.allowance = Math.min(Math.ceil(winner.length / 8), MOST_CHANGES);
   }
 
-  run(): Hex[] {
+  run(queue: Hex[]): Hex[] {
     this.evict();
     this.retire();
-    this.admit();
+    this.admit(queue);
     this.rotate();
     return this.list;
   }
@@ -127,19 +128,21 @@ class Election {
     this.removeEach((key) => roll.ownerOf(key).key === NO_KEY && canBeSpared(key));
   }
 
-  private admit(): void {
+  private admit(queue: Hex[]): void {
     const { stake, roll, list } = this;
     const room = Math.max(1, faultsAllowed(list.length)) - this.doubtfulAmong(list);
-    for (const id of stake.queue(Math.min(this.allowance, room))) {
-      const staker = stake.staker(id);
+    const allowance = Math.max(0, Math.min(this.allowance, room));
+    const standing = queue
+      .map((id) => stake.staker(id))
+      .filter(({ key }) => key !== NO_KEY && roll.isPresent(key));
+    for (const staker of standing.slice(0, allowance)) {
       if (list.length >= capacity(stake)) {
         const stakes = list.map((key) => roll.ownerOf(key).stake);
         const least = stakes.reduce((a, b) => (a < b ? a : b));
         if (staker.stake <= least) return;
         list.splice(stakes.lastIndexOf(least), 1);
       }
-      stake.leaveQueue(staker);
-      this.seat(roll.record(staker.key));
+      this.seat({ ...roll.record(staker.key), since: stake.state.number });
     }
   }
 

@@ -2,6 +2,7 @@
 
 import { concat, Cursor, hex, type Hex, uint, unhex, vec } from "../../scale.js";
 import { hashedKey, Key, keyOf, type State } from "../state.js";
+import { Queue } from "./queue.js";
 
 export const NO_KEY = hex(Buffer.alloc(32));
 export const SERVING = 2n ** 64n - 1n;
@@ -46,6 +47,7 @@ export class Stake {
   /** The parent's slot. */
   readonly now: bigint;
   readonly isEpochEnd: boolean;
+  readonly queue: Queue;
 
   constructor(readonly state: State) {
     const terms = state.read(Key.Stake, TERMS_SIZE);
@@ -54,6 +56,7 @@ export class Stake {
     this.epoch = Number(state.uint(Key.EpochBlocks)) || this.period;
     this.roll = this.period + ROLL_SLACK_BLOCKS;
     this.isEpochEnd = this.period > 0 && state.number % this.epoch === 0;
+    this.queue = new Queue(state);
   }
 
   staker(id: Hex): Staker {
@@ -130,29 +133,6 @@ export class Stake {
     return owner.key === key.id && this.mayStand(owner);
   }
 
-  /** The accounts at the front of the queue for this block's election. */
-  queue(count: number): Hex[] {
-    const places = this.state.trie.keys(keyOf(Key.Ranking, uint(4, this.state.number)), count);
-    return places.map((place) => hex(unhex(place).subarray(-32)));
-  }
-
-  joinQueue(staker: Staker, election: number): void {
-    this.leaveQueue(staker);
-    this.saveKey({ ...this.key(staker.key)!, since: election });
-    this.takePlace(staker);
-  }
-
-  takePlace(staker: Staker): void {
-    this.state.set(this.placeOf(staker), Buffer.alloc(0));
-  }
-
-  /** Says whether it was there. */
-  leaveQueue(staker: Staker): boolean {
-    if (staker.key === NO_KEY || !this.state.trie.get(this.placeOf(staker))) return false;
-    this.state.set(this.placeOf(staker), undefined);
-    return true;
-  }
-
   /** Burns what an offender has not yet paid of its penalty, and gives its record after that. */
   settle(staker: Staker): Staker {
     const { offenders, seats } = this.incident(staker.incident);
@@ -164,10 +144,5 @@ export class Stake {
     this.state.save({ ...account, reserved: account.reserved - due });
     this.state.events.emit("Slashed", staker.id, uint(16, due));
     return { ...staker, stake: staker.stake - due, slashed: penalty };
-  }
-
-  private placeOf({ id, stake, key }: Staker): Hex {
-    const rank = uint(16, 2n ** 128n - 1n - stake).reverse();
-    return keyOf(Key.Ranking, uint(4, this.key(key)!.since), rank, id);
   }
 }

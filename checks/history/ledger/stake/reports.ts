@@ -60,8 +60,9 @@ function notePresence(
   { number, signature }: Presence,
 ): string | void {
   const { state, period, epoch, roll } = stake;
-  const isCandidate = stake.isCandidate(key);
-  if (period === 0 || (key.freeAt !== SERVING && !isCandidate)) return "stale";
+  const owner = stake.staker(key.owner);
+  if (period === 0 || (key.freeAt !== SERVING && !stake.isCandidate(key))) return "stale";
+  if (!owner.seated && !stake.queue.hasRoomFor(owner.stake)) return "stale";
   const election = Math.ceil(state.number / epoch) * epoch;
   if (number + roll < election || number <= key.seen) return "stale";
   if (key.seen !== 0 && number < key.seen + Math.floor(epoch / 4)) return "stale";
@@ -71,8 +72,7 @@ function notePresence(
     hash && concat(Buffer.from("tessera/here"), state.genesisHash, uint(4, number), hash);
   if (!message || !isSigned(key.id, message, signature)) return "signature";
   stake.saveKey({ ...key, seen: number });
-  const owner = stake.staker(key.owner);
-  if (isCandidate && !owner.seated) stake.joinQueue(owner, election);
+  if (!owner.seated) stake.queue.join(owner);
 }
 
 function showsConflict(offence: Offence, genesisHash: Hex): boolean {
@@ -130,6 +130,5 @@ function eject(stake: Stake, key: VotingKey): void {
 
   const owner = stake.staker(key.owner);
   const freeAt = owner.freeAt > now + lock ? owner.freeAt : now + lock;
-  stake.leaveQueue(owner);
   stake.saveStaker(stake.settle({ ...owner, key: NO_KEY, freeAt, incident: incident.id }));
 }

@@ -17,6 +17,7 @@ import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Witness;
 import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.FinalityProof;
 import kestrel.protocol.vote.Justification;
 import kestrel.signer.RoundsLog;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,13 @@ public final class ChainDisk implements StoredChain {
 
   Checkpoint checkpoint() {
     return checkpoint;
+  }
+
+  FinalityProof finalityProof() {
+    Header change = endOfSet(checkpoint.setId() - 1);
+    return new FinalityProof(
+        change == null ? null : justification(change.hash()),
+        justification(checkpoint.header().hash()));
   }
 
   List<Stored> unfinalized() {

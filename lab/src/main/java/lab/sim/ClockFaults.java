@@ -5,6 +5,8 @@ import lab.Dice;
 
 /** Wall clocks that jump or drift: of one machine or of any share, alike or each its own way. */
 final class ClockFaults {
+  private static final long HOUR_MILLIS = 3_600_000;
+
   private final World world;
   private final Dice dice;
   private final Faults faults;
@@ -13,6 +15,34 @@ final class ClockFaults {
     this.world = world;
     this.dice = world.dice;
     this.faults = faults;
+  }
+
+  /**
+   * The machines boot with them, so nobody has a better time to hold on to. If all are ahead, the
+   * chain goes into the future, and is led (B1.2) for the rest of the run.
+   */
+  void beginWrong() {
+    boolean isEveryone = dice.percent(65);
+    long millis = isEveryone && dice.percent(70) ? HOUR_MILLIS : wrongMillis();
+    List<Machine> victims = isEveryone ? world.machines : faults.victims();
+    for (Machine machine : victims) {
+      world.note(machine, "wrong clocks");
+      set(machine, millis);
+    }
+    long lastsMillis =
+        world.params.genesisMillis()
+            + dice.between(0, world.slots(world.scenario.faultySlots()) / 2);
+    int restartPercent = dice.oneOf(0, 50, 100, 100);
+    faults.spell(
+        lastsMillis,
+        () -> {
+          for (Machine machine : victims) {
+            set(machine, 0);
+            if (dice.percent(restartPercent)) {
+              faults.crash(machine, dice.between(0, 100));
+            }
+          }
+        });
   }
 
   /** Perhaps across a restart. */
@@ -67,6 +97,11 @@ final class ClockFaults {
 
   private long wrongMillis() {
     return dice.oneOf(-1, 1)
-        * dice.oneOf(List.of(dice.between(0, world.slots(8)), 60_000L, 3_600_000L));
+        * dice.oneOf(
+            List.of(
+                dice.between(0, world.slots(8)),
+                dice.between(0, world.slots(32)),
+                60_000L,
+                HOUR_MILLIS));
   }
 }

@@ -57,7 +57,10 @@ final class ClockPromises {
   private final IdentityHashMap<byte[], Key> keysBySeed = new IdentityHashMap<>();
   private boolean hasQuorumBeenWrong;
 
-  /** The highest slot that clocks which were not led, or a quorum's heartbeats, have shown. */
+  /** How far each process's confirmed clock (B1.3) is ahead of true time, worked out apart. */
+  private final Map<SimulatedNode, Long> confirmedAheadMillis = new HashMap<>();
+
+  /** The highest slot that a quorum has borne out, by its blocks or its heartbeats (B1.3). */
   private long borneOutSlot;
 
   ClockPromises(World world) {
@@ -87,8 +90,11 @@ final class ClockPromises {
         knowing.remove(process);
       }
     }
-    if (consensus.clock().isLed() && holdsAgreeingQuorum(consensus)) {
-      borneOutSlot = Math.max(borneOutSlot, consensus.clock().slot());
+    if (world.scenario.hasWrongClocks() && !isTraitor) {
+      confirm(process, world.params.slotStartMillis(finalized.slot()));
+      if (holdsAgreeingQuorum(consensus)) {
+        confirm(process, consensus.clock().nowMillis());
+      }
     }
     hasBeenLed |= finalized.slot() > currentSlot();
     hasAnyBeenMisled |= isTraitor || (machine.wrongByMillis > 0 && !knowing.contains(process));
@@ -101,7 +107,10 @@ final class ClockPromises {
   void sealed(SimulatedNode process, UnsealedHeader header) {
     Consensus consensus = process.engine.consensus();
     if (!consensus.clock().isLed()) {
-      borneOutSlot = Math.max(borneOutSlot, header.slot());
+      // The confirmed clock has run on with the timer.
+      long confirmedMillis = world.agenda.now() + confirmedAheadMillis.getOrDefault(process, 0L);
+      borneOutSlot =
+          Math.max(borneOutSlot, Math.min(header.slot(), world.params.slotAt(confirmedMillis)));
     }
     // Heartbeats of right clocks, which may be 500 ms fast, confirm up to the end of a near slot.
     long farSlot = world.params.slotAt(world.agenda.now() + 500) + nearSlots() + 1 + AHEAD_SLOTS;
@@ -128,6 +137,11 @@ final class ClockPromises {
       world.count("rejoins after a quorum's time went back");
       world.promises.excuseForgottenSeals(process.machine);
     }
+  }
+
+  private void confirm(SimulatedNode process, long millis) {
+    borneOutSlot = Math.max(borneOutSlot, world.params.slotAt(millis));
+    confirmedAheadMillis.merge(process, millis - world.agenda.now(), Math::max);
   }
 
   /** At one time, or so nearly that their heartbeats could be held together. */

@@ -117,7 +117,7 @@ final class Executor {
         .filter(each -> !asked.except().contains(each.hash()))
         .limit(asked.count())
         .forEach(each -> offered.put(each, Key.fromBytes(each.hash().toBytes())));
-    process.after(world.workMillis(), new Event.PoolListed(head.hash(), offered));
+    process.after(process.workMillis(), new Event.PoolListed(head.hash(), offered));
   }
 
   void computeRoots(Effect.ComputeRoots asked) {
@@ -127,7 +127,7 @@ final class Executor {
       roots.add(
           world.rules.build(asked.parent(), asked.slot(), 0, body, miscounts(body)).stateRoot());
     }
-    process.after(world.workMillis(), new Event.RootsComputed(asked, roots));
+    process.after(process.workMillis(), new Event.RootsComputed(asked, roots));
   }
 
   void barred(List<Hash> transactions) {
@@ -142,7 +142,7 @@ final class Executor {
 
   private long blockMillis() {
     if (quirk() != Quirk.SLOW) {
-      return world.workMillis();
+      return process.workMillis();
     }
     if (slowMillis == 0) {
       slowMillis = world.dice.between(world.slots(1) / 10, world.slots(world.dice.oneOf(1, 2, 6)));
@@ -185,7 +185,7 @@ final class Executor {
 
   void admit(List<Transaction> transactions, boolean local) {
     process.after(
-        world.workMillis(),
+        process.workMillis(),
         () -> {
           List<Transaction> added = new ArrayList<>();
           for (Transaction transaction : transactions) {

@@ -24,6 +24,7 @@ enum Fault {
   MANY_HOPS,
   FEW_PLACES,
   STRANGERS,
+  LONG_SPELLS,
   OUTAGES,
   ELECTIONS,
 
@@ -42,11 +43,10 @@ enum Fault {
   /** How often a run has it, given how often it has each that strikes. Slow kinds are rare. */
   int percent(int ofStrikes) {
     return switch (this) {
-      // With strangers it is known to fail (docs/known-issues.md), so it must be asked for.
-      case FEW_PLACES -> 0;
       case LONG_CHAINS -> 1;
+      case LONG_SPELLS -> 5;
       case ELECTIONS -> 3;
-      case MANY_HOPS, STRANGERS, OUTAGES -> 15;
+      case MANY_HOPS, FEW_PLACES, STRANGERS, OUTAGES -> 15;
       default -> strikes() ? ofStrikes : 50;
     };
   }

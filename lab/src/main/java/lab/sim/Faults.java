@@ -1,9 +1,7 @@
 package lab.sim;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Message;
@@ -21,15 +19,24 @@ final class Faults {
   private final List<Machine> unlucky;
 
   private final int lossAtSpellEndPercent;
+
+  /** Then each strike lasts long, parts one machine from the rest, and is over before the next. */
+  private final boolean hasLongSpells;
+
+  private long spellsEndMillis;
   private long partitions;
 
   Faults(World world) {
     this.world = world;
     this.dice = world.dice;
     this.clocks = new ClockFaults(world, this);
-    this.lossAtSpellEndPercent = dice.oneOf(0, 50);
-    List<Machine> forgetful = world.machinesOf(Scenario.Role.FORGETFUL);
-    int percent = dice.oneOf(0, 40);
+    this.hasLongSpells = world.scenario.has(Fault.LONG_SPELLS);
+    this.lossAtSpellEndPercent = hasLongSpells ? 75 : dice.oneOf(0, 50);
+    List<Machine> forgetful =
+        world.machinesOf(Scenario.Role.FORGETFUL).stream()
+            .filter(each -> !each.seeds.isEmpty())
+            .toList();
+    int percent = hasLongSpells ? 0 : dice.oneOf(0, 40);
     Machine one = dice.oneOf(forgetful.isEmpty() ? world.machines : forgetful);
     this.unlucky =
         world.machines.stream().filter(each -> each.equals(one) || dice.percent(percent)).toList();
@@ -37,8 +44,8 @@ final class Faults {
 
   void begin() {
     Scenario scenario = world.scenario;
-    if (scenario.has(Fault.WRONG_CLOCKS) && dice.percent(25)) {
-      clocks.jump();
+    if (scenario.has(Fault.WRONG_CLOCKS) && dice.percent(60)) {
+      clocks.beginWrong();
     }
     if (scenario.has(Fault.STRANGERS)) {
       world.strangers.begin();
@@ -50,18 +57,20 @@ final class Faults {
       later(spellMillis(), this::takeTurnsToBeDown);
     }
     List<Fault> kinds = scenario.faults().stream().filter(Fault::strikes).toList();
-    if (!kinds.isEmpty()) {
+    if (!kinds.isEmpty() && hasLongSpells) {
+      strikeInTurn(kinds);
+    } else if (!kinds.isEmpty()) {
       long meanGapMillis =
           world.slots(dice.oneOf(1, 2, 4, 8)) * Math.ceilDiv(scenario.faultySlots(), 40);
       every(meanGapMillis, () -> strike(dice.oneOf(kinds)));
     }
     for (Machine machine : world.machines) {
       if (machine.role == Scenario.Role.FORGETFUL || scenario.has(Fault.LOST_CHAINS)) {
-        every(world.slots(dice.oneOf(3, 3, 12)), machine::backUp);
+        every(world.slots(dice.oneOf(3, 3, 12)), () -> machine.backUp(world.agenda.now()));
       }
       if (machine.role == Scenario.Role.DOOMED) {
         later(dice.between(0, world.slots(scenario.faultySlots())), () -> retire(machine));
-      } else if (machine.role == Scenario.Role.FORGETFUL) {
+      } else if (machine.role == Scenario.Role.FORGETFUL && !hasLongSpells) {
         long meanGapMillis = world.slots(scenario.faultySlots()) / dice.oneOf(1, 2, 4);
         every(meanGapMillis, () -> crashAndForget(machine));
       }
@@ -70,7 +79,6 @@ final class Faults {
 
   void heal() {
     world.isHealed = true;
-    world.calmFromMillis = Math.min(world.calmFromMillis, world.agenda.now());
     world.note("all", "healings");
     world.wires.mend();
     world.wires.setWeather(0, 0);
@@ -88,6 +96,16 @@ final class Faults {
     }
   }
 
+  private void strikeInTurn(List<Fault> kinds) {
+    long waitMillis = Math.max(world.params.genesisMillis(), spellsEndMillis) - world.agenda.now();
+    later(
+        Math.max(0, waitMillis) + dice.between(1, world.slots(10)),
+        () -> {
+          strike(dice.oneOf(kinds));
+          strikeInTurn(kinds);
+        });
+  }
+
   private void strike(Fault kind) {
     switch (kind) {
       case PARTITION -> partition(true);
@@ -100,7 +118,7 @@ final class Faults {
       case CRASH_OF_MANY -> crashMany();
       case WRONG_CLOCKS -> clocks.jump();
       case DRIFTING_CLOCKS -> clocks.drift();
-      case LOST_CHAINS -> loseChains();
+      case LOST_CHAINS -> loseChains(victims());
       default -> {
         if (dice.oneOf(world.machines).process instanceof SimulatedNode victim) {
           strike(kind, victim);
@@ -114,7 +132,6 @@ final class Faults {
     switch (kind) {
       case RESET -> {
         world.note(victim.machine, "connection resets");
-        disturb(0);
         victim.peers().stream().filter(_ -> dice.percent(50)).limit(1).forEach(victim::reset);
       }
       case PAUSE -> {
@@ -126,7 +143,9 @@ final class Faults {
       case CRASH_AFTER_SIGNING ->
           victim.doom(
               effect -> isSigned(effect) && dice.percent(30),
-              dice.percent(50) ? crash : () -> crashManyWith(victim));
+              world.scenario.has(Fault.LOST_CHAINS) && dice.percent(50)
+                  ? () -> crashAndLoseChain(victim)
+                  : dice.oneOf(List.<Runnable>of(crash, () -> crashManyWith(victim))));
       case FAILED_WRITE ->
           victim.breakDisk(dice.percent(70) ? crash : () -> spell(spellMillis(), crash));
       default -> crash.run();
@@ -142,7 +161,7 @@ final class Faults {
     world.note("all", bothWays ? "partitions" : "one-way partitions");
     world.wires.mend();
     int sides = dice.oneOf(2, 2, 3);
-    boolean cutsOffUnlucky = dice.percent(40);
+    boolean cutsOffUnlucky = dice.percent(hasLongSpells ? 80 : 40);
     int[] side =
         world.machines.stream()
             .mapToInt(each -> cutsOffUnlucky ? unlucky.contains(each) ? 0 : 1 : dice.nextInt(sides))
@@ -172,9 +191,9 @@ final class Faults {
     int percent = dice.oneOf(0, 40, 70, 100);
     Machine one = dice.oneOf(world.machines);
     Predicate<Machine> isHit =
-        switch (dice.nextInt(6)) {
+        switch (hasLongSpells ? 1 + dice.nextInt(3) : dice.nextInt(7)) {
           case 0, 1 -> unlucky::contains;
-          case 2 -> machine -> !unlucky.contains(machine);
+          case 2, 3 -> machine -> !unlucky.contains(machine);
           default -> machine -> machine.equals(one) || dice.percent(percent);
         };
     return world.machines.stream().filter(isHit).toList();
@@ -194,9 +213,9 @@ final class Faults {
 
   /** They come back together, or each in its own time. */
   private void crashMany() {
-    List<Machine> victims = dice.percent(35) ? world.machines : victims();
+    List<Machine> victims = dice.percent(hasLongSpells ? 10 : 35) ? world.machines : victims();
     world.note("all", victims.equals(world.machines) ? "crashes of all" : "crashes of many");
-    boolean together = dice.percent(50);
+    boolean together = hasLongSpells || dice.percent(50);
     long commonMillis = spellMillis();
     spell(commonMillis, () -> {});
     victims.forEach(machine -> crash(machine, together ? commonMillis : outageMillis()));
@@ -219,7 +238,6 @@ final class Faults {
     } else {
       machine.process.kill();
     }
-    disturb(downMillis);
     later(downMillis, () -> world.start(machine));
   }
 
@@ -229,17 +247,27 @@ final class Faults {
   }
 
   /** Any number, while a machine that is sure to come back still has all that was finalized. */
-  private void loseChains() {
-    long finalized = world.promises.chain().getLast().number();
-    List<Machine> keepers =
-        world.machinesOf(Scenario.Role.SOUND).stream()
-            .filter(machine -> machine.chain.checkpoint().header().number() == finalized)
-            .collect(Collectors.toCollection(ArrayList::new));
-    for (Machine machine : dice.shuffled(victims())) {
-      if (keepers.stream().anyMatch(keeper -> !keeper.equals(machine))) {
-        keepers.remove(machine);
-        forget(machine, 0);
+  private void loseChains(List<Machine> victims) {
+    for (Machine victim : dice.shuffled(victims)) {
+      if (world.machinesOf(Scenario.Role.SOUND).stream()
+          .anyMatch(other -> !other.equals(victim) && holdsAllThatIsFinal(other))) {
+        forget(victim, 0);
       }
+    }
+  }
+
+  /** It need not know that they are final, since the only node that does may lose its chain. */
+  private boolean holdsAllThatIsFinal(Machine machine) {
+    long own = machine.chain.checkpoint().header().number();
+    return world.promises.chain().stream()
+        .filter(block -> block.number() > own)
+        .allMatch(block -> machine.process != null && machine.process.hasSaved(block));
+  }
+
+  private void crashAndLoseChain(SimulatedNode victim) {
+    loseChains(List.of(victim.machine));
+    if (victim.isRunning()) {
+      crash(victim.machine, outageMillis());
     }
   }
 
@@ -267,7 +295,9 @@ final class Faults {
       clocks.set(machine, 0);
       machine.mirror = backup == null ? new MemoryDisk() : backup.mirror().copy();
       machine.autoResume &= dice.percent(50);
-      machine.isRolledBack = backup != null && machine.autoResume;
+      if (backup != null && machine.autoResume) {
+        world.rollbacks.struck(machine, backup.takenMillis());
+      }
     }
   }
 
@@ -277,7 +307,7 @@ final class Faults {
 
   /** A disk is often lost just as a spell ends, since it then holds most that nobody else has. */
   void spell(long millis, Runnable undo) {
-    disturb(millis);
+    spellsEndMillis = Math.max(spellsEndMillis, world.agenda.now() + millis);
     later(
         millis,
         () -> {
@@ -288,11 +318,10 @@ final class Faults {
         });
   }
 
-  private void disturb(long forMillis) {
-    world.calmFromMillis = Math.max(world.calmFromMillis, world.agenda.now() + forMillis);
-  }
-
   long spellMillis() {
+    if (hasLongSpells) {
+      return dice.between(world.slots(4), world.slots(20));
+    }
     int slots = dice.oneOf(1, 3, 8, world.scenario.faultySlots() / 2);
     return dice.between(0, world.slots(slots));
   }

@@ -1,6 +1,7 @@
 package lab.sim;
 
 import kestrel.protocol.wire.Message;
+import org.jspecify.annotations.Nullable;
 
 /** A node's connection, which leads to another machine or to a stranger. */
 interface Link {
@@ -9,4 +10,9 @@ interface Link {
   void close();
 
   boolean leadsToLiar();
+
+  /** The node at the other end, if both have been peers since then, with nothing in their way. */
+  default @Nullable SimulatedNode clearPathSince(long millis) {
+    return null;
+  }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What outlasts a process: an address, an identity, perhaps a key, and three disks. */
 final class Machine {
-  record Backup(ChainDisk chain, MemoryDisk log, MemoryDisk mirror) {}
+  record Backup(ChainDisk chain, MemoryDisk log, MemoryDisk mirror, long takenMillis) {}
 
   final int index;
   final Scenario.Role role;
@@ -54,9 +54,6 @@ final class Machine {
 
   boolean hasLostLog;
 
-  /** Whether its log and mirror have both gone back, so that nothing shows them to be old. */
-  boolean isRolledBack;
-
   @Nullable Backup backup;
   @Nullable SimulatedNode process;
 
@@ -75,8 +72,8 @@ final class Machine {
     return requireNonNull(process).rounds;
   }
 
-  void backUp() {
-    backup = new Backup(chain.copy(), log.copy(), mirror.copy());
+  void backUp(long nowMillis) {
+    backup = new Backup(chain.copy(), log.copy(), mirror.copy(), nowMillis);
   }
 
   @Override

@@ -102,7 +102,7 @@ final class OneBug {
         "the chain keeps the other client's pace",
         quirk,
         lost + " of " + slots + " slots lost");
-    if (quirk.row != Quirk.Row.MISJUDGES_SOME && quirk != Quirk.INVALID_DRAFTS) {
+    if (!quirk.causesDispute()) {
       Promises.require(disputes().isEmpty(), "no false alarm", quirk, disputes());
     }
   }

@@ -50,12 +50,14 @@ record PairPlan(Scenario scenario, List<Shape> shapes, Quirk quirk, boolean isCa
     }
   }
 
-  static PairPlan draw(Dice dice) {
+  /** Every third run is calm, and those take the quirks in turn, so a short batch has them all. */
+  static PairPlan draw(Dice dice, long run) {
     Scenario scenario = Scenario.draw(dice);
-    return dice.percent(35) ? calm(dice, scenario) : stormy(dice, scenario);
+    Quirk quirk = Quirk.values()[(int) (run / 3 % Quirk.values().length)];
+    return run % 3 == 0 ? calm(dice, scenario, quirk) : stormy(dice, scenario);
   }
 
-  private static PairPlan calm(Dice dice, Scenario drawn) {
+  private static PairPlan calm(Dice dice, Scenario drawn, Quirk quirk) {
     List<Shape> shapes = new ArrayList<>(Collections.nCopies(drawn.validators(), Shape.PAIR));
     for (int i = 0; i < (drawn.smallestSet() - 1) / 3; i++) {
       shapes.set(i, dice.oneOf(List.of(Shape.SINGLE, Shape.PAIR)));
@@ -73,7 +75,6 @@ record PairPlan(Scenario scenario, List<Shape> shapes, Quirk quirk, boolean isCa
             10,
             drawn.discovery(),
             drawn.encodes());
-    Quirk quirk = dice.oneOf(List.of(Quirk.values()));
     return new PairPlan(scenario, shapes, quirk, true);
   }
 

@@ -33,9 +33,12 @@ final class PairRun {
     Faults faults = new Faults(world);
     PairFaults pairFaults = new PairFaults(world, faults);
     faults.begin();
-    pairFaults.begin();
-    if (plan.quirk() != Quirk.NONE) {
-      faults.every(world.slots(world.dice.oneOf(1, 6)), this::sendMarkedTransaction);
+    // Where twins are the only fault they must always notice each other, so no signer is struck.
+    if (!world.scenario.hasOnlyTwins()) {
+      pairFaults.begin();
+      if (plan.quirk() != Quirk.NONE) {
+        faults.every(world.slots(world.dice.oneOf(1, 6)), this::sendMarkedTransaction);
+      }
     }
     run.letFaultsStrike();
     pairFaults.heal();

@@ -18,7 +18,7 @@ public final class PairSimulator implements LongFunction<Outcome> {
   @Override
   public Outcome apply(long run) {
     Dice dice = new Dice(seed, "pairs", run);
-    PairPlan plan = PairPlan.draw(dice);
+    PairPlan plan = PairPlan.draw(dice, run);
     return new Run(new World(dice, plan.scenario(), plan, trace), run).play();
   }
 }

@@ -14,7 +14,6 @@ import kestrel.crypto.Key;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
 import kestrel.engine.consensus.Consensus;
-import kestrel.engine.validator.KeyState;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
@@ -49,7 +48,6 @@ final class Promises {
   private static final class Record {
     final List<Vote> votes = new ArrayList<>();
     final List<Slot> slots = new ArrayList<>();
-    final Set<Turn> forgottenTurns = new HashSet<>();
     long told;
     long answered;
   }
@@ -102,26 +100,14 @@ final class Promises {
     forgottenSeals.stream().filter(seal -> keys.contains(seal.key())).forEach(excusedSeals::add);
   }
 
-  /**
-   * A key that goes on from a rolled-back log without waiting for finality (S8) may repeat what
-   * that log has forgotten. A twin that seals before it has caught up (S4) is past all promises.
-   */
-  void excuseWhatAStallAllows(Machine machine, Consensus consensus, List<Effect> effects) {
-    if (consensus.isCaughtUp() || !(machine.isRolledBack || machine.role == Scenario.Role.TWIN)) {
-      return;
-    }
-    boolean seals =
-        effects.stream()
-            .anyMatch(effect ->
-                effect instanceof Effect.Sign(List<SigningRequest> orders)
-                    && orders.stream().anyMatch(SigningRequest.Seal.class::isInstance));
-    boolean hasResumed = consensus.keyStates().stream().anyMatch(KeyState::voting);
-    if (seals && machine.role == Scenario.Role.TWIN) {
-      excuse(machine);
-    } else if (machine.isRolledBack && (seals || hasResumed)) {
-      excusedTurns.addAll(recordOf(machine).forgottenTurns);
-      excuseForgottenSeals(machine);
-    }
+  /** The key may vote once more in that round, and as it likes. */
+  void excuse(Key key, Ballot forgotten) {
+    excusedTurns.add(new Turn(key, forgotten.position(), forgotten.kind()));
+  }
+
+  /** The key may seal that slot once more. */
+  void excuse(Key key, long forgottenSlot) {
+    excusedSeals.add(new Slot(key, forgottenSlot));
   }
 
   void started(Machine machine, List<SigningLog> logs) {
@@ -132,7 +118,6 @@ final class Promises {
     if (machine.hasLostLog) {
       record.slots.forEach(sealed -> forgottenSlots.add(sealed.slot()));
       forgottenSeals.addAll(record.slots);
-      record.votes.forEach(vote -> record.forgottenTurns.add(Turn.of(vote)));
       record.votes.clear();
       record.slots.clear();
     }

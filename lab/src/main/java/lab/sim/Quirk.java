@@ -13,6 +13,8 @@ enum Quirk {
   REPEATS(Row.NOISE),
   /** It refuses wishes that were never made, and bans blocks that do not exist. */
   BANS_AT_RANDOM(Row.NOISE),
+  /** It refuses one in eight of the wishes that it should consent to. */
+  REFUSES_AT_RANDOM(Row.NOISE),
 
   CRASHES(Row.FALLS_BEHIND),
   /** It executes nothing more, but goes on gossiping and talking to its signer. */
@@ -64,6 +66,11 @@ enum Quirk {
   /** Whether a node that has it may rightly be found absent. */
   boolean makesLate() {
     return this == CRASHES || this == HANGS || this == SLOW;
+  }
+
+  /** Whether one node of its pair refuses something, or finds another root. */
+  boolean causesDispute() {
+    return row == Row.MISJUDGES_SOME || this == INVALID_DRAFTS || this == REFUSES_AT_RANDOM;
   }
 
   /** Whether a marked transaction sets it off. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -72,9 +71,21 @@ final class Run {
     }
     faults.heal();
     demandProgress();
+    demandPlaces();
     liveThroughForgottenSlots();
     if (world.stakers != null) {
       world.stakers.demandTheRightSet(this);
+    }
+  }
+
+  /** N5: a network with no room takes newcomers, though strangers may win every turn. */
+  private void demandPlaces() {
+    List<Machine> sound = world.machinesOf(Scenario.Role.SOUND);
+    if (sound.size() > 1 && !world.scenario.has(Fault.STRANGERS)) {
+      await(
+          "every node finds a place",
+          sound,
+          machine -> requireNonNull(machine.process).hasAPlace());
     }
   }
 
@@ -96,13 +107,7 @@ final class Run {
   void boot() {
     for (Machine machine : world.machines) {
       world.generateKeys(machine, machine.seeds);
-      // A pair does not apply S6, so nothing is promised of a single node with its key (G8).
-      boolean areTwinsSafe =
-          world.scenario.hasOnlyTwins()
-              && world.signers.stream()
-                  .allMatch(each -> Collections.disjoint(each.seeds, machine.seeds));
-      if (machine.role == Scenario.Role.TRAITOR
-          || (machine.role == Scenario.Role.TWIN && !areTwinsSafe)) {
+      if (machine.role == Scenario.Role.TRAITOR) {
         world.promises.excuse(machine);
       }
       boolean isLate = machine.role == Scenario.Role.TWIN && world.dice.percent(50);

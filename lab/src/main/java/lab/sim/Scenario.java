@@ -35,6 +35,14 @@ record Scenario(
 
   private static final List<Fault> CLOCKS = List.of(Fault.WRONG_CLOCKS, Fault.DRIFTING_CLOCKS);
 
+  /** What confuses a node, what stops it, and what it then lacks. Some are drawn twice as often. */
+  private static final List<List<Fault>> FAMILIES =
+      List.of(
+          List.of(Fault.WRONG_CLOCKS, Fault.WRONG_CLOCKS, Fault.CLOCK_SKEW, Fault.PARTITION),
+          List.of(Fault.CRASH, Fault.CRASH_OF_MANY, Fault.CRASH_OF_MANY, Fault.CRASH_AFTER_SIGNING),
+          List.of(
+              Fault.LOST_LOGS, Fault.LOST_LOGS, Fault.LOST_CHAINS, Fault.FEW_PLACES, Fault.TWINS));
+
   /** What a machine is in for, besides the faults that may strike any. */
   enum Role {
     SOUND,
@@ -104,25 +112,42 @@ record Scenario(
     if (dice.percent(2)) {
       return List.of(Fault.ELECTIONS, Fault.OUTAGES);
     }
+    if (dice.percent(35)) {
+      return fewFaults(dice);
+    }
     int percent = dice.oneOf(15, 30, 50, 50);
     return Arrays.stream(Fault.values())
         .filter(fault -> dice.percent(fault.percent(percent)))
         .toList();
   }
 
+  /** One of each family. They share all the blows, so they meet far more often than many would. */
+  private static List<Fault> fewFaults(Dice dice) {
+    List<Fault> kinds = new ArrayList<>(FAMILIES.stream().map(dice::oneOf).toList());
+    if (dice.percent(50)) {
+      kinds.add(Fault.LONG_SPELLS);
+    }
+    return kinds;
+  }
+
   static Scenario draw(Dice dice, List<Fault> faults) {
     boolean elects = faults.contains(Fault.ELECTIONS);
+    // Members keep places for one another, so places are shortest where members are fewest.
     int smallestSet =
         elects
             ? dice.oneOf(4, 5, 7, 7, 10)
-            : dice.oneOf(1, 2, 3, 4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 6, 7, 7);
+            : faults.contains(Fault.FEW_PLACES)
+                ? dice.oneOf(1, 1, 2, 4, 4)
+                : dice.oneOf(1, 2, 3, 4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 6, 7, 7);
     int changeEvery = elects ? dice.oneOf(6, 8) : dice.oneOf(0, 0, 0, 1, 2, 3, 5, 8);
-    int longestSlots = elects ? 150 : dice.oneOf(36, 36, 36, 80);
+    int shortestSlots = faults.contains(Fault.LONG_SPELLS) ? 36 : 8;
+    int longestSlots =
+        elects ? 150 : faults.contains(Fault.LONG_SPELLS) ? 80 : dice.oneOf(36, 36, 36, 80);
     int validators = smallestSet + (changeEvery == 0 ? 0 : dice.nextInt(3));
     long slotMillis = dice.oneOf(600, 1200, 3000, 6000);
     // Machines start within a second of time 0. If slot 0 has started, their keys start silent
     // (S2).
-    long genesisMillis = dice.percent(70) ? dice.oneIn(10) ? 30 * slotMillis : 4000 : 0;
+    long genesisMillis = dice.percent(70) ? dice.oneIn(5) ? 30 * slotMillis : 4000 : 0;
     ChainParams preset = ChainParams.preset(genesisMillis, slotMillis);
     boolean isSparse = faults.contains(Fault.MANY_HOPS);
     boolean isCramped =
@@ -137,7 +162,7 @@ record Scenario(
         validators,
         smallestSet,
         changeEvery,
-        dice.oneIn(200) ? 700 : (int) dice.between(8, longestSlots),
+        dice.oneIn(200) ? 700 : (int) dice.between(shortestSlots, longestSlots),
         faults,
         isCramped ? 4 : 25,
         isCramped ? 1 : 10,
@@ -161,6 +186,8 @@ record Scenario(
     }
     if (faults.contains(Fault.MANY_HOPS)) {
       roles.addAll(Collections.nCopies(dice.oneOf(2, 3, 5), Role.SOUND));
+    } else if (faults.contains(Fault.FEW_PLACES)) {
+      roles.addAll(Collections.nCopies(dice.oneOf(0, 3, 4, 5), Role.SOUND));
     }
     return roles;
   }

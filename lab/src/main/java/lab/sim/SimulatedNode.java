@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.Engine;
@@ -20,12 +21,14 @@ import kestrel.engine.api.Event;
 import kestrel.engine.api.NetworkSettings;
 import kestrel.engine.api.SignatureCheck;
 import kestrel.engine.api.StartState;
+import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.validator.KeyState;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.signing.HighSlot;
+import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.signing.SigningResult;
@@ -52,8 +55,12 @@ final class SimulatedNode {
   final Engine engine;
   final Executor executor;
   final RoundsLog rounds;
+  final boolean wasLaunched;
   boolean hasOnlyKnownRightTime = true;
-  long caughtUpMillis = Long.MAX_VALUE;
+
+  /** When F last moved, or the process started. */
+  long finalizedMillis;
+
   private final World world;
   private final Signer signer;
   private final HighSlotFile highSlot;
@@ -64,6 +71,10 @@ final class SimulatedNode {
   private final Queue<Runnable> overslept = new ArrayDeque<>();
   private final Map<Key, Long> reportedAt = new HashMap<>();
   private long tickMillis = Long.MAX_VALUE;
+
+  /** When its last pause or slow piece of work ended, or will. */
+  private long troubledMillis;
+
   private boolean isPaused;
   private boolean hasBadDisk;
   private boolean hasDiverged;
@@ -78,6 +89,7 @@ final class SimulatedNode {
     this.world = world;
     this.machine = machine;
     this.identity = machine.identity;
+    this.finalizedMillis = world.agenda.now();
     this.clockErrorMillis =
         world.scenario.has(Fault.CLOCK_SKEW)
             ? MAX_CLOCK_ERROR_MILLIS * world.dice.between(-2, 2) / 2
@@ -90,15 +102,17 @@ final class SimulatedNode {
     List<SigningLog> logs = isTraitor ? List.of() : signer.logs();
     ChainDisk chain = machine.chain;
     this.rounds = RoundsLog.open(machine.log, chain::store);
+    this.wasLaunched = world.claimLaunch(machine);
     StartState start =
         new StartState(
             world.genesis,
             chain.checkpoint(),
+            chain.finalityProof(),
             rounds.rounds(),
             logs,
             timer(),
             new Challenge(world.dice.hash().w0(), 1),
-            world.claimLaunch(machine));
+            wasLaunched);
     SplittableRandom random = new SplittableRandom(world.dice.hash().w0());
     this.engine =
         machine.signer == null
@@ -111,6 +125,13 @@ final class SimulatedNode {
     this.executor = new Executor(world, this);
     this.traitor = isTraitor ? new Traitor(world, this) : null;
     world.promises.started(machine, logs);
+  }
+
+  /** Whether this block is among its saved rounds, with its body. */
+  boolean hasSaved(Header block) {
+    return rounds.rounds() instanceof SavedRounds saved
+        && block.number() > saved.finalizedNumber()
+        && rounds.covers(block.id());
   }
 
   static void start(World world, Machine machine) {
@@ -141,8 +162,48 @@ final class SimulatedNode {
     return world.agenda.now() + clockErrorMillis + startedWrongByMillis;
   }
 
+  /** How far the time that it goes by (B1) is ahead of the true one. */
+  long aheadMillis() {
+    SlotClock clock = engine.consensus().clock();
+    return clock.nowMillis() - clock.timerMillis() + timer() - world.agenda.now();
+  }
+
+  boolean followsVotes() {
+    return !machine.seeds.isEmpty()
+        || machine.signer != null
+        || machine.index % 2 == 0
+        || world.scenario.has(Fault.MANY_HOPS);
+  }
+
   List<PeerId> peers() {
     return List.copyOf(links.keySet());
+  }
+
+  boolean isUntroubledSince(long millis) {
+    return isRunning() && !isPaused && !hasBadDisk && !hasDiverged && troubledMillis <= millis;
+  }
+
+  /** The honest peers with which it has been able to gossip in time, ever since then. */
+  List<SimulatedNode> reachableSince(long millis) {
+    return links.values().stream()
+        .filter(link -> !link.leadsToLiar())
+        .flatMap(link -> Stream.ofNullable(link.clearPathSince(millis)))
+        .toList();
+  }
+
+  /** Whether it and some other machine have each given the other a place (N5). */
+  boolean hasAPlace() {
+    return links.values().stream()
+        .anyMatch(link -> link.clearPathSince(world.agenda.now()) != null);
+  }
+
+  /** How long its next piece of work takes. */
+  long workMillis() {
+    long millis = world.workMillis();
+    if (millis > world.params.gossipMillis() / 16) {
+      troubledMillis = Math.max(troubledMillis, world.agenda.now() + millis);
+    }
+    return millis;
   }
 
   // What faults do to it.
@@ -188,6 +249,9 @@ final class SimulatedNode {
   }
 
   void resume() {
+    if (isPaused) {
+      troubledMillis = Math.max(troubledMillis, world.agenda.now());
+    }
     isPaused = false;
     while (!isPaused && !overslept.isEmpty()) {
       whenAwake(overslept.remove());
@@ -240,7 +304,6 @@ final class SimulatedNode {
   void handle(Event event) {
     world.trace(machine, "<-", event);
     List<Effect> effects = engine.handle(event, timer());
-    world.promises.excuseWhatAStallAllows(machine, engine.consensus(), effects);
     for (Effect effect : effects) {
       if (!world.isHealed && diesAt.test(effect)) {
         world.note(machine, "deaths between effects");
@@ -256,9 +319,6 @@ final class SimulatedNode {
     world.clockPromises.look(this);
     if (world.rules instanceof ElectedSets elected) {
       reportPresence(elected);
-    }
-    if (engine.consensus().isCaughtUp()) {
-      caughtUpMillis = Math.min(caughtUpMillis, world.agenda.now());
     }
     scheduleTick();
   }
@@ -314,9 +374,8 @@ final class SimulatedNode {
       case Effect.Send(PeerId peer, Message message) -> say(peer, message);
       case Effect.Dial(Address address, _) -> world.wires.dial(this, address);
       case Effect.Disconnect disconnect -> disconnect(disconnect);
-      case Effect.Verify(SignatureCheck check) ->
-          after(world.workMillis(), () -> handle(check.run()));
-      case Effect.Serve serve -> after(world.workMillis(), () -> serve(serve));
+      case Effect.Verify(SignatureCheck check) -> after(workMillis(), () -> handle(check.run()));
+      case Effect.Serve serve -> after(workMillis(), () -> serve(serve));
       case Effect.Store(Block block) -> machine.chain.store(block);
       case Effect.ForPair task -> carryOutForPair(task);
       case Effect.Execute(Header header) -> executor.execute(header);
@@ -324,17 +383,23 @@ final class SimulatedNode {
       case Effect.Admit(List<Transaction> transactions) -> executor.admit(transactions, false);
       case Effect.Persist persist -> {
         world.promises.persisting(machine, persist, engine.consensus());
-        after(world.workMillis(), () -> save(persist));
+        after(workMillis(), () -> save(persist));
       }
-      case Effect.Finalize finalize -> write(() -> finalizeBy(finalize), new Event.Finalized());
-      case Effect.Sign(List<SigningRequest> orders) ->
-          after(world.workMillis(), () -> sign(orders));
+      case Effect.Finalize finalize -> {
+        finalizedMillis = world.agenda.now();
+        write(() -> finalizeBy(finalize), new Event.Finalized());
+      }
+      case Effect.Sign(List<SigningRequest> orders) -> {
+        world.twinPromises.ordered(this, orders);
+        world.rollbacks.ordered(this, orders);
+        after(workMillis(), () -> sign(orders));
+      }
       case Effect.Diverged diverged -> {
         hasDiverged = true;
         world.count("divergences");
         world.promises.diverged(machine, diverged);
       }
-      case Effect.KeepHighSlot(HighSlot high) -> after(world.workMillis(), () -> keep(high));
+      case Effect.KeepHighSlot(HighSlot high) -> after(workMillis(), () -> keep(high));
       case Effect.Alarm _ -> world.count("alarms");
       case Effect.Equivocated(Equivocation evidence) -> {
         world.count("equivocations seen");
@@ -350,9 +415,9 @@ final class SimulatedNode {
       case Effect.TryDraft(Block draft, _) -> executor.tryDraft(draft);
       case Effect.ShowPartner show ->
           after(
-              world.workMillis(),
+              workMillis(),
               () -> show.answerFrom(machine.chain).ifPresent(shown -> remote.send(this, shown)));
-      case Effect.CheckShown check -> after(world.workMillis(), () -> handle(check.run()));
+      case Effect.CheckShown check -> after(workMillis(), () -> handle(check.run()));
       case Effect.ListPool asked -> executor.list(asked);
       case Effect.ComputeRoots asked -> executor.computeRoots(asked);
       case Effect.Barred(List<Hash> transactions) -> executor.barred(transactions);
@@ -390,10 +455,10 @@ final class SimulatedNode {
   /** The process can die before the write lands, or after that but before it hears so. */
   private void write(Runnable landing, Event done) {
     after(
-        world.workMillis(),
+        workMillis(),
         () -> {
           landing.run();
-          after(world.workMillis(), done);
+          after(workMillis(), done);
         });
   }
 
@@ -404,7 +469,7 @@ final class SimulatedNode {
           persist.headers(),
           persist.spare(),
           header -> machine.chain.body(header.hash()));
-      after(world.workMillis(), new Event.Persisted());
+      after(workMillis(), new Event.Persisted());
     } catch (IOException e) {
       failToSign(e);
     }
@@ -452,9 +517,6 @@ final class SimulatedNode {
         if (order instanceof SigningRequest.Trust) {
           world.clockPromises.rejoined(this);
         }
-        if (order instanceof SigningRequest.Seal || order instanceof SigningRequest.Cast) {
-          world.twinPromises.signed(this);
-        }
       }
       if (orders.stream()
           .anyMatch(
@@ -462,7 +524,7 @@ final class SimulatedNode {
         world.note(machine, "contested keys");
         world.promises.contested(machine);
       }
-      after(world.workMillis(), new Event.Signed(signatures));
+      after(workMillis(), new Event.Signed(signatures));
     } catch (SignerException e) {
       failToSign(e);
     }
@@ -479,6 +541,6 @@ final class SimulatedNode {
         scenario.maxPeers(),
         scenario.validatorPeers(),
         scenario.discovery(),
-        machine.index % 2 == 0 || scenario.has(Fault.MANY_HOPS) || machine.signer != null);
+        followsVotes());
   }
 }

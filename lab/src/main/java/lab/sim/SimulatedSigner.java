@@ -36,6 +36,10 @@ final class SimulatedSigner {
     final Life life;
     final long[] lastArrivalMillis = new long[2];
     long heardMillis = world.agenda.now();
+    long heardBySignerMillis;
+
+    /** When the last message on it that was slow arrived, or else when it was made. */
+    long troubledMillis = world.agenda.now();
 
     Link(SimulatedNode node, Life life) {
       this.node = node;
@@ -49,12 +53,14 @@ final class SimulatedSigner {
 
   /** One run of the process. */
   private static final class Life {
+    final Signer signer;
     final PairSigner rules;
     final @Nullable Link[] links = new Link[2];
     final Queue<Runnable> inbox = new ArrayDeque<>();
     boolean isBusy;
 
-    Life(PairSigner rules) {
+    Life(Signer signer, PairSigner rules) {
+      this.signer = signer;
       this.rules = rules;
     }
   }
@@ -81,6 +87,9 @@ final class SimulatedSigner {
   private boolean isPaused;
   private long linksMade;
 
+  /** The end of its last pause, cut or slow step. */
+  private long troubledMillis;
+
   SimulatedSigner(World world, int index, PairPlan.Shape shape, List<byte[]> seeds) {
     this.world = world;
     this.name = "signer" + index;
@@ -97,6 +106,18 @@ final class SimulatedSigner {
 
   @Nullable SignerStatus status() {
     return life == null ? null : life.rules.status();
+  }
+
+  /** Whether it has answered that node in good time, ever since then. */
+  boolean hasServedSince(SimulatedNode node, long millis) {
+    int seat = nodes.indexOf(node.machine);
+    return life != null
+        && life.links[seat] instanceof Link link
+        && link.equals(dialled[seat])
+        && link.node.equals(node)
+        && !isPaused
+        && !isCut[seat]
+        && Math.max(troubledMillis, link.troubledMillis) <= millis;
   }
 
   /** S1. */
@@ -117,11 +138,11 @@ final class SimulatedSigner {
       Signer opened = Signer.open(world.genesis.hash(), seeds, log, mirror, autoResume);
       boolean failsOver = shape == PairPlan.Shape.FAILOVER;
       SplittableRandom random = new SplittableRandom(world.dice.hash().w0());
-      Life born = new Life(new PairSigner(world.params, opened, nodes.size(), failsOver, random));
+      Life born =
+          new Life(opened, new PairSigner(world.params, opened, nodes.size(), failsOver, random));
       life = born;
       isPaused = false;
-      promises.forgetBansOf(0);
-      promises.forgetBansOf(1);
+      promises.started(opened.logs());
       world.note(this, "signer starts");
       tick(born);
     } catch (SignerException e) {
@@ -151,6 +172,7 @@ final class SimulatedSigner {
 
   void setPaused(boolean paused) {
     isPaused = paused;
+    troubledMillis = Math.max(troubledMillis, world.agenda.now());
   }
 
   void cut(int seat) {
@@ -158,6 +180,7 @@ final class SimulatedSigner {
   }
 
   void mend() {
+    troubledMillis = Math.max(troubledMillis, world.agenda.now());
     isCut[0] = false;
     isCut[1] = false;
     List<Runnable> waiting = List.copyOf(held);
@@ -200,7 +223,8 @@ final class SimulatedSigner {
   void send(SimulatedNode node, Effect.TellSigner effect) {
     if (dialled[nodes.indexOf(node.machine)] instanceof Link link
         && link.number == effect.connection()) {
-      promises.saying(node.machine, effect.message());
+      promises.saying(link.seat(), effect.message());
+      world.twinPromises.said(node, effect.message());
       SignerMessage said = wrongRulesOf(node.machine).twist(effect.message());
       madness.twist(node.machine, said).forEach(message -> say(link, message));
     }
@@ -247,10 +271,15 @@ final class SimulatedSigner {
     if (link.equals(dialled[link.seat()])) {
       link.heardMillis = world.agenda.now();
       for (SignerMessage message : messages) {
+        if (message instanceof SignerMessage.Keys keys) {
+          world.twinPromises.toldRun(link.node, keys.run());
+        }
+        promises.told(link.seat(), message);
         madness.overhear(message);
         wrongRulesOf(link.node.machine).overhear(message).forEach(more -> say(link, more));
       }
       link.node.handle(new Event.FromSigner(link.number, messages));
+      promises.hasRead(link.seat());
     }
   }
 
@@ -258,6 +287,7 @@ final class SimulatedSigner {
 
   private void arrive(Link link) {
     link.life.links[link.seat()] = link;
+    link.heardBySignerMillis = world.agenda.now();
     link.life.rules.connected(link.seat());
     promises.forgetBansOf(link.seat());
   }
@@ -265,6 +295,7 @@ final class SimulatedSigner {
   private void hear(Link link, SignerMessage message) {
     if (link.equals(link.life.links[link.seat()])) {
       world.trace(this, "<- " + link.node.machine, message);
+      link.heardBySignerMillis = world.agenda.now();
       link.life.rules.receive(link.seat(), message);
       promises.heard(link.seat(), message);
     }
@@ -275,6 +306,15 @@ final class SimulatedSigner {
       link.life.links[link.seat()] = null;
       link.life.rules.disconnected(link.seat());
       toNode(link, () -> closeAtNode(link));
+    }
+  }
+
+  private void closeIfSilent(Life running) {
+    for (Link link : running.links) {
+      if (link != null
+          && world.agenda.now() - link.heardBySignerMillis > world.slots(SILENT_SLOTS)) {
+        closeAtSigner(link);
+      }
     }
   }
 
@@ -303,6 +343,7 @@ final class SimulatedSigner {
     while (!running.inbox.isEmpty()) {
       running.inbox.remove().run();
     }
+    closeIfSilent(running);
     List<Delivery> deliveries;
     try {
       deliveries = running.rules.finish();
@@ -314,10 +355,14 @@ final class SimulatedSigner {
       world.agenda.after(world.dice.between(0, world.slots(1)), this::start);
       return;
     }
-    promises.finishStep(deliveries, running.rules.status());
+    promises.finishStep(deliveries, running.rules.status(), running.signer.logs());
     if (!deliveries.isEmpty()) {
       running.isBusy = true;
-      world.agenda.after(world.workMillis(), () -> release(running, deliveries));
+      long millis = world.workMillis();
+      if (millis > world.params.gossipMillis() / 16) {
+        troubledMillis = Math.max(troubledMillis, world.agenda.now() + millis);
+      }
+      world.agenda.after(millis, () -> release(running, deliveries));
     }
   }
 
@@ -367,6 +412,9 @@ final class SimulatedSigner {
     }
     long[] last = link.lastArrivalMillis;
     last[direction] = Math.max(last[direction], world.agenda.now() + world.wires.latencyMillis());
+    if (last[direction] - world.agenda.now() > world.params.gossipMillis() / 10) {
+      link.troubledMillis = Math.max(link.troubledMillis, last[direction]);
+    }
     world.agenda.at(last[direction], arrival);
   }
 

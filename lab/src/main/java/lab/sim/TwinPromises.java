@@ -1,48 +1,227 @@
 package lab.sim;
 
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 
-/** Twins that have run side by side on a calm network, before either signed, never both sign. */
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import kestrel.crypto.Key;
+import kestrel.engine.consensus.Consensus;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.pair.SignerMessage;
+import kestrel.protocol.pair.Wish;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Checkpoint;
+import kestrel.signer.Signer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Twins do not both sign, if the second to do so could hear the other while it listened (S6.2).
+ * Whether it could is judged by the wires and the machines, and not by what it heard.
+ */
 final class TwinPromises {
-  private static final int SLOTS_TO_NOTICE = 10;
+  /** On quick wires, so many hops carry a heartbeat and its answer within 2T. */
+  private static final int HOPS_WITHIN_2T = 2;
+
+  /** The most by which two right clocks differ. A heartbeat of another time is not relayed. */
+  private static final long CLOCK_ERROR_MILLIS = 1000;
+
+  private static final int STALL_SLOTS = 3;
+
+  private static final byte[] BEAT = "tessera/beat".getBytes(US_ASCII);
+
+  /**
+   * One life of a holder of the key.
+   *
+   * @param holder a single node's machine, or a pair's signer
+   * @param life the node's process, or the signer's run, since each run listens anew
+   */
+  private record Twin(Object holder, Object life) {}
+
+  /** A pair's nodes listen and answer each for itself. */
+  private record Listener(SimulatedNode process, Twin twin) {}
 
   private final World world;
-  private final Set<SimulatedNode> signers = new HashSet<>();
-  private final List<List<SimulatedNode>> acquainted = new ArrayList<>();
+
+  /** The twins that have signed a vote or a seal, or wished for one, and by which node. */
+  private final Map<Twin, SimulatedNode> signers = new LinkedHashMap<>();
+
+  /** Those that each node could hear, for 2T after a heartbeat that named a fresh head. */
+  private final Map<Listener, Set<Listener>> inEarshot = new HashMap<>();
+
+  private final Map<SimulatedNode, Challenge> runs = new HashMap<>();
 
   TwinPromises(World world) {
     this.world = world;
   }
 
-  /** A process has signed a vote or a seal. */
-  void signed(SimulatedNode process) {
-    if (process.machine.role != Scenario.Role.TWIN || signers.contains(process)) {
+  void ordered(SimulatedNode process, List<SigningRequest> orders) {
+    if (process.machine.role != Scenario.Role.TWIN) {
       return;
     }
-    for (Machine other : world.machines) {
-      if (other.process instanceof SimulatedNode twin
-          && !twin.equals(process)
-          && other.seeds.equals(process.machine.seeds)
-          && !signers.contains(twin)
-          && hasHadCalm(process)
-          && hasHadCalm(twin)) {
-        world.count("twins that met before signing");
-        acquainted.add(List.of(process, twin));
+    for (SigningRequest order : orders) {
+      if (signers.containsKey(twinOf(process))) {
+        continue;
+      }
+      if (order instanceof SigningRequest.Seal || order instanceof SigningRequest.Cast) {
+        signsFirst(process, order instanceof SigningRequest.Seal && isInStallOrBehind(process));
+      } else if (order instanceof SigningRequest.SignBeat(Key key, _)
+          && !process.engine.consensus().needsEcho()) {
+        listen(process, key);
       }
     }
-    signers.add(process);
-    Promises.require(
-        acquainted.stream().noneMatch(signers::containsAll),
-        "twins that have met never both sign",
-        process.machine,
-        "signed too");
   }
 
-  private boolean hasHadCalm(SimulatedNode process) {
-    long sinceMillis = Math.max(world.calmFromMillis, process.caughtUpMillis);
-    return world.agenda.now() - world.slots(SLOTS_TO_NOTICE) >= sinceMillis;
+  void toldRun(SimulatedNode process, Challenge run) {
+    runs.put(process, run);
+  }
+
+  /** G8.1: for a pair's node, to wish is to sign. */
+  void said(SimulatedNode process, SignerMessage message) {
+    if (keyOf(process) == null || signers.containsKey(twinOf(process))) {
+      return;
+    }
+    if (message instanceof Wish wish && !wish.isKeyless()) {
+      signsFirst(process, wish instanceof Wish.ToSeal && isInStallOrBehind(process));
+    } else if (message instanceof SignerMessage.Sign(_, Key key, byte[] statement)
+        && Arrays.equals(statement, 0, BEAT.length, BEAT, 0, BEAT.length)
+        && !process.engine.consensus().needsEcho()) {
+      listen(process, key);
+    }
+  }
+
+  private void signsFirst(SimulatedNode process, boolean needNotHaveListened) {
+    Key key = requireNonNull(keyOf(process));
+    if (needNotHaveListened) {
+      world.promises.excuse(key);
+    }
+    Twin own = twinOf(process);
+    for (Twin twin : signers.keySet()) {
+      SimulatedNode other = requireNonNull(signers.get(twin));
+      if (!twin.holder.equals(own.holder) && Objects.equals(key, keyOf(other))) {
+        List<SimulatedNode> nodes = withPartner(other);
+        boolean hasGivenUp = nodes.stream().allMatch(TwinPromises::hasGivenUp);
+        Set<Listener> earshot = earshotOf(process, key);
+        boolean couldHear =
+            nodes.stream()
+                .filter(node -> hasGivenUp || !hasGivenUp(node))
+                .anyMatch(node -> earshot.contains(new Listener(node, twin)));
+        Promises.require(
+            !couldHear || needNotHaveListened || hasGivenUp,
+            "twins that can hear each other never both sign",
+            process.machine,
+            "signed too");
+        if (!couldHear && !world.scenario.hasOnlyTwins()) {
+          world.count("twins that signed out of earshot");
+          world.promises.excuse(key);
+        }
+      }
+    }
+    signers.put(own, process);
+  }
+
+  private void listen(SimulatedNode process, Key key) {
+    long sinceMillis = world.agenda.now();
+    Listener listener = listenerOf(process);
+    Predicate<SimulatedNode> relays = other -> wouldRelay(other, process, key);
+    List<SimulatedNode> ready =
+        world.machines.stream()
+            .map(machine -> machine.process)
+            .filter(other -> other != null && relays.test(other))
+            .toList();
+    process.after(
+        2 * world.params.gossipMillis() - 1,
+        () -> {
+          Set<Listener> reached =
+              reach(process, sinceMillis, other -> ready.contains(other) && relays.test(other));
+          inEarshot.computeIfAbsent(listener, _ -> new HashSet<>()).addAll(reached);
+        });
+  }
+
+  /** One that has not listened at all is judged by the time in which it should have (S6.2). */
+  private Set<Listener> earshotOf(SimulatedNode process, Key key) {
+    if (inEarshot.get(listenerOf(process)) instanceof Set<Listener> heard) {
+      return heard;
+    }
+    if (process.wasLaunched && Checkpoint.genesis(world.genesis).set().contains(key)) {
+      return Set.of();
+    }
+    long sinceMillis = world.agenda.now() - 2 * world.params.gossipMillis();
+    return reach(process, sinceMillis, SimulatedNode::followsVotes);
+  }
+
+  private Set<Listener> reach(
+      SimulatedNode from, long sinceMillis, Predicate<SimulatedNode> relays) {
+    Set<SimulatedNode> reached = new HashSet<>(Set.of(from));
+    for (int hop = 0; hop < HOPS_WITHIN_2T; hop++) {
+      reached.addAll(
+          reached.stream()
+              .flatMap(each -> each.reachableSince(sinceMillis).stream())
+              .filter(relays)
+              .toList());
+    }
+    return reached.stream()
+        .filter(each -> hasKeysSince(from, sinceMillis) && hasKeysSince(each, sinceMillis))
+        .map(this::listenerOf)
+        .collect(Collectors.toSet());
+  }
+
+  /** A pair can hear and answer only while it has its signer. */
+  private static boolean hasKeysSince(SimulatedNode process, long millis) {
+    return process.machine.signer == null || process.machine.signer.hasServedSince(process, millis);
+  }
+
+  /** For a pair, whichever of its nodes are running now. */
+  private static List<SimulatedNode> withPartner(SimulatedNode process) {
+    return process.machine.signer == null
+        ? List.of(process)
+        : process.machine.signer.nodes.stream()
+            .flatMap(machine -> Stream.ofNullable(machine.process))
+            .toList();
+  }
+
+  private Listener listenerOf(SimulatedNode process) {
+    return new Listener(process, twinOf(process));
+  }
+
+  private Twin twinOf(SimulatedNode process) {
+    return process.machine.signer == null
+        ? new Twin(process.machine, process)
+        : new Twin(process.machine.signer, runs.getOrDefault(process, Challenge.NONE));
+  }
+
+  /** Null unless its key runs twice. */
+  private static @Nullable Key keyOf(SimulatedNode process) {
+    Machine machine = process.machine;
+    if (machine.signer != null && machine.signer.shape == PairPlan.Shape.TWINNED) {
+      return machine.signer.keys().getFirst();
+    }
+    return machine.role == Scenario.Role.TWIN ? Signer.keyOf(machine.seeds.getFirst()) : null;
+  }
+
+  private static boolean wouldRelay(SimulatedNode other, SimulatedNode sender, Key key) {
+    Consensus theirs = other.engine.consensus();
+    long apartMillis = Math.abs(other.aheadMillis() - sender.aheadMillis());
+    return other.followsVotes()
+        && theirs.checkpoint().set().contains(key)
+        && apartMillis <= CLOCK_ERROR_MILLIS;
+  }
+
+  private static boolean hasGivenUp(SimulatedNode process) {
+    return process.engine.consensus().keyStates().stream().anyMatch(state -> state.contested());
+  }
+
+  private boolean isInStallOrBehind(SimulatedNode process) {
+    return !process.engine.consensus().isCaughtUp()
+        || world.agenda.now() - process.finalizedMillis >= world.slots(STALL_SLOTS);
   }
 }

@@ -28,6 +28,9 @@ final class Wires {
     private final List<Runnable> held = new ArrayList<>();
     private End other = this;
 
+    /** When it was opened, or a message that a fault had held up last came through it. */
+    private long troubledMillis = world.agenda.now() + world.params.gossipMillis() / 2;
+
     private End(SimulatedNode process, PeerId id) {
       this.process = process;
       this.id = id;
@@ -48,6 +51,18 @@ final class Wires {
     @Override
     public boolean leadsToLiar() {
       return remote().role == Scenario.Role.TRAITOR;
+    }
+
+    @Override
+    public @Nullable SimulatedNode clearPathSince(long millis) {
+      return isClearSince(millis) && other.isClearSince(millis) ? other.process : null;
+    }
+
+    private boolean isClearSince(long millis) {
+      return troubledMillis <= millis
+          && !isCut[process.machine.index][remote().index]
+          && process.isUntroubledSince(millis)
+          && process.engine.peers().stream().anyMatch(peer -> peer.id().equals(id));
     }
 
     void open(@Nullable Address dialled) {
@@ -83,6 +98,7 @@ final class Wires {
   void mend() {
     Arrays.stream(isCut).forEach(row -> Arrays.fill(row, false));
     for (End from : holding) {
+      from.troubledMillis = Math.max(from.troubledMillis, world.agenda.now());
       from.held.forEach(Runnable::run);
       from.held.clear();
     }
@@ -145,6 +161,9 @@ final class Wires {
     long[] last = from.lastArrivalMillis;
     long earliest = Math.max(last[Lane.URGENT.ordinal()], last[lane.ordinal()]);
     last[lane.ordinal()] = Math.max(earliest, world.agenda.now() + latencyMillis());
+    if (last[lane.ordinal()] - world.agenda.now() > world.params.gossipMillis() / 10) {
+      from.troubledMillis = Math.max(from.troubledMillis, last[lane.ordinal()]);
+    }
     world.agenda.at(last[lane.ordinal()], arrival);
   }
 

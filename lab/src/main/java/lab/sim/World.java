@@ -1,6 +1,7 @@
 package lab.sim;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ final class World {
   final Promises promises;
   final ClockPromises clockPromises = new ClockPromises(this);
   final TwinPromises twinPromises = new TwinPromises(this);
+  final Rollbacks rollbacks = new Rollbacks(this);
   final List<Machine> machines = new ArrayList<>();
   final @Nullable PairPlan pairs;
   final List<SimulatedSigner> signers = new ArrayList<>();
@@ -41,13 +43,12 @@ final class World {
   /** From then on no fault strikes, and wires and disks are as quick as the spec assumes. */
   boolean isHealed;
 
-  /** When the last fault that has struck was, or will be, undone. Slow work is one. */
-  long calmFromMillis;
-
   long digest;
 
   /** The keys and machines that have used the operator's word that the network is new (S2). */
-  private final Set<Object> launched = new HashSet<>();
+  private final Set<Machine> launched = new HashSet<>();
+
+  private final Map<Key, Object> launchedBy = new HashMap<>();
 
   private final @Nullable Consumer<String> trace;
 
@@ -178,9 +179,7 @@ final class World {
   /** How long a piece of work takes: mostly little, but before healing sometimes a slot or more. */
   long workMillis() {
     if (!isHealed && !scenario.hasOnlyLiars() && !scenario.hasOnlyTwins() && dice.percent(2)) {
-      long millis = dice.between(0, slots(2));
-      calmFromMillis = Math.max(calmFromMillis, agenda.now() + millis);
-      return millis;
+      return dice.between(0, slots(2));
     }
     return dice.between(0, params.gossipMillis() / 16);
   }
@@ -203,8 +202,9 @@ final class World {
 
   boolean claimLaunch(Machine machine) {
     boolean isFirst = launched.add(machine);
-    for (byte[] seed : machine.seeds) {
-      isFirst &= launched.add(Signer.keyOf(seed));
+    Object holder = machine.signer == null ? machine : machine.signer;
+    for (byte[] seed : machine.signer == null ? machine.seeds : machine.signer.seeds) {
+      isFirst &= launchedBy.computeIfAbsent(Signer.keyOf(seed), _ -> holder).equals(holder);
     }
     return isFirst && promises.chain().size() == 1;
   }

@@ -39,7 +39,7 @@ final class WrongRules {
 
   /** Gives what the node says to this, beyond what its engine does. */
   List<SignerMessage> overhear(SignerMessage message) {
-    if (message instanceof Wish wish && node.quirk.row == Quirk.Row.MISJUDGES_ALL) {
+    if (message instanceof Wish wish && node.quirk != Quirk.NONE) {
       partnersWishes.put(wish.id(), wish);
     }
     return message instanceof AskBlock(Hash hash) && believed.get(hash) instanceof Block block
@@ -51,8 +51,17 @@ final class WrongRules {
     return switch (node.quirk) {
       case WRONG_SCHEDULE -> withWrongSchedule(message);
       case WRONG_GHOST -> withWrongGhost(message);
+      case REFUSES_AT_RANDOM -> world.dice.nextInt(8) == 0 ? refusing(message) : message;
       default -> message;
     };
+  }
+
+  private SignerMessage refusing(SignerMessage message) {
+    return message instanceof Answer(Hash id, Reply.Consent _)
+            && partnersWishes.get(id) instanceof Wish wish
+        ? new Answer(
+            id, new Reply.Refusal(wish instanceof Wish.ToSeal ? id : wish.base().hash(), "B3"))
+        : message;
   }
 
   private SignerMessage withWrongSchedule(SignerMessage message) {
@@ -79,10 +88,7 @@ final class WrongRules {
         yield new Wish.ToVote(
             new Ballot(ballot.position(), ballot.kind(), block.header().id()), keys);
       }
-      case Answer(Hash id, Reply.Consent _) when partnersWishes.get(id) instanceof Wish wish ->
-          new Answer(
-              id, new Reply.Refusal(wish instanceof Wish.ToSeal ? id : wish.base().hash(), "B3"));
-      default -> message;
+      default -> refusing(message);
     };
   }
 

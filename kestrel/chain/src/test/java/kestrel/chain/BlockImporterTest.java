@@ -48,6 +48,7 @@ import kestrel.sandbox.Instance;
 import kestrel.sandbox.ModuleSource;
 import kestrel.store.GenesisFile;
 import kestrel.store.Store;
+import kestrel.store.api.FinalHeader;
 import kestrel.store.api.StoreOptions;
 import kestrel.store.api.UnknownState;
 import kestrel.trie.Changes;
@@ -428,6 +429,38 @@ class BlockImporterTest {
 
     assertThat(draft.body().transactions()).hasSizeBetween(5, 8);
     assertThat(verdictOf(importer.importBlock(sealed(draft)))).isInstanceOf(Verdict.Valid.class);
+  }
+
+  @Test
+  void anImportReadsPastTheCacheBeforeItRejects() {
+    UnsealedHeader wrong =
+        new UnsealedHeader(genesis.hash(), 1, Hash.ZERO, Body.EMPTY.root(), 1, 0, null);
+    Block block = new Block(seal(wrong), Body.EMPTY);
+    importer.importQuickly(block);
+    long whenWarm = store.stats().rowsRead();
+    importer.importQuickly(block);
+    assertThat(store.stats().rowsRead()).isEqualTo(whenWarm);
+
+    importer.importBlock(block);
+
+    assertThat(store.stats().rowsRead()).isGreaterThan(whenWarm);
+  }
+
+  @Test
+  void aBlockIsOrphanedOnceFinalityHasTakenItsParentsHeaderThoughNotYetItsState() {
+    Block loser = sealed(draft(transactions(1)));
+    Block winner = sealed(draft(transactions(2)));
+    importer.importBlock(loser);
+    importer.importBlock(winner);
+    Block child =
+        sealed((BuildResult.Draft) importer.build(loser.header(), 2, 0, AUTHOR, List.of()));
+
+    store
+        .blocks()
+        .finalizeAll(List.of(new FinalHeader(winner.header(), null, store.blocks().setId())));
+
+    assertThat(store.hasState(loser.hash())).isTrue();
+    assertThat(importer.importBlock(child)).isEqualTo(new ImportResult.Orphaned());
   }
 
   private BuildResult.Draft draft(List<Transaction> candidates) {

@@ -84,7 +84,8 @@ final class HistoryCommand {
                 .formatted(target, last, MAX_SKIP));
       }
       rounds.save(
-          new SavedRounds(store.finalized().number(), target, List.of()),
+          new SavedRounds(
+              store.finalized().number(), target, List.of(), store.blocks().finalityProof()),
           List.of(),
           List.of(),
           _ -> null);

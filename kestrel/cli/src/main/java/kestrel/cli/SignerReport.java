@@ -79,7 +79,8 @@ record SignerReport(JsonNode json) {
           "DISPUTE: "
               + json.path("dispute").asString()
               + ". If finality has stopped, choose a client with kestrel signer --choose.";
-      case "one_client" -> "ONE CLIENT: a node is absent, so the other signs unchecked.";
+      case "one_client" ->
+          "ONE CLIENT: a node is absent, or both run the same client, so nothing is checked.";
       default -> "Healthy: every node is present.";
     };
   }

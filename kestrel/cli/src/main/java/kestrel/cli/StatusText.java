@@ -108,6 +108,9 @@ record StatusText(JsonNode status, FinalityReport finality, JsonNode shadow, boo
       return "UNREACHABLE, so nothing is signed: " + pair.get("trouble").asString();
     }
     boolean hasPartner = pair.path("partnerPresent").asBoolean();
+    if (pair.path("sameClient").asBoolean()) {
+      return "ONE CLIENT: both nodes run Kestrel";
+    }
     if (pair.path("oneClient").asBoolean()) {
       return "ONE CLIENT: " + (hasPartner ? "this node" : "the partner") + " is absent";
     }

@@ -1,13 +1,29 @@
 package kestrel.crypto;
 
+import static java.math.BigInteger.ONE;
+import static java.math.BigInteger.ZERO;
+
 import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
+import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.spec.X509EncodedKeySpec;
+import java.util.Set;
+import org.bouncycastle.util.Arrays;
 
-/** Verifies signatures by spec E7: a fast library first, and the exact rule if that says no. */
+/** Verifies signatures by spec E7, each with the quickest library whose answer is exact. */
 public final class Ed25519 {
   private static final boolean NATIVE = loadNative();
+
+  private static final BigInteger MINUS_ONE =
+      BigInteger.TWO.pow(255).subtract(BigInteger.valueOf(20));
+
+  /** The points of order 8 have this y, or its negation. */
+  private static final BigInteger ORDER_8 =
+      new BigInteger("05fc536d880238b13933c6d305acdfd5f098eff289f4c345b027b2c28f95e826", 16);
+
+  private static final Set<BigInteger> SMALL_ORDER =
+      Set.of(ZERO, ONE, MINUS_ONE, ORDER_8, MINUS_ONE.add(ONE).subtract(ORDER_8));
 
   private Ed25519() {}
 
@@ -16,15 +32,26 @@ public final class Ed25519 {
     if (key.length != Key.BYTES || signature.length != Signature.BYTES) {
       return false;
     }
-    return fastAccepts(key, message, signature) || Zip215.verify(key, message, signature);
+    if (!isOrdinary(key) || !isOrdinary(signature)) {
+      return Zip215.verify(key, message, signature);
+    }
+    return nativeAccepts(key, message, signature) || portableAccepts(key, message, signature);
   }
 
-  static boolean fastAccepts(byte[] key, byte[] message, byte[] signature) {
-    return NATIVE
-        ? Corretto.OF_THREAD.get().accepts(key, message, signature)
-        : portableAccepts(key, message, signature);
+  /** Whether the point that these bytes start with has a reduced y, and is not of small order. */
+  private static boolean isOrdinary(byte[] encoded) {
+    byte[] y = Arrays.reverseInPlace(Arrays.copyOf(encoded, Key.BYTES));
+    y[0] &= Byte.MAX_VALUE;
+    BigInteger value = new BigInteger(y);
+    return value.compareTo(MINUS_ONE) <= 0 && !SMALL_ORDER.contains(value);
   }
 
+  /** Its equation has no cofactor, so it refuses some signatures that E7 accepts. */
+  static boolean nativeAccepts(byte[] key, byte[] message, byte[] signature) {
+    return NATIVE && Corretto.OF_THREAD.get().accepts(key, message, signature);
+  }
+
+  /** Its equation is E7's, but it refuses some points that are not ordinary. */
   static boolean portableAccepts(byte[] key, byte[] message, byte[] signature) {
     return org.bouncycastle.math.ec.rfc8032.Ed25519.verify(
         signature, 0, key, 0, message, 0, message.length);
@@ -43,7 +70,7 @@ public final class Ed25519 {
     }
   }
 
-  private record Corretto(KeyFactory keys, java.security.Signature verifier) {
+  record Corretto(KeyFactory keys, java.security.Signature verifier) {
     static final ThreadLocal<Corretto> OF_THREAD = ThreadLocal.withInitial(Corretto::create);
 
     static Corretto create() {

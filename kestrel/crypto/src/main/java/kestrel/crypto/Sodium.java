@@ -10,25 +10,34 @@ import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** libsodium's BLAKE2b, called straight on heap arrays, where that library can be loaded. */
+/** libsodium's BLAKE2b and Ristretto255, called straight on heap arrays, where it can be loaded. */
 final class Sodium {
   /** No collection can start during a call, so one must be short. */
   static final int MAX_INPUT_BYTES = 1 << 20;
 
-  private static final @Nullable MethodHandle HASH = link();
+  private static final @Nullable SymbolLookup LIBRARY = open();
+
+  private static final MethodHandle HASH =
+      link("crypto_generichash", ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG);
 
   private Sodium() {}
 
+  static boolean isLoaded() {
+    return LIBRARY != null;
+  }
+
   /** Fills the digest, or says that it could not. */
   static boolean blake2b(byte[] digest, byte[] data, int offset, int length) {
-    if (HASH == null || length > MAX_INPUT_BYTES) {
+    if (!isLoaded() || length > MAX_INPUT_BYTES) {
       return false;
     }
     MemorySegment out = MemorySegment.ofArray(digest);
@@ -36,33 +45,76 @@ final class Sodium {
     try {
       return (int) HASH.invokeExact(out, out.byteSize(), in, in.byteSize(), MemorySegment.NULL, 0L)
           == 0;
-    } catch (RuntimeException | Error e) {
-      throw e;
     } catch (Throwable e) {
-      throw new IllegalStateException("C code has no checked exceptions", e);
+      throw unchecked(e);
     }
   }
 
-  private static @Nullable MethodHandle link() {
+  /** The encoding of [s]B - [k]A, or null if A is no point. Each has 32 bytes. */
+  static byte @Nullable [] ristrettoDifference(byte[] s, byte[] k, byte[] encodedA) {
+    MemorySegment a = element(encodedA);
+    byte[] difference = new byte[Key.BYTES];
+    MemorySegment sB = element(new byte[Key.BYTES]);
+    MemorySegment kA = element(new byte[Key.BYTES]);
+    try {
+      // Some versions of the library overlook the top bit.
+      if (encodedA[Key.BYTES - 1] < 0 || (int) Ristretto.IS_POINT.invokeExact(a) == 0) {
+        return null;
+      }
+      // These two report the identity as an error, but they do write it.
+      var _ = (int) Ristretto.TIMES_BASE.invokeExact(sB, element(s));
+      var _ = (int) Ristretto.TIMES.invokeExact(kA, element(k), a);
+      var _ = (int) Ristretto.SUBTRACT.invokeExact(element(difference), sB, kA);
+      return difference;
+    } catch (Throwable e) {
+      throw unchecked(e);
+    }
+  }
+
+  private static MemorySegment element(byte[] bytes) {
+    return MemorySegment.ofArray(bytes).asSlice(0, Key.BYTES);
+  }
+
+  /** Linked on first use, which a starting node need not wait for. */
+  private static final class Ristretto {
+    static final MethodHandle IS_POINT = link("crypto_core_ristretto255_is_valid_point", ADDRESS);
+    static final MethodHandle TIMES_BASE =
+        link("crypto_scalarmult_ristretto255_base", ADDRESS, ADDRESS);
+    static final MethodHandle TIMES =
+        link("crypto_scalarmult_ristretto255", ADDRESS, ADDRESS, ADDRESS);
+    static final MethodHandle SUBTRACT =
+        link("crypto_core_ristretto255_sub", ADDRESS, ADDRESS, ADDRESS);
+  }
+
+  /** C code has no checked exceptions. */
+  private static RuntimeException unchecked(Throwable thrown) {
+    if (thrown instanceof Error error) {
+      throw error;
+    }
+    return thrown instanceof RuntimeException e ? e : new IllegalStateException(thrown);
+  }
+
+  /** A function that returns an int. With no library, it must not be called. */
+  private static MethodHandle link(String name, MemoryLayout... parameters) {
+    FunctionDescriptor function = FunctionDescriptor.of(JAVA_INT, parameters);
+    return LIBRARY == null
+        ? MethodHandles.throwException(int.class, LinkageError.class)
+        : Linker.nativeLinker()
+            .downcallHandle(LIBRARY.findOrThrow(name), function, Linker.Option.critical(true));
+  }
+
+  private static @Nullable SymbolLookup open() {
     if (!System.getProperty("os.name").equals("Linux")
         || !System.getProperty("os.arch").equals("amd64")) {
       return null;
     }
     try {
       SymbolLookup library = load();
-      Linker linker = Linker.nativeLinker();
       // It picks the code that suits this processor.
       MethodHandle init =
-          linker.downcallHandle(
-              library.findOrThrow("sodium_init"), FunctionDescriptor.of(JAVA_INT));
-      if ((int) init.invokeExact() < 0) {
-        return null;
-      }
-      return linker.downcallHandle(
-          library.findOrThrow("crypto_generichash"),
-          FunctionDescriptor.of(
-              JAVA_INT, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG),
-          Linker.Option.critical(true));
+          Linker.nativeLinker()
+              .downcallHandle(library.findOrThrow("sodium_init"), FunctionDescriptor.of(JAVA_INT));
+      return (int) init.invokeExact() < 0 ? null : library;
     } catch (Throwable _) {
       // Another C library, say, or a temporary folder that may not hold code.
       return null;

@@ -6,6 +6,7 @@ import cafe.cryptography.curve25519.InvalidEncodingException;
 import cafe.cryptography.curve25519.RistrettoElement;
 import cafe.cryptography.curve25519.Scalar;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Verifies the Schnorr signatures over Ristretto255 that Polkadot's wallets make (H6). */
 public final class Sr25519 {
@@ -24,19 +25,29 @@ public final class Sr25519 {
     byte[] encodedR = Arrays.copyOf(signature, 32);
     byte[] encodedS = Arrays.copyOfRange(signature, 32, 64);
     encodedS[31] &= MARKER - 1;
-    RistrettoElement a;
     Scalar s;
     try {
-      a = new CompressedRistretto(key).decompress();
       s = Scalar.fromCanonicalBytes(encodedS);
-    } catch (InvalidEncodingException | IllegalArgumentException notAPointOrScalar) {
+    } catch (IllegalArgumentException notAScalar) {
       return false;
     }
-    RistrettoElement r =
-        Constants.RISTRETTO_GENERATOR_TABLE
-            .multiply(s)
-            .subtract(a.multiply(Scalar.fromBytesModOrderWide(challenge(key, message, encodedR))));
-    return Arrays.equals(r.compress().toByteArray(), encodedR);
+    Scalar k = Scalar.fromBytesModOrderWide(challenge(key, message, encodedR));
+    byte[] expected =
+        Sodium.isLoaded()
+            ? Sodium.ristrettoDifference(encodedS, k.toByteArray(), key)
+            : portableDifference(s, k, key);
+    return Arrays.equals(expected, encodedR);
+  }
+
+  /** The encoding of [s]B - [k]A, or null if A is no point. */
+  static byte @Nullable [] portableDifference(Scalar s, Scalar k, byte[] encodedA) {
+    try {
+      RistrettoElement a = new CompressedRistretto(encodedA).decompress();
+      RistrettoElement sB = Constants.RISTRETTO_GENERATOR_TABLE.multiply(s);
+      return sB.subtract(a.multiply(k)).compress().toByteArray();
+    } catch (InvalidEncodingException notAPoint) {
+      return null;
+    }
   }
 
   /** The 64 bytes that reduce to k. */

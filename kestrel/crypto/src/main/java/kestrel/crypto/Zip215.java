@@ -30,7 +30,7 @@ final class Zip215 {
         .isIdentity();
   }
 
-  private static Scalar challenge(byte[] encodedR, byte[] key, byte[] message) {
+  static Scalar challenge(byte[] encodedR, byte[] key, byte[] message) {
     SHA512Digest sha = new SHA512Digest();
     sha.update(encodedR, 0, encodedR.length);
     sha.update(key, 0, key.length);

@@ -3,6 +3,7 @@ package kestrel.crypto;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import cafe.cryptography.curve25519.Scalar;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -23,6 +24,25 @@ class SodiumTest {
         assertThat(quick).isEqualTo(portable);
       }
     }
+  }
+
+  @Test
+  void agreesWithThePortableRistrettoOnPointsOtherBytesAndTheIdentity() {
+    Random random = new Random(2);
+    int points = 0;
+    for (int i = 0; i < 1000; i++) {
+      byte[] a = new byte[32];
+      if (i >= 20) {
+        random.nextBytes(a);
+      }
+      Scalar s = i % 3 == 0 ? Scalar.ZERO : Ed25519Test.scalar(random);
+      Scalar k = i % 5 == 0 ? Scalar.ZERO : Ed25519Test.scalar(random);
+      byte[] expected = Sr25519.portableDifference(s, k, a);
+      assertThat(Sodium.ristrettoDifference(s.toByteArray(), k.toByteArray(), a))
+          .isEqualTo(expected);
+      points += expected == null ? 0 : 1;
+    }
+    assertThat(points).isBetween(50, 150);
   }
 
   @Test

@@ -376,7 +376,7 @@ public final class MessageRouter {
     votes.sendSoon();
     heartbeats.sendSoon();
     folding.welcome(peer);
-
+    transactionGossip.welcome(peer);
     sync.lookAgain();
   }
 

@@ -102,6 +102,21 @@ class LoadTest {
   }
 
   @Test
+  void aNodeThatIsStockedWithTransfersWantsPutsUntilItHasEnoughForTheLastPlaces() {
+    long transfer = (9L << 32) + 1;
+    long put = (1L << 32) + 9;
+    extendHead(0, story.genesis.params().blockFuel());
+    pool(4000, transfer);
+    pool(62, put);
+    assertThat(story.sentTo(peer, Wants.class).getLast())
+        .matches(wants -> wants.takes(put) && !wants.takes(transfer));
+
+    pool(1, put);
+    assertThat(story.sentTo(peer, Wants.class).getLast())
+        .matches(wants -> !wants.takes(put) && wants.takes(transfer + (1L << 32)));
+  }
+
+  @Test
   void madeUpOffersDoNotCloseALoadedNodeToRealOnes() {
     stall(4, 1500);
     story.hear(peer, new HaveTransactions(LongStream.range(0, 4000).boxed().toList()));
@@ -123,6 +138,15 @@ class LoadTest {
           each -> story.hear(each, new Status(first, story.genesis.id(), story.firstRound)));
       story.pass(PeerStory.SLOT_MILLIS - importMillis);
     }
+  }
+
+  private void pool(int count, long priority) {
+    List<RankedTransaction> ranked =
+        story.transactions(count).stream()
+            .map(each -> new RankedTransaction(each, priority, 0))
+            .toList();
+    story.handle(new Event.Pooled(ranked, false));
+    story.pass(700);
   }
 
   private void lateTicks(int count) {

@@ -126,7 +126,7 @@ class PricesTest {
 
     assertThat(bench.take(Effect.Store.class)).isEmpty();
     assertThat(bench.sentTo(other, Announce.class)).isEmpty();
-    assertThat(bench.engine.consensus().missingBodies(1)).containsExactly(bomb.header());
+    assertThat(bench.engine.consensus().missingBodies()).containsExactly(bomb.header());
   }
 
   @Test

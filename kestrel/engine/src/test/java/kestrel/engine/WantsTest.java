@@ -166,6 +166,41 @@ class WantsTest {
   }
 
   @Test
+  void aBusySendersOldPaymentIsNotKeptBackByLaterSenders() {
+    pool(List.of(new RankedTransaction(PAYMENT, 5, 30)));
+    pool(flood(30_000, 5, 0));
+    story.pass(500);
+
+    assertThat(offeredTo(bob)).contains(PAYMENT.shortId()).hasSizeLessThan(4000);
+  }
+
+  @Test
+  void whatArrivedBehindAGapIsOfferedAfterWhatFilledIt() {
+    story.hear(bob, Wants.NOTHING);
+    Transaction first = story.transactions(1).getFirst();
+    pool(List.of(RankedTransaction.notReady(PAYMENT)));
+    pool(List.of(new RankedTransaction(first, 5, 0), new RankedTransaction(PAYMENT, 5, 1)));
+    story.pass(2000);
+    story.hear(bob, Wants.EVERYTHING);
+    story.pass(2000);
+
+    assertThat(offeredTo(bob)).containsExactly(first.shortId(), PAYMENT.shortId());
+  }
+
+  @Test
+  void whatAPeerComesToWantForTheLastPlacesIsOfferedThoughItsLeastPriorityRose() {
+    story.hear(bob, new Wants(false, true, (9L << 32) + 10, MemberMask.NOBODY));
+    pool(List.of(new RankedTransaction(PAYMENT, (1L << 32) + 9, 0)));
+    story.pass(2000);
+    assertThat(offeredTo(bob)).isEmpty();
+
+    story.hear(bob, new Wants(false, true, (10L << 32) + 2, MemberMask.NOBODY));
+    story.pass(2000);
+
+    assertThat(offeredTo(bob)).containsExactly(PAYMENT.shortId());
+  }
+
+  @Test
   void whatAPeerComesToWantIsOfferedThenAndOnce() {
     story.hear(bob, new Wants(false, true, 7L, MemberMask.NOBODY));
     pool(List.of(new RankedTransaction(PAYMENT, 6, 0)));

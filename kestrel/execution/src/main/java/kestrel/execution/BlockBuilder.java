@@ -45,6 +45,7 @@ final class BlockBuilder {
       try {
         run.include(candidate);
         included.add(candidate);
+        candidates.taken();
         room--;
       } catch (Rejection rejection) {
         leaveOut(candidate.transaction(), rejection);

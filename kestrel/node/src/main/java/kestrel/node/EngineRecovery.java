@@ -45,6 +45,7 @@ final class EngineRecovery {
         new StartState(
             world.chain().store().genesis(),
             world.chain().checkpoint(),
+            world.chain().store().blocks().finalityProof(),
             rounds.rounds(),
             world.signer().logs(),
             world.clock().timerMillis(),

@@ -12,6 +12,7 @@ import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.FinalityProof;
 
 /** Engines of a chain with very short slots. */
 public final class Engines {
@@ -30,7 +31,15 @@ public final class Engines {
     NetworkSettings settings =
         new NetworkSettings(KEY, "test", null, List.of(), List.of(), 8, 2, true, false);
     return new Engine(
-        new StartState(genesis, finalized, null, List.of(), 0, new Challenge(1, 1), false),
+        new StartState(
+            genesis,
+            finalized,
+            FinalityProof.GENESIS,
+            null,
+            List.of(),
+            0,
+            new Challenge(1, 1),
+            false),
         settings,
         new SplittableRandom(1));
   }

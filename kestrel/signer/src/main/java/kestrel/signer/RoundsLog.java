@@ -74,8 +74,8 @@ public final class RoundsLog {
 
   /**
    * Reads what was saved, and hands over its blocks one by one. Bare headers that the last votes do
-   * not need are left out, since faulty members may have filled files with them. The logs must be
-   * locked.
+   * not need are left out, since faulty members may have filled files with them. That takes two
+   * passes, as the blocks need not fit in memory together. The logs must be locked.
    */
   public static RoundsLog open(Disk disk, Consumer<SavedBlock> found) throws IOException {
     RoundsLog log = new RoundsLog(disk);
@@ -86,6 +86,8 @@ public final class RoundsLog {
     }
     Map<BlockId, BlockId> parents = new HashMap<>();
     for (long index : log.files) {
+      // A killed process may have left its last record unsynced, and this one will rely on it.
+      disk.sync(PREFIX + index);
       log.load(index).forEach(block -> parents.put(block.header.id(), block.header.parentId()));
     }
     Set<BlockId> needed = log.neededOf(parents);
@@ -153,8 +155,6 @@ public final class RoundsLog {
     if (!(file.read() instanceof RecordFile.Contents contents)) {
       return List.of();
     }
-    // A killed process may have left its last record unsynced, and this one will rely on it.
-    disk.sync(PREFIX + index);
     if (contents.ending() == RecordFile.Ending.DAMAGED) {
       warnings.add(file + " is damaged. The node goes on, but check the disk");
     }

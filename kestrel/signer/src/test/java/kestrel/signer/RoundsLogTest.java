@@ -17,6 +17,8 @@ import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.FinalityProof;
+import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
@@ -111,10 +113,15 @@ class RoundsLogTest {
         new UnsealedHeader(parent.hash(), 3, Hash.ZERO, Hash.ZERO, 3, 0, null).seal(BLANK);
     Ballot ballot = new Ballot(new Position(1, 1), VoteKind.PREVOTE, named.id());
     Vote vote = new Vote(ballot, Key.fromBytes(new byte[32]), BLANK);
-    SavedRounds rounds = new SavedRounds(1, ballot.position(), List.of(vote));
+    SavedRounds rounds =
+        new SavedRounds(
+            1,
+            ballot.position(),
+            List.of(vote),
+            new FinalityProof(null, new Justification(1, parent.id(), List.of(), List.of())));
     reopen().save(rounds, List.of(parent, named, header(60)), List.of(), _ -> null);
 
-    reopen();
+    assertThat(reopen().rounds()).isEqualTo(rounds);
     assertThat(found).extracting(RoundsLog.SavedBlock::header).containsExactly(parent, named);
   }
 
@@ -142,13 +149,42 @@ class RoundsLogTest {
     assertThat(reopen().warnings()).singleElement().asString().contains("damaged");
   }
 
+  @Test
+  void aBlockIsCoveredByItsBodyWhetherItsBareHeaderWasSavedBeforeOrAfter() throws IOException {
+    Header block = header(1);
+    Ballot ballot = new Ballot(new Position(1, 1), VoteKind.PREVOTE, block.id());
+    Vote vote = new Vote(ballot, Key.fromBytes(new byte[32]), BLANK);
+    SavedRounds rounds =
+        new SavedRounds(0, ballot.position(), List.of(vote), FinalityProof.GENESIS);
+    RoundsLog log = reopen();
+    log.save(rounds, List.of(block), List.of(), _ -> null);
+    log.save(rounds, List.of(block), List.of(), _ -> Body.EMPTY);
+    assertThat(log.covers(block.id())).isTrue();
+
+    log.save(rounds(0), List.of(), List.of(block.id()), _ -> null);
+    log.save(rounds, List.of(block), List.of(), _ -> null);
+    assertThat(reopen().covers(block.id())).isTrue();
+  }
+
+  @Test
+  void otherFilesAndAnUnfinishedOneAreLeftAlone() throws IOException {
+    disk.write("signing-log", new byte[1]);
+    disk.write("rounds-7.new", new byte[1]);
+
+    reopen().save(rounds(0), List.of(), List.of(), _ -> null);
+
+    assertThat(reopen().warnings()).isEmpty();
+    assertThat(disk.names()).containsExactlyInAnyOrder("signing-log", "rounds-7.new", "rounds-1");
+  }
+
   private RoundsLog reopen() throws IOException {
     found.clear();
     return RoundsLog.open(disk, found::add);
   }
 
   private static SavedRounds rounds(long finalized) {
-    return new SavedRounds(finalized, new Position(1, finalized + 1), List.of());
+    return new SavedRounds(
+        finalized, new Position(1, finalized + 1), List.of(), FinalityProof.GENESIS);
   }
 
   private static Header header(long number) {

@@ -220,6 +220,21 @@ class PeerComparisonTest {
         .hasMessageContaining("finalized #60");
   }
 
+  @Test
+  void aClaimThatProvesNothingHasNoHeadersFetched() throws InterruptedException {
+    SigningKey stranger = SigningKey.fromSeed(GENESIS.hash().toBytes());
+    AtomicInteger answers = new AtomicInteger();
+    network =
+        answer -> {
+          answers.incrementAndGet();
+          return answer;
+        };
+
+    compareWith(peer(theirs, PIVOT + 50, stranger));
+
+    assertThat(answers).hasValue(0);
+  }
+
   private void compareWith(SyncPeers.Peer... peers) throws InterruptedException {
     SyncPeers honest = peer(ours, PIVOT, MEMBER).source();
     SyncPeers all =

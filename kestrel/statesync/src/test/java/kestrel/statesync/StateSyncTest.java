@@ -1,5 +1,6 @@
 package kestrel.statesync;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
@@ -38,6 +40,9 @@ import kestrel.protocol.wire.Status;
 import kestrel.store.StateLoader;
 import kestrel.store.Store;
 import kestrel.store.api.StoreOptions;
+import kestrel.store.disk.RocksDatabase;
+import kestrel.store.disk.StoreFolder;
+import kestrel.store.state.LoadRecord;
 import kestrel.trie.Changes;
 import kestrel.trie.KeyValue;
 import kestrel.trie.State;
@@ -45,6 +50,7 @@ import kestrel.trie.TrieCursor;
 import kestrel.trie.range.StateRange;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -304,6 +310,57 @@ class StateSyncTest {
         StateLoader loader = store.loader(true)) {
       assertThat(loader.progress()).isNotEmpty();
     }
+  }
+
+  @Test
+  @Timeout(120)
+  void aDamagedLoadThatAWholeSweepCannotMendEndsTheJoin() {
+    try (Store store = open();
+        StateLoader loader = store.loader(false)) {
+      loader.add(Changes.setting(pairs));
+      loader.checkpoint(new byte[0]);
+    }
+    try (var database =
+        new RocksDatabase(new StoreFolder(folder).state(), StoreOptions.defaults())) {
+      LoadRecord load = requireNonNull(LoadRecord.read(database));
+      LoadRecord withWrongRoot =
+          new LoadRecord(
+              load.firstSerial(),
+              load.nextSerial(),
+              load.topRow(),
+              pivot.hash(),
+              load.replaced(),
+              load.progress(),
+              load.adopted());
+      database.writeDurably(withWrongRoot::write);
+    }
+
+    assertThatThrownBy(() -> join(this::honest)).hasMessageContaining("state is damaged");
+  }
+
+  @Test
+  @Timeout(120)
+  void aJoinThatFailsWaitsForItsWorkersBeforeItClosesTheStore() {
+    Semaphore onlyWorker = new Semaphore(1);
+    SyncPeers source =
+        withId -> {
+          if (withId.apply(1) instanceof GetState) {
+            if (!onlyWorker.tryAcquire()) {
+              throw new IllegalStateException("broken");
+            }
+            try {
+              Thread.sleep(100);
+            } catch (InterruptedException _) {
+              Thread.sleep(500);
+            }
+            onlyWorker.release();
+          }
+          return honest(withId);
+        };
+
+    assertThatThrownBy(() -> join(source)).hasRootCauseMessage("broken");
+
+    assertThat(onlyWorker.availablePermits()).isOne();
   }
 
   private void breakOffAJoinAt(Header block) {

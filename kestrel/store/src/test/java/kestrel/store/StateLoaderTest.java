@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import kestrel.crypto.Hash;
+import kestrel.protocol.LocalFault;
 import kestrel.protocol.block.Header;
 import kestrel.store.api.FinalHeader;
 import kestrel.store.api.PrunedState;
@@ -20,7 +21,10 @@ import kestrel.trie.KeyValue;
 import kestrel.trie.Model;
 import kestrel.trie.State;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StateLoaderTest {
   @TempDir Path temp;
@@ -202,6 +206,94 @@ class StateLoaderTest {
       try (StateLoader loader = chain.store.loader(true)) {
         assertThat(loader.progress()).isEmpty();
         assertThat(loader.state().root()).isEqualTo(State.EMPTY_ROOT);
+      }
+    }
+  }
+
+  @Test
+  void aPartOverwritesThePairsThatWereAddedBeforeIt() {
+    byte[] key = {1};
+    try (TestChain chain = new TestChain(temp, 1, TestChain.SMALL);
+        StateLoader loader = chain.store.loader(false)) {
+      loader.add(key, new byte[] {1});
+      loader.add(Changes.builder().put(key, new byte[] {2}).build());
+
+      assertThat(loader.state().get(key)).containsExactly(2);
+    }
+  }
+
+  @Test
+  void aResumedLoadReadsNothingThatTheCacheKeptOfALostPart() {
+    try (TestChain chain = new TestChain(temp, 1, TestChain.SMALL.withCacheBytes(64 << 20))) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        Changes part = Model.empty().randomChanges(chain.random, 300);
+        StateLoader loader = chain.store.loader(true);
+        loader.add(part);
+        loader.close();
+
+        Model.empty().apply(part).assertMatches(loader.state(), chain.random);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void loadsThatAreDroppedLeaveNoRowsWithOrWithoutACheckpoint(boolean checkpoints)
+      throws Exception {
+    try (TestChain chain = new TestChain(temp, 1, TestChain.SMALL)) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        try (StateLoader loader = chain.store.loader(false)) {
+          loader.add(Model.empty().randomChanges(chain.random, 100));
+          if (checkpoints) {
+            loader.checkpoint(new byte[] {1});
+          }
+        }
+        // Each of these takes a serial number, as a block does.
+        for (int i = 0; i < 5; i++) {
+          chain.store.state(chain.genesis.hash()).apply(Changes.builder().build());
+        }
+      }
+      chain.store.loader(false).close();
+
+      Set<Long> reachable = new HashSet<>();
+      StoreModelTest.collectRows(chain.store.state(chain.genesis.hash()).top(), reachable);
+      chain.close();
+      assertThat(StoreModelTest.storedRows(chain.folder)).isEqualTo(reachable);
+    }
+  }
+
+  @Test
+  void aRowThatIsGoneIsAFaultOfThisMachineAndNoAbsentKey() {
+    byte[] key = {1};
+    try (TestChain chain = new TestChain(temp, 1, TestChain.SMALL);
+        StateLoader loader = chain.store.loader(false)) {
+      loader.add(key, new byte[100]);
+      loader.checkpoint(new byte[0]);
+      State replaced = loader.read(state -> state);
+      loader.add(key, new byte[101]);
+      loader.checkpoint(new byte[0]);
+
+      assertThatThrownBy(() -> replaced.checked().get(key))
+          .isInstanceOf(LocalFault.class)
+          .hasMessageContaining("part of a loading state is missing");
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void noWriterOutlivesItsLoader() throws InterruptedException {
+    try (TestChain chain = new TestChain(temp, 1, TestChain.SMALL)) {
+      Set<Thread> writers;
+      try (StateLoader loader = chain.store.loader(false)) {
+        Set<Thread> before = Thread.getAllStackTraces().keySet();
+        loader.add(Model.empty().randomChanges(chain.random, 100));
+        writers = new HashSet<>(Thread.getAllStackTraces().keySet());
+        writers.removeIf(each -> before.contains(each) || !each.getName().equals("state-loader"));
+      }
+
+      assertThat(writers).isNotEmpty();
+      for (Thread writer : writers) {
+        writer.join();
       }
     }
   }

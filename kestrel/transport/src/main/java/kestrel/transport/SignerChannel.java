@@ -16,6 +16,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLSocket;
 import kestrel.crypto.Key;
+import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.wire.Address;
@@ -26,6 +27,10 @@ import kestrel.protocol.wire.Address;
  */
 public final class SignerChannel implements AutoCloseable {
   private static final int HANDSHAKE_MILLIS = 5000;
+
+  /** Either end gives up a connection that has brought nothing for this long. */
+  private static final int SILENT_SLOTS = 3;
+
   private static final int FRAME_BYTES = 0xffff;
   private static final int BUFFER_BYTES = 1 << 16;
   private static final long MAX_UNSENT_BYTES = 64 << 20;
@@ -38,7 +43,7 @@ public final class SignerChannel implements AutoCloseable {
   private final AtomicLong unsentBytes = new AtomicLong();
   private final Thread writer;
 
-  private SignerChannel(Socket socket, SSLSocket tls, List<Key> pinned, int silenceMillis)
+  private SignerChannel(Socket socket, SSLSocket tls, List<Key> pinned, ChainParams params)
       throws IOException {
     this.socket = socket;
     socket.setTcpNoDelay(true);
@@ -52,21 +57,18 @@ public final class SignerChannel implements AutoCloseable {
     if (!pinned.contains(peer)) {
       throw new IOException("its identity is " + peer + ", which is not in the settings");
     }
-    tls.setSoTimeout(silenceMillis);
+    tls.setSoTimeout(Math.clamp(SILENT_SLOTS * params.slotMillis(), 0, 1 << 30));
     in = new DataInputStream(new BufferedInputStream(tls.getInputStream(), BUFFER_BYTES));
     out = new BufferedOutputStream(tls.getOutputStream(), BUFFER_BYTES);
     writer = Thread.ofPlatform().name("signer-writer").daemon().start(this::writeAll);
   }
 
-  /**
-   * @param silenceMillis a read fails once nothing has come for this long
-   */
-  public static SignerChannel dial(Identity own, Address address, Key pinned, int silenceMillis)
+  public static SignerChannel dial(Identity own, Address address, Key pinned, ChainParams params)
       throws IOException {
     Socket socket = new Socket();
     try {
       socket.connect(new InetSocketAddress(address.host(), address.port()), HANDSHAKE_MILLIS);
-      return new SignerChannel(socket, own.secure(socket, true), List.of(pinned), silenceMillis);
+      return new SignerChannel(socket, own.secure(socket, true), List.of(pinned), params);
     } catch (IOException e) {
       socket.close();
       throw e;
@@ -74,9 +76,9 @@ public final class SignerChannel implements AutoCloseable {
   }
 
   /** The caller closes the socket if this fails. */
-  public static SignerChannel accept(Identity own, Socket socket, List<Key> pinned)
-      throws IOException {
-    return new SignerChannel(socket, own.secure(socket, false), pinned, 0);
+  public static SignerChannel accept(
+      Identity own, Socket socket, List<Key> pinned, ChainParams params) throws IOException {
+    return new SignerChannel(socket, own.secure(socket, false), pinned, params);
   }
 
   public Key peer() {

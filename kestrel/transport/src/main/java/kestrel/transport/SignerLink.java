@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's connection to its signer, made again whenever it ends (G1). Any thread may call it. */
 public final class SignerLink implements StatementSigner, AutoCloseable {
-  private static final int SILENT_SLOTS = 3;
-
   /** Enough for the votes of all the keys to reach the engine together. */
   private static final int MAX_BATCH = 2048;
 
@@ -92,9 +90,9 @@ public final class SignerLink implements StatementSigner, AutoCloseable {
   }
 
   private void keepConnected(Consumer<Event> events, Consumer<Reach> changes) {
-    int silenceMillis = Math.clamp(SILENT_SLOTS * genesis.params().slotMillis(), 0, 1 << 30);
     for (long number = 0; !isClosed; number++) {
-      try (SignerChannel channel = SignerChannel.dial(identity, address, pinned, silenceMillis)) {
+      try (SignerChannel channel =
+          SignerChannel.dial(identity, address, pinned, genesis.params())) {
         open = new Open(number, channel);
         while (!isClosed) {
           events.accept(

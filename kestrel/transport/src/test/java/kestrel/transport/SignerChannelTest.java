@@ -7,11 +7,13 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import kestrel.crypto.Key;
+import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.wire.Address;
 import org.junit.jupiter.api.AfterEach;
@@ -21,6 +23,7 @@ class SignerChannelTest {
   private final Identity signer = Identity.random();
   private final Identity node = Identity.random();
   private final ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+  private ChainParams params = ChainParams.preset(0, 60_000);
 
   SignerChannelTest() throws IOException {}
 
@@ -41,6 +44,17 @@ class SignerChannelTest {
   }
 
   @Test
+  void eitherEndGivesUpAConnectionThatBringsNothing() throws Exception {
+    params = ChainParams.preset(0, 60);
+    Future<SignerChannel> accepted = accept();
+    try (SignerChannel near = dial(node, signer.key());
+        SignerChannel far = accepted.get()) {
+      assertThatThrownBy(() -> far.receive(1, 1)).isInstanceOf(SocketTimeoutException.class);
+      assertThatThrownBy(() -> near.receive(1, 1)).isInstanceOf(SocketTimeoutException.class);
+    }
+  }
+
+  @Test
   void aSignerRefusesANodeThatItDoesNotList() throws Exception {
     Future<SignerChannel> accepted = accept();
     try (var _ = dial(Identity.random(), signer.key())) {
@@ -55,14 +69,15 @@ class SignerChannelTest {
   }
 
   private SignerChannel dial(Identity own, Key pinned) throws IOException {
-    return SignerChannel.dial(own, new Address("127.0.0.1", listener.getLocalPort()), pinned, 0);
+    return SignerChannel.dial(
+        own, new Address("127.0.0.1", listener.getLocalPort()), pinned, params);
   }
 
   private Future<SignerChannel> accept() {
     FutureTask<SignerChannel> task =
         new FutureTask<>(() -> {
           Socket socket = listener.accept();
-          return SignerChannel.accept(signer, socket, List.of(node.key()));
+          return SignerChannel.accept(signer, socket, List.of(node.key()), params);
         });
     Thread.startVirtualThread(task);
     return task;

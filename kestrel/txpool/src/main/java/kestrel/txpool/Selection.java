@@ -4,55 +4,36 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.execution.speculation.Candidates;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.LastPlaces;
+import kestrel.protocol.wire.Wants;
+import kestrel.txpool.Fronts.Front;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The pool's offer for one block (X11): by priority, with nonces rising. Once a transaction is left
- * out, its sender's others are passed over.
- *
- * <p>Among equals the oldest goes first, so that the short queue after a missed slot is shared by
- * all. Only in a flood do senders take turns, which leaves the whole wait to the busiest. Those
- * that hold fewest begin each turn, since there may be more senders than a block has places.
+ * The pool's offer for one block (X11): by rank, with nonces rising. Once a transaction is left
+ * out, its sender's others are passed over. A batch ends where the block's {@link LastPlaces} would
+ * begin, since they have another order.
  */
 final class Selection implements Candidates {
-  /** A sender's first ready transaction, and how many it has in the pool. */
-  record First(PooledTransaction entry, int held) {}
-
-  /** A sender's next candidate, and in a flood how many turns it has had and how many it held. */
-  private record Front(PooledTransaction entry, int turn, int held) implements Comparable<Front> {
-    @Override
-    public int compareTo(Front other) {
-      if (entry.priority != other.entry.priority) {
-        return Long.compareUnsigned(other.entry.priority, entry.priority);
-      }
-      if (turn != other.turn) {
-        return turn - other.turn;
-      }
-      return held != other.held
-          ? held - other.held
-          : Long.compare(entry.arrival, other.entry.arrival);
-    }
-  }
-
-  private static final int BLOCKS_OF_A_FLOOD = 3;
   private static final long NEVER = Long.MAX_VALUE;
 
   /** Drawing takes time and the pool's lock, and the builder can do nothing meanwhile. */
   private static final int MAX_BATCH = 4096;
 
-  private final PriorityQueue<Front> fronts;
+  /** Reports are free, and thousands can go stale at once. They must not use up the time. */
+  private static final int MAX_REPORTS_LEFT_OUT = 2000;
+
   private final int pooled;
   private final int limit;
-  private final boolean isFlood;
   private final Set<Hash> shunned;
   private final Object poolLock;
   private final Function<PooledTransaction, @Nullable PooledTransaction> successor;
@@ -62,8 +43,14 @@ final class Selection implements Candidates {
   /** For some senders, the lowest nonce that is still worth trying. */
   private final Map<Key, Long> resumeAt = new ConcurrentHashMap<>();
 
+  private final AtomicInteger reportsLeftOut = new AtomicInteger();
+
+  private Fronts fronts;
+  private int placesLeft;
+  private boolean isInLastPlaces;
+
   Selection(
-      List<First> firsts,
+      List<Front> firsts,
       int pooled,
       int limit,
       Set<Hash> shunned,
@@ -72,12 +59,8 @@ final class Selection implements Candidates {
       ToLongFunction<Key> nonceAtParent) {
     this.pooled = pooled;
     this.limit = limit;
-    this.isFlood = pooled > (long) BLOCKS_OF_A_FLOOD * limit;
-    this.fronts =
-        new PriorityQueue<>(
-            firsts.stream()
-                .map(first -> new Front(first.entry, 0, isFlood ? first.held : 0))
-                .toList());
+    this.placesLeft = limit;
+    this.fronts = new Fronts(firsts, priority -> priority);
     this.shunned = shunned;
     this.poolLock = poolLock;
     this.successor = successor;
@@ -87,20 +70,27 @@ final class Selection implements Candidates {
   /** It takes the lock once, since each time it may have to queue behind every admission. */
   @Override
   public List<Transaction> nextBatch() {
+    int lastPlaces = LastPlaces.among(limit);
+    if (placesLeft <= lastPlaces && !isInLastPlaces) {
+      isInLastPlaces = true;
+      fronts = fronts.rankedBy(LastPlaces::rankOf);
+    }
+    // One place and many refusals must not mean a wait for the lock with each.
+    int wanted = isInLastPlaces ? lastPlaces : Math.max(placesLeft - lastPlaces, lastPlaces / 4);
     synchronized (poolLock) {
-      return draw(Math.min(limit, MAX_BATCH));
+      return draw(Math.min(wanted, MAX_BATCH));
     }
   }
 
   private List<Transaction> draw(int batchSize) {
     List<Transaction> batch = new ArrayList<>();
     while (batch.size() < batchSize
-        && fronts.poll() instanceof Front(PooledTransaction entry, int turn, int held)) {
+        && fronts.poll() instanceof Front(PooledTransaction entry, int held)) {
       if (resumeAt(entry) != NEVER && !shunned.contains(entry.transaction.hash())) {
         drawn.put(entry.transaction.hash(), entry);
         batch.add(entry.transaction);
         if (successor.apply(entry) instanceof PooledTransaction next) {
-          fronts.add(new Front(next, isFlood ? turn + 1 : 0, held));
+          fronts.add(new Front(next, held));
         }
       }
     }
@@ -122,10 +112,18 @@ final class Selection implements Candidates {
     return true;
   }
 
+  @Override
+  public void taken() {
+    placesLeft--;
+  }
+
   /** The pool may lag the block's parent, and a nonce that is merely used bars no later one. */
   @Override
   public void leftOut(Transaction transaction) {
     PooledTransaction entry = entryOf(transaction);
+    if (Wants.isReport(entry.priority)) {
+      reportsLeftOut.incrementAndGet();
+    }
     long next = nonceAtParent.applyAsLong(entry.sender);
     resumeAt.put(entry.sender, entry.nonce < next ? next : NEVER);
   }
@@ -137,7 +135,9 @@ final class Selection implements Candidates {
   }
 
   private long resumeAt(PooledTransaction entry) {
-    return resumeAt.getOrDefault(entry.sender, 0L);
+    return Wants.isReport(entry.priority) && reportsLeftOut.get() >= MAX_REPORTS_LEFT_OUT
+        ? NEVER
+        : resumeAt.getOrDefault(entry.sender, 0L);
   }
 
   private PooledTransaction entryOf(Transaction transaction) {

@@ -131,11 +131,11 @@ final class SenderQueues {
   }
 
   /** Each sender's first transaction, if it is ready. */
-  List<Selection.First> firsts() {
-    List<Selection.First> firsts = new ArrayList<>(queues.size());
+  List<Fronts.Front> firsts() {
+    List<Fronts.Front> firsts = new ArrayList<>(queues.size());
     for (SenderQueue queue : queues.values()) {
       if (queue.readyAt(queue.accountNonce) instanceof PooledTransaction first) {
-        firsts.add(new Selection.First(first, queue.entries.size()));
+        firsts.add(new Fronts.Front(first, queue.entries.size()));
       }
     }
     return firsts;

@@ -9,6 +9,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.execution.Validity;
@@ -142,9 +143,15 @@ public final class TransactionPool {
   /** The first of the {@link #candidates} on the pool's head, each with its sender (G7). */
   public synchronized SequencedMap<Transaction, Key> offered(int count, Set<Hash> shunned) {
     SequencedMap<Transaction, Key> senders = new LinkedHashMap<>();
-    for (Transaction next : candidates(head(), count, shunned).nextBatch()) {
-      senders.put(next, requireNonNull(queues.get(next.hash())).sender);
-    }
+    Candidates candidates = candidates(head(), count, shunned);
+    Stream.generate(candidates::nextBatch)
+        .takeWhile(batch -> !batch.isEmpty())
+        .flatMap(List::stream)
+        .limit(count)
+        .forEachOrdered(next -> {
+          senders.put(next, requireNonNull(queues.get(next.hash())).sender);
+          candidates.taken();
+        });
     return senders;
   }
 

@@ -4,7 +4,7 @@
  * <p>The host cannot read a transaction, so it asks the program for its sender, nonce and priority.
  * A sender's transactions form a queue: those whose nonces follow on from the account's are
  * <i>ready</i>, and those behind a gap are <i>future</i>. An author takes the ready ones, highest
- * priority first and, in a flood, senders in turn among equals.
+ * priority first: see {@link kestrel.txpool.Fronts}.
  *
  * <p>A transaction pays only when a block holds it, so room goes to what is surest to pay: see
  * {@link kestrel.txpool.EvictionOrder}.

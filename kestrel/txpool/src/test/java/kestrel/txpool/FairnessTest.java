@@ -15,6 +15,7 @@ import kestrel.execution.speculation.Candidates;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.Wants;
 import org.junit.jupiter.api.Test;
 
 /** X11, in a pool of 64 places of 1 KiB, of which 16 may be behind gaps. */
@@ -128,11 +129,61 @@ class FairnessTest extends PoolFixture {
   }
 
   @Test
-  void inAFloodANewcomerGoesFirstThoughSendersOutnumberABlocksPlaces() {
+  void inAFloodANewcomerGetsInThoughSendersOutnumberABlocksPlaces() {
     IntStream.range(0, 20).forEach(sender -> offerRun(sender, 3, 5));
     offer(sentBy(99, 0, 5));
     assertThat(pool.candidates(pool.head(), 4, Set.of()).nextBatch())
-        .containsExactly(sentBy(99, 0, 5), sentBy(0, 0, 5), sentBy(1, 0, 5), sentBy(2, 0, 5));
+        .containsExactly(sentBy(0, 0, 5), sentBy(99, 0, 5), sentBy(0, 1, 5), sentBy(0, 2, 5));
+  }
+
+  @Test
+  void theLastPlacesGoByThePrioritysLowHalfOnceTheOthersAreReallyTaken() {
+    TransactionPool large = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
+    chain.date = 9L << 32;
+    IntStream.range(0, 127).forEach(nonce -> large.offer(sentBy(1, nonce, 1)));
+    large.offer(sentBy(2, 0, 2));
+    chain.date = 1L << 32;
+    large.offer(sentBy(3, 0, 9));
+    large.offer(sentBy(4, 0, 0));
+    assertThat(large.offered(128, Set.of()).sequencedKeySet())
+        .hasSize(128)
+        .endsWith(sentBy(1, 124, 1), sentBy(3, 0, 9), sentBy(1, 125, 1));
+
+    Candidates candidates = large.candidates(large.head(), 128, Set.of());
+    assertThat(candidates.nextBatch()).hasSize(126).startsWith(sentBy(2, 0, 2));
+    candidates.leftOut(sentBy(2, 0, 2));
+    IntStream.range(0, 125).forEach(_ -> candidates.taken());
+    assertThat(candidates.nextBatch()).containsExactly(sentBy(1, 125, 1));
+    candidates.taken();
+    assertThat(candidates.nextBatch()).containsExactly(sentBy(3, 0, 9), sentBy(1, 126, 1));
+  }
+
+  @Test
+  void reportsLeadInTheLastPlacesToo() {
+    TransactionPool large = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
+    chain.date = Wants.REPORT_PRIORITY;
+    IntStream.range(0, 64).forEach(nonce -> large.offer(sentBy(1, nonce, 0)));
+    chain.date = 0;
+    large.offer(sentBy(2, 0, 9));
+    assertThat(large.offered(64, Set.of())).hasSize(64).doesNotContainKey(sentBy(2, 0, 9));
+  }
+
+  @Test
+  void reportsArePassedOverOnceTwoThousandHaveBeenLeftOut() {
+    TransactionPool large = new TransactionPool(chain, PoolLimits.DEFAULT, pool.head(), this);
+    chain.date = Wants.REPORT_PRIORITY;
+    large.offer(sentBy(1, 0, 1));
+    large.offer(sentBy(2, 0, 0));
+    chain.date = 0;
+    large.offer(sentBy(3, 0, 0));
+    Candidates candidates = large.candidates(large.head(), 8, Set.of());
+    assertThat(candidates.nextBatch()).hasSize(3);
+
+    IntStream.range(0, 1999).forEach(_ -> candidates.leftOut(sentBy(1, 0, 1)));
+    assertThat(candidates.isPassedOver(sentBy(2, 0, 0))).isFalse();
+    candidates.leftOut(sentBy(1, 0, 1));
+    assertThat(candidates.isPassedOver(sentBy(2, 0, 0))).isTrue();
+    assertThat(candidates.isPassedOver(sentBy(3, 0, 0))).isFalse();
   }
 
   @Test

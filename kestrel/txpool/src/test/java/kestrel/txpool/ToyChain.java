@@ -27,7 +27,7 @@ final class ToyChain implements TransactionValidator {
   final Set<Integer> broke = new HashSet<>();
 
   /** Added to each tip, as the shipped program does once the price has changed. */
-  int date;
+  long date;
 
   long lastBlock = Validity.Valid.NO_EXPIRY;
 

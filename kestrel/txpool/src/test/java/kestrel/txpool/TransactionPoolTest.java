@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import kestrel.protocol.block.Block;
 import org.junit.jupiter.api.Test;
@@ -17,33 +16,26 @@ class TransactionPoolTest extends PoolFixture {
   }
 
   @Test
-  void offersTheHighestTipFirstThenTheOldestAndKeepsNoncesRising() {
-    offer(
-        sentBy(1, 0, 0),
-        sentBy(1, 1, 9),
-        sentBy(1, 2, 0),
-        sentBy(2, 0, 0),
-        sentBy(2, 1, 0),
-        sentBy(3, 0, 5));
+  void offersTheHighestTipFirstAndKeepsNoncesRising() {
+    offer(sentBy(1, 0, 1), sentBy(1, 1, 9), sentBy(1, 2, 1), sentBy(2, 0, 0), sentBy(3, 0, 5));
     assertThat(candidates())
         .containsExactly(
-            sentBy(3, 0, 5),
-            sentBy(1, 0, 0),
-            sentBy(1, 1, 9),
-            sentBy(1, 2, 0),
-            sentBy(2, 0, 0),
-            sentBy(2, 1, 0));
+            sentBy(3, 0, 5), sentBy(1, 0, 1), sentBy(1, 1, 9), sentBy(1, 2, 1), sentBy(2, 0, 0));
   }
 
   @Test
-  void sendersTakeTurnsOnceMoreThanThreeBlocksWorthIsPooled() {
+  void equalsGoInTurnToTheOldestAndToTheSenderThatHoldsFewest() {
     offer(sentBy(1, 0, 0), sentBy(1, 1, 0), sentBy(1, 2, 0), sentBy(1, 3, 0));
-    offer(sentBy(2, 0, 0), sentBy(2, 1, 0));
-    assertThat(pool.candidates(pool.head(), 2, Set.of()).nextBatch())
-        .containsExactly(sentBy(1, 0, 0), sentBy(1, 1, 0));
-    offer(sentBy(2, 2, 0));
-    assertThat(pool.candidates(pool.head(), 2, Set.of()).nextBatch())
-        .containsExactly(sentBy(2, 0, 0), sentBy(1, 0, 0));
+    offer(sentBy(2, 0, 0), sentBy(2, 1, 0), sentBy(3, 0, 0));
+    assertThat(candidates())
+        .containsExactly(
+            sentBy(1, 0, 0),
+            sentBy(3, 0, 0),
+            sentBy(1, 1, 0),
+            sentBy(2, 0, 0),
+            sentBy(1, 2, 0),
+            sentBy(2, 1, 0),
+            sentBy(1, 3, 0));
   }
 
   @Test

@@ -28,6 +28,7 @@ import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.FinalityProof;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Blocks;
@@ -91,6 +92,7 @@ final class TimedNode {
             new StartState(
                 cluster.genesis,
                 Checkpoint.genesis(cluster.genesis),
+                FinalityProof.GENESIS,
                 null,
                 signer.logs(),
                 0,

@@ -25,6 +25,7 @@ import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.signing.SigningResult;
 import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.FinalityProof;
 import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Vote;
@@ -68,7 +69,7 @@ final class ScriptedNode {
     this.autoResume = autoResume;
     install(logs);
     signer = Signer.open(genesis.hash(), seeds, logDisk, mirrorDisk, autoResume);
-    consensus = start(Checkpoint.genesis(genesis), birth);
+    consensus = start(Checkpoint.genesis(genesis), FinalityProof.GENESIS, birth);
     justifications = new JustificationQueue(consensus);
   }
 
@@ -143,7 +144,10 @@ final class ScriptedNode {
       savedBlocks = List.of();
     }
     signer = Signer.open(genesis.hash(), seeds, logDisk, mirrorDisk, autoResume);
-    consensus = start(keepsChain ? before.checkpoint() : Checkpoint.genesis(genesis), birth);
+    consensus =
+        keepsChain
+            ? start(before.checkpoint(), before.allHeldRounds().proof(), birth)
+            : start(Checkpoint.genesis(genesis), FinalityProof.GENESIS, birth);
     justifications = new JustificationQueue(consensus);
     verdicts.clear();
     if (keepsChain) {
@@ -193,11 +197,12 @@ final class ScriptedNode {
     }
   }
 
-  private Consensus start(Checkpoint finalized, Birth birth) {
+  private Consensus start(Checkpoint finalized, FinalityProof proof, Birth birth) {
     return new Consensus(
         new StartState(
             genesis,
             finalized,
+            proof,
             savedRounds,
             signer.logs(),
             birth.wallMillis,

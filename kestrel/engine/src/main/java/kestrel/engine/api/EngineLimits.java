@@ -4,7 +4,7 @@ package kestrel.engine.api;
  * How much a node holds of what anyone can send it (F10). Whatever is dropped can be fetched again.
  *
  * @param headerBytes the encoded size of the waiting headers; again of the dead ones; and again of
- *     the live ones, before early ones wait. What a vote needs is held beyond this (F10)
+ *     the live ones, before the tree is crowded. What a vote needs is held beyond this (F10)
  * @param blocksPerAuthor how many blocks of one author and slot become live without being needed
  * @param futureRounds how many rounds above r+1 hold votes
  */
@@ -12,7 +12,7 @@ public record EngineLimits(long headerBytes, int blocksPerAuthor, int futureRoun
   /** How far above the head headers are fetched, which bounds the tree while catching up. */
   public static final int HEADER_LOOKAHEAD = 4096;
 
-  /** While the tree has this many blocks, early ones wait unless they are needed. */
+  /** A tree of this many blocks is crowded: it takes one block of each proven author and slot. */
   public static final int CROWDED_TREE = 2 * HEADER_LOOKAHEAD;
 
   /** About 20,000 ordinary headers, and the rounds near those of 40 peers. */

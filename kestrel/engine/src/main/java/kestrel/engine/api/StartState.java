@@ -6,6 +6,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.FinalityProof;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record StartState(
     Header genesis,
     Checkpoint finalized,
+    FinalityProof proof,
     @Nullable SavedRounds rounds,
     List<SigningLog> logs,
     long startedMillis,
@@ -29,6 +31,13 @@ public record StartState(
   /** A launch, for simulations and tests: its challenge is no secret. */
   public static StartState atGenesis(Header genesis, List<SigningLog> logs, long startedMillis) {
     return new StartState(
-        genesis, Checkpoint.genesis(genesis), null, logs, startedMillis, new Challenge(1, 1), true);
+        genesis,
+        Checkpoint.genesis(genesis),
+        FinalityProof.GENESIS,
+        null,
+        logs,
+        startedMillis,
+        new Challenge(1, 1),
+        true);
   }
 }

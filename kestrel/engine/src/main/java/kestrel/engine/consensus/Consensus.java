@@ -20,10 +20,12 @@ import kestrel.engine.api.ShadowVote;
 import kestrel.engine.api.StartState;
 import kestrel.engine.forkchoice.AuthorTurns;
 import kestrel.engine.forkchoice.BlockTree;
+import kestrel.engine.forkchoice.ExecutionOrder;
 import kestrel.engine.forkchoice.Freshness;
 import kestrel.engine.forkchoice.HeaderAdmission;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
+import kestrel.engine.forkchoice.WantedBodies;
 import kestrel.engine.grandpa.Finalizer;
 import kestrel.engine.grandpa.TargetVotes;
 import kestrel.engine.grandpa.VotePool;
@@ -49,6 +51,7 @@ import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.signing.SigningResult;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.Heartbeat;
+import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
@@ -72,6 +75,8 @@ public final class Consensus {
   private final AuthorTurns turns;
   private final BlockTree tree;
   private final HeaderAdmission placement;
+  private final WantedBodies bodies;
+  private final ExecutionOrder executions;
   private final VotePool votes;
   private final HeartbeatPool heartbeats;
   private final SavedHeaders savedHeaders;
@@ -98,8 +103,7 @@ public final class Consensus {
     tree = new BlockTree(checkpoint, clock, turns, freshness);
     progress = new ChainProgress(tree, clock, start.launch() && clock.slot() < 0);
     placement = new HeaderAdmission(genesis, limits, tree, outbox);
-    Position first = new Position(checkpoint.setId(), 1);
-    votes = new VotePool(checkpoint.set(), first, start.rounds(), limits, tree, placement, outbox);
+    votes = new VotePool(start, limits, tree, placement, outbox);
     heartbeats = new HeartbeatPool(genesis.params(), clock, votes, outbox);
     savedHeaders = new SavedHeaders(tree, placement);
     writes = new WriteSequencer(votes, savedHeaders, outbox);
@@ -108,6 +112,8 @@ public final class Consensus {
     shadow = new ShadowVoter(votes);
     authoring = new BlockAuthor(genesis, tree, turns, keys, heartbeats, outbox);
     finalizing = new Finalizer(checkpoint, tree, votes, outbox);
+    bodies = new WantedBodies(genesis.params(), tree, clock, this::isBacked);
+    executions = new ExecutionOrder(tree, clock, limits, this::isBacked);
     voting = new Voter(genesis.params(), tree, votes, keys, shadow, outbox);
     holder =
         newHolder.apply(
@@ -143,7 +149,7 @@ public final class Consensus {
     votes(arrivals.votes());
     heartbeats(arrivals.heartbeats());
     for (Header header : arrivals.headers()) {
-      placement.need(header.id());
+      placement.needed().add(header.id());
       header(header);
     }
     arrivals.blocks().forEach(block -> takeWhole(block.header()));
@@ -188,7 +194,7 @@ public final class Consensus {
   public void reload(Header header) {
     freshness.noteReloaded(header);
     header(header);
-    placement.keep(header);
+    placement.needed().addSaved(header);
   }
 
   /** D3: an earlier run diverged, on a block that is still rejected. */
@@ -223,7 +229,7 @@ public final class Consensus {
    * round.
    */
   public void want(BlockId target) {
-    placement.need(target);
+    placement.needed().add(target);
   }
 
   /** F10: drops the votes of those rounds above r+1 that are not wanted (N7). */
@@ -257,6 +263,7 @@ public final class Consensus {
   public void executed(Hash hash, boolean valid) {
     if (!isDiverged()) {
       tree.giveVerdict(hash, valid);
+      placement.executed(hash);
     }
   }
 
@@ -282,7 +289,7 @@ public final class Consensus {
   }
 
   private void takeWhole(Header header) {
-    placement.need(header.id());
+    placement.needed().add(header.id());
     header(header);
     body(header.hash());
   }
@@ -295,13 +302,13 @@ public final class Consensus {
 
   /** The second half of F9's Finalize. */
   public void finalized() {
-    Position mark = finalizing.finish(placement);
+    Justification mark = finalizing.finish(placement);
     writes.finalized();
     Header block = checkpoint().header();
     clock.follow(block);
     progress.noteFinalized();
-    keys.noteMark(mark);
-    votes.needOnlyWhatIsNamed();
+    keys.noteMark(new Position(position().setId(), mark.round()));
+    votes.noteFinalized(mark);
     if (block.announcement() != null) {
       ValidatorSet before = votes.set();
       votes.enterSet(checkpoint());
@@ -328,6 +335,7 @@ public final class Consensus {
     do {
       fired = fireRule();
     } while (fired);
+    bodies.giveSurplusBlocksTheirTurns();
     finalizing.raiseAlarms();
     holder.afterRules(voting, isDiverged());
     return takeEffects();
@@ -382,8 +390,8 @@ public final class Consensus {
   /** Rule 1, which never waits for the disk. Says whether it has asked for a verdict. */
   private boolean place() {
     placement.place(clock.nowMillis());
-    LiveBlock block = tree.takeExecutable();
-    if (block != null && finalizing.willStayLive(block)) {
+    LiveBlock block = executions.take(finalizing::willStayLive);
+    if (block != null) {
       outbox.ask(new Effect.Execute(block.header));
     }
     return block != null;
@@ -576,33 +584,25 @@ public final class Consensus {
 
   /** Whether a vote, a justification or the saved rounds need this header (F10). */
   public boolean needs(BlockId block) {
-    return placement.isNeeded(block);
+    return placement.needed().contains(block);
   }
 
   /** N6: live blocks whose bodies are wanted, parents first. */
-  public List<Header> missingBodies(int max) {
-    return tree.bodiless().stream()
-        .filter(this::isWorthExecuting)
-        .limit(max)
-        .map(block -> block.header)
-        .toList();
+  public List<Header> missingBodies() {
+    return bodies.all().stream().map(block -> block.header).toList();
   }
 
   public boolean wantsBody(Hash hash) {
-    LiveBlock block = tree.find(hash);
-    return block != null && block.status == BlockStatus.HEADER && isWorthExecuting(block);
+    return tree.find(hash) instanceof LiveBlock block && bodies.contains(block);
   }
 
   /** Whether a mark, or more than f members' votes, are on this live block or above it. */
   public boolean isBacked(Hash hash) {
-    return tree.find(hash) instanceof LiveBlock block
-        && (votes.hasHonestBacker(block) || finalizing.isMarkedFromAbove(block));
+    return tree.find(hash) instanceof LiveBlock block && isBacked(block);
   }
 
-  /** A member can seal any number of blocks of future slots, or under a set of its own (F10). */
-  private boolean isWorthExecuting(LiveBlock block) {
-    return block.hasProvenAuthor()
-        && (block.header.slot() <= clock.slot() + 1 || isBacked(block.header.hash()));
+  private boolean isBacked(LiveBlock block) {
+    return votes.hasHonestBacker(block) || finalizing.isMarkedFromAbove(block);
   }
 
   /** The position with the votes of every held round, which is what C5's restart keeps. */

@@ -33,7 +33,7 @@ public final class BlockTree {
   private final NavigableSet<LiveBlock> validTips = new TreeSet<>(LiveBlock.BEST_FIRST);
   private final Set<LiveBlock> bodiless = new LinkedHashSet<>();
   private final List<LiveBlock> changeBlocks = new ArrayList<>();
-  private final Deque<LiveBlock> executable = new ArrayDeque<>();
+  private final Set<LiveBlock> executable = new LinkedHashSet<>();
 
   private final SlotClock clock;
   private final AuthorTurns turns;
@@ -172,9 +172,9 @@ public final class BlockTree {
     }
   }
 
-  /** B5: a whole block whose parent is valid. Each is given once. */
-  public @Nullable LiveBlock takeExecutable() {
-    return executable.poll();
+  /** B5: the whole blocks whose parents are valid, oldest first. Remove one to execute it. */
+  Set<LiveBlock> executable() {
+    return executable;
   }
 
   /** B5. A verdict on a block that is no longer live, or was not to be executed, is ignored. */

@@ -19,10 +19,14 @@ public final class Freshness {
   /** Enough for five slots of folds, at every hop. */
   private static final int FOLDS_PER_PEER = 256;
 
+  private static final int FORMER_PEERS = 16;
+
   private Challenge challenge;
 
   /** By the peer that told of them, so that none can push out another's. */
   private final Map<PeerId, Set<Challenge>> told = new HashMap<>();
+
+  private final Map<PeerId, Set<Challenge>> toldByFormerPeers = new BoundedMap<>(FORMER_PEERS);
 
   private final Set<Challenge> made = BoundedMap.newSet(FOLDS_PER_PEER);
 
@@ -40,6 +44,7 @@ public final class Freshness {
   void renew(Challenge run) {
     challenge = Challenge.fold(List.of(challenge, run));
     told.clear();
+    toldByFormerPeers.clear();
     made.clear();
   }
 
@@ -54,6 +59,13 @@ public final class Freshness {
   public void learn(PeerId peer, Folded folded) {
     if (isAmong(folded.challenges())) {
       told.computeIfAbsent(peer, _ -> BoundedMap.newSet(FOLDS_PER_PEER)).add(folded.fold());
+    }
+  }
+
+  /** A peer that had no room is gone before a block can echo its fold (N5). */
+  public void keepForAWhile(PeerId peer) {
+    if (told.get(peer) instanceof Set<Challenge> folds) {
+      toldByFormerPeers.put(peer, folds);
     }
   }
 
@@ -77,6 +89,7 @@ public final class Freshness {
         .anyMatch(value ->
             value.equals(challenge)
                 || made.contains(value)
-                || told.values().stream().anyMatch(folds -> folds.contains(value)));
+                || Stream.concat(told.values().stream(), toldByFormerPeers.values().stream())
+                    .anyMatch(folds -> folds.contains(value)));
   }
 }

@@ -1,13 +1,12 @@
 package kestrel.engine.forkchoice;
 
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -42,21 +41,14 @@ public final class HeaderAdmission {
   private final Outbox outbox;
   private final WaitingHeaders waiting;
   private final UncheckedHeaders dead;
-
-  /** What an earlier run saved. Nobody else may have it (S3.2). */
-  private final Set<BlockId> saved = new HashSet<>();
-
-  /** What votes and justifications name, whether held or not, with the bytes that each may need. */
-  private final Map<BlockId, Long> named = new LinkedHashMap<>();
-
-  /**
-   * The named and the saved, and their ancestors as far as those are waiting or dead, with the
-   * bytes that are left for each and its own ancestors.
-   */
-  private final Map<BlockId, Long> needed = new LinkedHashMap<>();
-
+  private final NeededHeaders needed;
   private final Map<Hash, BlockId> missingParents = new LinkedHashMap<>();
   private final List<Seal> freshSeals = new ArrayList<>();
+
+  /** Waiting blocks that have been built on, but that a crowded tree would not take at once. */
+  private final SequencedSet<Hash> leftOut = new LinkedHashSet<>();
+
+  private long lastLeftOutSlot = -1;
   private long deadVersion;
 
   public HeaderAdmission(Header genesis, EngineLimits limits, BlockTree tree, Outbox outbox) {
@@ -66,6 +58,11 @@ public final class HeaderAdmission {
     this.outbox = outbox;
     this.waiting = new WaitingHeaders(genesis.params(), limits.headerBytes());
     this.dead = new UncheckedHeaders(limits.headerBytes());
+    this.needed = new NeededHeaders(tree, waiting, dead);
+  }
+
+  public NeededHeaders needed() {
+    return needed;
   }
 
   public @Nullable Header findHeader(Hash hash) {
@@ -106,16 +103,10 @@ public final class HeaderAdmission {
 
   /** What is needed within reach comes first, so that no flood of orphans can crowd it out. */
   public List<BlockId> missingHeaders() {
-    return Stream.concat(
-            needed.keySet().stream().filter(block -> tree.isWithinReach(block.number())),
-            missingParents.values().stream())
+    return Stream.concat(needed.withinReach(), missingParents.values().stream())
         .filter(id -> id.number() > tree.finalized().number() && findHeader(id.hash()) == null)
         .distinct()
         .toList();
-  }
-
-  public boolean isNeeded(BlockId block) {
-    return needed.containsKey(block);
   }
 
   /** The fresh blocks that have become live since this was last asked (S6). */
@@ -139,9 +130,7 @@ public final class HeaderAdmission {
     }
     waiting.add(header);
     missingParents.remove(header.hash());
-    if (needed.remove(header.id()) instanceof Long bytes) {
-      needChain(header.id(), bytes);
-    }
+    needed.arrived(header);
   }
 
   public void receiveBody(Hash hash) {
@@ -154,32 +143,14 @@ public final class HeaderAdmission {
     }
   }
 
-  /** Exempts from the limits a block that this node has reason to trust, and its ancestors. */
-  public void need(BlockId block) {
-    need(block, Long.MAX_VALUE);
-  }
-
-  /** F10: the same for a vote's target, as far as a vote can reach. */
-  public void needForVote(BlockId block) {
-    if (tree.isWithinReach(block.number())) {
-      need(block, Ballot.REACH_BYTES);
-    }
-  }
-
-  public void needOnlyForVotes(Collection<BlockId> blocks) {
-    named.clear();
-    blocks.forEach(this::needForVote);
-    renewNeeds();
-  }
-
-  /** Exempts a header from the limits until F has passed it. */
-  public void keep(Header header) {
-    saved.add(header.id());
-    needChain(header.id(), Long.MAX_VALUE);
+  /** Its children may have waited for their authors to be proven. */
+  public void executed(Hash block) {
+    waiting.lookAgain(waiting.childrenOf(block));
   }
 
   /** Applies B4 wherever it now applies. */
   public void place(long nowMillis) {
+    admitOneLeftOut(nowMillis);
     for (Header next = waiting.takeDue(nowMillis);
         next != null;
         next = waiting.takeDue(nowMillis)) {
@@ -193,7 +164,7 @@ public final class HeaderAdmission {
   /** F has moved. Blocks leave the tree only for cases 1 and 2, so those above F are dead. */
   public void afterFinalizing(List<Header> noLongerLive) {
     long number = tree.finalized().number();
-    saved.removeIf(block -> block.number() <= number);
+    needed.afterFinalizing();
     dead.headers().stream().filter(header -> header.number() <= number).forEach(dead::remove);
     noLongerLive.stream().filter(header -> header.number() > number).forEach(dead::add);
     missingParents.clear();
@@ -214,7 +185,10 @@ public final class HeaderAdmission {
       admitWithAncestors(header, nowMillis);
     } else if (AuthorSchedule.faultOf(genesis, parent.nextAuthors, parent.header, header)
         instanceof BlockFault fault) {
-      drop(header, Drop.of(fault));
+      // A saved one was dead, and will be so again once a lost chain is as long as it was (S3.2).
+      if (!needed.isSaved(header.id())) {
+        drop(header, Drop.of(fault));
+      }
     } else if (mustWaitForWindow(header, nowMillis)) {
       waiting.lookAgainAtWindow(header);
     } else {
@@ -232,10 +206,12 @@ public final class HeaderAdmission {
 
   /** A member can seal blocks for any number of future slots, so there is a bound on them (F10). */
   private boolean mustWaitForWindow(Header header, long nowMillis) {
-    boolean isCrowded =
-        tree.blocks().size() >= EngineLimits.CROWDED_TREE
-            || tree.headerBytes() >= limits.headerBytes();
-    return isCrowded && !needed.containsKey(header.id()) && isEarly(header, nowMillis);
+    return isCrowded() && !needed.contains(header.id()) && isEarly(header, nowMillis);
+  }
+
+  private boolean isCrowded() {
+    return tree.blocks().size() >= EngineLimits.CROWDED_TREE
+        || tree.headerBytes() >= limits.headerBytes();
   }
 
   private boolean isEarly(Header header, long nowMillis) {
@@ -250,8 +226,9 @@ public final class HeaderAdmission {
 
   /** An author's blocks beyond its allowance go on waiting, unless they are needed or built on. */
   private void admit(Header header, LiveBlock parent) {
-    if (needed.containsKey(header.id())
-        || isWithinAllowance(header, parent.header, parent.nextAuthors)) {
+    if (needed.contains(header.id())
+        || (isWithinAllowance(header, parent.header, parent.nextAuthors)
+            && (parent.hasProvenNextAuthors() || !isCrowded()))) {
       makeLive(header, parent);
     } else {
       waiting.lookAgain(waiting.childrenOf(header.hash()));
@@ -283,11 +260,39 @@ public final class HeaderAdmission {
       return;
     } else if (!isWithinAllowance(header, chain.get(top - 1), authors.get(top))) {
       waiting.lookAgain(waiting.childrenOf(header.hash()));
+    } else if (isCrowded() && !isModest(base, chain.subList(0, top))) {
+      if (base.hasProvenNextAuthors()) {
+        leftOut.add(chain.getFirst().hash());
+      }
     } else if (allPass(base.header, chain.subList(0, top), authors)) {
       for (Header each : chain) {
         base = makeLive(each, base);
       }
     }
+  }
+
+  /**
+   * An honest chain may run through such a block, and nothing proves its children's authors until
+   * it has been executed. So a crowded tree takes one each slot, the oldest first (F10).
+   */
+  private void admitOneLeftOut(long nowMillis) {
+    long slot = genesis.params().slotAt(nowMillis);
+    while (slot != lastLeftOutSlot && !leftOut.isEmpty()) {
+      if (waiting.find(leftOut.removeFirst()) instanceof Header header
+          && tree.find(header.parentHash()) instanceof LiveBlock parent
+          && AuthorSchedule.passes(genesis, parent.nextAuthors, parent.header, header)) {
+        makeLive(header, parent);
+        lastLeftOutSlot = slot;
+        leftOut.removeIf(hash -> waiting.find(hash) == null);
+      }
+    }
+  }
+
+  /** What a crowded tree still takes: no more than a vote could bring, and no made-up authors. */
+  private boolean isModest(LiveBlock base, List<Header> ancestors) {
+    return base.hasProvenNextAuthors()
+        && ancestors.stream().allMatch(header -> header.announcement() == null)
+        && Ballot.isWithinReach(ancestors.size(), ancestors.stream().mapToLong(Header::size).sum());
   }
 
   private boolean allPass(Header base, List<Header> chain, List<ValidatorSet> authors) {
@@ -302,22 +307,29 @@ public final class HeaderAdmission {
 
   private boolean isWithinAllowance(Header header, Header parent, ValidatorSet authors) {
     List<LiveBlock> rivals = tree.inSlot(header.slot());
-    if (rivals.size() < limits.blocksPerAuthor()) {
+    int allowance = isCrowded() ? 1 : limits.blocksPerAuthor();
+    if (rivals.size() < allowance) {
       return true;
     }
     Key author = AuthorSchedule.authorOf(genesis, authors, parent, header);
-    return blocksBy(author, header.slot()).size() < limits.blocksPerAuthor()
+    return blocksBy(author, header.slot()).size() < allowance
         && (tree.finalized().nextAuthors.contains(author)
             || rivals.size() < limits.blocksPerAuthor() * ALLOWANCES_FOR_STRANGERS);
   }
 
   private LiveBlock makeLive(Header header, LiveBlock parent) {
-    if (!tree.inSlot(header.slot()).isEmpty()) {
-      reportIfSecond(header, parent);
+    List<Header> earlier =
+        tree.inSlot(header.slot()).isEmpty()
+            ? List.of()
+            : blocksBy(authorOf(header, parent), header.slot());
+    if (earlier.size() == 1) {
+      report(earlier.getFirst(), header, parent);
     }
     boolean whole = waiting.isWhole(header);
     waiting.remove(header);
     LiveBlock block = tree.add(header, parent);
+    block.isRival = !earlier.isEmpty();
+    block.isSurplus = earlier.size() >= limits.blocksPerAuthor();
     if (block.isFresh) {
       freshSeals.add(new Seal(authorOf(header, parent), header));
     }
@@ -329,13 +341,10 @@ public final class HeaderAdmission {
   }
 
   /** Evidence is kept for good, so it is not taken against keys that anyone could have made up. */
-  private void reportIfSecond(Header header, LiveBlock parent) {
-    Key author = authorOf(header, parent);
-    List<Header> earlier = blocksBy(author, header.slot());
-    boolean isValidator = parent.isValid() || tree.finalized().nextAuthors.contains(author);
-    if (earlier.size() == 1 && isValidator) {
-      outbox.ask(
-          new Effect.Equivocated(new Equivocation.DoubleBlock(author, earlier.getFirst(), header)));
+  private void report(Header first, Header second, LiveBlock parent) {
+    Key author = authorOf(second, parent);
+    if (parent.isValid() || tree.finalized().nextAuthors.contains(author)) {
+      outbox.ask(new Effect.Equivocated(new Equivocation.DoubleBlock(author, first, second)));
     }
   }
 
@@ -362,10 +371,11 @@ public final class HeaderAdmission {
   }
 
   private boolean isDeadWithinReach(Header top) {
+    long blocks = top.number() - tree.finalized().number();
     long bytes = 0;
     for (Header header = top; header != null; header = dead.find(header.parentHash())) {
       bytes += header.size();
-      if (!tree.isWithinReach(header.number()) || bytes > Ballot.REACH_BYTES) {
+      if (!Ballot.isWithinReach(blocks, bytes)) {
         return false;
       }
       if (header.number() == tree.finalized().number() + 1) {
@@ -375,49 +385,11 @@ public final class HeaderAdmission {
     return false;
   }
 
-  private void need(BlockId block, long bytes) {
-    named.merge(block, bytes, Math::max);
-    needChain(block, bytes);
-  }
-
-  private void renewNeeds() {
-    needed.clear();
-    named.forEach(this::needChain);
-    saved.forEach(block -> needed.putIfAbsent(block, 0L));
-  }
-
-  /** It goes by numbers too, so that a vote brings in no longer a chain than it claims to name. */
-  private void needChain(BlockId tip, long bytes) {
-    BlockId block = tip;
-    for (long left = bytes; left > needed.getOrDefault(block, -1L); ) {
-      needed.put(block, left);
-      Header header = findUnchecked(block.hash());
-      if (header == null || header.number() != block.number()) {
-        return;
-      }
-      if (waiting.find(block.hash()) != null && tree.find(header.parentHash()) != null) {
-        waiting.lookAgain(List.of(header));
-      }
-      left -= header.size();
-      block = header.parentId();
-    }
-  }
-
-  /** F10: another node may have counted the vote, so no budget of this node's may stop it. */
-  private UncheckedHeaders.Worth worthOf(Header header) {
-    if (!needed.containsKey(header.id())) {
-      return UncheckedHeaders.Worth.SPARE;
-    }
-    return tree.isWithinReach(header.number()) || saved.contains(header.id())
-        ? UncheckedHeaders.Worth.PINNED
-        : UncheckedHeaders.Worth.NEEDED;
-  }
-
   private void trim() {
-    Stream.concat(waiting.trim(this::worthOf).stream(), dead.trim(this::worthOf).stream())
+    Stream.concat(waiting.trim(needed::worthOf).stream(), dead.trim(needed::worthOf).stream())
         .forEach(header -> outbox.reasons().dropped(Drop.HEADER_NO_ROOM, header));
     deadVersion++;
-    renewNeeds();
+    needed.renew();
     missingParents.clear();
     waiting.headers().forEach(this::noteMissingParent);
   }

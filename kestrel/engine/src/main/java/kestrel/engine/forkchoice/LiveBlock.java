@@ -1,8 +1,15 @@
 package kestrel.engine.forkchoice;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import kestrel.engine.api.BlockStatus;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
@@ -31,6 +38,12 @@ public final class LiveBlock {
 
   /** The rejected block on its chain, which may be itself. */
   public @Nullable LiveBlock rejected;
+
+  /** Its author already had a live block for its slot. */
+  boolean isRival;
+
+  /** It came in beyond its author's allowance for its slot, and has not had its turn. */
+  boolean isSurplus;
 
   /** G4: it, or an ancestor above F, is banned. */
   boolean isBanned;
@@ -64,8 +77,7 @@ public final class LiveBlock {
     bytesAboveFinalized = parent.bytesAboveFinalized + header.size();
     authorsFrom =
         parent.isFinalized() || parent.header.announcement() != null ? parent : parent.authorsFrom;
-    boolean isWithinReach =
-        blocksAboveFinalized <= Ballot.REACH_BLOCKS && bytesAboveFinalized <= Ballot.REACH_BYTES;
+    boolean isWithinReach = Ballot.isWithinReach(blocksAboveFinalized, bytesAboveFinalized);
     highestVotable = isInCurrentSet() && isWithinReach ? this : parent.highestVotable;
   }
 
@@ -118,6 +130,10 @@ public final class LiveBlock {
     return authorsFrom.isValid();
   }
 
+  boolean hasProvenNextAuthors() {
+    return header.announcement() == null ? hasProvenAuthor() : isValid();
+  }
+
   /** F3: votes stop at the first change block above F, and at the end of their reach. */
   public LiveBlock highestVotable() {
     return highestVotable;
@@ -147,6 +163,39 @@ public final class LiveBlock {
 
   public boolean isBetterThan(LiveBlock other) {
     return BEST_FIRST.compare(this, other) < 0;
+  }
+
+  /**
+   * Looks among this block and its descendants, as far as they are of this slot or earlier ones.
+   */
+  int countAbove(long lastSlot, Predicate<LiveBlock> which, int enough) {
+    int count = 0;
+    Deque<LiveBlock> unseen = new ArrayDeque<>(1);
+    for (LiveBlock block = this; block != null && count < enough; block = unseen.poll()) {
+      if (block.header.slot() <= lastSlot) {
+        count += which.test(block) ? 1 : 0;
+        unseen.addAll(block.children);
+      }
+    }
+    return count;
+  }
+
+  /**
+   * The one with most first blocks of proven authors above it, and then the best. A block of an
+   * honest chain gains one in most slots, and so soon has its turn.
+   */
+  static LiveBlock mostBuiltOn(Collection<LiveBlock> blocks, long lastSlot) {
+    Map<LiveBlock, Integer> counts = new HashMap<>();
+    Comparator<LiveBlock> byCount =
+        Comparator.comparing(block ->
+            counts.computeIfAbsent(
+                block,
+                _ ->
+                    block.countAbove(
+                        lastSlot,
+                        each -> !each.isRival && each.hasProvenAuthor(),
+                        Integer.MAX_VALUE)));
+    return Collections.min(blocks, byCount.reversed().thenComparing(BEST_FIRST));
   }
 
   /** The headers from F's child up to this block. */

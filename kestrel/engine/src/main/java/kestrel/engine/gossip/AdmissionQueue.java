@@ -16,6 +16,7 @@ import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.LastPlaces;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Wants;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +44,7 @@ public final class AdmissionQueue {
   private static final int BLOCKS_IN_STOCK = 2;
   private static final int SHARES_OF_ROOM = 4;
 
-  /**
-   * Senders take turns (X11), so a newcomer would overtake all that has more than this ahead of it.
-   */
+  /** A newcomer would overtake what has more than this ahead of it, since it holds fewer (X11). */
   private static final int SHALLOW = 4;
 
   /** One that came while only reports were wanted is taken for a report. */
@@ -66,6 +65,9 @@ public final class AdmissionQueue {
 
   /** The priority of the last transaction that the next blocks can take. */
   private long stockPriority;
+
+  /** Whether enough that rank below the stock are pooled for those blocks' last places. */
+  private boolean areLastPlacesStocked;
 
   /** How many more may be asked for until the next look. */
   private long room = Long.MAX_VALUE;
@@ -96,7 +98,13 @@ public final class AdmissionQueue {
   /** From a peer that has given enough for now, only what outranks the stock is wanted. */
   long leastPriority(Peer peer, boolean hasGivenEnough) {
     boolean isChoosy = hasGivenEnough || fullSinceMillis != Long.MAX_VALUE || isBacklogged(peer);
-    return wantsOnlyReports ? Wants.REPORT_PRIORITY : stockPriority + (isChoosy ? 1 : 0);
+    if (wantsOnlyReports) {
+      return Wants.REPORT_PRIORITY;
+    }
+    if (!isChoosy) {
+      return stockPriority;
+    }
+    return areLastPlacesStocked ? stockPriority | LastPlaces.RANK_BITS : stockPriority + 1;
   }
 
   /** Says whether the peer's queue had room. What stays pooled is offered again (N9). */
@@ -156,6 +164,14 @@ public final class AdmissionQueue {
     roomPerPeer = Math.ceilDiv(room, SHARES_OF_ROOM);
     fullSinceMillis = room <= 0 ? Math.min(fullSinceMillis, context.now()) : Long.MAX_VALUE;
     stockPriority = priorityOf(ready, stock);
+    areLastPlacesStocked =
+        ready.stream().filter(this::awaitsALastPlace).count() > LastPlaces.among(stock);
+  }
+
+  private boolean awaitsALastPlace(RankedTransaction ready) {
+    return ready.ahead() < SHALLOW
+        && ready.priority() < stockPriority
+        && LastPlaces.ranksAtLeast(ready.priority(), stockPriority + 1);
   }
 
   private boolean isBacklogged(Peer peer) {

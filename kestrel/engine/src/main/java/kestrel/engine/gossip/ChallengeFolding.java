@@ -1,5 +1,7 @@
 package kestrel.engine.gossip;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -48,6 +50,7 @@ public final class ChallengeFolding {
   private final Timer foldTimer;
   private final SequencedMap<PeerId, AskEcho> asks = new LinkedHashMap<>();
   private final List<Errand> errands = new ArrayList<>();
+  private long slotsAsked;
 
   public ChallengeFolding(PeerContext context) {
     this.context = context;
@@ -57,13 +60,16 @@ public final class ChallengeFolding {
   }
 
   public void welcome(Peer peer) {
-    if (context.consensus.needsEcho() && context.peers().size() <= PEERS_ASKED) {
+    boolean isWorthAsking =
+        context.peers().size() <= PEERS_ASKED || (context.isIgnored() && peer.wasDialled());
+    if (context.consensus.needsEcho() && isWorthAsking) {
       context.send(peer, ownAsk());
     }
   }
 
   public void receive(Peer peer, AskEcho ask) {
     asks.put(peer.id, ask);
+    peer.awaitsFold = true;
     foldTimer.paced(context.slots(1));
   }
 
@@ -82,12 +88,21 @@ public final class ChallengeFolding {
 
   public void forget(Peer peer) {
     asks.remove(peer.id);
+    if (peer.isVetted()) {
+      freshness.keepForAWhile(peer.id);
+    }
     freshness.forget(peer.id);
   }
 
   public void advance() {
+    if (!context.consensus.needsEcho()) {
+      slotsAsked = 0;
+    }
     if (askTimer.fires() && context.consensus.needsEcho()) {
       ask(ownAsk());
+      if (slotsAsked++ >= PeerContext.RETRY_SLOTS) {
+        context.noteIgnored();
+      }
     }
     // A node that is caught up needs an echo again when its signer restarts (G8).
     if (context.consensus.needsEcho() || !context.consensus.isCaughtUp()) {
@@ -103,6 +118,7 @@ public final class ChallengeFolding {
     List<AskEcho> taken = askers.stream().map(asks::remove).toList();
     Folded folded = freshness.foldWith(taken.stream().map(AskEcho::challenge).toList());
     int hops = taken.stream().mapToInt(AskEcho::hops).max().orElseThrow();
+    askers.forEach(id -> requireNonNull(context.connections.get(id)).awaitsFold = false);
     tell(askers, folded);
     errands.removeIf(errand -> context.now() > errand.untilMillis);
     if (context.consensus.carry(folded.fold())) {
@@ -120,10 +136,15 @@ public final class ChallengeFolding {
     return new AskEcho(freshness.challenge(), AskEcho.MAX_HOPS);
   }
 
-  /** Asks random peers, members first, and returns them. */
+  /**
+   * Asks random peers, members first, and returns them. Vetted ones come next, or strangers could
+   * soak up every ask (N14). The last place is open to all, since the vetted may be liars too.
+   */
   private List<Peer> ask(AskEcho ask) {
     List<Peer> peers = new ArrayList<>(context.peers());
     Collections.shuffle(peers, context.random);
+    List<Peer> vetted = peers.stream().filter(Peer::isVetted).limit(PEERS_ASKED - 1).toList();
+    peers.sort(Comparator.comparing(peer -> !vetted.contains(peer)));
     peers.sort(Comparator.comparing(peer -> !peer.isMemberOf(context.currentSet())));
     List<Peer> asked = peers.stream().limit(PEERS_ASKED).toList();
     asked.forEach(peer -> context.send(peer, ask));

@@ -23,7 +23,7 @@ import kestrel.protocol.wire.PeerId;
 
 /** N8: sends each follower the held heartbeats that it wants, and is not known to have. */
 public final class HeartbeatGossip {
-  private static final int KNOWN_PER_MEMBER = 4;
+  private static final int KNOWN_PER_MEMBER = 6;
 
   /** So many go to every follower, since nothing shows a peer that it has missed one. */
   private static final int FEW = 16;

@@ -122,6 +122,9 @@ public final class RecentTransactions {
         entry.holders.clear();
       }
       pooled.add(entry, nowMillis);
+    } else if (ranked.isReady() && !entry.rank.isReady()) {
+      // It is to be offered after the lower nonces that it has waited for (N9).
+      pooled.entries.putLast(transaction.shortId(), entry);
     }
     entry.rank = ranked;
     return entry;

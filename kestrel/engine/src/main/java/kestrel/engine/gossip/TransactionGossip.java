@@ -41,8 +41,8 @@ public final class TransactionGossip {
   private final Timer pushTimer;
   private final Timer sweepTimer;
   private final Timer repeatTimer;
-  private final List<Entry> unoffered = new ArrayList<>();
-  private final List<Entry> unpushed = new ArrayList<>();
+  private final SequencedSet<Entry> unoffered = new LinkedHashSet<>();
+  private final SequencedSet<Entry> unpushed = new LinkedHashSet<>();
   private final Map<Peer, TokenBucket> allowances = new HashMap<>();
 
   /** The peers that may want more of the pool than they have been offered. */
@@ -50,6 +50,9 @@ public final class TransactionGossip {
 
   /** For each peer whose allowance has run out, the best of what it was not given. */
   private final Map<Peer, Front> withheld = new HashMap<>();
+
+  /** When blocks, or this node, were last seen to have no room to spare. */
+  private long noRoomMillis = Long.MIN_VALUE;
 
   public TransactionGossip(PeerContext context, RecentTransactions recent) {
     this.context = context;
@@ -62,14 +65,24 @@ public final class TransactionGossip {
 
   public void pooled(Entry entry, boolean local) {
     entry.isForAll |= local;
-    (local ? unpushed : unoffered).add(entry);
+    (local ? unpushed : unoffered).addLast(entry);
     pace(local ? pushTimer : offerTimer);
+  }
+
+  /** N5: a node that turns this one away never says what it wants, but it still listens. */
+  public void welcome(Peer peer) {
+    if (context.isIgnored() && peer.wasDialled()) {
+      int most = Math.ceilDiv(context.params.maxTransactions(), 16);
+      List<Entry> ordered =
+          OfferOrder.of(recent.allPooled().stream().filter(this::isLeftOut).toList());
+      send(peer, ordered.stream().limit(most).toList());
+    }
   }
 
   public void wantsChanged(Peer peer, Wants before) {
     Wants now = peer.wants;
     if (now.leastPriority() instanceof Long least
-        && (!before.takes(least) || (now.offers() && !before.offers()))) {
+        && (!before.takesAllFrom(least) || (now.offers() && !before.offers()))) {
       owe(peer);
     }
   }
@@ -147,10 +160,14 @@ public final class TransactionGossip {
   /** What blocks had room for and did not take has probably not reached their authors. */
   private void repeatWhatIsLeftOver() {
     if (!context.load.blocksHaveRoom() || context.load.isShedding()) {
+      noRoomMillis = context.now();
       return;
     }
     boolean isAnyDue = false;
     for (Entry entry : recent.allPooled()) {
+      if (isLeftOut(entry)) {
+        context.noteIgnored();
+      }
       long waits = (2L << Math.min(entry.repeats, MAX_DOUBLINGS)) - 1;
       if (context.now() - entry.sinceMillis >= waits * context.slots(PeerContext.RETRY_SLOTS)) {
         entry.repeats++;
@@ -163,6 +180,13 @@ public final class TransactionGossip {
     if (isAnyDue) {
       context.peers().forEach(this::owe);
     }
+  }
+
+  private boolean isLeftOut(Entry entry) {
+    return entry.rank != null
+        && entry.rank.isReady()
+        && context.now() - Math.max(entry.sinceMillis, noRoomMillis)
+            >= context.slots(PeerContext.RETRY_SLOTS);
   }
 
   /** The first of these that the peer wants and lacks, as far as its allowance goes. */

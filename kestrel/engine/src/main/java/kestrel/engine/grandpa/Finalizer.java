@@ -91,6 +91,13 @@ public final class Finalizer {
 
   /** Rule 2. The justification is made now, because its votes may be dropped before it is used. */
   public boolean mark() {
+    for (Justification saved : votes.savedJustifications()) {
+      if (tree.live(saved.target()) instanceof LiveBlock target
+          && target.isInCurrentSet()
+          && marks.putIfAbsent(target, saved) == null) {
+        return true;
+      }
+    }
     for (long round : votes.rounds()) {
       if (votes.view(round).decision() instanceof Decision decision
           && !marks.containsKey(decision.block())) {
@@ -130,18 +137,17 @@ public final class Finalizer {
     return null;
   }
 
-  /** Moves F, and returns the position of its mark. */
-  public Position finish(HeaderAdmission placement) {
+  /** Moves F, and returns its mark. */
+  public Justification finish(HeaderAdmission placement) {
     LiveBlock block = requireNonNull(pending, "nothing is being finalized");
     Justification justification = requireNonNull(marks.get(block));
-    Position mark = new Position(checkpoint.setId(), justification.round());
     pending = null;
     checkpoint = checkpoint.movedTo(block.header);
     placement.afterFinalizing(tree.finalizeAt(block));
     marks.keySet().removeIf(marked -> tree.live(marked.header.id()) == null);
     alarmed.removeIf(hash -> tree.find(hash) == null);
     outbox.tell(new News.Finalized(checkpoint, justification));
-    return mark;
+    return justification;
   }
 
   /** D2. */

@@ -28,13 +28,18 @@ public record RoundState(
     if (ghost == null) {
       return withoutGhost(finalized, precommits.bestDecided());
     }
+    boolean prevotesSettled = areSettled(prevotes, ghost);
+    // Settled precommits alone would not last: F may move to a rival of the ghost, whose child a
+    // faulty member has precommitted. The prevotes for the old ghost still oppose that child.
+    boolean completable =
+        precommits.hasSeenQuorum() && (prevotesSettled || areSettled(precommits, ghost));
     return new RoundState(
         ghost,
         precommits.highestPossibleBelow(ghost),
         precommits.bestDecided(),
-        areSettled(prevotes, ghost),
+        prevotesSettled,
         ghost.votableChildren().stream().allMatch(c -> prevotes.opposing(c) > set.tolerated()),
-        areSettled(precommits, ghost));
+        completable);
   }
 
   private static boolean areSettled(VoteGraph votes, LiveBlock ghost) {

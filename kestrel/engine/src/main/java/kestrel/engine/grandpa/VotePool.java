@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import kestrel.crypto.Key;
@@ -18,6 +20,7 @@ import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.engine.api.News;
 import kestrel.engine.api.Outbox;
+import kestrel.engine.api.StartState;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.HeaderAdmission;
 import kestrel.engine.forkchoice.LiveBlock;
@@ -27,6 +30,8 @@ import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.Equivocation;
+import kestrel.protocol.vote.FinalityProof;
+import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
@@ -58,21 +63,28 @@ public final class VotePool {
   private final NavigableMap<Long, Round> rounds = new TreeMap<>();
   private ValidatorSet set;
   private Position position;
+  private FinalityProof proof;
+
+  /**
+   * The blocks that have an honest backer. It is worked out again when votes or the tree change.
+   */
+  private @Nullable Set<LiveBlock> backed;
+
+  private long backedAtVersion;
 
   /** S3.2: what an earlier run saved. */
   private final @Nullable SavedRounds saved;
 
   public VotePool(
-      ValidatorSet set,
-      Position position,
-      @Nullable SavedRounds saved,
+      StartState start,
       EngineLimits limits,
       BlockTree tree,
       HeaderAdmission placement,
       Outbox outbox) {
-    this.set = set;
-    this.position = position;
-    this.saved = saved;
+    this.set = start.finalized().set();
+    this.position = new Position(start.finalized().setId(), 1);
+    this.proof = start.proof();
+    this.saved = start.rounds();
     this.limits = limits;
     this.tree = tree;
     this.placement = placement;
@@ -136,11 +148,12 @@ public final class VotePool {
     boolean wasCredible = isCredible(ballot.position().round());
     Vote earlier = round.tally(ballot.kind()).add(set.indexOf(vote.voter()), vote);
     round.view = null;
+    backed = null;
     round.mustKeep |= own || isSaved(ballot.position().round());
     if (!wasCredible && isCredible(ballot.position().round())) {
       needOnlyWhatIsNamed();
     } else if (wasCredible) {
-      placement.needForVote(ballot.target());
+      placement.needed().addForVote(ballot.target());
     }
     outbox.tell(new News.VoteHeld(vote, own));
     if (earlier != null) {
@@ -184,9 +197,16 @@ public final class VotePool {
 
   /** Whether more than f members name this block or a descendant, in one round and kind. */
   public boolean hasHonestBacker(LiveBlock block) {
-    return rounds.values().stream()
-        .flatMap(round -> round.tallies.values().stream())
-        .anyMatch(tally -> hasHonestVoter(tally) && backers(tally, block) > set.tolerated());
+    if (backed == null || backedAtVersion != placement.version()) {
+      backed = new HashSet<>();
+      backedAtVersion = placement.version();
+      for (Round round : rounds.values()) {
+        for (Tally tally : round.tallies.values()) {
+          addBacked(tally, backed);
+        }
+      }
+    }
+    return backed.contains(block);
   }
 
   public SavedRounds save(long lastRound) {
@@ -194,7 +214,17 @@ public final class VotePool {
     for (Round round : rounds.headMap(lastRound, true).values()) {
       round.tallies.values().forEach(tally -> votes.addAll(tally.votes()));
     }
-    return new SavedRounds(tree.finalized().number(), position, List.copyOf(votes));
+    return new SavedRounds(tree.finalized().number(), position, List.copyOf(votes), proof);
+  }
+
+  /** Whether an earlier run had a higher F. A save would then lose the way back to it (S3.2). */
+  public boolean isBelowSaved() {
+    return saved != null && saved.finalizedNumber() > tree.finalized().number();
+  }
+
+  /** Those by which an earlier run came to an F that this one has yet to reach. */
+  List<Justification> savedJustifications() {
+    return isBelowSaved() ? requireNonNull(saved).proof().justifications() : List.of();
   }
 
   /** The votes that an earlier run saved, if they are of the current set. */
@@ -206,9 +236,7 @@ public final class VotePool {
 
   /** The round that an earlier run had reached, once F is as high as it was then. Otherwise 0. */
   public long savedRound() {
-    return saved != null
-            && saved.position().setId() == position.setId()
-            && saved.finalizedNumber() <= tree.finalized().number()
+    return saved != null && saved.position().setId() == position.setId() && !isBelowSaved()
         ? saved.position().round()
         : 0;
   }
@@ -236,6 +264,12 @@ public final class VotePool {
   public void enterRound(long round) {
     position = new Position(position.setId(), round);
     rounds.headMap(round - 1).clear();
+    needOnlyWhatIsNamed();
+  }
+
+  /** F has moved, which also brings more votes within reach. */
+  public void noteFinalized(Justification mark) {
+    proof = proof.movedTo(tree.finalized().header, mark);
     needOnlyWhatIsNamed();
   }
 
@@ -276,9 +310,9 @@ public final class VotePool {
     return rounds.tailMap(position.round() + 1, false);
   }
 
-  /** Also for when F has moved, which brings more votes within reach. */
-  public void needOnlyWhatIsNamed() {
-    placement.needOnlyForVotes(named());
+  private void needOnlyWhatIsNamed() {
+    backed = null;
+    placement.needed().keepOnlyForVotes(named());
   }
 
   /**
@@ -295,14 +329,22 @@ public final class VotePool {
     return tally.voterCount() > set.tolerated();
   }
 
-  private int backers(Tally tally, LiveBlock block) {
-    BitSet members = new BitSet();
-    for (TargetVotes target : tally.targets()) {
-      if (tree.live(target.ballot().target()) instanceof LiveBlock named
-          && named.isAtOrAbove(block)) {
-        members.or(target.members());
+  /** Hands each block's backers down to its parent, from the highest block to F. */
+  private void addBacked(Tally tally, Set<LiveBlock> found) {
+    NavigableMap<LiveBlock, BitSet> backers = new TreeMap<>(LiveBlock.BEST_FIRST);
+    for (TargetVotes target : hasHonestVoter(tally) ? tally.targets() : List.<TargetVotes>of()) {
+      if (tree.live(target.ballot().target()) instanceof LiveBlock named) {
+        backers.computeIfAbsent(named, _ -> new BitSet()).or(target.members());
       }
     }
-    return members.cardinality();
+    while (backers.pollFirstEntry() instanceof Map.Entry<LiveBlock, BitSet> highest) {
+      LiveBlock block = highest.getKey();
+      if (highest.getValue().cardinality() > set.tolerated()) {
+        found.add(block);
+      }
+      if (!block.isFinalized()) {
+        backers.computeIfAbsent(block.parent(), _ -> new BitSet()).or(highest.getValue());
+      }
+    }
   }
 }

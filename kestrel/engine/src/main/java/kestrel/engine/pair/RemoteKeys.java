@@ -29,6 +29,7 @@ import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.pair.SignerMessage.Answer;
 import kestrel.protocol.pair.SignerMessage.Ask;
+import kestrel.protocol.pair.SignerMessage.Heard;
 import kestrel.protocol.pair.SignerMessage.Keys;
 import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Rejoined;
@@ -47,6 +48,7 @@ import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.protocol.wire.Hello;
 import org.jspecify.annotations.Nullable;
@@ -72,12 +74,18 @@ public final class RemoteKeys implements KeyHolder {
   private final PartnerWishes answers;
   private final Map<Key, SharedValidator> keys = new TreeMap<>();
   private final Map<Long, Consumer<Signature>> unanswered = new BoundedMap<>(MAX_UNANSWERED);
+
+  /** The heartbeats that the signer has been asked about, and those that it did not sign (G8.1). */
+  private final Set<Beat> heard = BoundedMap.newSet(MAX_UNANSWERED);
+
+  private final Set<Beat> strangers = BoundedMap.newSet(MAX_UNANSWERED);
   private Arrivals arrivals = Arrivals.NONE;
   private List<Key> provedKeys = List.of();
   private Challenge run = Challenge.NONE;
   private long nextId;
   private long wishSlot;
   private Position notedPosition = Position.ZERO;
+  private Hash wishedHead = Hash.ZERO;
 
   /**
    * @param identity the key by which peers know this node (N1)
@@ -151,6 +159,7 @@ public final class RemoteKeys implements KeyHolder {
           waiter.accept(signature);
         }
       }
+      case Heard(Beat beat) -> strangers.add(beat);
       case Ask ask -> asks.answer(ask);
       case ShowBlock(Block block) -> shown(block);
       case ShowVotes(List<Vote> shown) -> asks.check(shown);
@@ -169,15 +178,17 @@ public final class RemoteKeys implements KeyHolder {
     }
     List<Key> held = told.keys().stream().map(Keys.Trust::key).toList();
     keys.keySet().retainAll(Set.copyOf(held));
-    long gossipMillis = parts.genesis().params().gossipMillis();
     for (Keys.Trust each : told.keys()) {
-      keys.computeIfAbsent(each.key(), key -> new SharedValidator(key, gossipMillis))
+      keys.computeIfAbsent(
+              each.key(),
+              key -> new SharedValidator(key, parts.genesis().params(), strangers::contains))
           .adopt(each.trusted(), isNewRun);
     }
     parts.keys().replace(keys.values());
     notedPosition = Position.ZERO;
     if (session.open(connection)) {
       drafting.draftAgain();
+      heard.clear();
       votes.save(Long.MAX_VALUE).votes().forEach(vote -> noteHeld(vote, false));
       askForProofs(held);
     }
@@ -248,7 +259,7 @@ public final class RemoteKeys implements KeyHolder {
       answers.noteFault(block.hash(), rule);
       return;
     }
-    parts.placement().need(block.header().id());
+    parts.placement().needed().add(block.header().id());
     if (tree.find(block.header().parentHash()) == null) {
       arrivals.headers().add(block.header());
     } else {
@@ -258,9 +269,15 @@ public final class RemoteKeys implements KeyHolder {
 
   // The rules.
 
-  /** The rules that sign read the logs, and wish once a slot. */
+  /** The rules that sign read the logs, and wish once a slot. Any seal may be the partner's. */
   @Override
   public void beforeRules(List<HeaderAdmission.Seal> freshSeals) {
+    for (Beat beat : parts.keys().beatsFromElsewhere()) {
+      if (heard.add(beat)) {
+        session.send(new Heard(beat));
+      }
+    }
+    parts.keys().contest(List.of());
     if (wishSlot != parts.clock().slot()) {
       wishSlot = parts.clock().slot();
       wishAgain();
@@ -278,11 +295,25 @@ public final class RemoteKeys implements KeyHolder {
       session.diverge();
     } else {
       answers.giveWhatIsDue(voter);
+      wishForHead();
       drafting.concedeIfBeaten();
       asks.sendWhatIsDue();
       screen.advance();
     }
     session.tellProgress();
+  }
+
+  /**
+   * G2: only a wish shows that the partner is hung, or makes it ask for what it lacks. So the head
+   * is put to it with no key, also when the keys have no vote to cast, or none so high.
+   */
+  private void wishForHead() {
+    Header head = tree.head().header;
+    if (!head.hash().equals(wishedHead) && parts.progress().isCaughtUp()) {
+      wishedHead = head.hash();
+      Ballot ballot = new Ballot(votes.position(), VoteKind.PROPOSAL, head.id());
+      session.send(new Wish.ToVote(ballot, List.of()));
+    }
   }
 
   @Override

@@ -60,7 +60,7 @@ final class Screen {
   private boolean wasDraftScreened;
   private long believedUntilMillis;
 
-  /** Halved when a draft of cleared transactions is refused, and doubled when one is sealed. */
+  /** Halved each time that a draft of cleared transactions is refused, until one is sealed. */
   private int limit;
 
   private boolean isAnsweringPartner;
@@ -73,7 +73,7 @@ final class Screen {
 
   /** A partner that is back may have been patched, and one that stays away disputes nothing. */
   void noteChange(Pair before, Pair now) {
-    boolean isBack = now.partner() == Partner.PRESENT && before.partner() != Partner.PRESENT;
+    boolean isBack = now.partner().areBothPresent() && !before.partner().areBothPresent();
     boolean isOver = now.partner() == Partner.ABSENT && !now.isInDispute();
     if (isBack
         || isOver
@@ -137,7 +137,7 @@ final class Screen {
     if (body.transactions().stream().anyMatch(each -> isBarred(each.hash()))) {
       believedUntilMillis = 0;
     }
-    limit = Math.min(2 * limit + 1, params.maxTransactions());
+    limit = params.maxTransactions();
   }
 
   // The rounds.
@@ -260,7 +260,7 @@ final class Screen {
   }
 
   private static boolean isOn(Pair pair) {
-    return pair.isInDispute() && pair.partner() == Partner.PRESENT;
+    return pair.isInDispute() && pair.partner().areBothPresent();
   }
 
   private long nowMillis() {

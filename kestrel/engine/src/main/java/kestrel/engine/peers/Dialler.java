@@ -98,12 +98,26 @@ final class Dialler {
       spreadInSlot = slot;
       dialAnotherHost();
     }
-    if (room.isStalled() && slot != healedInSlot) {
+    if (room.needsOtherPeers() && slot != healedInSlot) {
       healedInSlot = slot;
-      List<AddressBook.Entry> choices = unconnected();
-      if (!choices.isEmpty()) {
-        dial(draw(choices));
-      }
+      dialSomeoneNew();
+    }
+  }
+
+  /**
+   * Strangers can answer at any number of addresses, but not as a boot node or a member. Hints of
+   * members may be false, so they have only some of the other draws.
+   */
+  private void dialSomeoneNew() {
+    List<AddressBook.Entry> choices = unconnected();
+    if (context.random.nextBoolean()) {
+      choices.removeIf(entry -> !entry.isBoot && entry.validator == null);
+    }
+    if (choices.isEmpty()) {
+      choices = unconnected();
+    }
+    if (!choices.isEmpty()) {
+      dial(draw(choices, entry -> entry.isBoot || (entry.isProved && entry.validator != null)));
     }
   }
 
@@ -154,18 +168,15 @@ final class Dialler {
       if (choices.isEmpty()) {
         return true;
       }
-      dial(draw(choices));
+      dial(draw(choices, entry -> entry.isBoot || entry.isProved));
     }
     return false;
   }
 
-  /**
-   * Takes one out. Half the draws are among the boot nodes and the addresses that have worked, so
-   * that no amount of hearsay hides those.
-   */
-  private AddressBook.Entry draw(List<AddressBook.Entry> choices) {
-    List<AddressBook.Entry> known =
-        choices.stream().filter(entry -> entry.isBoot || entry.isProved).toList();
+  /** Takes one out. Half the draws are among the known ones, so that no hearsay hides those. */
+  private AddressBook.Entry draw(
+      List<AddressBook.Entry> choices, Predicate<AddressBook.Entry> isKnown) {
+    List<AddressBook.Entry> known = choices.stream().filter(isKnown).toList();
     AddressBook.Entry entry =
         context.pick(known.isEmpty() || context.random.nextBoolean() ? choices : known);
     choices.remove(entry);

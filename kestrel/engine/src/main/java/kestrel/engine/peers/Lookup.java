@@ -46,6 +46,7 @@ public final class Lookup {
   private final Timer timer;
   private final SequencedSet<Peer> tried = new LinkedHashSet<>();
   private final List<Turn> open = new ArrayList<>();
+  private final long begunMillis;
   private long startMillis = Long.MIN_VALUE;
   private long firstTimeoutMillis = Long.MAX_VALUE;
   private long retryMillis;
@@ -56,7 +57,12 @@ public final class Lookup {
     this.context = context;
     this.timer = timer;
     this.retryMillis = context.now() + context.slots(1);
+    this.begunMillis = context.now();
     this.idleSinceMillis = context.now();
+  }
+
+  public long ageMillis() {
+    return context.now() - begunMillis;
   }
 
   /** When it began or last asked. Lookups that compete for requests must go by this, or starve. */

@@ -69,6 +69,9 @@ public final class Peer {
   /** For how many periods of T this node has listened and heard nothing from it. */
   public int silentBeats;
 
+  /** Whether it has sent a challenge that this node has yet to fold (N12). */
+  public boolean awaitsFold;
+
   long pausedUntilMillis = Long.MIN_VALUE;
 
   /** How far its wall clock was ahead of this node's timer, by its last Status that said. */
@@ -117,6 +120,10 @@ public final class Peer {
   /** Whether it has probably gone, or been cut off, though it is too soon to close. */
   public boolean isQuiet() {
     return silentBeats >= QUIET_BEATS;
+  }
+
+  public boolean wasDialled() {
+    return dialled != null;
   }
 
   /** N14: whether it is a peer that nobody can become just by connecting. */

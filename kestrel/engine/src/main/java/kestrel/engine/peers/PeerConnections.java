@@ -308,7 +308,10 @@ public final class PeerConnections {
     if (peer.isActive()) {
       return;
     }
-    long dueMillis = peer.isLeaving() ? peer.closeMillis : peer.connectedMillis + GREETING_MILLIS;
+    // A node that finds room nowhere could otherwise never catch up (N5).
+    long foldMillis = peer.awaitsFold ? context.slots(1) : 0;
+    long dueMillis =
+        peer.isLeaving() ? peer.closeMillis + foldMillis : peer.connectedMillis + GREETING_MILLIS;
     String reason = peer.isLeaving() ? peer.closeReason : "it did not finish its greeting";
     if (context.now() >= dueMillis) {
       close(peer, reason);

@@ -51,6 +51,8 @@ public final class PeerContext {
   /** Until then the node follows votes for the sake of its clients. */
   private long watchedUntilMillis = Long.MIN_VALUE;
 
+  private long ignoredUntilMillis = Long.MIN_VALUE;
+
   public PeerContext(Consensus consensus, NetworkSettings settings, RandomGenerator random) {
     this.consensus = consensus;
     this.settings = settings;
@@ -102,6 +104,16 @@ public final class PeerContext {
    */
   public void clientSubmitted() {
     watchedUntilMillis = nowMillis + slots(WATCHED_SLOTS);
+  }
+
+  /** N5: blocks keep leaving out its challenge, or a pooled transaction. Noted once a slot. */
+  public void noteIgnored() {
+    ignoredUntilMillis = nowMillis + slots(2);
+  }
+
+  /** Whether the chain itself shows that this node's peers may pass on nothing that it says. */
+  public boolean isIgnored() {
+    return nowMillis < ignoredUntilMillis && slot() >= RETRY_SLOTS;
   }
 
   public boolean followsVotes() {

@@ -16,7 +16,8 @@ final class PeerSlots {
   private static final int TURN_SLOTS = 5;
 
   private final PeerContext context;
-  private long madeRoomInSlot = -1;
+  private long madeRoomForCallerInSlot = -1;
+  private long madeRoomForDialInSlot = -1;
   private Position position = Position.ZERO;
   private long movedMillis;
 
@@ -56,6 +57,11 @@ final class PeerSlots {
             && context.now() - movedMillis >= context.slots(PeerContext.RETRY_SLOTS));
   }
 
+  /** Whether the node dials someone new each slot, room or not (N5). */
+  boolean needsOtherPeers() {
+    return isStalled() || context.isIgnored();
+  }
+
   /** The place that there is for a newcomer, which is {@code LEAVING} if there is none. */
   Peer.Standing placeFor(Peer newcomer) {
     if (ownSets().stream().anyMatch(newcomer::isMemberOf) && hasReservedPlace(newcomer)) {
@@ -72,12 +78,11 @@ final class PeerSlots {
 
   /**
    * A peer whose place the newcomer can have: the newest of a subnet or address that has more than
-   * its share; during a stall and at most once a slot, a random one; or else the newest caller,
-   * once that has had its turn, unless that would favour a subnet. So a network that is full shuts
-   * nobody out, and yet callers cannot push out those that came before them.
+   * its share; a random one, if this node needs others; or else the newest caller, once that has
+   * had its turn, unless that would favour a subnet. So a network that is full shuts nobody out,
+   * and yet callers cannot push out those that came before them.
    */
   @Nullable Peer victimFor(Peer newcomer) {
-
     if (isUnwelcome(newcomer)) {
       return null;
     }
@@ -86,18 +91,30 @@ final class PeerSlots {
     if (!crowd.isEmpty()) {
       return crowd.getLast();
     }
-    long slot = context.slot();
     if (rivals.isEmpty()) {
       return null;
     }
-    if (isStalled() && slot != madeRoomInSlot) {
-      madeRoomInSlot = slot;
+    if (makesRoomFor(newcomer)) {
       return context.pick(rivals);
     }
     Peer newest = rivals.getLast();
     boolean hasHadTurn = context.now() - newest.connectedMillis >= context.slots(TURN_SLOTS);
     boolean keepsSharesEven = Crowds.canReplace(newcomer.origin, newest.origin, rivals);
     return newcomer.dialled == null && hasHadTurn && keepsSharesEven ? newest : null;
+  }
+
+  /** Once a slot each way, so that callers cannot use up the room for the node's own dial. */
+  private boolean makesRoomFor(Peer newcomer) {
+    long slot = context.slot();
+    if (newcomer.dialled == null && isStalled() && slot != madeRoomForCallerInSlot) {
+      madeRoomForCallerInSlot = slot;
+      return true;
+    }
+    if (newcomer.dialled != null && needsOtherPeers() && slot != madeRoomForDialInSlot) {
+      madeRoomForDialInSlot = slot;
+      return true;
+    }
+    return false;
   }
 
   /** The peers in reserved places that no longer share a set with this node. */

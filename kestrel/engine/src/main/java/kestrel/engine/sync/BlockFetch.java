@@ -2,6 +2,7 @@ package kestrel.engine.sync;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.engine.consensus.Consensus;
 import kestrel.engine.peers.Lookup;
@@ -158,25 +160,41 @@ final class BlockFetch {
    * that nobody backs take turns, a slot each, so that none is left out for good (N14).
    */
   private List<Header> bodiesInTurn(long horizon) {
-    List<Header> all = new ArrayList<>(consensus.missingBodies(Integer.MAX_VALUE));
+    List<Header> all = new ArrayList<>(consensus.missingBodies());
     all.removeIf(header -> header.number() > horizon);
     long turns = Math.ceilDiv(all.size(), BODIES_PER_TURN);
     long slot = consensus.clock().slot();
+    Set<Header> newest = turns == 1 ? Set.of() : lastWanted(all);
     List<Header> urgent = new ArrayList<>();
+    List<Header> beforeTurn = new ArrayList<>();
     List<Header> inTurn = new ArrayList<>();
     for (Header header : all) {
       if (turns == 1 || header.slot() >= slot - 1 || consensus.isBacked(header.hash())) {
+
         urgent.add(header);
+      } else if (newest.contains(header)) {
+        beforeTurn.add(header);
       } else if (Math.floorMod(header.hash().w0() + slot, turns) == 0) {
         inTurn.add(header);
       }
     }
     Comparator<Header> longestIdle =
         Comparator.comparingLong(header -> lookupOfBody(header.hash()).idleSinceMillis());
-    urgent.sort(longestIdle);
-    inTurn.sort(longestIdle);
-    urgent.addAll(inTurn);
-    return urgent;
+    return Stream.of(urgent, beforeTurn, inTurn)
+        .flatMap(part -> part.stream().sorted(longestIdle))
+        .toList();
+  }
+
+  /**
+   * A fork's bodies come to be wanted an epoch at a time, as its authors are proven. If each epoch
+   * waited for its turn, catching up would hardly outrun the chain.
+   */
+  private Set<Header> lastWanted(List<Header> missing) {
+    return missing.stream()
+        .filter(header -> lookupOfBody(header.hash()).ageMillis() < context.slots(1))
+        .sorted(Comparator.comparingLong(header -> lookupOfBody(header.hash()).ageMillis()))
+        .limit(BODY_LOOKAHEAD)
+        .collect(toSet());
   }
 
   /** A second try is for one block alone, or a child that nobody has would hide its parent. */

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** S7: the latest heartbeats of each member of the current set. */
 public final class HeartbeatPool {
-  /** So that a key which is in two places shows in both. */
-  private static final int PER_MEMBER = 2;
+  /** So that a key which is in two places shows in both, though one is a pair of nodes. */
+  private static final int PER_MEMBER = 3;
 
   /** Or one signed by a clock that was far ahead would go on leading others there. */
   private static final int KEPT_SLOTS = 4;
@@ -191,7 +191,7 @@ public final class HeartbeatPool {
             || (clock.isLed() && beat.slot() >= clock.finalizedSlot()));
   }
 
-  private boolean agrees(Beat beat) {
+  boolean agrees(Beat beat) {
     return Math.abs(beat.slot() - clock.slot()) <= nearSlots;
   }
 

@@ -51,11 +51,11 @@ public final class HeartbeatSender {
 
   /** F9's Beat. */
   public boolean beat() {
-    long slot = clock.slot();
     boolean any = false;
-    List<LocalValidator> members = slot < 0 ? List.of() : keys.members();
+    List<LocalValidator> members = clock.slot() < 0 ? List.of() : keys.members();
     for (LocalValidator own : members) {
-      Challenge carried = dueChallenge(own, members.getFirst());
+      long slot = slotFor(own);
+      Challenge carried = own.lastBeatSlot == slot ? null : dueChallenge(own, members.getFirst());
       if (carried != null) {
         Beat beat =
             new Beat(votes.position(), slot, tree.head().header.hash(), carried, own.standing());
@@ -72,12 +72,27 @@ public final class HeartbeatSender {
     return params.slotStartMillis(clock.slot()) + params.slotMillis() / 2;
   }
 
+  /** The heartbeat of a twin whose clock is ahead would hide an answer of a lower slot (S7.2). */
+  private long slotFor(LocalValidator own) {
+    long latest = params.slotAt(clock.nowMillis() + SlotClock.CLOCK_ERROR_MILLIS);
+    long slot = clock.slot();
+    for (Beat held : heartbeats.of(own.key)) {
+      if (held.slot() > slot && held.slot() <= latest && own.mustAnswer(held)) {
+        slot = held.slot();
+      }
+    }
+    return slot;
+  }
+
   /** Null if the key is not to beat now. */
   private @Nullable Challenge dueChallenge(LocalValidator own, LocalValidator lowest) {
-    if (own.lastBeatSlot == clock.slot() || clock.timerMillis() < own.twins.mayBeatMillis()) {
+    if (clock.timerMillis() < own.twins.mayBeatMillis()) {
       return null;
     }
-    if (own == lowest && fold instanceof Challenge carried) {
+    // A later one could miss the next block, and would be too old for the one after (B7).
+    boolean isInTime =
+        clock.nowMillis() < params.slotStartMillis(clock.slot() + 1) - params.gossipMillis();
+    if (own == lowest && isInTime && fold instanceof Challenge carried) {
       fold = null;
       return carried;
     }

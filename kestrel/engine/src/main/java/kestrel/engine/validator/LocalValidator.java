@@ -1,6 +1,7 @@
 package kestrel.engine.validator;
 
 import kestrel.crypto.Key;
+import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Ballot;
@@ -26,11 +27,10 @@ public sealed class LocalValidator permits SharedValidator {
   /** Negative until its first heartbeat. */
   long lastBeatSlot = -1;
 
-  LocalValidator(SigningLog log, long gossipMillis) {
-
+  LocalValidator(SigningLog log, ChainParams params) {
     this.key = log.key();
     this.log = log;
-    this.twins = new TwinWatch(gossipMillis);
+    this.twins = new TwinWatch(params);
   }
 
   Beat.Standing standing() {
@@ -48,6 +48,11 @@ public sealed class LocalValidator permits SharedValidator {
   /** S3.1. */
   boolean mayCast(Ballot ballot) {
     return log.maySign(ballot.position(), ballot.kind());
+  }
+
+  /** G8.1: a partner's heartbeat is no sign of a twin. A key that the node holds has no partner. */
+  boolean mayBePartners(Beat beat) {
+    return false;
   }
 
   /** S6.3. */

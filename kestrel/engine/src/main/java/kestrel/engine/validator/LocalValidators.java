@@ -51,6 +51,7 @@ public final class LocalValidators {
   /** The blocks above F that this process has sealed. */
   private final Set<Header> ownSeals = new HashSet<>();
 
+  private final long startedMillis;
   private boolean failed;
 
   public LocalValidators(
@@ -68,9 +69,8 @@ public final class LocalValidators {
     this.votes = votes;
     this.heartbeats = heartbeats;
     this.writes = writes;
-    start
-        .logs()
-        .forEach(log -> keys.put(log.key(), new LocalValidator(log, params.gossipMillis())));
+    this.startedMillis = clock.timerMillis();
+    start.logs().forEach(log -> keys.put(log.key(), new LocalValidator(log, params)));
     if (start.launch()) {
       keys.values().forEach(this::launch);
     }
@@ -132,6 +132,9 @@ public final class LocalValidators {
     if (own == null || failed || own.contested || !own.log.trusted() || !own.log.maySeal(slot)) {
       return false;
     }
+    if (mayHaveBegunBeforeStart(slot)) {
+      return false;
+    }
     if (!hasListened(own) && !foreignBeats(own).isEmpty()) {
       return false;
     }
@@ -146,6 +149,12 @@ public final class LocalValidators {
         && !(clock.isLed() && progress.slotsSinceFinality() >= LED_ALONE_SLOTS)
         && !(tree.finalized().number() == 0 && slot > LED_ALONE_SLOTS)
         && isBorneOut(slot);
+  }
+
+  /** An earlier run may have sealed such a slot, which a rolled-back log would not show (S4). */
+  private boolean mayHaveBegunBeforeStart(long slot) {
+    long slotAgeMillis = clock.nowMillis() - params.slotStartMillis(slot);
+    return clock.timerMillis() - startedMillis < SlotClock.CLOCK_ERROR_MILLIS + slotAgeMillis;
   }
 
   /** S4: whether the slot is near enough to the confirmed clock. */
@@ -219,7 +228,9 @@ public final class LocalValidators {
   /** S6: whatever a key signed about a fresh block, no earlier run of this node can have signed. */
   public void contest(List<HeaderAdmission.Seal> freshSeals) {
     for (LocalValidator own : active()) {
-      foreignBeats(own).forEach(own.twins::noteForeign);
+      heartbeats.of(own.key).stream()
+          .filter(held -> heartbeats.agrees(held) && !own.mayBePartners(held))
+          .forEach(own.twins::noteAgreeing);
       boolean voted = own.twins.hasForeignFreshVote(votes, tree);
       boolean sealed =
           freshSeals.stream()
@@ -231,6 +242,13 @@ public final class LocalValidators {
         own.contested = true;
       }
     }
+  }
+
+  /** G8.1: what the keys have said in held heartbeats that this process did not ask for. */
+  public List<Beat> beatsFromElsewhere() {
+    return active().stream()
+        .flatMap(own -> heartbeats.of(own.key).stream().filter(beat -> !own.twins.hasSigned(beat)))
+        .toList();
   }
 
   /** S8. */

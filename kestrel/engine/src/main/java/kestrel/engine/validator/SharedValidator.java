@@ -3,7 +3,9 @@ package kestrel.engine.validator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import kestrel.crypto.Key;
+import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Ballot;
@@ -17,8 +19,12 @@ public final class SharedValidator extends LocalValidator {
   /** What this node has wished for since it last had a reason to wish again. */
   private final Set<Ballot> wished = new HashSet<>();
 
-  public SharedValidator(Key key, long gossipMillis) {
-    super(SigningLog.empty(key, false), gossipMillis);
+  /** Only the signer can tell a twin's heartbeat from the partner's (G8.1). */
+  private final Predicate<Beat> isStrangers;
+
+  public SharedValidator(Key key, ChainParams params, Predicate<Beat> isStrangers) {
+    super(SigningLog.empty(key, false), params);
+    this.isStrangers = isStrangers;
   }
 
   public boolean isVoting() {
@@ -29,6 +35,7 @@ public final class SharedValidator extends LocalValidator {
   public void adopt(boolean isTrusted, boolean isNewRun) {
     if (isNewRun) {
       setVoting(false);
+      twins.listenAgain();
     }
     log = log.withTrust(isTrusted);
   }
@@ -55,15 +62,19 @@ public final class SharedValidator extends LocalValidator {
     return super.mayCast(ballot) && !wished.contains(ballot);
   }
 
-  /** The partner's heartbeats are no sign of a twin. */
   @Override
   boolean mustAnswer(Beat beat) {
-    return false;
+    return isStrangers.test(beat) && super.mustAnswer(beat);
+  }
+
+  @Override
+  boolean mayBePartners(Beat beat) {
+    return !isStrangers.test(beat) && !twins.hasSigned(beat);
   }
 
   @Override
   boolean isForeign(Beat beat) {
-    return false;
+    return isStrangers.test(beat) && super.isForeign(beat);
   }
 
   @Override

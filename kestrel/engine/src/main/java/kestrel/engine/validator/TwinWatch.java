@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.grandpa.VotePool;
+import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.wire.BoundedMap;
@@ -22,7 +23,7 @@ final class TwinWatch {
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
   private static final int REMEMBERED_BEATS = 64;
 
-  private final long gossipMillis;
+  private final ChainParams params;
 
   /** The key's held votes that its log did not know. */
   private final List<Ballot> unknownVotes = new ArrayList<>();
@@ -33,14 +34,17 @@ final class TwinWatch {
   /** Its latest, whether or not it has acted. */
   private final Set<Beat> recentBeats = BoundedMap.newSet(REMEMBERED_BEATS);
 
+  /** The one that showed the key, and those since, until it has acted. */
+  private final Set<Beat> beatsSinceShown = new HashSet<>();
+
   private long shownMillis = NEVER;
-  private long shownSlot = -1;
+  private long shownSlot = Long.MAX_VALUE;
   private boolean hasActed;
   private long joinedSetId;
   private long joinedMillis = LONG_AGO;
 
-  TwinWatch(long gossipMillis) {
-    this.gossipMillis = gossipMillis;
+  TwinWatch(ChainParams params) {
+    this.params = params;
   }
 
   /** At a launch the first block should not have to wait. */
@@ -50,16 +54,20 @@ final class TwinWatch {
 
   /** The key has joined or left the set. A twin could have been started unseen while it was out. */
   void startOver(long setId, long timerMillis) {
-    shownMillis = NEVER;
-    hasActed = false;
-    beats.clear();
+    listenAgain();
     joinedSetId = setId;
     joinedMillis = timerMillis;
   }
 
+  void listenAgain() {
+    shownMillis = NEVER;
+    hasActed = false;
+    beats.clear();
+  }
+
   /** Peers ignore a new member's heartbeat until they have entered its set. */
   long mayBeatMillis() {
-    return joinedMillis + gossipMillis;
+    return joinedMillis + params.gossipMillis();
   }
 
   boolean hasShownItself() {
@@ -67,23 +75,25 @@ final class TwinWatch {
   }
 
   long listenedMillis() {
-    return shownMillis + 2 * gossipMillis;
+    return shownMillis + 2 * params.gossipMillis();
   }
 
   void noteBeat(Beat beat, boolean isHeadFresh, long timerMillis) {
     recentBeats.add(beat);
-    if (!hasActed) {
-      beats.add(beat);
-    }
     if (isHeadFresh && !hasShownItself()) {
       shownMillis = timerMillis;
       shownSlot = beat.slot();
+      beatsSinceShown.clear();
+    }
+    if (!hasActed) {
+      beats.add(beat);
+      beatsSinceShown.add(beat);
     }
   }
 
-  /** A twin that has beaten in the same slot cannot answer until the next. */
-  void noteForeign(Beat beat) {
-    if (beat.slot() == shownSlot) {
+  /** One of the same or a later slot may have hidden the key's own, or a twin's answer (S7.2). */
+  void noteAgreeing(Beat held) {
+    if (!hasActed && held.slot() >= shownSlot && !beatsSinceShown.contains(held)) {
       shownMillis = NEVER;
     }
   }
@@ -91,6 +101,7 @@ final class TwinWatch {
   /** The key signs a vote or a seal. Of two processes, the one that is at work carries on. */
   void noteActed() {
     hasActed = true;
+    beatsSinceShown.clear();
     beats.clear();
   }
 

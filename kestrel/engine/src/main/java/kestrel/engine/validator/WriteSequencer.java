@@ -53,8 +53,9 @@ public final class WriteSequencer {
     }
     batch = List.copyOf(queued);
     queued.clear();
-    if (batch.stream()
-        .anyMatch(o -> o instanceof SigningRequest.Cast || o instanceof SigningRequest.Trust)) {
+    if (!votes.isBelowSaved()
+        && batch.stream()
+            .anyMatch(o -> o instanceof SigningRequest.Cast || o instanceof SigningRequest.Trust)) {
       move(State.IDLE, State.PERSISTING);
       outbox.ask(saved.persist(votes.save(votes.position().round()), namedBlocks()));
     } else {

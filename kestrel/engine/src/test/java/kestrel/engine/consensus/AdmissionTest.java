@@ -239,15 +239,15 @@ class AdmissionTest {
     HeaderAdmission placement = story.parts.placement();
     Header saved = story.block(first, 2);
     Header named = story.block(first, 3);
-    placement.keep(first);
-    placement.keep(saved);
+    placement.needed().addSaved(first);
+    placement.needed().addSaved(saved);
     story.finalizeBy(first, 0, 1, 2);
-    placement.needForVote(named.id());
+    placement.needed().addForVote(named.id());
 
-    placement.needOnlyForVotes(List.of());
+    placement.needed().keepOnlyForVotes(List.of());
 
     assertThat(List.of(first, saved, named))
-        .filteredOn(header -> placement.isNeeded(header.id()))
+        .filteredOn(header -> placement.needed().contains(header.id()))
         .containsExactly(saved);
   }
 
@@ -281,18 +281,18 @@ class AdmissionTest {
   void beyondAVotesReachTheNeededOutlastTheSpareAndTheSavedOutlastAll() {
     HeaderAdmission placement = story.parts.placement();
     List<Header> both = farOrphans(0, 2);
-    placement.keep(both.getFirst());
-    placement.need(both.getLast().id());
+    placement.needed().addSaved(both.getFirst());
+    placement.needed().add(both.getLast().id());
     place(placement, both);
 
     place(placement, farOrphans(2, 100));
     assertThat(held(both)).isEqualTo(both);
 
     List<Header> needed = farOrphans(100, 200);
-    needed.forEach(header -> placement.need(header.id()));
+    needed.forEach(header -> placement.needed().add(header.id()));
     place(placement, needed);
     assertThat(held(both)).containsExactly(both.getFirst());
-    assertThat(placement.isNeeded(both.getLast().parentId())).isFalse();
+    assertThat(placement.needed().contains(both.getLast().parentId())).isFalse();
   }
 
   @Test
@@ -334,14 +334,14 @@ class AdmissionTest {
     assertThat(Ballot.REACH_BYTES / heavy.getFirst().size()).isEqualTo(3);
     place(placement, heavy);
 
-    placement.needForVote(far);
-    placement.needForVote(heavy.getLast().id());
+    placement.needed().addForVote(far);
+    placement.needed().addForVote(heavy.getLast().id());
 
-    assertThat(placement.isNeeded(far)).isFalse();
+    assertThat(placement.needed().contains(far)).isFalse();
     assertThat(heavy)
-        .filteredOn(header -> !placement.isNeeded(header.id()))
+        .filteredOn(header -> !placement.needed().contains(header.id()))
         .containsExactly(heavy.getFirst());
-    placement.need(far);
+    placement.needed().add(far);
     assertThat(placement.missingHeaders()).doesNotContain(far);
   }
 
@@ -381,6 +381,60 @@ class AdmissionTest {
 
     assertThat(story.node.statusOf(child.hash())).isEqualTo(BlockStatus.DEAD);
     assertThat(story.parts.placement().standIn(child.id())).isNull();
+  }
+
+  @Test
+  void theDeadAncestorsOfAVotesTargetOutlastAnyBudget() {
+    story.finalizeBy(first, 0, 1, 2);
+    Header parent = story.headerOnly(story.block(surplus, 2));
+    Header child = story.headerOnly(story.block(parent, 3));
+    story.prevote(child, 0);
+
+    Stream.generate(() -> story.block(surplus, 2)).limit(200).forEach(story::headerOnly);
+
+    assertThat(story.node.liveAndDeadHeaders()).contains(parent, child);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, 3, false, false, true",
+    "true, 10, false, false, false",
+    "true, 3, true, false, false",
+    "true, 3, false, true, false",
+    "false, 10, true, true, true"
+  })
+  void aCrowdedTreeTakesSurplusAncestorsOnlyWithinAVotesReachAndUnderAProvenSet(
+      boolean isCrowded,
+      int ancestors,
+      boolean baseAnnounces,
+      boolean theyAnnounce,
+      boolean takes) {
+    Story heavy = new Story(new EngineLimits(isCrowded ? 400_000 : 4_000_000, 1, 4), 4);
+    heavy.atSlot(40);
+    Header top =
+        heavy.headerOnly(heavy.block(heavy.genesis, 1, 0, baseAnnounces ? heavy.set : null));
+    heavy.echoFromNowOn(1000);
+    for (long slot = 2; slot < 32; slot++) {
+      heavy.headerOnly(heavy.block(heavy.genesis, slot));
+    }
+    for (long slot = 2; slot < 2 + ancestors; slot++) {
+      top = heavy.headerOnly(heavy.block(top, slot, 0, theyAnnounce ? heavy.set : null));
+    }
+
+    Header child = heavy.headerOnly(heavy.block(top, 40));
+
+    assertThat(heavy.node.statusOf(child.hash()).isPlaced()).isEqualTo(takes);
+  }
+
+  @Test
+  void aBlockThatComesAfterItsVotesIsBackedAndSoIsItsParent() {
+    Header late = story.block(first, 2);
+    story.prevote(late, 0, 1);
+    assertThat(story.node.isBacked(first.hash())).isFalse();
+
+    story.headerOnly(late);
+
+    assertThat(List.of(first, late)).allMatch(block -> story.node.isBacked(block.hash()));
   }
 
   private static List<Header> unsealedChain(Header base, int length, @Nullable ValidatorSet set) {

@@ -95,7 +95,7 @@ class BlocksTest {
 
     story.headerOnly(parent);
     assertThat(story.node.missingHeaders()).isEmpty();
-    assertThat(story.node.missingBodies(10)).containsExactly(parent);
+    assertThat(story.node.missingBodies()).containsExactly(parent);
 
     story.valid(parent);
     assertThat(story.node.head()).isEqualTo(orphan);
@@ -214,10 +214,10 @@ class BlocksTest {
     Header first = story.headerOnly(story.block(story.genesis, 50));
     Header second = story.headerOnly(story.block(first, 51));
     story.prevote(second, 1);
-    assertThat(story.node.missingBodies(10)).isEmpty();
+    assertThat(story.node.missingBodies()).isEmpty();
 
     story.prevote(first, 2);
-    assertThat(story.node.missingBodies(10)).containsExactly(first);
+    assertThat(story.node.missingBodies()).containsExactly(first);
   }
 
   @Test

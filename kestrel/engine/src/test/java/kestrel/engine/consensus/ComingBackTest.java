@@ -10,11 +10,10 @@ import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.engine.validator.KeyState;
-import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.vote.Beat;
-import kestrel.protocol.vote.Heartbeat;
+import kestrel.protocol.vote.FinalityProof;
 import org.junit.jupiter.api.Test;
 
 class ComingBackTest {
@@ -79,7 +78,9 @@ class ComingBackTest {
     }
     story.nextBlock();
     SavedRounds saved = story.effects(Effect.Persist.class).getLast().rounds();
-    story.restartFromGenesis(new SavedRounds(saved.finalizedNumber(), saved.position(), List.of()));
+    story.restartFromGenesis(
+        new SavedRounds(
+            saved.finalizedNumber(), saved.position(), List.of(), FinalityProof.GENESIS));
     chain.forEach(story::valid);
 
     story.send(story.votes(PRECOMMIT, 3, chain.get(2), 1, 2, 3));
@@ -187,17 +188,15 @@ class ComingBackTest {
   }
 
   @Test
-  void aSilentKeyThatHasListenedNeedsAQuorumToSealAndMindsNoOldHeartbeatOfItsOwn() {
+  void aSilentKeyThatHasListenedNeedsAQuorumToSeal() {
     Story story = new Story(4, 0);
     story.restart();
     long slot = story.slotWhere(0, 0, story.slotWhere(1, 0, 0));
     story.atSlot(0);
-    Heartbeat ofEarlierRun = story.heartbeatOf(0, slot, Challenge.NONE);
     story.nextBlock();
     story.atSlot(slot);
     assertThat(story.sealed).isEmpty();
 
-    story.node.heartbeats(List.of(ofEarlierRun));
     story.beat(1, 2, 3);
 
     assertThat(story.sealed).hasSize(1);

@@ -17,6 +17,7 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SavedRounds;
+import kestrel.protocol.vote.FinalityProof;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,7 +72,8 @@ class HoldingTest {
             .mapToObj(round -> story.votes(PREVOTE, round, first, 0).getFirst())
             .toList();
     story.restartFromGenesis(
-        new SavedRounds(5, new Position(story.node.position().setId(), 9), saved));
+        new SavedRounds(
+            5, new Position(story.node.position().setId(), 9), saved, FinalityProof.GENESIS));
     assertThat(story.node.missingHeaders()).containsExactly(first.id());
     LongStream.of(7, 11).forEach(round -> story.send(story.votes(PREVOTE, round, first, 1)));
 
@@ -83,7 +85,8 @@ class HoldingTest {
   @Test
   void roundsThatWereSavedInAnotherSetCountForNothing() {
     Position later = new Position(story.node.position().setId() + 1, 9);
-    story.restartFromGenesis(new SavedRounds(0, later, story.votes(PREVOTE, 9, first, 0)));
+    story.restartFromGenesis(
+        new SavedRounds(0, later, story.votes(PREVOTE, 9, first, 0), FinalityProof.GENESIS));
 
     assertThat(story.node.position().round()).isOne();
     assertThat(story.parts.votes().rounds()).isEmpty();

@@ -10,6 +10,7 @@ import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SavedRounds;
+import kestrel.protocol.vote.FinalityProof;
 import kestrel.protocol.vote.Position;
 import org.junit.jupiter.api.Test;
 
@@ -53,11 +54,26 @@ class OneRuleAtATimeTest {
   @Test
   void theJumpToASavedRoundFires() {
     story.slowDown(Effect.Finalize.class::isInstance);
-    story.restartFromGenesis(new SavedRounds(1, new Position(setId(), 7), List.of()));
+    story.restartFromGenesis(
+        new SavedRounds(1, new Position(setId(), 7), List.of(), FinalityProof.GENESIS));
     story.precommit(story.nextBlock(), 0, 1, 2);
     story.node.finalized();
 
     fireUntil(() -> story.node.position().round() == 7);
+  }
+
+  @Test
+  void theMarkOfASavedJustificationFires() {
+    story = new Story(4, 0);
+    Header lost = story.nextBlock();
+    story.finalizeBy(lost, 1, 2, 3);
+    story.prevote(story.nextBlock(), 1, 2, 3);
+    story.at(story.now + 4 * Story.T);
+    SavedRounds saved = story.effects(Effect.Persist.class).getLast().rounds();
+    story.restartFromGenesis(new SavedRounds(1, saved.position(), List.of(), saved.proof()));
+    story.node.header(lost);
+
+    fireUntil(() -> story.node.bestMarked().equals(lost));
   }
 
   @Test
@@ -96,6 +112,15 @@ class OneRuleAtATimeTest {
     story.beatIn(605, 0);
     story.node.heartbeats(List.of(story.heartbeatOf(1, 605, Challenge.NONE)));
     fireUntil(() -> story.node.clock().slot() == 605);
+  }
+
+  @Test
+  void aStepBackToTheTimeOfFFires() {
+    story.atSlot(5);
+    story.finalizeBy(story.valid(story.block(story.genesis, 1)), 0, 1, 2);
+    story.node.wallClockMoved(-4 * Story.SLOT);
+
+    fireUntil(() -> story.node.clock().slot() == 1);
   }
 
   @Test

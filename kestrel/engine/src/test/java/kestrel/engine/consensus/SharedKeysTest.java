@@ -5,6 +5,7 @@ import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.engine.api.Event;
@@ -128,7 +129,7 @@ class SharedKeysTest {
     story.node.arrived(arrivals);
     story.settle();
 
-    assertThat(story.node.missingBodies(10)).containsExactly(bare);
+    assertThat(story.node.statusOf(bare.hash())).isEqualTo(BlockStatus.HEADER);
     assertThat(story.effects(Effect.Execute.class)).endsWith(new Effect.Execute(whole));
   }
 

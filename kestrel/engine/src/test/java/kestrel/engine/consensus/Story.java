@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import kestrel.crypto.Hash;
@@ -19,9 +20,11 @@ import kestrel.crypto.SigningKey;
 import kestrel.engine.api.Drop;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
+import kestrel.engine.api.Event;
 import kestrel.engine.api.Reasons;
 import kestrel.engine.api.StartState;
 import kestrel.engine.api.VoteCause;
+import kestrel.engine.pair.RemoteKeys;
 import kestrel.engine.validator.KeyHolder;
 import kestrel.engine.validator.OwnKeys;
 import kestrel.protocol.block.AuthorSchedule;
@@ -31,6 +34,7 @@ import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.signing.SigningLog;
@@ -39,6 +43,7 @@ import kestrel.protocol.signing.SigningResult;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.FinalityProof;
 import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
@@ -78,6 +83,7 @@ final class Story {
   private final EngineLimits limits;
   private Predicate<Effect> slow = _ -> false;
   private @Nullable SavedRounds saved;
+  private Function<KeyHolder.Parts, KeyHolder> holder = OwnKeys::new;
   private int blocksMade;
   private Challenge challenge = Challenge.NONE;
   private List<Challenge> echo = List.of();
@@ -109,7 +115,16 @@ final class Story {
   /** Keeps F, the logs and what was persisted. */
   void restart() {
     List<SigningLog> kept = List.copyOf(logs.values());
-    start(new StartState(genesis, node.checkpoint(), saved, kept, now, newChallenge(), false));
+    start(
+        new StartState(
+            genesis,
+            node.checkpoint(),
+            node.allHeldRounds().proof(),
+            saved,
+            kept,
+            now,
+            newChallenge(),
+            false));
     effects(Effect.KeepHighSlot.class).forEach(keep -> node.restore(keep.high()));
     effects(Effect.Persist.class).forEach(persist -> persist.headers().forEach(this::give));
     settle();
@@ -128,12 +143,35 @@ final class Story {
         new StartState(
             genesis,
             Checkpoint.genesis(genesis),
+            FinalityProof.GENESIS,
             rounds,
             List.copyOf(logs.values()),
             now,
             newChallenge(),
             false));
     settle();
+  }
+
+  /** A signer holds this member's key from now on. */
+  void restartBehindSigner(int member) {
+    holder = given -> new RemoteKeys(given, strangers().member(0));
+    restart();
+    var trust = new SignerMessage.Keys.Trust(set.member(member), true);
+    fromSigner(new SignerMessage.Keys(genesis.hash(), new Challenge(4, 4), List.of(trust)));
+    echo = List.of(node.freshness().challenge());
+  }
+
+  void fromSigner(SignerMessage message) {
+    node.arrived(node.showHolder(new Event.FromSigner(1, List.of(message))));
+    settle();
+  }
+
+  <T> List<T> toSigner(Class<T> kind) {
+    return effects(Effect.TellSigner.class).stream()
+        .map(Effect.TellSigner::message)
+        .filter(kind::isInstance)
+        .map(kind::cast)
+        .toList();
   }
 
   private void start(StartState state) {
@@ -143,7 +181,7 @@ final class Story {
             limits,
             given -> {
               parts = given;
-              return new OwnKeys(given);
+              return holder.apply(given);
             });
     node.explainTo(
         new Reasons() {
@@ -423,7 +461,7 @@ final class Story {
     return fields.seal(sign(key, fields.sealMessage()));
   }
 
-  private Heartbeat heartbeat(Key key, Beat beat) {
+  Heartbeat heartbeat(Key key, Beat beat) {
     return new Heartbeat(beat, key, sign(key, beat.message(genesis.hash())));
   }
 

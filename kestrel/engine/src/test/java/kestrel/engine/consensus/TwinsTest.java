@@ -3,12 +3,16 @@ package kestrel.engine.consensus;
 import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.pair.SignerMessage.Heard;
+import kestrel.protocol.pair.SignerMessage.Sign;
 import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Heartbeat;
 import org.junit.jupiter.api.Test;
 
@@ -80,6 +84,86 @@ class TwinsTest {
 
     assertThat(story.beats).hasSize(1);
     assertThat(story.isVoting()).isTrue();
+  }
+
+  @Test
+  void aPairAtWorkAnswersAHeartbeatOnceItsSignerDisownsIt() {
+    Story story = new Story(4);
+    story.restartBehindSigner(0);
+    for (int block = 0; block < 4; block++) {
+      story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    }
+    story.effects.clear();
+    story.beat(0);
+    assertThat(story.toSigner(Sign.class)).isEmpty();
+
+    story.fromSigner(story.toSigner(Heard.class).getFirst());
+    assertThat(story.toSigner(Sign.class)).hasSize(1);
+    assertThat(story.isVoting()).isTrue();
+  }
+
+  @Test
+  void aPairThatStartsGivesWayToATwinButNotToItself() {
+    Story story = new Story(4);
+    story.restartBehindSigner(0);
+    story.nextBlock();
+    story.beat(0);
+    assertThat(story.node.status().keys().getFirst().contested()).isFalse();
+
+    story.fromSigner(story.toSigner(Heard.class).getFirst());
+    assertThat(story.node.status().keys().getFirst().contested()).isTrue();
+  }
+
+  @Test
+  void aTwinWhoseClockIsASecondAheadIsAnsweredInItsOwnSlot() {
+    Story story = new Story(4, 0);
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    long next = story.node.clock().slot() + 1;
+    story.at(Story.PARAMS.slotStartMillis(next) - 1000);
+    story.beats.clear();
+    story.beatIn(next, 0);
+
+    assertThat(story.beats).extracting(each -> each.beat().slot()).containsExactly(next);
+  }
+
+  @Test
+  void aHeartbeatThatALaterOneHidesDoesNotShowTheKey() {
+    Story story = new Story(4, 0);
+    story.restart();
+    long slot = story.slotWhere(1, 0, 1);
+    story.atSlot(slot);
+    story.finalizeBy(story.valid(story.block(story.genesis, slot)), 1, 2, 3);
+    story.nextBlock();
+
+    long later = story.node.clock().slot() + 2;
+    Beat ofEarlierRun =
+        new Beat(
+            story.node.position(),
+            later,
+            story.genesis.hash(),
+            Challenge.NONE,
+            Beat.Standing.VOTING);
+    story.node.heartbeats(List.of(story.heartbeat(story.set.member(0), ofEarlierRun)));
+    story.at(story.now + 5 * Story.T);
+    assertThat(story.isVoting()).isTrue();
+    assertThat(story.cast).isEmpty();
+  }
+
+  @Test
+  void aFoldFromASlotsLastMomentsWaitsForTheNextSlot() {
+    Story story = new Story(4, 0);
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    long next = story.node.clock().slot() + 1;
+    story.at(Story.PARAMS.slotStartMillis(next) - 15);
+    story.beats.clear();
+
+    story.node.carry(new Challenge(5, 5));
+    story.settle();
+    story.atSlot(next);
+
+    assertThat(story.beats).extracting(each -> each.beat().slot()).containsExactly(next);
   }
 
   @Test

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.signing.HighSlot;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WrongClocksTest {
   private static final long HOUR = 3_600_000;
@@ -242,6 +245,56 @@ class WrongClocksTest {
     story.nextBlock();
 
     assertThat(story.effects(Effect.KeepHighSlot.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 0", "2, 2, 1", "2, 3, 1", "2, 4, 0"})
+  void aHeadsSlotIsSavedOnlyIfItIsRecentAndTwoPastF(long slot, long now, int saves) {
+    Story story = new Story(4, 0);
+    story.slowDown(Effect.Build.class::isInstance);
+    story.atSlot(now);
+
+    story.valid(story.block(story.genesis, slot));
+
+    assertThat(story.effects(Effect.KeepHighSlot.class)).hasSize(saves);
+  }
+
+  @Test
+  void eachRiseOfTheHighSlotIsSavedOnce() {
+    Story story = new Story(4, 0);
+    story.slowDown(Effect.Build.class::isInstance);
+    story.atSlot(3);
+
+    story.valid(story.block(story.valid(story.block(story.genesis, 2)), 3));
+
+    assertThat(story.effects(Effect.KeepHighSlot.class))
+        .extracting(keep -> keep.high().slot())
+        .containsExactly(2L, 3L);
+  }
+
+  @Test
+  void theHighSlotIsSavedAgainWhenFMoves() {
+    Story story = new Story(4, 0);
+    story.slowDown(Effect.Build.class::isInstance);
+    story.atSlot(3);
+    Header first = story.valid(story.block(story.genesis, 1));
+    story.valid(story.block(first, 3));
+
+    story.finalizeBy(first, 1, 2, 3);
+
+    assertThat(story.effects(Effect.KeepHighSlot.class))
+        .extracting(Effect.KeepHighSlot::high)
+        .containsExactly(new HighSlot(0, 3), new HighSlot(1, 3));
+  }
+
+  @Test
+  void aHighSlotThatWasSavedAtAnEarlierFIsIgnored() {
+    Story story = stalledInTheFuture();
+    long slot = story.node.clock().slot();
+
+    story.node.restore(new HighSlot(0, slot + 100));
+
+    assertThat(story.node.clock().slot()).isEqualTo(slot);
   }
 
   /** F is an hour ahead, and has not moved for twenty slots' time, which ends late in a slot. */

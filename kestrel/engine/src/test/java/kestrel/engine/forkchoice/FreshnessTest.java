@@ -3,6 +3,7 @@ package kestrel.engine.forkchoice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Signature;
 import kestrel.protocol.block.Challenge;
@@ -61,6 +62,14 @@ class FreshnessTest {
         List.of(new Challenge(1, 2), new Challenge(1, -1), new Challenge(2, 1));
 
     assertThat(echoing(ascending.reversed()).echo()).isEqualTo(ascending);
+  }
+
+  @Test
+  void ofMoreChallengesThanAHeaderHoldsTheLowestAreEchoed() {
+    List<Challenge> ascending =
+        IntStream.rangeClosed(1, 3000).mapToObj(low -> new Challenge(1, low)).sorted().toList();
+
+    assertThat(echoing(ascending.reversed()).echo()).isEqualTo(ascending.subList(0, 2000));
   }
 
   private boolean makesFresh(Challenge value) {

@@ -91,6 +91,74 @@ class SlotClockTest {
   }
 
   @Test
+  void onlyAStepBackIsAdoptedForBeingNearFAndTheListenerHearsOfIt() {
+    clock.follow(block(1, 10));
+    clock.setWallOffset(10 * SLOT);
+    assertThat(clock.adoptWallClockOfFinality()).isFalse();
+
+    clock.tick(20 * SLOT);
+    clock.setWallOffset(-10 * SLOT);
+    clock.onChange(() -> changes++);
+    assertThat(clock.adoptWallClockOfFinality()).isTrue();
+    assertThat(changes).isOne();
+  }
+
+  @Test
+  void aTimeThatWasBorneOutStaysSoWhenAnOldBlockIsFinalized() {
+    clock.follow(block(1, 0));
+    clock.tick(20 * SLOT);
+
+    clock.follow(block(2, 2));
+
+    assertThat(clock.confirmedMillis()).isEqualTo(20 * SLOT);
+  }
+
+  @Test
+  void aSavedHighSlotNeverTakesALedClockBack() {
+    clock.follow(block(1, 100));
+    clock.tick(1600);
+
+    clock.resumeFrom(100);
+
+    assertThat(clock.nowMillis()).isEqualTo(100 * SLOT + 1500);
+  }
+
+  @Test
+  void aSavedHighSlotDoesNotSetTheChainClockOfANodeThatIsNotLed() {
+    clock.follow(block(1, 0));
+    clock.resumeFrom(100);
+
+    clock.setWallOffset(-10 * SLOT);
+    clock.adoptWallClock(true, true, () -> 0);
+
+    assertThat(clock.slot()).isZero();
+  }
+
+  @Test
+  void aResumedClockIgnoresAnOldHeadForOneSlot() {
+    clock.follow(block(1, 100));
+    clock.resumeFrom(120);
+
+    clock.tick(SLOT - 1);
+    clock.followHead(block(2, 101));
+    assertThat(clock.slot()).isEqualTo(120);
+    clock.tick(SLOT);
+    clock.followHead(block(2, 101));
+    assertThat(clock.slot()).isEqualTo(101);
+  }
+
+  @Test
+  void aLedClockGoesBackOnlyToAHeadThatIsOverThreeSlotsBehind() {
+    clock.follow(block(1, 100));
+    clock.leadTo(120);
+
+    clock.followHead(block(2, 117));
+    assertThat(clock.slot()).isEqualTo(120);
+    clock.followHead(block(2, 116));
+    assertThat(clock.slot()).isEqualTo(116);
+  }
+
+  @Test
   void aSlotTooFarOffToCountNeverStarts() {
     assertThat(ChainParams.preset(0, Integer.MAX_VALUE).slotStartMillis((1L << 48) - 1))
         .isEqualTo(Long.MAX_VALUE / 2);

@@ -18,6 +18,7 @@ import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.FinalityProof;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Origin;
@@ -79,7 +80,14 @@ class PeerSlotsTest {
     Consensus consensus =
         new Consensus(
             new StartState(
-                bench.genesis, finalized, null, List.of(), 0, new Challenge(1, 1), false),
+                bench.genesis,
+                finalized,
+                FinalityProof.GENESIS,
+                null,
+                List.of(),
+                0,
+                new Challenge(1, 1),
+                false),
             EngineLimits.NODE);
     List<Hello.Proof> proofs = List.of(new Hello.Proof(key, any));
     NetworkSettings settings =

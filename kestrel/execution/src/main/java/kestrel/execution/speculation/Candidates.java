@@ -24,6 +24,9 @@ public interface Candidates {
     return false;
   }
 
+  /** Hears that the builder has put one more in the block. */
+  default void taken() {}
+
   /** Hears that the builder tried one and left it out. */
   default void leftOut(Transaction transaction) {}
 

@@ -44,7 +44,7 @@ public enum Condition {
       "Blocks are finalized without a vote from one of this node's keys. Check its signer, its disk, and that some of its peers follow votes."),
   ONE_CLIENT(
       true,
-      "One node of this pair is absent, so the other signs unchecked. Bring it back, or find why it is slow."),
+      "One client signs unchecked: a node of this pair is absent, or both run the same client. Bring the other client back, or find why it is slow."),
   NO_MARGIN(
       true,
       "Validators are missing, and one more would stop finality. Put off any restart, and tell the operators of those that are down."),

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * How a node whose keys a signer holds stands with it and with its partner.
  *
  * @param trouble why the signer cannot be reached, or null
- * @param oneClient whether one node of two is absent, which may be this one
+ * @param oneClient whether one node of two is absent, which may be this one, or both are Kestrels
+ * @param sameClient whether it is the latter
  * @param drafts whether this node builds the pair's blocks
  * @param dispute what the two disagree on, or null
  * @param barred the last transactions that were found to be disputed
@@ -17,6 +18,7 @@ public record PairReport(
     @Nullable String trouble,
     boolean partnerPresent,
     boolean oneClient,
+    boolean sameClient,
     boolean drafts,
     @Nullable String dispute,
     long disputes,

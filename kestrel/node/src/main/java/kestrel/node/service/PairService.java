@@ -110,8 +110,9 @@ public final class PairService {
     Partner partner = pair == null ? Partner.NONE : pair.partner();
     return new PairReport(
         now.trouble(),
-        partner == Partner.PRESENT || partner == Partner.ALONE,
-        partner == Partner.ABSENT || partner == Partner.ALONE,
+        partner.areBothPresent() || partner == Partner.ALONE,
+        partner != Partner.NONE && partner != Partner.PRESENT,
+        partner == Partner.SAME_CLIENT,
         pair != null && pair.drafts(),
         pair != null && pair.isInDispute() ? pair.dispute() : null,
         disputes.get(),
@@ -130,6 +131,7 @@ public final class PairService {
       switch (pair.partner()) {
         case NONE -> log.info("The signer is connected");
         case PRESENT -> log.info("Both nodes of the pair are present");
+        case SAME_CLIENT -> log.warn("Both nodes are present, but they run the same client");
         case ABSENT -> log.warn("The partner is absent, so the signer signs on this node's word");
         case ALONE -> log.warn("This node is absent, so the signer signs on its partner's word");
       }

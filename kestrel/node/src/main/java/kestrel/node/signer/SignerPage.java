@@ -78,7 +78,7 @@ final class SignerPage implements AutoCloseable {
     if (!now.dispute().isEmpty()) {
       return "dispute";
     }
-    return now.presentNodes() < now.nodes().size() ? "one_client" : "healthy";
+    return now.oneClient() ? "one_client" : "healthy";
   }
 
   private String json(SignerStatus now) {
@@ -116,6 +116,7 @@ final class SignerPage implements AutoCloseable {
         MetricSnapshots.of(
             gauge("nodes", "Nodes in the settings.", now.nodes().size()),
             gauge("present_nodes", "Nodes whose consent is waited for.", now.presentNodes()),
+            gauge("one_client", "1 while no second client checks.", now.oneClient() ? 1 : 0),
             gauge("keys", "Keys that may sign.", now.keys()),
             gauge("untrusted_keys", "Keys that must rejoin first.", now.untrustedKeys()),
             gauge("bans", "Blocks that a node has refused.", bans),

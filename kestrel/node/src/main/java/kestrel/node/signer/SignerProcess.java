@@ -13,7 +13,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -62,6 +64,10 @@ public final class SignerProcess {
 
   private final OpenHandshakes<Socket> handshakes = new OpenHandshakes<>(MAX_HANDSHAKES);
   private final Map<Integer, SignerChannel> channels = new HashMap<>();
+
+  /** The nodes whose readers are to rest, since they are over their share (G11). */
+  private final Set<Integer> flooding = ConcurrentHashMap.newKeySet();
+
   private volatile SignerStatus status;
   private volatile boolean isStopping;
 
@@ -159,10 +165,11 @@ public final class SignerProcess {
       if (node.present() && !was.present()) {
         log.info("{} is present", name);
       } else if (!node.present() && was.present()) {
+        String why = rules.isFlooding(index) ? "it floods the signer" : "it is late";
         log.warn(
             "{} is absent, and is not waited for: {}",
             name,
-            node.connected() ? "it is late" : "it has gone");
+            node.connected() ? why : "it has gone");
       }
       if (node.chosen() && !was.chosen()) {
         log.warn("The operator has chosen {}, so its partner is ignored", name);
@@ -209,7 +216,7 @@ public final class SignerProcess {
 
   private void serve(Socket socket) {
     try (socket;
-        SignerChannel channel = SignerChannel.accept(identity, socket, nodes)) {
+        SignerChannel channel = SignerChannel.accept(identity, socket, nodes, params)) {
       handshakes.remove(socket);
       read(nodes.indexOf(channel.peer()), channel);
     } catch (IOException | InterruptedException e) {
@@ -225,6 +232,9 @@ public final class SignerProcess {
       while (true) {
         List<SignerMessage> messages = channel.receive(MAX_BATCH, SignerMessage.maxBytes(params));
         hand(() -> hear(node, channel, messages));
+        if (flooding.remove(node)) {
+          Thread.sleep(params.gossipMillis());
+        }
       }
     } catch (IOException e) {
       hand(() -> leave(node, channel, e.toString()));
@@ -252,6 +262,9 @@ public final class SignerProcess {
   private void hear(int node, SignerChannel channel, List<SignerMessage> messages) {
     if (channel.equals(channels.get(node))) {
       messages.forEach(message -> rules.receive(node, message));
+      if (rules.isFlooding(node)) {
+        flooding.add(node);
+      }
     }
   }
 

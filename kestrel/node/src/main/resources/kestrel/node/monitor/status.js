@@ -29,7 +29,9 @@ const CONDITIONS = {
   dispute: ({ pair, advice }) => ["The pair disagrees.", `${pair.dispute}. ${advice}`],
   one_client: ({ pair }) => [
     "Running on one client.",
-    `${pair.partnerPresent ? "This node" : "Its partner"} is absent, so the other node signs unchecked.`,
+    pair.sameClient
+      ? "Both nodes of the pair run Kestrel, so neither would notice the other's bug."
+      : `${pair.partnerPresent ? "This node" : "Its partner"} is absent, so the other node signs unchecked.`,
   ],
   contested: () => [
     "Key in use elsewhere.",

@@ -19,7 +19,7 @@ final class Digest {
   private static final byte[] ANNOUNCEMENT = new ScaleWriter().u8(4).ascii("FRNK").toBytes();
   private static final byte[] SEAL = new ScaleWriter().u8(5).ascii("TSRA").toBytes();
 
-  private static final int MAX_ECHOED = 2 * ValidatorSet.MAX_MEMBERS;
+  static final int MAX_ECHOED = 2 * ValidatorSet.MAX_MEMBERS;
 
   record Turn(long slot, int rank) {}
 

@@ -33,8 +33,10 @@ public record UnsealedHeader(
     this(parentHash, number, stateRoot, bodyRoot, slot, rank, List.of(), null, null, announcement);
   }
 
+  /** B7: the lowest of them, if there are more than a header holds. */
   public UnsealedHeader echoing(Collection<Challenge> challenges) {
-    List<Challenge> sorted = challenges.stream().sorted().distinct().toList();
+    List<Challenge> sorted =
+        challenges.stream().sorted().distinct().limit(Digest.MAX_ECHOED).toList();
     return new UnsealedHeader(
         parentHash, number, stateRoot, bodyRoot, slot, rank, sorted, draw, seed, announcement);
   }

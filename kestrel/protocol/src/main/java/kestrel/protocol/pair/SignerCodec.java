@@ -16,6 +16,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.pair.SignerMessage.Answer;
 import kestrel.protocol.pair.SignerMessage.AskBlock;
 import kestrel.protocol.pair.SignerMessage.AskVotes;
+import kestrel.protocol.pair.SignerMessage.Heard;
 import kestrel.protocol.pair.SignerMessage.Keys;
 import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Partner;
@@ -33,6 +34,7 @@ import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 
@@ -78,6 +80,7 @@ final class SignerCodec {
               in.key(),
               in.list(_ -> new Trial.Rooted(Body.read(in), in.hash())));
       case 14 -> new Tried(in.u32(), in.list(ScaleReader::bool));
+      case 15 -> new Heard(Beat.read(in));
       default -> throw new DecodeException("no message of a signer's has tag " + tag);
     };
   }
@@ -155,6 +158,7 @@ final class SignerCodec {
               .list(bodies, (_, each) -> out.put(each.body()).hash(each.root()));
       case Tried(long id, List<Boolean> agrees) ->
           out.u8(14).u32(id).list(agrees, ScaleWriter::bool);
+      case Heard(Beat beat) -> out.u8(15).put(beat);
     }
   }
 

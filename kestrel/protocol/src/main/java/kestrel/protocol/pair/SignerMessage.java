@@ -11,6 +11,7 @@ import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,8 @@ public sealed interface SignerMessage extends Encodable
         SignerMessage.Ask,
         SignerMessage.Show,
         SignerMessage.Trial,
-        SignerMessage.Tried {
+        SignerMessage.Tried,
+        SignerMessage.Heard {
   /** The signer's keys. {@code run} is new whenever what a node knew of them may be wrong (G8). */
   record Keys(Hash genesisHash, Challenge run, List<Trust> keys) implements SignerMessage {
     public record Trust(Key key, boolean trusted) {}
@@ -64,7 +66,13 @@ public sealed interface SignerMessage extends Encodable
     PRESENT,
     ABSENT,
     /** The partner signs alone, because this node is absent. */
-    ALONE
+    ALONE,
+    /** Both are present, but they run one client, and so share its bugs. */
+    SAME_CLIENT;
+
+    public boolean areBothPresent() {
+      return this == PRESENT || this == SAME_CLIENT;
+    }
   }
 
   /** From the signer, a vote in its log. From a node, one that the log may have lost (G8). */
@@ -101,6 +109,9 @@ public sealed interface SignerMessage extends Encodable
 
   /** For the first bodies of a {@link Trial}, whether the partner got the same root. */
   record Tried(long id, List<Boolean> agrees) implements SignerMessage {}
+
+  /** A node has heard one of its keys say this. The signer repeats it if a twin did (G8.1). */
+  record Heard(Beat beat) implements SignerMessage {}
 
   static SignerMessage decode(byte[] bytes) {
     return SignerCodec.decode(bytes);

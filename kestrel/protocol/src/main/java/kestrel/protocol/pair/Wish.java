@@ -28,6 +28,11 @@ public sealed interface Wish extends SignerMessage {
   /** The block that a signature would vouch for: a ballot's target, or a draft's parent. */
   BlockId base();
 
+  /** Whether it has no key, so that it is only to be judged, and never signed. */
+  default boolean isKeyless() {
+    return this instanceof ToVote vote && vote.keys().isEmpty();
+  }
+
   record ToVote(Ballot ballot, List<Key> keys) implements Wish {
     @Override
     public Hash id() {

@@ -13,6 +13,11 @@ public record Ballot(Position position, VoteKind kind, BlockId target) implement
   /** F3: the same, in bytes of headers. Any one header is smaller. */
   public static final int REACH_BYTES = 128 << 10;
 
+  /** F3: whether a vote can stand on a chain of so many headers above F, of so many bytes. */
+  public static boolean isWithinReach(long blocks, long bytes) {
+    return blocks <= REACH_BLOCKS && bytes <= REACH_BYTES;
+  }
+
   public static Ballot read(ScaleReader in) {
     VoteKind kind = VoteKind.read(in);
     BlockId target = BlockId.read(in);

@@ -1,5 +1,7 @@
 package kestrel.protocol.vote;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.scale.DecodeException;
@@ -10,6 +12,8 @@ import kestrel.protocol.scale.ScaleWriter;
 /** What a heartbeat says (E8, S7): where a node is, and what it would like a block to echo. */
 public record Beat(Position position, long slot, Hash head, Challenge challenge, Standing standing)
     implements Encodable {
+  private static final String PREFIX = "tessera/beat";
+
   /** How far the key has come back. Its byte is its place in this list. */
   public enum Standing {
     UNTRUSTED,
@@ -17,7 +21,7 @@ public record Beat(Position position, long slot, Hash head, Challenge challenge,
     VOTING
   }
 
-  static Beat read(ScaleReader in) {
+  public static Beat read(ScaleReader in) {
     return new Beat(
         Position.read(in),
         in.u64Within(48, "a slot"),
@@ -33,7 +37,12 @@ public record Beat(Position position, long slot, Hash head, Challenge challenge,
 
   /** What the member signs. */
   public byte[] message(Hash genesisHash) {
-    return new ScaleWriter().ascii("tessera/beat").hash(genesisHash).put(this).toBytes();
+    return new ScaleWriter().ascii(PREFIX).hash(genesisHash).put(this).toBytes();
+  }
+
+  /** Whether these bytes begin as a {@link #message} does. */
+  public static boolean isMessage(byte[] bytes) {
+    return new String(bytes, US_ASCII).startsWith(PREFIX);
   }
 
   private static Standing standing(int tag) {

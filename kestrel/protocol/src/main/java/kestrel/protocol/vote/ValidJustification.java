@@ -62,8 +62,7 @@ public final class ValidJustification {
   }
 
   private static boolean isWithinReach(List<Header> ancestry) {
-    return ancestry.size() <= Ballot.REACH_BLOCKS
-        && ancestry.stream().mapToLong(Header::size).sum() <= Ballot.REACH_BYTES;
+    return Ballot.isWithinReach(ancestry.size(), ancestry.stream().mapToLong(Header::size).sum());
   }
 
   /** Each header is taken out as it is walked, so what is left over was not needed. */

@@ -26,7 +26,16 @@ public record Wants(
   }
 
   public boolean takes(long priority) {
-    return leastPriority != null && Long.compareUnsigned(priority, leastPriority) >= 0;
+    return leastPriority != null
+        && (Long.compareUnsigned(priority, leastPriority) >= 0
+            || LastPlaces.ranksAtLeast(priority, leastPriority));
+  }
+
+  /** Whether it takes all that this least priority would ask for. */
+  public boolean takesAllFrom(long least) {
+    return leastPriority != null
+        && Long.compareUnsigned(least, leastPriority) >= 0
+        && LastPlaces.ranksAtLeast(least, leastPriority);
   }
 
   @Override
@@ -37,5 +46,9 @@ public record Wants(
   @Override
   public void writeFields(ScaleWriter out) {
     out.bool(entries).bool(offers).option(leastPriority, ScaleWriter::u64).put(members);
+  }
+
+  public static boolean isReport(long priority) {
+    return Long.compareUnsigned(priority, REPORT_PRIORITY) >= 0;
   }
 }

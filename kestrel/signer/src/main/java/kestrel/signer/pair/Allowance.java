@@ -1,22 +1,27 @@
 package kestrel.signer.pair;
 
-/** So many of something at once, and then one for each interval (G11). */
+/** So many of something at once, and then so many in each period (G11). */
 final class Allowance {
-  private final long intervalMillis;
-  private final long burstMillis;
-  private long fullAtMillis;
+  private final int atOnce;
+  private final int perPeriod;
+  private final long periodMillis;
 
-  Allowance(int atOnce, long intervalMillis) {
-    this.intervalMillis = intervalMillis;
-    this.burstMillis = atOnce * intervalMillis;
+  /** In fractions of a millisecond, of which one use costs {@code periodMillis}. */
+  private long fullAt;
+
+  Allowance(int atOnce, int perPeriod, long periodMillis) {
+    this.atOnce = atOnce;
+    this.perPeriod = perPeriod;
+    this.periodMillis = periodMillis;
   }
 
   boolean take(long nowMillis) {
-    long laterMillis = Math.max(fullAtMillis, nowMillis) + intervalMillis;
-    if (laterMillis - nowMillis > burstMillis) {
+    long now = nowMillis * perPeriod;
+    long later = Math.max(fullAt, now) + periodMillis;
+    if (later - now > atOnce * periodMillis) {
       return false;
     }
-    fullAtMillis = laterMillis;
+    fullAt = later;
     return true;
   }
 }

@@ -2,6 +2,7 @@ package kestrel.signer.pair;
 
 import java.util.List;
 import java.util.Objects;
+import kestrel.crypto.Hash;
 import kestrel.protocol.block.ChainParams;
 import org.jspecify.annotations.Nullable;
 
@@ -61,11 +62,16 @@ final class Attendance {
     }
     seat.isConnected = true;
     seat.heardMillis = nowMillis;
-    seat.presence.refill();
   }
 
   void disconnected(Seat seat) {
     seat.disconnect();
+    leave(seat);
+  }
+
+  /** Its answers are stuck behind its own flood, so there is no point in waiting for them. */
+  void flooded(Seat seat) {
+    seat.presence.forfeit();
     leave(seat);
   }
 
@@ -76,9 +82,23 @@ final class Attendance {
     }
   }
 
+  void asked(Seat seat, Hash block, long nowMillis) {
+    seat.excusedUntilMillis.put(block, nowMillis + 2 * gossipMillis);
+  }
+
+  /** It has as long to answer a block as a wish, since both must get there and back. */
+  void shown(Seat seat, Hash block, long nowMillis) {
+    seat.excusedUntilMillis.computeIfPresent(
+        block, (_, millis) -> Math.min(millis, nowMillis + gossipMillis / 4));
+  }
+
   /** Counts the time since the last call, in which nothing has changed. */
   void pass(long millis, long nowMillis, boolean isInDispute) {
     for (Seat seat : configured) {
+      // A node that has gone keeps the credit that it had, so coming back gains it nothing.
+      if (!seat.isConnected && !seat.isPresent()) {
+        continue;
+      }
       long heldUpMillis = countHoldingUp(seat, millis, nowMillis);
       boolean isLate =
           nowMillis - seat.heardMillis > gossipMillis
@@ -134,8 +154,7 @@ final class Attendance {
   }
 
   private boolean waitsToBeShown(Seat seat, long nowMillis) {
-    return seat.askedMillis.values().stream()
-        .anyMatch(millis -> nowMillis - millis < 2 * gossipMillis);
+    return seat.excusedUntilMillis.values().stream().anyMatch(millis -> nowMillis < millis);
   }
 
   private boolean keepsPartnerWaiting(Seat seat, long nowMillis) {

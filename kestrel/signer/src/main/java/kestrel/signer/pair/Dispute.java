@@ -75,6 +75,10 @@ final class Dispute {
             "%s and %s get different state roots for %s".formatted(one.client, other.client, what));
   }
 
+  void absent(Seat seat, String trouble, long nowMillis) {
+    raise(nowMillis, () -> "%s is absent, and %s".formatted(seat.client, trouble));
+  }
+
   /** The words change once a slot at most, since each change is logged three times over. */
   private void raise(long nowMillis, Supplier<String> words) {
     if (!isOn(nowMillis) || nowMillis - wordedMillis >= slotMillis) {

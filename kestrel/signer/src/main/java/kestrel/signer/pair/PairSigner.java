@@ -3,16 +3,19 @@ package kestrel.signer.pair;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
+import kestrel.crypto.Signature;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.pair.SignerMessage;
+import kestrel.protocol.pair.SignerMessage.Heard;
 import kestrel.protocol.pair.SignerMessage.Keys;
 import kestrel.protocol.pair.SignerMessage.Progress;
 import kestrel.protocol.pair.SignerMessage.Rejoined;
@@ -25,6 +28,7 @@ import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.signing.SigningResult;
 import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.signer.Signer;
@@ -43,12 +47,12 @@ public final class PairSigner {
   private final Attendance attendance;
   private final Scheduler scheduler;
 
-  /** The keys for which each node has sent Rejoined, in this run and on this connection. */
-  private final List<Set<Key>> rejoined = List.of(new HashSet<>(), new HashSet<>());
+  /** Where each node has sent Rejoined for a key, in this run and on this connection. */
+  private final List<Map<Key, Rejoins>> rejoined = List.of(new TreeMap<>(), new TreeMap<>());
 
   private final List<SigningRequest> distrusted = new ArrayList<>();
   private final Set<Seat> newcomers = new HashSet<>();
-  private final List<Delivery> statements = new ArrayList<>();
+  private final List<Delivery> replies = new ArrayList<>();
   private Challenge run;
   private boolean haveKeysChanged;
 
@@ -58,7 +62,8 @@ public final class PairSigner {
     this.random = random;
     this.attendance = new Attendance(params, nodes);
     this.scheduler =
-        new Scheduler(params, attendance, failsOver, wish -> !ordersFor(wish).isEmpty());
+        new Scheduler(
+            params, attendance, failsOver, wish -> wish.isKeyless() || !ordersFor(wish).isEmpty());
     this.run = Challenge.draw(random);
   }
 
@@ -83,12 +88,27 @@ public final class PairSigner {
     scheduler.receive(seat(node), withHeldKeysOnly(message));
     switch (message) {
       case Voted(Vote vote) -> compareWithLog(vote);
-      case Rejoined(Challenge itsRun, Key key) when itsRun.equals(run) && isUntrusted(key) ->
-          rejoined.get(node).add(key);
-      case Sign(long id, Key key, byte[] statement) ->
-          statements.add(new Delivery(node, new Signed(id, signer.signStatement(key, statement))));
+      case Rejoined(Challenge itsRun, Key key)
+          when itsRun.equals(run)
+              && isUntrusted(key)
+              && seat(node).progress instanceof Progress told ->
+          rejoined
+              .get(node)
+              .merge(key, new Rejoins(told.position(), told.position()), Rejoins::then);
+      case Sign(long id, Key key, byte[] statement) -> {
+        boolean isInShare =
+            !Beat.isMessage(statement) || seat(node).beats.admit(statement, scheduler.nowMillis());
+        Signature signature = isInShare ? signer.signStatement(key, statement) : null;
+        replies.add(new Delivery(node, new Signed(id, signature)));
+      }
+      case Heard(Beat beat) when isStrangers(beat) -> replies.add(new Delivery(node, message));
       default -> {}
     }
+  }
+
+  /** Whether the driver should stop reading that node for T (G11). */
+  public boolean isFlooding(int node) {
+    return seat(node).isFlooding;
   }
 
   /** Signs for that node alone from now on, or for both again if there is none (G10). */
@@ -102,6 +122,8 @@ public final class PairSigner {
    * @throws SignerException if a write fails, after which the signer must not be used
    */
   public List<Delivery> finish() throws SignerException {
+    // First, so that a node which is back has its say in the floors too.
+    attendance.admit();
     signer.carryOut(distrusted);
     distrusted.clear();
     rejoin();
@@ -123,8 +145,8 @@ public final class PairSigner {
         attendance.seats().forEach(seat -> deliveries.add(new Delivery(seat.index, result)));
       }
     }
-    deliveries.addAll(statements);
-    statements.clear();
+    deliveries.addAll(replies);
+    replies.clear();
     newcomers.clear();
     haveKeysChanged = false;
     deliveries.removeIf(delivery -> !seat(delivery.node()).isConnected);
@@ -196,10 +218,15 @@ public final class PairSigner {
       if (!log.after(order).equals(log)) {
         distrusted.add(order);
         run = Challenge.draw(random);
-        rejoined.forEach(Set::clear);
+        rejoined.forEach(Map::clear);
         haveKeysChanged = true;
       }
     }
+  }
+
+  private boolean isStrangers(Beat beat) {
+    byte[] message = beat.message(signer.genesisHash());
+    return attendance.seats().stream().noneMatch(seat -> seat.beats.contains(message));
   }
 
   /** Neither node alone can set the floors too low, which is unsafe, or too high, which locks. */
@@ -213,16 +240,20 @@ public final class PairSigner {
         || first.finalizedSlot() != last.finalizedSlot()) {
       return;
     }
-    Set<Key> keys = new TreeSet<>(rejoined.get(present.getFirst().index));
-    keys.retainAll(rejoined.get(present.getLast().index));
-    Position floor = new Position(first.position().setId(), first.position().round() - 1);
     long slotFloor = first.finalizedSlot() + SigningLog.LOST_LOG_SLOTS;
-    signer.carryOut(
-        keys.stream()
-            .<SigningRequest>map(key -> new SigningRequest.Trust(key, floor, slotFloor))
-            .toList());
-    rejoined.forEach(told -> told.removeAll(keys));
-    haveKeysChanged |= !keys.isEmpty();
+    List<SigningRequest> orders = new ArrayList<>();
+    rejoined
+        .get(present.getFirst().index)
+        .forEach((key, one) -> {
+          if (rejoined.get(present.getLast().index).get(key) instanceof Rejoins other
+              && one.sharedWith(other) instanceof Position at) {
+            Position floor = new Position(at.setId(), at.round() - 1);
+            orders.add(new SigningRequest.Trust(key, floor, slotFloor));
+          }
+        });
+    signer.carryOut(orders);
+    orders.forEach(order -> rejoined.forEach(told -> told.remove(order.key())));
+    haveKeysChanged |= !orders.isEmpty();
   }
 
   /**
@@ -237,7 +268,7 @@ public final class PairSigner {
 
   private void forgetConnection(int node) {
     rejoined.get(node).clear();
-    statements.removeIf(delivery -> delivery.node() == node);
+    replies.removeIf(delivery -> delivery.node() == node);
   }
 
   private boolean isUntrusted(Key key) {

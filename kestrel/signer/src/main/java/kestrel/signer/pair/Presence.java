@@ -25,13 +25,13 @@ final class Presence {
     return credit == fullCredit;
   }
 
-  void refill() {
-    credit = fullCredit;
+  void forfeit() {
+    credit = 0;
   }
 
   void enter() {
     isPresent = true;
-    refill();
+    credit = fullCredit;
   }
 
   void leave() {

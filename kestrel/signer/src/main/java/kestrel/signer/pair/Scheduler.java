@@ -49,8 +49,9 @@ final class Scheduler {
   private final boolean failsOver;
   private final Attendance attendance;
   private final Dispute dispute;
+  private final Stalls stalls;
 
-  /** Whether any key could still sign a wish. */
+  /** False once none of a wish's keys can sign it any more. */
   private final Predicate<Wish> isSignable;
 
   private Decisions decisions = new Decisions();
@@ -70,6 +71,7 @@ final class Scheduler {
     this.failsOver = failsOver;
     this.isSignable = isSignable;
     this.dispute = new Dispute(params);
+    this.stalls = new Stalls(params, attendance, dispute);
     this.drafter = attendance.seats().getFirst();
   }
 
@@ -79,12 +81,11 @@ final class Scheduler {
     lastTimerMillis = timerMillis;
     nowMillis += millis;
     attendance.pass(millis, nowMillis, dispute.isOn(nowMillis));
-    // A slow node wishes from a stale view, which is no sign that it disagrees.
-    if (attendance.isAnyoneSlow(nowMillis)) {
-      attendance
-          .seats()
-          .forEach(seat -> seat.unmetSinceMillis.replaceAll((_, since) -> since + millis));
-    }
+    attendance.seats().forEach(seat -> stalls.noticeWaiting(seat, millis, nowMillis));
+  }
+
+  long nowMillis() {
+    return nowMillis;
   }
 
   /** The partner's wishes are passed on anew, since the node has forgotten them. */
@@ -102,10 +103,15 @@ final class Scheduler {
 
   void receive(Seat seat, SignerMessage message) {
     seat.heardMillis = nowMillis;
+    seat.isFlooding = !seat.messages.take(nowMillis);
+    if (seat.isFlooding) {
+      attendance.flooded(seat);
+    }
     Seat partner = attendance.partnerOf(seat);
     if (message instanceof Progress progress) {
       if (progress.finalizedSlot() > seat.finalizedSlot()) {
-        partner.unmetSinceMillis.clear();
+        partner.unmetMillis.clear();
+        seat.finalizedMillis = nowMillis;
       }
       seat.progress = progress;
       seat.client = progress.client();
@@ -118,7 +124,7 @@ final class Scheduler {
         case Show show when partner.unansweredAsks > 0 -> {
           partner.unansweredAsks--;
           if (show instanceof ShowBlock(Block block)) {
-            partner.askedMillis.remove(block.hash());
+            attendance.shown(partner, block.hash(), nowMillis);
           }
           send(partner, show);
         }
@@ -131,15 +137,15 @@ final class Scheduler {
 
   /** Does what is due, and hands over all that this step has decided. */
   Decisions finish() {
-    attendance.admit();
     if (attendance.chosen() != null) {
       dispute.end();
     }
     for (Seat seat : attendance.seats()) {
-      seat.open.values().removeIf(open -> !open.isApproved && isOver(seat, open.wish));
+      seat.open.values().removeIf(open -> !open.isApproved && !isSignable.test(open.wish));
+      stalls.dropOvertakenDraft(seat, nowMillis);
       takeArrivals(seat);
       approveAlone(seat);
-      noticeStall(seat);
+      stalls.noticeBansOfAbsent(seat, nowMillis);
     }
     List<Delivery> standings = attendance.seats().stream().flatMap(this::standingIfDue).toList();
     decisions.deliveries.addAll(0, standings);
@@ -159,10 +165,11 @@ final class Scheduler {
                     drafts(seat),
                     seat.equals(attendance.chosen()),
                     seat.finalizedSlot(),
-                    List.copyOf(seat.refused)))
+                    seat.lastBans()))
             .toList();
     return new SignerStatus(
         nodes,
+        runsOneClient() || nodes.stream().anyMatch(node -> !node.present()),
         keys,
         untrustedKeys,
         dispute.text(nowMillis),
@@ -173,20 +180,23 @@ final class Scheduler {
 
   // Wishes and answers.
 
-  /** A partner that has been passed a draft makes none, so one node's word must not end it. */
-  private boolean isOver(Seat seat, Wish wish) {
-    Seat partner = attendance.partnerOf(seat);
-    boolean isPassed = !seat.stillNeeds(wish) && !(partner.isPresent() && partner.stillNeeds(wish));
-    return (wish instanceof Wish.ToSeal && isPassed) || !isSignable.test(wish);
-  }
-
   private void takeArrivals(Seat seat) {
     for (Wish wish : List.copyOf(seat.arrived.values())) {
-      if ((wish instanceof Wish.ToSeal ? seat.drafts : seat.ballots).take(nowMillis)) {
+      if (wish instanceof Wish.ToSeal
+          ? !isDraftBeingJudged(seat) && seat.drafts.take(nowMillis)
+          : seat.ballots.take(nowMillis)) {
         seat.arrived.remove(wish.kind());
         take(seat, wish);
       }
     }
+  }
+
+  /** One at a time, or a node could keep its partner at work until that seemed slow. */
+  private boolean isDraftBeingJudged(Seat seat) {
+    return attendance.partnerOf(seat).isPresent()
+        && seat.open.get(Wish.Kind.DRAFT) instanceof Seat.Open draft
+        && !draft.isApproved
+        && draft.wait == Reply.Wait.WORK;
   }
 
   private void take(Seat seat, Wish wish) {
@@ -228,11 +238,12 @@ final class Scheduler {
   }
 
   private void answered(Seat seat, Answer answer) {
-    if (answer.reply() == Reply.Wait.BETTER) {
-      takeArrivals(seat);
-      if (seat.open.get(Wish.Kind.DRAFT) instanceof Seat.Open own && own.id.equals(answer.id())) {
-        own.isConceded = true;
-      }
+    // What the node wished before this is taken first, so that its last word stands.
+    takeArrivals(seat);
+    if (answer.reply() == Reply.Wait.BETTER
+        && seat.open.get(Wish.Kind.DRAFT) instanceof Seat.Open own
+        && own.id.equals(answer.id())) {
+      own.isConceded = true;
     }
     Seat wisher = attendance.partnerOf(seat);
     for (Seat.Open open : List.copyOf(wisher.open.values())) {
@@ -258,7 +269,7 @@ final class Scheduler {
 
   private void asked(Seat seat, Ask ask) {
     if (ask instanceof AskBlock(Hash block)) {
-      seat.askedMillis.put(block, nowMillis);
+      attendance.asked(seat, block, nowMillis);
     }
     if (seat.asks.take(nowMillis)) {
       seat.unansweredAsks = Math.min(seat.unansweredAsks + 1, 16);
@@ -269,14 +280,15 @@ final class Scheduler {
   private void refused(Seat seat, Wish wish, Reply.Refusal refusal) {
     attendance.refused(seat);
     attendance.admit();
-    if (!refusal.block().equals(wish.id())) {
+    if (!refusal.block().equals(wish.id()) && !seat.hasNoRoomForBans()) {
       seat.refused.add(refusal.block());
     }
     dispute.refused(seat, attendance.partnerOf(seat), wish, refusal, nowMillis);
   }
 
   private void approveAlone(Seat seat) {
-    if (seat.isPresent() && !attendance.partnerOf(seat).isPresent()) {
+    Seat partner = attendance.partnerOf(seat);
+    if (seat.isPresent() && !partner.isPresent() && !partner.hasNoRoomForBans()) {
       for (Seat.Open open : seat.open.values()) {
         approvedAlone += open.isApproved ? 0 : approve(seat, open.wish);
         open.isApproved = true;
@@ -290,18 +302,19 @@ final class Scheduler {
    */
   private int approve(Seat wisher, Wish wish) {
     Hash base = wish.base().hash();
-    if (attendance.partnerOf(wisher).refused.contains(base) && !wisher.hasFinalized(base)) {
+    if (wish.isKeyless()
+        || (attendance.partnerOf(wisher).refused.contains(base) && !wisher.hasFinalized(base))) {
       return 0;
     }
     decisions.approved.add(wish);
-    attendance.seats().forEach(seat -> seat.unmetSinceMillis.remove(wish.kind()));
+    attendance.seats().forEach(seat -> seat.unmetMillis.remove(wish.kind()));
     if (wish instanceof Wish.ToSeal) {
       drafter = wisher;
     }
     return 1;
   }
 
-  // Disputes.
+  // Trials.
 
   /** Only in a dispute, so that a node cannot load its partner with trials unnoticed. */
   private void passOnTrial(Seat seat, Trial whole) {
@@ -334,44 +347,12 @@ final class Scheduler {
     }
   }
 
-  /** Two nodes that each run, and each wait for the other, disagree on the rules of consensus. */
-  private void noticeStall(Seat seat) {
-    Seat partner = attendance.partnerOf(seat);
-    for (Wish.Kind kind : List.of(Wish.Kind.PREVOTE, Wish.Kind.PRECOMMIT, Wish.Kind.DRAFT)) {
-      Seat.Open open = seat.open.get(kind);
-      if (open == null
-          || mayHaveLost(seat, open)
-          || !seat.stillNeeds(open.wish)
-          || !seat.isPresent()
-          || !partner.isPresent()) {
-        seat.unmetSinceMillis.remove(kind);
-      } else if (open.wait instanceof Reply.Wait wait
-          && !attendance.isHeldUpBy(partner, open, nowMillis)) {
-        long sinceMillis = seat.unmetSinceMillis.computeIfAbsent(kind, _ -> nowMillis);
-        if (nowMillis - sinceMillis >= params.slotMillis() * 5 / 4) {
-          dispute.stuck(partner, seat, open.wish, wait, nowMillis);
-        }
-      }
-    }
-  }
-
-  /** Above F there are votes to wish for, and those show any disagreement. */
-  private static boolean mayHaveLost(Seat wisher, Seat.Open open) {
-    return open.wish instanceof Wish.ToSeal
-        && (open.isConceded
-            || (open.wait == Reply.Wait.BETTER && !wisher.hasFinalized(open.wish.base().hash())));
-  }
-
   // What the nodes are told.
 
   private Stream<Delivery> standingIfDue(Seat seat) {
     Seat partner = attendance.partnerOf(seat);
     Pair standing =
-        new Pair(
-            partnerState(seat),
-            drafts(seat),
-            List.copyOf(partner.refused),
-            dispute.text(nowMillis));
+        new Pair(partnerState(seat), drafts(seat), partner.lastBans(), dispute.text(nowMillis));
     boolean isDue =
         !standing.equals(seat.told) || nowMillis - seat.toldMillis >= params.slotMillis();
     if (!seat.isConnected || !isDue) {
@@ -389,7 +370,16 @@ final class Scheduler {
     if (!attendance.partnerOf(seat).isPresent()) {
       return Partner.ABSENT;
     }
-    return seat.isPresent() ? Partner.PRESENT : Partner.ALONE;
+    if (!seat.isPresent()) {
+      return Partner.ALONE;
+    }
+    return runsOneClient() ? Partner.SAME_CLIENT : Partner.PRESENT;
+  }
+
+  /** Two nodes that fail over are not meant to check each other. */
+  private boolean runsOneClient() {
+    Seat first = attendance.seats().getFirst();
+    return !failsOver && first.client.equals(attendance.partnerOf(first).client);
   }
 
   private boolean drafts(Seat seat) {

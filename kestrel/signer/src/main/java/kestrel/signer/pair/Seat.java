@@ -1,6 +1,8 @@
 package kestrel.signer.pair;
 
 import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import kestrel.crypto.Hash;
@@ -16,7 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One of a signer's two places for a node. Nothing that a node says can touch the other's. */
 final class Seat {
-  private static final int BANS = 64;
+  private static final int MAX_BANS = 16_384;
+  private static final int BANS_TOLD = 64;
+
+  /** Several times what a sound node sends for 600 keys. */
+  private static final int MESSAGES_IN_T = 2048;
 
   /** A wish that has been passed on, and has had neither consent nor a refusal. */
   static final class Open {
@@ -33,6 +39,11 @@ final class Seat {
     /** Whether the wisher has itself come to prefer another block (G6). */
     boolean isConceded;
 
+    /** For how long the partner has found a draft early or beaten, and which it last said. */
+    long objectedMillis;
+
+    Reply.Wait objection = Reply.Wait.TIME;
+
     Open(Wish wish, long sinceMillis) {
       this.wish = wish;
       this.id = wish.id();
@@ -42,36 +53,44 @@ final class Seat {
 
   final int index;
   final Presence presence;
+  final Allowance messages;
   final Allowance ballots;
   final Allowance drafts;
   final Allowance asks;
+  final SignedBeats beats;
 
-  /** When it last asked for each block that it has not been shown since. */
-  final Map<Hash, Long> askedMillis = new BoundedMap<>(16);
+  /** For each block that it has asked for, until when lacking it is no fault of its own. */
+  final Map<Hash, Long> excusedUntilMillis = new BoundedMap<>(16);
 
   /** Its last wishes, until its allowance lets them be passed on. */
   final Map<Wish.Kind, Wish> arrived = new EnumMap<>(Wish.Kind.class);
 
   final Map<Wish.Kind, Open> open = new EnumMap<>(Wish.Kind.class);
 
-  /** Since when its wishes of a kind have met a wait, with nothing signed or finalized. */
-  final Map<Wish.Kind, Long> unmetSinceMillis = new EnumMap<>(Wish.Kind.class);
+  /** For how long its wishes of a kind have met a wait, with nothing signed or finalized. */
+  final Map<Wish.Kind, Long> unmetMillis = new EnumMap<>(Wish.Kind.class);
 
   /** For how long it has held up its partner's wishes of a kind, since it last judged one. */
   final Map<Wish.Kind, Long> heldUpMillis = new EnumMap<>(Wish.Kind.class);
 
   /** The blocks that it has refused, which its partner must shun (G4). */
-  final SequencedSet<Hash> refused = BoundedMap.newSet(BANS);
+  final SequencedSet<Hash> refused = new LinkedHashSet<>();
 
   private final Map<Hash, Key> draftKeys = new BoundedMap<>(64);
 
   boolean isConnected;
+
+  /** Whether its last message was over its share. */
+  boolean isFlooding;
 
   /** Null until it has told one on this connection. */
   @Nullable Progress progress;
 
   /** As it last named itself, on any connection. */
   String client;
+
+  /** When its F last rose. */
+  long finalizedMillis;
 
   long heardMillis;
   int unansweredAsks;
@@ -93,9 +112,11 @@ final class Seat {
     this.index = index;
     this.client = "node " + (index + 1);
     this.presence = new Presence(params);
-    this.ballots = new Allowance(16, Math.max(params.gossipMillis() / 8, 1));
-    this.asks = new Allowance(16, Math.max(params.gossipMillis() / 8, 1));
-    this.drafts = new Allowance(8, params.gossipMillis());
+    this.messages = new Allowance(6 * MESSAGES_IN_T, MESSAGES_IN_T, params.gossipMillis());
+    this.ballots = new Allowance(16, 8, params.gossipMillis());
+    this.asks = new Allowance(16, 8, params.gossipMillis());
+    this.drafts = new Allowance(8, 1, params.gossipMillis());
+    this.beats = new SignedBeats(params);
   }
 
   void disconnect() {
@@ -107,6 +128,15 @@ final class Seat {
     presence.leave();
     arrived.clear();
     open.clear();
+  }
+
+  /** Then no ban gives way. Instead, nothing more is signed without this node. */
+  boolean hasNoRoomForBans() {
+    return refused.size() == MAX_BANS;
+  }
+
+  List<Hash> lastBans() {
+    return refused.reversed().stream().limit(BANS_TOLD).toList().reversed();
   }
 
   /** Whether it could be present. */

@@ -6,12 +6,14 @@ import kestrel.crypto.Hash;
 /**
  * Where a {@link PairSigner} stood at one moment. The counts are since its start.
  *
+ * @param oneClient whether a node is absent, or a pair's two nodes run the same client
  * @param dispute what the nodes disagree on, or empty
  * @param signedByBoth the wishes that both nodes agreed to
  * @param signedAlone those approved on one node's word
  */
 public record SignerStatus(
     List<Node> nodes,
+    boolean oneClient,
     int keys,
     int untrustedKeys,
     String dispute,
@@ -22,7 +24,7 @@ public record SignerStatus(
   /**
    * @param present whether its partner's wishes wait for it (G10)
    * @param chosen whether the operator has chosen it
-   * @param bans the blocks that it has refused
+   * @param bans the last blocks that it has refused
    */
   public record Node(
       String client,

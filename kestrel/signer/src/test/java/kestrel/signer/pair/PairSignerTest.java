@@ -21,6 +21,7 @@ import kestrel.protocol.pair.SignerMessage.Answer;
 import kestrel.protocol.pair.SignerMessage.Ask;
 import kestrel.protocol.pair.SignerMessage.AskBlock;
 import kestrel.protocol.pair.SignerMessage.AskVotes;
+import kestrel.protocol.pair.SignerMessage.Heard;
 import kestrel.protocol.pair.SignerMessage.Keys;
 import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Partner;
@@ -38,6 +39,7 @@ import kestrel.protocol.pair.Wish;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.stake.Statement;
 import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
@@ -177,6 +179,36 @@ class PairSignerTest {
   }
 
   @Test
+  void aNodeThatIsShownBlockAfterBlockIsNotLateForTheirTimeOnTheWire() throws SignerException {
+    Wish wish = prevote(5, 1);
+    say(A, wish);
+    say(B, new Answer(wish.id(), Reply.Wait.BLOCK));
+    for (int name = 0; name < 60; name++) {
+      Block block = ((Wish.ToSeal) draft(11, name)).draft();
+      say(B, new AskBlock(block.hash()));
+      pass(200, A, B);
+      say(A, new ShowBlock(block));
+      pass(200, A, B);
+    }
+    assertThat(votes()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WORK", "VOTES"})
+  void aWishWithNoKeyShowsAHungNodeButSignsNothingAndRaisesNoAlarm(Reply.Wait wait)
+      throws SignerException {
+    Wish wish = new Wish.ToVote(prevote(5, 1).ballot(), List.of());
+    say(A, wish);
+    say(B, new Answer(wish.id(), wait));
+    pass(20_000, A, B);
+
+    assertThat(heard(B, Wish.class)).containsExactly(wish);
+    assertThat(isPresent(B)).isEqualTo(wait != Reply.Wait.WORK);
+    assertThat(last(A, Pair.class).dispute()).isEmpty();
+    assertThat(signer.status().signedAlone()).isZero();
+  }
+
+  @Test
   void aDraftThatIsPassedOverRaisesTheAlarmUnlessItsWisherConcedes() throws SignerException {
     Wish lost = draft(11, 1);
     say(A, lost);
@@ -214,6 +246,7 @@ class PairSignerTest {
     say(B, new Answer(judged.id(), Reply.CONSENT));
     assertThat(signer.status().signedByBoth()).isOne();
     assertThat(heard(B, Wish.ToSeal.class)).containsExactly(judged);
+    assertThat(last(A, Sealed.class).header().isSealedBy(KEY)).isTrue();
   }
 
   @Test
@@ -313,6 +346,26 @@ class PairSignerTest {
     assertThat(isPresent(B)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {9, 10})
+  void aNodeAtAnotherFinalBlockIsLetInUnlessItsSlotIsEarlier(long slot) throws SignerException {
+    signer.disconnected(B);
+    progress[B] = new Progress("test", false, new Position(7, 5), hash(2), slot);
+    connect(B);
+    assertThat(isPresent(B)).isEqualTo(slot == 10);
+  }
+
+  @Test
+  void aNodeThatWasPassedOverComesBackOnceTheOperatorsChoiceIsLifted() throws SignerException {
+    signer.choose(OptionalInt.of(A));
+    pass(10_000, A, B);
+    assertThat(isPresent(B)).isFalse();
+
+    signer.choose(OptionalInt.empty());
+    pass(10_000, A, B);
+    assertThat(isPresent(B)).isTrue();
+  }
+
   @Test
   void theNodeWhoseDraftIsSealedBecomesTheDrafter() throws SignerException {
     assertThat(last(A, Pair.class).drafts()).isTrue();
@@ -352,6 +405,7 @@ class PairSignerTest {
     assertThat(signer.status().untrustedKeys()).isOne();
 
     say(A, at(7, 10));
+    say(A, new Rejoined(run, KEY));
     agree(prevote(6, 3));
     agree(prevote(7, 4));
     assertThat(votes()).containsExactly(prevote(5, 1).base(), prevote(7, 4).base());
@@ -400,12 +454,28 @@ class PairSignerTest {
     assertThat(heard(A, Keys.class)).hasSize(1);
   }
 
+  @Test
+  void nodesThatNeverRejoinInTheSameRoundBarOnlyRoundsThatBothHaveSaved() throws SignerException {
+    showVoteOfRound(1);
+    Challenge run = last(A, Keys.class).run();
+    for (int round = 5; round < 8; round++) {
+      say(A, at(round, 10));
+      say(B, at(round, 10));
+      say(round == 6 ? B : A, new Rejoined(run, KEY));
+    }
+
+    agree(prevote(5, 1));
+    agree(prevote(6, 2));
+    assertThat(votes()).containsExactly(prevote(6, 2).base());
+  }
+
   enum Hitch {
     NONE,
     AN_EARLIER_RUN,
     A_NEW_CONNECTION,
     ANOTHER_FINAL_BLOCK,
     ANOTHER_FINAL_SLOT,
+    A_ROUND_THAT_IS_NOT_SAVED,
     A_VOTE_SHOWN_SINCE
   }
 
@@ -421,6 +491,10 @@ class PairSignerTest {
       case ANOTHER_FINAL_BLOCK ->
           say(A, new Progress("test", false, new Position(7, 5), hash(9), 10));
       case ANOTHER_FINAL_SLOT -> say(A, at(5, 11));
+      case A_ROUND_THAT_IS_NOT_SAVED -> {
+        say(A, at(6, 10));
+        say(B, at(6, 10));
+      }
       case A_VOTE_SHOWN_SINCE -> showVoteOfRound(2);
       default -> {}
     }
@@ -564,16 +638,177 @@ class PairSignerTest {
     assertThat(heard(A, Sealed.class)).hasSize(haveBoth ? 0 : 1);
   }
 
-  @Test
-  void aVoteThatItsWisherHasGotPastRaisesNoAlarm() throws SignerException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aVoteThatItsWisherHasGotPastRaisesTheAlarmOnlyIfThePartnerIsStuck(boolean isStuck)
+      throws SignerException {
     Wish wish = prevote(5, 1);
     say(A, wish);
     say(B, new Answer(wish.id(), Reply.Wait.VOTES));
     progress[A] = at(6, 10);
+    progress[B] = at(isStuck ? 5 : 6, 10);
 
     pass(10_000, A, B);
 
-    assertThat(last(B, Pair.class).dispute()).isEmpty();
+    assertThat(last(B, Pair.class).isInDispute()).isEqualTo(isStuck);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TIME", "BETTER", "WORK"})
+  void aSlotThatIsLostToThePartnersObjectionRaisesTheAlarmAtOnce(Reply.Wait wait)
+      throws SignerException {
+    Wish wish = draft(11, 1);
+    say(A, wish);
+    say(B, new Answer(wish.id(), wait));
+    pass(1000, A, B);
+    assertThat(last(A, Pair.class).dispute()).isEmpty();
+
+    say(B, at(6, 11));
+    say(A, at(6, 11));
+
+    assertThat(last(A, Pair.class).isInDispute()).isEqualTo(wait != Reply.Wait.WORK);
+  }
+
+  @Test
+  void aNodeThatFloodsIsNotWaitedForUntilItHasStopped() throws SignerException {
+    say(A, prevote(5, 1));
+    for (int copy = 0; copy < 20_000; copy++) {
+      signer.receive(B, progress[B]);
+    }
+    step();
+    assertThat(votes()).hasSize(1);
+
+    say(B, new Answer(prevote(5, 1).id(), Reply.CONSENT));
+    pass(9500, A, B);
+    assertThat(isPresent(B)).isTrue();
+  }
+
+  @Test
+  void aNodeCannotPileDraftsOnItsPartner() throws SignerException {
+    Wish first = draft(11, 1);
+    say(A, first);
+    say(B, new Answer(first.id(), Reply.Wait.WORK));
+    say(A, draft(11, 2));
+    say(A, draft(11, 3));
+    assertThat(heard(B, Wish.class)).containsExactly(first);
+
+    say(B, new Answer(first.id(), Reply.Wait.BETTER));
+    assertThat(heard(B, Wish.class)).containsExactly(first, draft(11, 3));
+  }
+
+  @Test
+  void aNodeThatHangsGainsNoCreditByConnectingAgain() throws SignerException {
+    pass(5000, A);
+    signer.disconnected(B);
+    pass(20_000, A);
+    connect(B);
+
+    assertThat(isPresent(B)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 17_000})
+  void noNumberOfRefusedWishesPushesABanOut(int count) throws SignerException {
+    for (int target = 1; target <= count; target++) {
+      refuse(prevote(5, target));
+      pass(200, A, B);
+      heard.forEach(List::clear);
+    }
+    signer.disconnected(B);
+
+    say(A, prevote(5, 1));
+    say(A, prevote(5, count));
+
+    assertThat(votes()).isEmpty();
+  }
+
+  @Test
+  void twoNodesOfOneClientAreToldSo() throws SignerException {
+    assertThat(last(A, Pair.class).partner()).isEqualTo(Partner.SAME_CLIENT);
+    assertThat(signer.status().oneClient()).isTrue();
+
+    say(B, new Progress("other", false, new Position(7, 5), GENESIS, 10));
+
+    assertThat(last(A, Pair.class).partner()).isEqualTo(Partner.PRESENT);
+    assertThat(signer.status().oneClient()).isFalse();
+  }
+
+  @Test
+  void aHeartbeatIsAStrangersUnlessThePartnerHadItSigned() throws SignerException {
+    Beat partners = new Beat(new Position(7, 5), 11, GENESIS, Challenge.NONE, Beat.Standing.VOTING);
+    Beat twins = new Beat(new Position(7, 5), 11, GENESIS, Challenge.NONE, Beat.Standing.SILENT);
+    say(B, new Sign(1, KEY, partners.message(GENESIS)));
+    signer.disconnected(B);
+
+    say(A, new Heard(partners));
+    say(A, new Heard(twins));
+
+    assertThat(heard(A, Heard.class)).containsExactly(new Heard(twins));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noFloodOfStatementsMakesANodeItsPartnersTwin(boolean areHeartbeats) throws SignerException {
+    say(B, new Sign(0, KEY, beat(0).message(GENESIS)));
+    int count = 0;
+    for (int second = 0; second < 60; second++) {
+      for (int copy = 0; copy < 40; copy++) {
+        count++;
+        byte[] secret = new Statement.Secret(count).message(GENESIS);
+        say(B, new Sign(count, KEY, areHeartbeats ? beat(count).message(GENESIS) : secret));
+      }
+      pass(1000, A, B);
+    }
+    say(A, new Sign(0, KEY, beat(count + 1).message(GENESIS)));
+
+    for (Signed signed : heard(B, Signed.class)) {
+      if (signed.signature() != null && (areHeartbeats || signed.id() == 0)) {
+        say(A, new Heard(beat(signed.id())));
+      }
+    }
+
+    assertThat(heard(A, Heard.class)).isEmpty();
+    assertThat(last(A, Signed.class).signature()).isNotNull();
+  }
+
+  @Test
+  void aHeartbeatThatManyKeysShareCountsOnce() throws SignerException {
+    for (int id = 0; id < 600; id++) {
+      say(A, new Sign(id, KEY, beat(0).message(GENESIS)));
+    }
+    assertThat(heard(A, Signed.class)).hasSize(600).allMatch(each -> each.signature() != null);
+  }
+
+  @Test
+  void aKeyThatIsSilentBecauseTheBansAreFullRaisesTheAlarm() throws SignerException {
+    for (int ban = 0; ban < 16_384; ban++) {
+      refuse(prevote(5, ban));
+      pass(200, A, B);
+    }
+    signer.disconnected(B);
+    pass(100_000, A);
+    assertThat(last(A, Pair.class).dispute()).contains("too many blocks");
+
+    signer.choose(OptionalInt.of(A));
+    say(A, prevote(5, 1));
+
+    assertThat(votes()).hasSize(1);
+    assertThat(last(A, Pair.class).dispute()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theAlarmOutlastsANodeThatLeftABanOnlyWhileNothingIsFinalized(boolean isStalled)
+      throws SignerException {
+    refuse(prevote(5, 1));
+    signer.disconnected(B);
+
+    for (int slot = 11; slot < 31; slot++) {
+      progress[A] = at(5, isStalled ? 10 : slot);
+      pass(6000, A);
+    }
+
+    assertThat(last(A, Pair.class).isInDispute()).isEqualTo(isStalled);
   }
 
   @Test
@@ -683,6 +918,10 @@ class PairSignerTest {
     BlockId block = new BlockId(hash(1000 + target), target);
     return new Wish.ToVote(
         new Ballot(new Position(7, round), VoteKind.PREVOTE, block), List.of(KEY));
+  }
+
+  private static Beat beat(long head) {
+    return new Beat(new Position(7, 5), 11, hash(head), Challenge.NONE, Beat.Standing.VOTING);
   }
 
   private static Wish draft(long slot, int root) {

@@ -18,6 +18,7 @@ import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.stake.StakeRules;
+import kestrel.protocol.vote.FinalityProof;
 import kestrel.protocol.vote.Justification;
 import kestrel.store.api.FinalHeader;
 import kestrel.store.api.Unexecuted;
@@ -156,6 +157,12 @@ public final class BlockStore {
     Hash hash =
         database.read(RECORDS, DatabaseKeys.of(CHANGE_BY_SET, setId + 1), ScaleReader::hash);
     return hash == null ? null : header(hash);
+  }
+
+  public FinalityProof finalityProof() {
+    Header change = endOfSet(setId() - 1);
+    return new FinalityProof(
+        change == null ? null : justification(change.hash()), justification(finalized().hash()));
   }
 
   public Header finalized() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,5 +60,19 @@ class DurableFilesTest {
     folder.delete();
 
     assertThat(path).isEmptyDirectory();
+  }
+
+  /** It cannot be opened to be synced, unless by root. */
+  @Test
+  void aStoreMayLieBelowAFolderThatCanOnlyBePassedThrough(@TempDir Path above) throws IOException {
+    StoreFolder folder = new StoreFolder(Files.createDirectory(above.resolve("store")));
+    Files.setPosixFilePermissions(above, PosixFilePermissions.fromString("--x------"));
+    try {
+      folder.claim();
+    } finally {
+      Files.setPosixFilePermissions(above, PosixFilePermissions.fromString("rwx------"));
+    }
+
+    assertThat(folder.chain()).isDirectory();
   }
 }

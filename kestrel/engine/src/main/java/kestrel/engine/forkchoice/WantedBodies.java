@@ -1,0 +1,65 @@
+package kestrel.engine.forkchoice;
+
+import java.util.List;
+import java.util.function.Predicate;
+import kestrel.engine.api.BlockStatus;
+import kestrel.protocol.block.ChainParams;
+
+/**
+ * F10: which live blocks are worth fetching and executing. A member can seal any number of them:
+ * for future slots, under a set of its own, or for one slot. Each may be costly and invalid, and a
+ * vote for it counts without its body.
+ */
+public final class WantedBodies {
+  private final ChainParams params;
+  private final BlockTree tree;
+  private final SlotClock clock;
+  private final Predicate<LiveBlock> isBacked;
+  private long nextTurnMillis = Long.MIN_VALUE;
+
+  public WantedBodies(
+      ChainParams params, BlockTree tree, SlotClock clock, Predicate<LiveBlock> isBacked) {
+    this.params = params;
+    this.tree = tree;
+    this.clock = clock;
+    this.isBacked = isBacked;
+  }
+
+  /** Parents first. */
+  public List<LiveBlock> all() {
+    return tree.bodiless().stream().filter(this::contains).toList();
+  }
+
+  public boolean contains(LiveBlock block) {
+    boolean isOrdinary =
+        !block.isSurplus && block.rejected == null && block.header.slot() <= clock.slot() + 1;
+    return block.status == BlockStatus.HEADER
+        && block.hasProvenAuthor()
+        && (isOrdinary || isBacked.test(block));
+  }
+
+  /**
+   * An honest chain may run through a surplus block, so every T two have a turn, of those that
+   * could move the head. The one most built on is the likeliest. The oldest is taken too, since
+   * nothing can vouch for a block that changes the set.
+   */
+  public void giveSurplusBlocksTheirTurns() {
+    if (clock.timerMillis() < nextTurnMillis) {
+      return;
+    }
+    List<LiveBlock> waiting =
+        tree.bodiless().stream()
+            .filter(block -> block.isSurplus && block.parent().isValid() && couldMoveHead(block))
+            .toList();
+    if (!waiting.isEmpty()) {
+      waiting.getFirst().isSurplus = false;
+      LiveBlock.mostBuiltOn(waiting, clock.slot() + 1).isSurplus = false;
+      nextTurnMillis = clock.timerMillis() + params.gossipMillis();
+    }
+  }
+
+  private boolean couldMoveHead(LiveBlock block) {
+    LiveBlock head = tree.head();
+    return block.countAbove(clock.slot() + 1, each -> each.isBetterThan(head), 1) > 0;
+  }
+}

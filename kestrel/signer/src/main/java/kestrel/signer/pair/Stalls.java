@@ -1,0 +1,86 @@
+package kestrel.signer.pair;
+
+import java.util.List;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.pair.Reply;
+import kestrel.protocol.pair.Wish;
+
+/** Notices disagreements in which neither node refuses anything, and raises the dispute (G11). */
+final class Stalls {
+  private static final int STALL_SLOTS = 3;
+
+  private final ChainParams params;
+  private final Attendance attendance;
+  private final Dispute dispute;
+
+  Stalls(ChainParams params, Attendance attendance, Dispute dispute) {
+    this.params = params;
+    this.attendance = attendance;
+    this.dispute = dispute;
+  }
+
+  /** Two nodes that each run, and each wait for the other, disagree on the rules of consensus. */
+  void noticeWaiting(Seat seat, long millis, long nowMillis) {
+    Seat partner = attendance.partnerOf(seat);
+    // A slow node wishes from a stale view, which is no sign that it disagrees.
+    boolean counts = !attendance.isAnyoneSlow(nowMillis);
+    for (Wish.Kind kind : List.of(Wish.Kind.PREVOTE, Wish.Kind.PRECOMMIT, Wish.Kind.DRAFT)) {
+      Seat.Open open = seat.open.get(kind);
+      if (open == null
+          || open.wish.isKeyless()
+          || mayHaveLost(seat, open)
+          || !isNeeded(seat, open.wish)
+          || !seat.isPresent()
+          || !partner.isPresent()) {
+        seat.unmetMillis.remove(kind);
+      } else if (counts && open.wait instanceof Reply.Wait wait) {
+        if ((wait == Reply.Wait.TIME || wait == Reply.Wait.BETTER)
+            && partner.stillNeeds(open.wish)) {
+          open.objection = wait;
+          open.objectedMillis += millis;
+        }
+        if (seat.unmetMillis.merge(kind, millis, Long::sum) >= params.slotMillis() * 5 / 4) {
+          dispute.stuck(partner, seat, open.wish, wait, nowMillis);
+        }
+      }
+    }
+  }
+
+  /** An absent node refuses nothing anew, but its bans can keep its partner silent for good. */
+  void noticeBansOfAbsent(Seat seat, long nowMillis) {
+    if (seat.isPresent() || seat.refused.isEmpty() || attendance.chosen() != null) {
+      return;
+    }
+    long stalledMillis = nowMillis - attendance.partnerOf(seat).finalizedMillis;
+    if (seat.hasNoRoomForBans()) {
+      dispute.absent(seat, "has refused too many blocks to be signed without (G11)", nowMillis);
+    } else if (stalledMillis >= STALL_SLOTS * params.slotMillis()) {
+      dispute.absent(seat, "nothing is finalized while its bans hold (G4)", nowMillis);
+    }
+  }
+
+  /** Unless the wisher has conceded, a worse block took the slot while the partner objected. */
+  void dropOvertakenDraft(Seat seat, long nowMillis) {
+    if (seat.open.get(Wish.Kind.DRAFT) instanceof Seat.Open draft
+        && !draft.isApproved
+        && !isNeeded(seat, draft.wish)) {
+      seat.open.remove(Wish.Kind.DRAFT);
+      if (!draft.isConceded && 2 * draft.objectedMillis >= params.widthMillis()) {
+        dispute.stuck(attendance.partnerOf(seat), seat, draft.wish, draft.objection, nowMillis);
+      }
+    }
+  }
+
+  /** Above F there are votes to wish for, and those show any disagreement. */
+  private static boolean mayHaveLost(Seat wisher, Seat.Open open) {
+    return open.wish instanceof Wish.ToSeal
+        && (open.isConceded
+            || (open.wait == Reply.Wait.BETTER && !wisher.hasFinalized(open.wish.base().hash())));
+  }
+
+  /** A partner that has been passed a draft makes none, so one node's word must not end it. */
+  private boolean isNeeded(Seat seat, Wish wish) {
+    Seat partner = attendance.partnerOf(seat);
+    return seat.stillNeeds(wish) || (partner.isPresent() && partner.stillNeeds(wish));
+  }
+}

@@ -1,0 +1,97 @@
+/**
+ * Which bodies a running node fetches, and executes first (F10). Faulty members' votes can make it
+ * hold any number of one author's headers, but a vote counts without its target's body.
+ */
+
+import { CLOCK_SPREAD_MILLIS } from "./clock.js";
+import type { Consensus } from "./consensus.js";
+import type { TreeBlock } from "./tree.js";
+
+const BODIES_PER_AUTHOR_AND_SLOT = 2;
+
+const needsTurn = ({ earlierRivals, hasHadTurn, isBacked }: TreeBlock) =>
+  earlierRivals >= BODIES_PER_AUTHOR_AND_SLOT && !hasHadTurn && !isBacked;
+/** N6: any member can announce authors of its own, so they count only once that is executed. */
+const hasProvenAuthor = ({ announcer }: TreeBlock) => (announcer?.status ?? "valid") === "valid";
+
+/** It is backed, or its author's only block for the slot. */
+export const isUndoubted = (block: TreeBlock) => block.isBacked || block.rivals.count === 1;
+
+export function wantsBody({ clock, slots }: Consensus, block: TreeBlock): boolean {
+  if (block.status !== "header" || !hasProvenAuthor(block)) return false;
+  if (block.isBacked) return true;
+  const soonMillis = clock.now + Math.max(slots.millis, CLOCK_SPREAD_MILLIS);
+  const isSoon = slots.start(block.header.slot) <= soonMillis;
+  return isSoon && !needsTurn(block) && block.firstNotValid!.status !== "rejected";
+}
+
+/** Which of the ready blocks to execute next. Faulty authors can seal more than there is time for. */
+export function nextToExecute(node: Consensus, ready: TreeBlock[]): TreeBlock | undefined {
+  const { tree, slot } = node;
+  const urgent = ready.filter(({ isBacked, earlierRivals, header }) => {
+    return isBacked || (earlierRivals === 0 && header.slot >= slot - 1);
+  });
+  return (
+    tree.best(urgent, (block) => !tree.isEarly(block) && isUndoubted(block)) ??
+    tree.best(urgent, (block) => !tree.isEarly(block)) ??
+    urgent.at(0) ??
+    heaviest(node, ready)
+  );
+}
+
+/** By the authors' first blocks among it and its descendants, of which a faulty author has few. */
+function heaviest({ tree, slot }: Consensus, blocks: TreeBlock[]): TreeBlock | undefined {
+  if (blocks.length < 2) return blocks.at(0);
+  const weights = new Map<TreeBlock, number>();
+  const weightOf = (block: TreeBlock) => weights.get(block) ?? 0;
+  for (const block of [...tree.unexecuted].reverse()) {
+    const isFirst = block.earlierRivals === 0 && hasProvenAuthor(block);
+    weights.set(block, weightOf(block) + Number(isFirst && block.header.slot <= slot + 1));
+    weights.set(block.parent!, weightOf(block.parent!) + weightOf(block));
+  }
+  return blocks.reduce((a, b) => (weightOf(b) > weightOf(a) ? b : a));
+}
+
+/** Once every T, since an honest chain may run through a third block. */
+export function giveTurns(node: Consensus): void {
+  const { tree, slot } = node;
+  const leading = new Set<TreeBlock>();
+  for (const block of [...tree.unexecuted].reverse()) {
+    const { header } = block;
+    if (header.slot <= slot + 1 && tree.isBetter(header, tree.head.header)) leading.add(block);
+    if (leading.has(block)) leading.add(block.parent!);
+  }
+  const waiting = [...tree.unexecuted].filter((block) => {
+    return needsTurn(block) && block.parent!.status === "valid" && leading.has(block);
+  });
+  for (const block of [waiting.at(0), heaviest(node, waiting)]) if (block) block.hasHadTurn = true;
+}
+
+/** Finds the blocks that are backed. */
+export function noteBacking({ tree, rounds, set }: Consensus): void {
+  for (const block of tree.marks.keys()) back(block);
+  for (const { targets, byMember } of [...rounds.polls.values()].flat()) {
+    const backers = new Map<TreeBlock, Set<number>>();
+    for (const { hash, votes } of byMember.size > set.f ? targets.values() : []) {
+      for (const block of unbacked(tree.live.get(hash))) {
+        const members = backers.get(block) ?? new Set();
+        for (const member of votes.keys()) members.add(member);
+        backers.set(block, members);
+      }
+    }
+    for (const [block, { size }] of backers) if (size > set.f) back(block);
+  }
+}
+
+/** With its ancestors. */
+export function back(top: TreeBlock): void {
+  for (const block of unbacked(top)) block.isBacked = true;
+}
+
+/** A block and its ancestors, until one is backed or valid. */
+function* unbacked(top?: TreeBlock): Generator<TreeBlock> {
+  for (const block of top?.chain() ?? []) {
+    if (block.isBacked || block.status === "valid") return;
+    yield block;
+  }
+}

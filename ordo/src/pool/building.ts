@@ -1,0 +1,65 @@
+/** The order in which an author takes ready transactions (X11, Building). */
+
+import Heap from "tinyqueue";
+import { highestFirst, inLastPlaces, type Priority } from "./priority.js";
+
+interface Ready {
+  readonly priority: Priority;
+  readonly arrival: number;
+}
+
+/** The next of a sender's ready transactions. `pooled` is what it held when building began. */
+interface Place<T> {
+  readonly ready: T[];
+  readonly index: number;
+  readonly pooled: number;
+}
+
+export class BuildingOrder<T extends Ready> {
+  private readonly open: Set<Place<T>>;
+  /** Choices alternate between the two. Each also holds the places that the other has chosen. */
+  private heaps: Heap<Place<T>>[];
+  private choices = 0;
+  private last?: Place<T>;
+  private isInLastPlaces = false;
+
+  constructor(senders: { ready: T[]; pooled: number }[]) {
+    const withReady = senders.filter(({ ready }) => ready.length > 0);
+    this.open = new Set(withReady.map((sender) => ({ ...sender, index: 0 })));
+    this.heaps = this.sorted((priority) => priority);
+  }
+
+  choose(): T | undefined {
+    const heap = this.heaps[this.choices++ % 2];
+    do this.last = heap.pop();
+    while (this.last && !this.open.delete(this.last));
+    return this.last?.ready[this.last.index];
+  }
+
+  /** The last choice is in the block, so its sender's next may follow. */
+  noteTaken(): void {
+    const next = { ...this.last!, index: this.last!.index + 1 };
+    if (next.index === next.ready.length) return;
+    this.open.add(next);
+    for (const heap of this.heaps) heap.push(next);
+  }
+
+  beginLastPlaces(): void {
+    if (this.isInLastPlaces) return;
+    this.isInLastPlaces = true;
+    this.heaps = this.sorted(inLastPlaces);
+  }
+
+  private sorted(rankOf: (priority: Priority) => Priority): Heap<Place<T>>[] {
+    return [false, true].map((fewestFirst) => {
+      return new Heap([...this.open], (a, b) => {
+        const [first, second] = [a.ready[a.index], b.ready[b.index]];
+        return (
+          highestFirst(rankOf(first.priority), rankOf(second.priority)) ||
+          (fewestFirst && a.pooled - b.pooled) ||
+          first.arrival - second.arrival
+        );
+      });
+    });
+  }
+}
