@@ -1,7 +1,7 @@
 /** Small files that must survive a power cut, and noticing when a disk fails or lies. */
 
 import { closeSync, fsync, openSync, renameSync, writeFileSync } from "node:fs";
-import { mkdir, readFile } from "node:fs/promises";
+import { mkdir, readFile, rm } from "node:fs/promises";
 import { dirname } from "node:path";
 import { promisify } from "node:util";
 import { blake2b } from "./crypto.js";
@@ -72,6 +72,11 @@ export async function replaceFile(path: string, contents: string | Buffer): Prom
 /** Makes an empty file, and fails if there is one. */
 export async function createFile(path: string): Promise<void> {
   await sync(path, "wx");
+  await sync(dirname(path), "r");
+}
+
+export async function removeFile(path: string): Promise<void> {
+  await rm(path, { force: true });
   await sync(dirname(path), "r");
 }
 

@@ -1,20 +1,24 @@
 /**
- * Loaded into a node before it starts. Once the file that STUCK_DISK names holds a pattern, no sync
- * of a path that matches it ever ends. Each sync is told on standard output.
+ * Loaded into a node before it starts. While the file that STUCK_DISK names holds a pattern, no sync
+ * of a path that matches it ends. Each sync is told on standard output.
  */
 
 import { ClassicLevel } from "classic-level";
 import fs from "node:fs";
 import { syncBuiltinESMExports } from "node:module";
+import { setTimeout as sleep } from "node:timers/promises";
 
 const { fsync, openSync } = fs;
 const paths = new Map<number, string>();
 
 function isStuck(path: string): boolean {
   const pattern = fs.readFileSync(process.env.STUCK_DISK!, "utf8");
-  const matches = !!pattern && new RegExp(pattern).test(path);
-  console.log(`${matches ? "stuck" : "syncing"} ${path}`);
-  return matches;
+  return !!pattern && new RegExp(pattern).test(path);
+}
+
+async function turnOf(path: string): Promise<void> {
+  console.log(`${isStuck(path) ? "stuck" : "syncing"} ${path}`);
+  while (isStuck(path)) await sleep(20);
 }
 
 Object.assign(fs, {
@@ -23,7 +27,8 @@ Object.assign(fs, {
     paths.set(file, String(args[0]));
     return file;
   },
-  fsync: (file: number, done: fs.NoParamCallback) => isStuck(paths.get(file)!) || fsync(file, done),
+  fsync: (file: number, done: fs.NoParamCallback) =>
+    turnOf(paths.get(file)!).then(() => fsync(file, done)),
 });
 syncBuiltinESMExports();
 
@@ -33,7 +38,7 @@ Object.assign(ClassicLevel.prototype, {
     const chained = Reflect.apply(batch, this, []);
     const write = chained.write.bind(chained);
     chained.write = (options: { sync?: boolean } = {}) =>
-      options.sync && isStuck(this.location) ? new Promise(() => {}) : write(options);
+      options.sync ? turnOf(this.location).then(() => write(options)) : write(options);
     return chained;
   },
 });

@@ -1,7 +1,6 @@
 /** A network of real Ordo processes on loopback, running the real program. */
 
 import { spawn, spawnSync, type ChildProcess } from "node:child_process";
-import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import * as fs from "node:fs";
 import { tmpdir } from "node:os";
@@ -16,14 +15,22 @@ import { accountKey, accountWith, FULL_PRESET, transfer, writeGenesis } from "./
 import { stakingPairs } from "./vectors/wallet.js";
 
 const PERIOD = 8;
-const FIRST_PORT = 10_400;
+/** No other process has this loopback address, so a node's ports stay free while it is down. */
+const HOST = [127, 128 + (process.pid >> 16), (process.pid >> 8) & 255, process.pid & 255].join(
+  ".",
+);
+/** Below those that the system hands out. None is used twice, so no node meets an earlier test's. */
+let lastPort = 10_400;
 const DEADLINE_MILLIS = 90_000;
 
 const seed = (label: string) => blake2b(Buffer.from(label));
 export const member = (index: number) => new KeyPair(seed(`member ${index}`));
 const memberKey = (index: number) => member(index).key;
 
-/** Waits for something truthy. An error counts as "not yet", since a node may be starting. */
+/** What was waited for can no longer happen. */
+class Hopeless extends Error {}
+
+/** Waits for something truthy. Most errors count as "not yet", since a node may be starting. */
 export async function until<T>(what: string, probe: () => Promise<T> | T): Promise<NonNullable<T>> {
   let cause;
   for (const end = Date.now() + DEADLINE_MILLIS; Date.now() < end; await sleep(50)) {
@@ -31,6 +38,7 @@ export async function until<T>(what: string, probe: () => Promise<T> | T): Promi
       const value = await probe();
       if (value) return value;
     } catch (error) {
+      if (error instanceof Hopeless) throw error;
       cause = error;
     }
   }
@@ -99,6 +107,8 @@ export class TestNode {
 
   reaches(what: string, accepts: (status: Json) => boolean): Promise<Json> {
     return until(what, async () => {
+      const end = this.child?.exitCode ?? this.child?.signalCode ?? null;
+      if (end !== null) throw new Hopeless(`the node ended with ${end} before ${what}`);
       const status = await this.call("tessera_status");
       return accepts(status) && status;
     }).catch((error) => {
@@ -120,8 +130,6 @@ export class Testnet {
   readonly nodes: TestNode[] = [];
   readonly users: KeyPair[];
   readonly genesis: Header;
-  /** A loopback address of its own, so that its ports stay free while a node is down. */
-  private readonly host = `127.${randomBytes(2).join(".")}.2`;
   private readonly folder = fs.mkdtempSync(join(tmpdir(), "ordo-net-"));
 
   /** With stake, there is a free seat for each of the `candidates`, who follow the validators. */
@@ -146,8 +154,7 @@ export class Testnet {
   /** A node with the keys of those members, which knows only the first node. Not yet started. */
   add(members: number[], network: Json = {}, rpc: Json = {}, validator?: Json): TestNode {
     const folder = join(this.folder, `node-${this.nodes.length}`);
-    const port = FIRST_PORT + 2 * this.nodes.length;
-    const node = new TestNode(folder, `${this.host}:${port}`, `${this.host}:${port + 1}`);
+    const node = new TestNode(folder, `${HOST}:${++lastPort}`, `${HOST}:${++lastPort}`);
     const bootNodes = this.nodes.slice(0, 1).map(({ address }) => address);
     const config = {
       genesis: "../genesis.bin",

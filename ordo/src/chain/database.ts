@@ -6,7 +6,7 @@
 import { ClassicLevel } from "classic-level";
 import { join } from "node:path";
 import { decode, encode, type Codec } from "../codec/scale.js";
-import { DiskFault, ifIntact, readIfPresent, withChecksum } from "../disk.js";
+import { DiskFault, ifIntact, readIfPresent, removeFile, withChecksum } from "../disk.js";
 import { fromBinary, HASH_BYTES, type Binary } from "../trie/node.js";
 
 const FLUSH_DELAY_MILLIS = 50;
@@ -26,6 +26,20 @@ const TUNING = {
   writeBufferSize: 50_000_000,
   cacheSize: 4 << 20,
 };
+
+/**
+ * LevelDB names its first manifest in CURRENT without syncing it, so a power cut can leave that
+ * empty. It says only that the database is new, and LevelDB writes it again if there is no CURRENT.
+ */
+export async function openLevel(level: { location: string; open(): Promise<void> }): Promise<void> {
+  await level.open().catch(async (error: Error) => {
+    const current = join(level.location, "CURRENT");
+    const isCorrupt = (error.cause as Error | undefined)?.message.startsWith("Corruption");
+    if (!isCorrupt || `${await readIfPresent(current)}` !== "MANIFEST-000001\n") throw error;
+    await removeFile(current);
+    await level.open();
+  });
+}
 
 export class Database {
   /** Null deletes. */
@@ -49,7 +63,7 @@ export class Database {
     const level = new ClassicLevel<Buffer, Buffer>(directory, TUNING);
     const database = new Database(level, durable, advice);
     try {
-      await level.open();
+      await openLevel(level);
       await database.checkRecovery();
       return database;
     } catch (error) {

@@ -131,11 +131,13 @@ export class Consensus {
   /** S2 */
   startKeys(isLaunch: boolean): void {
     if (!isLaunch) return;
-    for (const { log } of this.signers) log.trusted = true;
+    // S6.1 may have doubted a key already, since a running node settles its launch last.
+    const signers = this.signers.filter(({ unknownVotes }) => unknownVotes.length === 0);
+    for (const { log } of signers) log.trusted = true;
     this.logsChanged = true;
     if (this.slot >= 0) return;
     this.caughtUp = this.isLaunched = true;
-    for (const signer of this.signers) {
+    for (const signer of signers) {
       signer.startVoting();
       if (this.set.has(signer.key)) signer.shownAtTimer = -Infinity;
     }

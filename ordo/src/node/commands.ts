@@ -17,7 +17,7 @@ import { Pairing } from "../pairing/pairing.js";
 import { exportAccepted, importAccepted, Imported } from "../pool/imported.js";
 import { RpcServer } from "../rpc/server.js";
 import { SigningFolder } from "../signing/folder.js";
-import { claimLaunch, endLaunch, mayLaunch } from "../signing/launch.js";
+import { endLaunch, launchIfStated } from "../signing/launch.js";
 import { RoundsStore } from "../signing/rounds.js";
 import type { Config } from "./config.js";
 import { Records } from "./records.js";
@@ -78,9 +78,8 @@ export async function run(config: Config): Promise<void> {
   const rounds = await openRounds(config, store);
   // The saved rounds remember a finalized block even if the chain database is lost.
   const isAtGenesis = store.finalized.number === 0 && !rounds?.loaded?.number;
-  const isLaunch = isAtGenesis && mayLaunch(config);
   const accepted = await openAccepted(config);
-  const node = new Node(config, store, signing, rounds, accepted, isLaunch);
+  const node = new Node(config, store, signing, rounds, accepted);
   const imported = new Imported(node, node.accepted, accepted);
   await Promise.all([node.accepted.load(), imported.load()]);
   if (isAtGenesis) node.once("finalized", () => endLaunch(config.genesis));
@@ -91,8 +90,9 @@ export async function run(config: Config): Promise<void> {
   const rpc = new RpcServer(node);
   report(`${config.name} starts from ${describe(store.finalized)}, ${config.pairs.length} keys`);
   await node.retryDivergence();
-  await Promise.all([network.start(), rpc.start()]);
-  if (isLaunch) await claimLaunch(config);
+  await network.start();
+  if (isAtGenesis) await launchIfStated(node);
+  await rpc.start();
   node.start();
   report(`peers on port ${config.listen.port}, RPC on port ${config.rpc.port}`);
 

@@ -88,7 +88,6 @@ export class Node extends EventEmitter<Events> {
     readonly signing: SigningFolder | undefined,
     private readonly rounds: RoundsStore | undefined,
     acceptedDisk: Database,
-    isLaunch: boolean,
   ) {
     super();
     this.chain = new Chain(store);
@@ -99,7 +98,12 @@ export class Node extends EventEmitter<Events> {
       if (log.retired) report(`key ${key} was exported, and signs nothing here`);
     }
     const active = signers.filter(({ log }) => !log.retired);
-    const start = { wallMillis: this.time.wall, challenge: toHex(randomBytes(16)), isLaunch };
+    // Whether this is a launch is settled last, once nothing else can fail.
+    const start = {
+      wallMillis: this.time.wall,
+      challenge: toHex(randomBytes(16)),
+      isLaunch: false,
+    };
     this.consensus = new Consensus(
       store.genesis,
       this.records.load(),

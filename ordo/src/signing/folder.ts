@@ -3,10 +3,11 @@
 import { ClassicLevel } from "classic-level";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
+import { openLevel } from "../chain/database.js";
 import { Hash, type Key } from "../codec/block.js";
 import { encode, struct, tryDecode, u64, u8 } from "../codec/scale.js";
 import { ifIntact, makeFolder, overwriteFile, readIfPresent } from "../disk.js";
-import { replaceFile, withChecksum } from "../disk.js";
+import { removeFile, replaceFile, withChecksum } from "../disk.js";
 import { report } from "../report.js";
 import { compareProgress, SigningLog, type LogJson, type Reach } from "./log.js";
 
@@ -62,7 +63,7 @@ export class SigningFolder {
     await makeFolder(options.mirror);
     // Node has no file locks. LevelDB's dies with the process, which a file with a pid would not.
     const lock = new ClassicLevel(join(options.folder, "lock"));
-    await lock.open().catch((error: Error) => {
+    await openLevel(lock).catch((error: Error) => {
       throw new Error(`cannot lock ${options.folder}; is a node running? (${error.cause})`);
     });
     const folder = new SigningFolder(options, lock);
@@ -162,6 +163,22 @@ export class SigningFolder {
       log.raiseFloor(theirs.floor);
     }
     await this.save();
+  }
+
+  /** Gives the way to take that back, with any mirror that it made, if it is no launch after all. */
+  async trustForLaunch(): Promise<() => Promise<void>> {
+    const untrusted = this.own.filter(({ trusted }) => !trusted);
+    const unmirrored = untrusted.filter(({ key }) => !this.mirrored.has(key));
+    for (const log of untrusted) log.trusted = true;
+    await this.save();
+    return async () => {
+      for (const log of untrusted) log.trusted = false;
+      for (const { key } of unmirrored) {
+        this.mirrored.delete(key);
+        await removeFile(this.mirrorFile(key));
+      }
+      await this.save();
+    };
   }
 
   /** The mirrors start again from the logs, or the next start would undo this. */

@@ -3,11 +3,14 @@
  * `.launch`. Each key and data folder leaves a file there, so that the statement serves it once.
  */
 
+import { once } from "node:events";
 import { existsSync, renameSync, rmSync } from "node:fs";
+import { createServer } from "node:net";
 import { join } from "node:path";
 import { hashOf } from "../crypto.js";
 import { createFile } from "../disk.js";
 import type { Config } from "../node/config.js";
+import type { Node } from "../node/node.js";
 import { report } from "../report.js";
 
 /** The files that this start would leave. */
@@ -16,24 +19,47 @@ function claimsOf({ genesis, data, pairs }: Config): string[] {
   return names.map((name) => join(`${genesis}.launch`, name));
 }
 
-/** Whether the statement is there, and has served neither this data folder nor any of its keys. */
-export function mayLaunch(config: Config): boolean {
-  if (!existsSync(`${config.genesis}.launch`)) return false;
+/** Why a statement that is there does not serve this start, if it does not. */
+function objection({ config, consensus }: Node): string | undefined {
   const used = claimsOf(config).find(existsSync);
-  if (used) report(`this start is not a launch: ${used} shows that the statement was used`);
-  return !used;
+  if (used) return `${used} shows that the statement was used`;
+  const voter = consensus.signers.find(({ unknownVotes }) => unknownVotes.length > 0);
+  if (voter) return `key ${voter.key} has voted before`;
 }
 
-/** Uses the statement up. It is the last thing that can fail before the node signs. */
-export async function claimLaunch(config: Config): Promise<void> {
+/** Uses the statement up. Returns false if it has gone, or another process was sooner. */
+async function claim(config: Config): Promise<boolean> {
   const made = [];
   try {
     for (const path of claimsOf(config)) made.push(await createFile(path).then(() => path));
+    return true;
   } catch (error) {
     for (const path of made) rmSync(path, { force: true });
-    throw new Error(`cannot launch, so start the node again: ${(error as Error).message}`);
+    report(`this start is not a launch: ${(error as Error).message}`);
+    return false;
   }
+}
+
+/** Clients are let in only after the launch, but a busy port must fail the start before it. */
+async function tryPort({ rpc }: Config): Promise<void> {
+  const server = createServer().listen(rpc);
+  await once(server, "listening");
+  await once(server.close(), "close");
+}
+
+/** It comes late in a start, so that one which fails leaves the statement for the next. */
+export async function launchIfStated(node: Node): Promise<void> {
+  const { config, signing } = node;
+  if (!existsSync(`${config.genesis}.launch`)) return;
+  await tryPort(config);
+  const reason = objection(node);
+  if (reason) return report(`this start is not a launch: ${reason}`);
+  // In the other order, a crash could use the statement up and leave the logs untrusted.
+  const takeTrustBack = await signing?.trustForLaunch();
+  if (!(await claim(config))) return takeTrustBack?.();
   report("this start is the launch of a new network");
+  node.now();
+  node.consensus.startKeys(true);
 }
 
 /** Renamed first, or a node that is starting could claim a file that was just deleted. */
