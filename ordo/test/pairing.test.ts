@@ -48,7 +48,10 @@ class FakeSigner {
 
   constructor(private readonly net: Testnet) {}
 
-  readonly server = createServer({ ...this.identity.tls, requestCert: true }, (socket) => {
+  private readonly tls = { ...this.identity.tls, ALPNProtocols: ["tessera-signer"] };
+
+  readonly server = createServer({ ...this.tls, requestCert: true }, (socket) => {
+    if (!socket.alpnProtocol) return void socket.destroy();
     this.caller = remoteIdentity(socket);
     const take = (bytes: Buffer) => this.take(decode(SignerMessage, bytes));
     this.link = new Link(socket, take, () => 1);

@@ -11,6 +11,8 @@ import { report } from "../report.js";
 import { SHARES, type Share } from "../steps.js";
 import { SignerMessage } from "./messages.js";
 
+/** No peer is offered this, so a node that gossip sends to its own signer is turned away there. */
+const PROTOCOL = "tessera-signer";
 const SILENT_SLOTS = 3;
 const HANDSHAKE_MILLIS = 5000;
 const SPARE_BYTES = 2 ** 21;
@@ -84,7 +86,12 @@ export class SignerLine {
 
   private dial(): void {
     const { host, port, identity } = this.node.config.signer!;
-    const socket = connect({ host, port, ...this.identity.tls }).setNoDelay();
+    const socket = connect({
+      host,
+      port,
+      ...this.identity.tls,
+      ALPNProtocols: [PROTOCOL],
+    }).setNoDelay();
     const link = (this.link = new SignerLink(socket, this.take.bind(this), () => 1));
     socket.on("secureConnect", () => {
       if (remoteIdentity(socket) !== identity) link.close("it is not validator.signer_identity");
