@@ -249,3 +249,49 @@ test("one address's idle connections keep no other out", async (context) => {
   await until("some are closed", () => idlers.some(({ destroyed }) => destroyed));
   assert.ok(await subscribe("chain_subscribeNewHeads"));
 });
+
+async function post(body: string): Promise<any> {
+  return (await fetch(`http://${node.rpcAddress}`, { method: "POST", body })).json();
+}
+
+test("an id that cannot be written back ends nothing, even past a batch's limit", async () => {
+  const call = { jsonrpc: "2.0", id: 1, method: "state_getStorage", params: [CODE_KEY] };
+  const count = Math.ceil(2 ** 25 / (await node.call("state_getStorage", CODE_KEY)).length);
+  const nested = `{"id":${"[".repeat(30_000)}${"]".repeat(30_000)}}`;
+  const answers = await post(`[${Array(count + 1).fill(JSON.stringify(call))},${nested}]`);
+  assert.deepEqual([answers.at(-1).id, answers.at(-1).error.code], [null, -32603]);
+});
+
+test("a request that would be huge once parsed is refused unparsed", async () => {
+  const padding = Array(2 ** 19).fill([]);
+  const call = { jsonrpc: "2.0", id: 1, method: "system_chain", padding };
+  assert.equal((await post(JSON.stringify(call))).error?.data, "it has too many items");
+});
+
+test("a body in chunks of one byte is charged for each, and its client is dropped", async () => {
+  const socket = createConnection(parseAddress(node.rpcAddress)!).on("error", () => {});
+  let answer = "";
+  socket.on("data", (chunk) => (answer += chunk));
+  socket.write("POST / HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n");
+  socket.write("1\r\n \r\n".repeat(2 ** 20) + "0\r\n\r\n");
+  await until("it is dropped or answered", () => socket.destroyed || answer);
+  socket.destroy();
+  assert.equal(answer, "");
+  await node.finalizesMore();
+});
+
+test("pipelined requests are answered in their order, though the first waits for the disk", async () => {
+  const [alice, bob] = net.users.slice(4);
+  const bodies = [net.transfer(alice, bob, 0), "0x00"].map((hex, id) =>
+    JSON.stringify({ jsonrpc: "2.0", id, method: "author_submitExtrinsic", params: [hex] }),
+  );
+  const head = "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length:";
+  const posts = bodies.map((body) => `${head} ${body.length}\r\n\r\n${body}`);
+  const socket = createConnection(parseAddress(node.rpcAddress)!);
+  let answers = "";
+  socket.on("data", (chunk) => (answers += chunk));
+  socket.write(`${posts[0]}GET / HTTP/1.1\r\nHost: localhost\r\n\r\n${posts[1]}`);
+  await until("the last is answered", () => answers.includes('"id":1'));
+  socket.destroy();
+  assert.match(answers, /"id":0,"result".* 405 .*"id":1,"error"/s);
+});

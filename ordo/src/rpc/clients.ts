@@ -1,9 +1,13 @@
 /** The connections of RPC clients. Together they get one budget of memory, and one share of time. */
 
 import type { Socket } from "node:net";
+import type { Duplex } from "node:stream";
 import { largestCrowd, overBudget, Room } from "../budget.js";
+import { DiskFault } from "../disk.js";
 import { originOf } from "../network/addresses.js";
+import { report } from "../report.js";
 import { FairQueue, inSlices, SHARES, type Steps } from "../steps.js";
+import { Intake } from "./intake.js";
 
 const MAX_CONNECTIONS = 1024;
 const BUDGET_BYTES = 2 ** 27;
@@ -12,6 +16,8 @@ const CHECK_EVERY_MILLIS = 100;
 const SUBSCRIPTION_BYTES = 2 ** 28;
 /** Roughly what a waiting job costs besides its text. */
 const JOB_BYTES = 512;
+/** And what each piece of an unfinished request costs, though it be one byte. */
+const PIECE_BYTES = 256;
 const TURN_MILLIS = 1;
 /** Past this, nothing more is done for a client until it has read everything. */
 const MAX_UNREAD_BYTES = 2 ** 20;
@@ -28,6 +34,7 @@ interface Job {
 
 export class Client {
   readonly origin: string;
+  readonly intake: Intake;
   /** Shared by the clients of one origin. */
   turns = new FairQueue();
   /** Of its jobs, and its answers that wait for the disk. */
@@ -38,6 +45,8 @@ export class Client {
   readByMillis?: number;
   /** How much had been read when its last whole request came. */
   private wholeBytes = 0;
+  /** In how many pieces the rest has come. */
+  private pieces = 0;
   private current?: Job;
   /** Settles when all that waits for the disk has been sent. */
   private held?: Promise<void>;
@@ -50,7 +59,13 @@ export class Client {
     readonly clients: Clients,
   ) {
     this.origin = originOf(socket.remoteAddress ?? "");
-    socket.on("drain", () => this.noteReading());
+    this.intake = new Intake(socket, () => clients.schedule(this));
+    this.intake.on("drain", () => this.noteReading());
+  }
+
+  notePiece(): void {
+    this.pieces++;
+    this.clients.spend(PIECE_BYTES);
   }
 
   holdUntil(saved: Promise<void>): void {
@@ -81,16 +96,17 @@ export class Client {
 
   /** With an unfinished request, and the answers that it has not read. */
   get heldBytes(): number {
-    const { bytesRead, destroyed } = this.socket;
-    return destroyed ? 0 : bytesRead - this.wholeBytes + this.keptBytes + this.unreadBytes;
+    const unfinishedBytes = this.intake.givenBytes - this.wholeBytes + PIECE_BYTES * this.pieces;
+    return this.socket.destroyed ? 0 : unfinishedBytes + this.keptBytes + this.unreadBytes;
   }
 
   private get unreadBytes(): number {
-    return this.socket.writableLength + this.queuedBytes;
+    return this.intake.writableLength + this.queuedBytes;
   }
 
   takeRequest(bytes: number, work: Work<void>): void {
-    this.wholeBytes = this.socket.bytesRead;
+    this.wholeBytes = this.intake.givenBytes;
+    this.pieces = 0;
     this.enqueue(this.requests, bytes, work);
   }
 
@@ -108,6 +124,20 @@ export class Client {
 
   /** Does a little of its work. Returns false if there is none, or none that it is ready for. */
   step(): boolean {
+    try {
+      const hasRead = !this.socket.destroyed && this.intake.feed();
+      if (hasRead) this.notePiece();
+      return this.work() || hasRead;
+    } catch (error) {
+      // Whatever a request does costs its client the connection, and never ends the process.
+      if (error instanceof DiskFault) throw error;
+      this.clients.noteFailure(error);
+      this.socket.destroy();
+      return false;
+    }
+  }
+
+  private work(): boolean {
     if (this.socket.destroyed || this.readByMillis) return false;
     const job = (this.current ??= shift(this.notifications) ?? shift(this.requests));
     if (!job) return false;
@@ -140,26 +170,34 @@ function shift<T>(queue: Set<T>): T | undefined {
 
 export class Clients {
   readonly subscriptions = new Room(SUBSCRIPTION_BYTES);
-  private readonly all = new Map<Socket, Client>();
+  private readonly all = new Map<Duplex, Client>();
   /** Those that may have work. Addresses share the time, and an address's clients share its part. */
   private readonly waiting = new Set<Client>();
   private readonly addresses = new FairQueue();
   private readonly timer = setInterval(() => this.check(), CHECK_EVERY_MILLIS);
   private uncheckedBytes = 0;
+  private hasFailed = false;
 
-  add(socket: Socket): void {
+  add(socket: Socket): Client {
     const client = new Client(socket, this);
     const neighbour = [...this.all.values()].find(({ origin }) => origin === client.origin);
     if (neighbour) client.turns = neighbour.turns;
-    this.all.set(socket, client);
-    socket.on("close", () => this.all.delete(socket));
-    if (this.all.size <= MAX_CONNECTIONS) return;
-    const { socket: newest } = largestCrowd(this.all.values()).at(-1)!;
-    this.all.delete(newest.destroy());
+    this.all.set(client.intake, client);
+    socket.on("close", () => this.all.delete(client.intake));
+    if (this.all.size > MAX_CONNECTIONS) {
+      this.all.delete(largestCrowd(this.all.values()).at(-1)!.intake.destroy());
+    }
+    return client;
   }
 
-  get(socket: Socket): Client | undefined {
-    return this.all.get(socket);
+  get(intake: Duplex): Client | undefined {
+    return this.all.get(intake);
+  }
+
+  /** Only the first is told, so that no client can fill the log. */
+  noteFailure(error: unknown): void {
+    if (!this.hasFailed) report(`WARNING: closed an RPC client: ${(error as Error).stack}`);
+    this.hasFailed = true;
   }
 
   schedule(client: Client): void {
@@ -202,6 +240,6 @@ export class Clients {
 
   stop(): void {
     clearInterval(this.timer);
-    for (const socket of this.all.keys()) socket.destroy();
+    for (const { socket } of this.all.values()) socket.destroy();
   }
 }

@@ -192,6 +192,7 @@ function status({ consensus, tree, signing, pairing, peers, divergence, records 
     caughtUp: consensus.caughtUp,
     head: summary(tree.head.header),
     finalized: summary(tree.finalized.header),
+    progress: { head: summary(tree.head.header), finalized: summary(tree.finalized.header) },
     set: consensus.set.id,
     round: consensus.rounds.current,
     peers: peers.size,

@@ -4,6 +4,7 @@ import { once } from "node:events";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import { isIP } from "node:net";
 import { WebSocketServer } from "ws";
+import { byteLength } from "../codec/scale.js";
 import { DiskFault } from "../disk.js";
 import { isLoopback } from "../network/addresses.js";
 import type { Config } from "../node/config.js";
@@ -17,6 +18,13 @@ import { topics } from "./subscriptions.js";
 
 const MAX_REQUEST_BYTES = 2 ** 24;
 const MAX_BATCH = 4096;
+/** Of one WebSocket message. Each is held apart until the last has come. */
+const MAX_FRAGMENTS = 4096;
+/** Of the keys and values in a request, which is parsed in one step. A full batch has 64 a call. */
+const MAX_ITEMS = 2 ** 18;
+/** Roughly what it takes to hold one of those or an HTTP header, and an HTTP exchange. */
+const ITEM_BYTES = 64;
+const EXCHANGE_BYTES = 4096;
 
 interface Caller {
   request: IncomingMessage;
@@ -55,7 +63,11 @@ function respond(client: Client, response: ServerResponse, answer = ""): void {
 
 export class RpcServer {
   private readonly http = createServer((request, response) => this.post(request, response));
-  private readonly sockets = new WebSocketServer({ noServer: true, maxPayload: MAX_REQUEST_BYTES });
+  private readonly sockets = new WebSocketServer({
+    noServer: true,
+    maxPayload: MAX_REQUEST_BYTES,
+    maxFragments: MAX_FRAGMENTS,
+  });
   private readonly clients = new Clients();
   private readonly handlers = new Map<string, Handler>();
 
@@ -71,7 +83,10 @@ export class RpcServer {
       this.handlers.set(name, (params, { session }) => needs(session).subscribe(topic, params));
       this.handlers.set(unsubscribe, ([id], { session }) => needs(session).unsubscribe(String(id)));
     }
-    this.http.on("connection", (socket) => this.clients.add(socket));
+    // The server reads each connection through its intake, and not as fast as the bytes come.
+    const [serve] = this.http.listeners("connection");
+    this.http.removeAllListeners("connection");
+    this.http.on("connection", (socket) => serve.call(this.http, this.clients.add(socket).intake));
     this.http.on("upgrade", (request, stream, head) => {
       if (!isAllowed(request, node.config)) {
         stream.on("error", () => stream.destroy());
@@ -107,16 +122,19 @@ export class RpcServer {
       return void response.writeHead(403).end("Refused: see rpc.origins and rpc.hosts\n");
     }
     if (request.method !== "POST") return void response.writeHead(405, { allow: "POST" }).end();
+    const client = this.clients.get(request.socket);
+    if (!client) return;
     const chunks: Buffer[] = [];
     let bytes = 0;
     request.on("data", (chunk: Buffer) => {
       bytes += chunk.length;
+      client.notePiece();
       if (bytes > MAX_REQUEST_BYTES) request.destroy();
       else chunks.push(chunk);
     });
     request.on("end", () => {
-      const client = this.clients.get(request.socket);
-      if (!client) return;
+      const { rawHeaders, url = "" } = request;
+      bytes += EXCHANGE_BYTES + ITEM_BYTES * rawHeaders.length + byteLength([url, ...rawHeaders]);
       const send = (answer?: string) => respond(client, response, answer);
       client.takeRequest(bytes, this.answering(chunks, send, { request, client }));
     });
@@ -128,6 +146,10 @@ export class RpcServer {
   }
 
   private *handling(text: string, caller: Caller): Work<string | undefined> {
+    const items = countItems(text);
+    if (items > MAX_ITEMS) return failure(null, new RpcError("request", "it has too many items"));
+    // The budget must cover what the text becomes, before it does.
+    yield ITEM_BYTES * items;
     let request: unknown;
     try {
       request = JSON.parse(text);
@@ -155,17 +177,14 @@ export class RpcServer {
   /** A call with no id is a notification, which gets no answer. */
   private *calling(request: unknown, caller: Caller): Work<string | undefined> {
     const { jsonrpc, id, method, params } = (request ?? {}) as Record<string, unknown>;
-    if (id != null && typeof id !== "string" && typeof id !== "number") {
-      return failure(null, new RpcError("request"));
-    }
-    if (jsonrpc !== "2.0" || typeof method !== "string") {
+    if (jsonrpc !== "2.0" || typeof method !== "string" || (id != null && !isId(id))) {
       return failure(id, new RpcError("request"));
     }
     let answer;
     try {
       const handler = this.handlers.get(method);
       if (!handler) throw new RpcError("method");
-      if (method === "tessera_signingHistory" && !isOperator(caller.request)) {
+      if (method === "tessera_signingHistory" && !isOperator(caller)) {
         throw new RpcError("method", "it is served only on loopback, and not to web pages");
       }
       const list = params ?? [];
@@ -182,8 +201,20 @@ export class RpcServer {
   }
 }
 
-function isOperator({ headers, socket }: IncomingMessage): boolean {
-  return headers.origin === undefined && isLoopback(socket.remoteAddress ?? "");
+/** At least as many as the keys and values in this JSON. It stops once there are too many. */
+function countItems(text: string): number {
+  const marks = /[[{,:]/g;
+  let count = 0;
+  while (count <= MAX_ITEMS && marks.test(text)) count++;
+  return count;
+}
+
+function isId(id: unknown): boolean {
+  return typeof id === "string" || typeof id === "number";
+}
+
+function isOperator({ request, client }: Caller): boolean {
+  return request.headers.origin === undefined && isLoopback(client.socket.remoteAddress ?? "");
 }
 
 function needs(session?: Session): Session {
@@ -192,5 +223,5 @@ function needs(session?: Session): Session {
 }
 
 function failure(id: unknown, error: RpcError): string {
-  return JSON.stringify({ jsonrpc: "2.0", id: id ?? null, error });
+  return JSON.stringify({ jsonrpc: "2.0", id: isId(id) ? id : null, error });
 }
