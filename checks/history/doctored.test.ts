@@ -128,6 +128,10 @@ function preferLaterSlot({ lines }: Story): void {
   lines.head.push({ node: "ordo-2", t: time(number, 1100), hash, number });
 }
 
+function setClockRight({ lines }: Story, node: string): void {
+  lines.fault.push({ name: "fast", action: "clock", nodes: [node], t: time(1), until: time(2) });
+}
+
 /** A second process holds the keys of ordo-3, and both are marked byzantine for that. */
 function startTwin({ record: { manifest }, lines }: Story, t: number): void {
   const node = Object.assign(manifest.nodes[3], { byzantine: true });
@@ -371,6 +375,10 @@ const LIES: Record<string, Record<string, Doctor>> = {
   },
   "same-fork-choice": {
     "a node prefers the later slot": preferLaterSlot,
+    "a node whose clock has been wrong does": (story) => {
+      setClockRight(story, "ordo-2");
+      preferLaterSlot(story);
+    },
     "a node of a pair does, with no bad block about": (story) => {
       pairUp(story, "ordo-2");
       preferLaterSlot(story);
@@ -657,6 +665,15 @@ const ALIBIS: Record<string, Doctor> = {
     const [node, { hash, number }] = ["ordo-3", main[8]];
     lines.fault.push({ name: "clock", nodes: [node], t: time(9), until: time(9, 150) });
     lines.head.push({ node, t: time(9, 200), hash, number });
+  },
+  "a head of the future is given up some slots after its node's clock was set right": (story) => {
+    const node = "ordo-3";
+    setClockRight(story, node);
+    const [future, present] = [main[11], main[9]];
+    story.lines.head.push(
+      { node, t: time(9, 700), hash: future.hash, number: future.number },
+      { node, t: time(9, 800), hash: present.hash, number: present.number },
+    );
   },
   "both clients' targets reject a planted node's block": (story) =>
     haltAtPlantedBlock(story, "kestrel", "ordo"),

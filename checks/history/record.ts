@@ -92,7 +92,14 @@ export interface LineTypes {
   start: { node: string; t: number; client?: string; lost?: string[]; plant?: string };
   exit: { node: string; t: number; cause: string };
   partition: { t: number; sides: string[][] };
-  fault: { name: string; nodes: string[]; t: number; until?: number; disk?: boolean };
+  fault: {
+    name: string;
+    action?: string;
+    nodes: string[];
+    t: number;
+    until?: number;
+    disk?: boolean;
+  };
   end: { t: number };
   block: { block: Hex; events?: Hex; more_events?: Hex[]; last_block?: Hex };
   header: { t: number; header: Hex };

@@ -74,6 +74,11 @@ export class Timeline {
     );
   }
 
+  /** Whether its wall clock was wrong for any of that time. */
+  hadWrongClock(node: string, from: number, to: number): boolean {
+    return this.faultsOn(node, from, to).some(({ action }) => action === "clock");
+  }
+
   /** Nodes with the same answer could reach each other for all of that time; "" if it was on no side. */
   sides(node: string, from: number, to: number): string {
     const first = Math.max(

@@ -4,6 +4,7 @@ import { type Block, descends, label, lineage } from "../chain.js";
 import { advances, distinctBy, groupBy, lastBefore } from "../collections.js";
 import type { Check } from "../findings.js";
 import { brokenRule } from "../replay.js";
+import type { History } from "../history.js";
 import { subscriptions } from "../subscriptions.js";
 import { headChanges } from "./heads.js";
 
@@ -127,6 +128,18 @@ export const finalizedHeightNeverFalls: Check = {
   },
 };
 
+/** Spec B1.1. */
+const PATIENCE_SLOTS = 100;
+
+/** A node may sit out its clock's correction, and only then find that its head is of the future. */
+function mayHaveBecomeEarly(history: History, node: string, head: Block, t: number): boolean {
+  const { genesisMillis, slotMillis } = history.chain.genesis;
+  return (
+    genesisMillis + head.slot * slotMillis > t - slotMillis &&
+    history.timeline.hadWrongClock(node, t - (PATIENCE_SLOTS + 1) * slotMillis, t)
+  );
+}
+
 export const sameForkChoice: Check = {
   name: "same-fork-choice",
   unit: "moves away from a head that was later finalized",
@@ -140,6 +153,7 @@ export const sameForkChoice: Check = {
     const excused = manifest.nodes.filter(({ signer }) => signer && mayBan).map(({ name }) => name);
     for (const { node, t, from, to, disturbed } of headChanges(history)) {
       if (disturbed || excused.includes(node) || !history.isFinal(from.hash)) continue;
+      if (mayHaveBecomeEarly(history, node, from, t)) continue;
       const order = to.number - from.number || from.slot - to.slot || from.rank - to.rank;
       findings.expect(
         order > 0 || (order === 0 && to.hash < from.hash),

@@ -60,6 +60,7 @@ public interface Action {
       ObjectNode line =
           Recorder.line("fault")
               .put("name", step.name())
+              .put("action", step.action())
               .put("disk", disk)
               .put("t", sinceMillis)
               .put("until", System.currentTimeMillis());

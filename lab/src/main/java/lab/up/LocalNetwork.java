@@ -80,16 +80,12 @@ final class LocalNetwork implements AutoCloseable {
   }
 
   /** Waits until every node answers, and says whether all started in time to vote at once (S2). */
-  boolean awaitStart(long genesisMillis) throws InterruptedException {
+  boolean awaitStart() throws InterruptedException {
     boolean inTime = true;
     for (Member member : members) {
       JsonNode status;
       while ((status = member.status()) == null) {
         if (!member.process().isAlive()) {
-          // A node refuses to start if the others finalize a block while it does (S2).
-          if (System.currentTimeMillis() > genesisMillis) {
-            return false;
-          }
           throw new OperatorError(
               member.plan().name() + " did not start. See " + member.process().log());
         }

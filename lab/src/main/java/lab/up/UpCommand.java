@@ -148,7 +148,7 @@ public final class UpCommand implements Callable<Integer> {
       Header header = genesis.launch(file);
       try (LocalNetwork network =
           new LocalNetwork(plans.subList(0, kestrels + ordos), pairsAmong(plans), folder, file)) {
-        if (network.awaitStart(header.params().genesisMillis())) {
+        if (network.awaitStart()) {
           describe(network);
           watch(network, genesis, header);
           return 0;

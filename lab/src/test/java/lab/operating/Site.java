@@ -2,6 +2,7 @@ package lab.operating;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import java.io.IOException;
 import java.net.BindException;
@@ -117,7 +118,7 @@ final class Site implements AutoCloseable {
         if (answer != null && condition.test(answer)) {
           return answer;
         }
-        Thread.sleep(200);
+        pause();
       }
     }
     throw new AssertionError(plan.name() + " kept answering " + method + " with " + answer);
@@ -127,9 +128,18 @@ final class Site implements AutoCloseable {
   void awaitLog(String... phrases) throws IOException, InterruptedException {
     long end = System.nanoTime() + PATIENCE.toNanos();
     while (!Stream.of(phrases).allMatch(log()::contains) && System.nanoTime() < end) {
-      Thread.sleep(200);
+      pause();
     }
     assertThat(log()).contains(phrases);
+  }
+
+  /** Waits before asking again, which is of no use if the node has exited. */
+  private void pause() throws InterruptedException {
+    if (process != null && !process.isAlive()) {
+      throw new AssertionError(
+          plan.name() + " has exited:\n" + contentOf(process.log().toFile(), UTF_8));
+    }
+    Thread.sleep(200);
   }
 
   private String log() throws IOException {

@@ -38,7 +38,7 @@ public final class KestrelNode {
   private final Config config;
   private final Surroundings surroundings;
   private final CompletableFuture<@Nullable Throwable> ended = new CompletableFuture<>();
-  private final SystemThreads threads;
+  private final Launch launch;
   private final Deque<AutoCloseable> listeners = new ArrayDeque<>();
   private final Deque<AutoCloseable> files = new ArrayDeque<>();
 
@@ -48,20 +48,30 @@ public final class KestrelNode {
 
   public KestrelNode(Config config, Surroundings surroundings) {
     this.config = config;
-    this.threads = new SystemThreads(config.threads(), ended::complete);
+    this.launch = new Launch(config.genesis());
     this.surroundings = surroundings;
   }
 
   /** Runs until {@link #stop} or a failure, which is thrown once everything has been closed. */
   public void run() throws Exception {
     try {
-      start();
+      runOnce();
+    } catch (Launch.Missed _) {
+      log.info("The network was launched while this node started, so it starts as any other time");
+      runOnce();
+    }
+  }
+
+  private void runOnce() throws Exception {
+    SystemThreads threads = new SystemThreads(config.threads(), ended::complete);
+    try {
+      start(threads);
       Throwable failure = ended.join();
       if (failure != null) {
         throw new NodeFailure(failure);
       }
     } finally {
-      close();
+      close(threads);
     }
   }
 
@@ -70,8 +80,7 @@ public final class KestrelNode {
     ended.complete(null);
   }
 
-  private void start() throws IOException, SignerException {
-
+  private void start(SystemThreads threads) throws IOException, SignerException {
     Signer signer = openSigner();
 
     // Before the chain is opened, so that the node's own reads do not count against the disk.
@@ -93,7 +102,7 @@ public final class KestrelNode {
             identity.key(),
             surroundings.challenge(),
             new SplittableRandom());
-    NodeWiring node = new NodeWiring(config, world);
+    NodeWiring node = new NodeWiring(config, world, launch);
     files.push(node::stopped);
 
     Transport transport = new Transport(identity, config.network().listen(), node::post);
@@ -160,14 +169,16 @@ public final class KestrelNode {
   }
 
   /** A database must not be closed under a thread that is using it; leaving it open is safe. */
-  private void close() throws Exception {
-    for (AutoCloseable listener : listeners) {
-      listener.close();
-    }
+  private void close(SystemThreads threads) throws Exception {
+    closeAll(listeners);
     if (threads.stop()) {
-      for (AutoCloseable file : files) {
-        file.close();
-      }
+      closeAll(files);
+    }
+  }
+
+  private static void closeAll(Deque<AutoCloseable> opened) throws Exception {
+    while (!opened.isEmpty()) {
+      opened.pop().close();
     }
   }
 }

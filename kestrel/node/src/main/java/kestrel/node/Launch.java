@@ -22,10 +22,14 @@ import org.slf4j.LoggerFactory;
  * restore would take back.
  */
 public final class Launch {
+  /** The word went while the node started. Nothing has been signed, and no log made trusted. */
+  static final class Missed extends RuntimeException {}
+
   private static final Logger log = LoggerFactory.getLogger(Launch.class);
 
   private final Path folder;
   private boolean isOver;
+  private boolean isMissed;
 
   public Launch(Path genesisFile) {
     this.folder =
@@ -42,7 +46,15 @@ public final class Launch {
     if (Files.isDirectory(folder) && !Files.isWritable(folder)) {
       log.warn("This start is not a launch, because {} cannot be written", folder);
     }
-    return Files.isWritable(folder) && claimsOf(keys, data).stream().noneMatch(Files::exists);
+    return !isMissed
+        && Files.isWritable(folder)
+        && claimsOf(keys, data).stream().noneMatch(Files::exists);
+  }
+
+  /** Closes the word to this process, which had counted on it and could not claim it. */
+  Missed miss() {
+    isMissed = true;
+    return new Missed();
   }
 
   /** Durably uses the word up for these, and says whether it was there and unused for them all. */

@@ -31,7 +31,6 @@ import kestrel.node.service.ShadowRecord;
 import kestrel.node.stake.Reporter;
 import kestrel.node.stake.SavedReports;
 import kestrel.node.stake.StakeWatch;
-import kestrel.protocol.OperatorError;
 import kestrel.protocol.Version;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SigningLog;
@@ -78,7 +77,7 @@ final class NodeWiring {
   private final StatusCollector collector;
   private final ChainApi api;
 
-  NodeWiring(Config config, NodeWorld world) throws IOException, SignerException {
+  NodeWiring(Config config, NodeWorld world, Launch launch) throws IOException, SignerException {
     this.config = config;
     clock = world.clock();
     threads = world.threads();
@@ -86,7 +85,7 @@ final class NodeWiring {
     SignerLink remoteSigner = world.remoteSigner();
     signer = remoteSigner == null ? world.signer() : remoteSigner;
     keys = world.signer().logs().stream().map(SigningLog::key).toList();
-    launch = new Launch(config.genesis());
+    this.launch = launch;
     // The launch folder may have come back unused, as with a machine's or a container's image.
     isLaunch =
         launch.isOpenTo(keys, config.data())
@@ -226,7 +225,7 @@ final class NodeWiring {
   private void useUpLaunch() {
     boolean isFirst = launch.claim(keys, config.data());
     if (isLaunch && !isFirst) {
-      throw new OperatorError("the network was launched while this node started. Start it again");
+      throw launch.miss();
     }
     if (isLaunch) {
       log.info("This start launches a new network, so every signing log is trusted");

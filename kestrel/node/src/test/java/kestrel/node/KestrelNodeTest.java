@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.net.ConnectException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import kestrel.chain.Blockchain;
 import kestrel.node.config.Config;
 import kestrel.node.keys.Keystore;
@@ -31,6 +32,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** A node or a signer on this machine's own threads, files and ports. */
 class KestrelNodeTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  /** Below the ports that the system hands out, which it may give away while a node starts. */
+  private static final AtomicInteger NEXT_PORT = new AtomicInteger(19_000);
 
   private final HttpClient http = HttpClient.newHttpClient();
   @TempDir Path folder;
@@ -56,6 +60,37 @@ class KestrelNodeTest {
     }
     try (Blockchain reopened = config.openChain()) {
       assertThat(reopened.store().finalized().number()).isPositive();
+    }
+  }
+
+  @Test
+  void aLaunchThatEndsWhileTheNodeStartsIsNoLaunchAndNoFailure() throws Exception {
+    TestNetwork.writeGenesis(folder, 2, System.currentTimeMillis() + PATIENCE.toMillis());
+    Config config = configure();
+    new Keystore(config).add(List.of(TestNetwork.seed(0)));
+    Surroundings real = Surroundings.real(config);
+    AtomicInteger starts = new AtomicInteger();
+    // The node asks for more methods after it has seen the launch, and before it claims it.
+    Surroundings overtaken =
+        new Surroundings(
+            real.clock(),
+            real.challenge(),
+            real.storage(),
+            (_, _) -> {
+              starts.incrementAndGet();
+              folder.resolve("genesis.bin.launch").toFile().delete();
+            });
+    KestrelNode node = new KestrelNode(config, overtaken);
+    Future<Boolean> running = inBackground(node::run);
+    try {
+      do {
+        awaitHealth(config, 503, running);
+      } while (starts.get() < 2);
+      awaitHealth(config, 503, running);
+      assertThat(get(config, "/status.json").body()).contains("catching_up");
+    } finally {
+      node.stop();
+      assertThat(running).succeedsWithin(PATIENCE);
     }
   }
 
@@ -117,21 +152,27 @@ class KestrelNodeTest {
 
   private Config configure() throws IOException {
     DurableFiles.writePrivate(folder.resolve("password"), "secret\n");
-    try (ServerSocket peers = new ServerSocket(0);
-        ServerSocket rpc = new ServerSocket(0);
-        ServerSocket status = new ServerSocket(0)) {
-      String text =
-          """
-          genesis = "genesis.bin"
-          data = "data"
-          threads = 2
-          network.listen = "127.0.0.1:%d"
-          rpc.listen = "127.0.0.1:%d"
-          http.listen = "127.0.0.1:%d"
-          validator = { keys = "keys", password_file = "password", mirror = "mirror" }
-          """
-              .formatted(peers.getLocalPort(), rpc.getLocalPort(), status.getLocalPort());
-      return Config.read(Files.writeString(folder.resolve("node.toml"), text), Map.of());
+    String text =
+        """
+        genesis = "genesis.bin"
+        data = "data"
+        threads = 2
+        network.listen = "127.0.0.1:%d"
+        rpc.listen = "127.0.0.1:%d"
+        http.listen = "127.0.0.1:%d"
+        validator = { keys = "keys", password_file = "password", mirror = "mirror" }
+        """
+            .formatted(freePort(), freePort(), freePort());
+    return Config.read(Files.writeString(folder.resolve("node.toml"), text), Map.of());
+  }
+
+  private static int freePort() throws IOException {
+    while (true) {
+      try (ServerSocket probe = new ServerSocket(NEXT_PORT.getAndIncrement())) {
+        return probe.getLocalPort();
+      } catch (BindException taken) {
+        // The next may be free.
+      }
     }
   }
 
@@ -147,7 +188,7 @@ class KestrelNodeTest {
   private boolean healthIs(Config config, int status) throws Exception {
     try {
       return get(config, "/health").statusCode() == status;
-    } catch (ConnectException notListeningYet) {
+    } catch (IOException notListening) {
       return false;
     }
   }

@@ -87,7 +87,8 @@ final class TestNode {
                   transactions,
                   identity(),
                   challenge,
-                  random));
+                  random),
+              new Launch(config.genesis()));
       TestWires wires = new TestWires(network, this, wiring::post);
       DirectClient rpc = new DirectClient(wiring.rpc(), () -> threads.step(NodeThread.JOURNAL));
       life = new Life(threads, chain, wiring, wires, rpc);
