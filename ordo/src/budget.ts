@@ -41,7 +41,16 @@ export function largestCrowd<T extends { origin: string }>(
 export class Room {
   private readonly held = new Map<string, number>();
 
-  constructor(private free: number) {}
+  private free: number;
+
+  constructor(private readonly capacity: number) {
+    this.free = capacity;
+  }
+
+  /** R5: a quarter is in use, or it would refuse that much more from the address. */
+  isShort(origin: string, weight: number): boolean {
+    return 4 * this.free <= 3 * this.capacity || !this.fits(origin, weight);
+  }
 
   fits(origin: string, weight: number): boolean {
     return (this.held.get(origin) ?? 0) + 2 * weight <= this.free;

@@ -61,8 +61,12 @@ export async function makeFolder(path: string): Promise<void> {
 /** A crash leaves either the old contents or the new. */
 export async function replaceFile(path: string, contents: string | Buffer): Promise<void> {
   await sync(`${path}.new`, "w", contents);
+  await renameFile(`${path}.new`, path);
+}
+
+export async function renameFile(from: string, path: string): Promise<void> {
   try {
-    renameSync(`${path}.new`, path);
+    renameSync(from, path);
   } catch (error) {
     throw new DiskFault(`cannot write ${path}: ${(error as Error).message}`);
   }

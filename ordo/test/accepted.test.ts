@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { Random } from "./random.js";
 import { Testnet, until, type TestNode } from "./testnet.js";
-import { newPool, run } from "./toy-pool.js";
+import { newPool, run, transaction } from "./toy-pool.js";
 
 test("a watch outlasts an unfinalized rival, and its transaction may yet be finalized", async () => {
   const { watch, move, finalize, ready } = newPool();
@@ -31,8 +31,9 @@ test("a watch ends as invalid once a rival is finalized", async () => {
   assert.deepEqual(heard, ["ready", "invalid"]);
 });
 
-test("one that is refused, or follows a gap, is let go only after so many blocks", async () => {
-  const { watch, move, finalize } = newPool();
+test("one that is refused, or follows a gap, makes room only after so many blocks", async () => {
+  const { watch, accept, move, finalize } = newPool(100, undefined, 8);
+  for (const sender of "cd") accept(`${sender} 0`, sender);
   const [refused, stranded] = [watch("a 0"), watch("b 1")];
   const endings: number[] = [];
   for (let number = 1; number <= 300; number++) {
@@ -77,8 +78,7 @@ test("a program that gives no nonces stops nothing, and loses nothing", async ()
   const earlier = newPool(100, records);
   await earlier.move({ a: 3 }, [], []);
   for (const text of ["a 3", "a 4"]) earlier.accept(text);
-  const { accepted, move, ready } = newPool(100, records);
-  await accepted.load();
+  const { move, ready } = newPool(100, records);
   await move({ a: 3, "no nonces": 1 }, [], []);
   assert.deepEqual(ready(), ["a 3", "a 4"]);
 });
@@ -95,11 +95,10 @@ test("one that has waited for 8,192 blocks is let go", async () => {
 test("blocks that are finalized while the node catches up age nothing", async () => {
   const records = new Map<string, unknown>();
   for (const text of ["a 0", "b 1", "c 0"]) newPool(100, records).accept(text);
-  const { accepted, consensus, move, finalize, ready } = newPool(100, records, 100, false);
-  await accepted.load();
+  const { consensus, move, finalize, ready } = newPool(100, records, 100, false);
   await move({ "c is broke": 1 }, [], []);
   for (let number = 30; number <= 9000; number += 30) await finalize({ number }, []);
-  consensus.caughtUp = true;
+  consensus.answersClients = true;
   await finalize({ number: 9001 }, []);
   assert.deepEqual([ready(), records.size], [["a 0"], 3]);
   await finalize({ number: 9001 + 8192 }, []);
@@ -161,7 +160,7 @@ test("an address whose transactions were finalized may go deeper, two for each",
 });
 
 test("a gap that has closed, or a second acceptance, starts the count of blocks again", async () => {
-  const { watch, submit, move, finalize } = newPool();
+  const { watch, submit, move, finalize } = newPool(100, undefined, 8);
   const [interrupted, repeated] = [watch("a 1"), watch("b 1")];
   for (let number = 1; number <= 456; number++) {
     await finalize({ number }, []);
@@ -173,6 +172,88 @@ test("a gap that has closed, or a second acceptance, starts the count of blocks 
     for (const heard of [interrupted, repeated]) heard.length = 0;
   }
   assert.deepEqual([interrupted, repeated], [["dropped"], []]);
+});
+
+test("while there is room, one behind a gap outlasts another node's outage", async () => {
+  const { watch, submit, move, finalize, ready } = newPool();
+  const heard = [watch("a 1"), watch("b 0")];
+  await move({ "b is broke": 1 }, [], []);
+  for (let number = 1; number <= 300; number++) await finalize({ number }, []);
+  submit("a 0");
+  await move({ number: 300 }, [], []);
+  assert.deepEqual(heard, [["future", "ready"], ["ready"]]);
+  assert.deepEqual(ready().sort(), ["a 0", "a 1", "b 0"]);
+});
+
+test("the next nonce counts what is kept, after a restart, a reorg or a flood", async () => {
+  const records = new Map<string, unknown>();
+  const earlier = newPool(100, records);
+  for (const text of ["a 0", "a 1", "a 3"]) earlier.accept(text);
+  const { accept, accepted, pool, submit, nextNonce } = newPool(16, records);
+  assert.equal(nextNonce("a"), 2);
+  accept("a 2");
+  assert.equal(nextNonce("a"), 4);
+  submit(...[..."bcdefghijklmnopqrs"].map((sender) => `${sender} 0 9`));
+  assert.deepEqual([pool.nextMissing("a", 2), nextNonce("a")], [2, 4]);
+  await accepted.review;
+
+  const { watch, move, nextNonce: afterReorg } = newPool();
+  watch("a 0");
+  await move({ a: 1 }, [], ["a 0"]);
+  const reorg = move({}, ["a 0"], []);
+  assert.equal(afterReorg("a"), 1);
+  await reorg;
+});
+
+test("the first next nonce after an import counts it, whatever room there is", () => {
+  const records = new Map(run("a", 0, 9).map((it) => [`imported/${it}`, transaction(it)]));
+  assert.equal(newPool(4, records, 4).nextNonce("a"), 9);
+});
+
+test("one that has expired at the head, or cannot pay, leaves its nonce to another", async () => {
+  const { watch, accept, move, finalize, nextNonce, ready } = newPool();
+  const heard = watch("a 0 9 5");
+  accept("b 0");
+  for (const _ of [1, 2]) await move({ number: 5, "b is broke": 1 }, [], []);
+  assert.deepEqual([nextNonce("a"), nextNonce("b")], [0, 0]);
+  assert.deepEqual([accept("a 0 1"), ready()], [undefined, ["a 0 1"]]);
+  await finalize({ number: 5 }, []);
+  assert.deepEqual(heard, ["ready", "invalid"]);
+});
+
+test("a kept one that the pool lacks is replaced only by a better, and then for good", async () => {
+  const records = new Map<string, unknown>();
+  newPool(100, records).accept("a 0 5");
+  const { accept } = newPool(100, records);
+  assert.deepEqual([accept("a 0 4"), accept("a 0 6")], ["pooled", undefined]);
+  const { move, ready, validated } = newPool(100, records);
+  await move({}, [], []);
+  assert.deepEqual([ready(), validated.includes("a 0 5")], [["a 0 6"], false]);
+});
+
+test("sending again is no error, wherever the transaction stands", async () => {
+  const { accept, watch, move, finalize } = newPool();
+  assert.deepEqual([accept("a 0"), accept("a 0"), accept("b 0")], Array(3).fill(undefined));
+  const body = ["a 0", "c 0"];
+  const [nonces, block] = [{ number: 1, a: 1, c: 1, "b is broke": 1 }, body.join()];
+  await move(nonces, [], body);
+  await move(nonces, [], []);
+  assert.deepEqual([accept("a 0"), accept("b 0"), accept("c 0")], Array(3).fill(undefined));
+  const heard = body.map(watch);
+  await finalize(nonces, body);
+  assert.deepEqual([accept("a 0"), accept("a 0 9")], [undefined, "invalid"]);
+  const whole = [{ inBlock: block }, { finalized: block }];
+  assert.deepEqual([...heard, watch("a 0")], [whole, whole, whole]);
+});
+
+test("a node that restarts in a stall offers what it keeps once its head is recent", async () => {
+  const records = new Map<string, unknown>([["imported/b", transaction("b 0")]]);
+  newPool(100, records).accept("a 0");
+  const { move, ready } = newPool(100, records, 100, false);
+  await move({ slot: 98 }, [], []);
+  assert.deepEqual(ready(), []);
+  await move({ slot: 99 }, [], []);
+  assert.deepEqual(ready().sort(), ["a 0", "b 0"]);
 });
 
 test("whatever was accepted is finalized, through floods, reorgs and restarts", async () => {
@@ -203,7 +284,6 @@ test("whatever was accepted is finalized, through floods, reorgs and restarts", 
     const reorg = () => node.move((atHead = final), unfinalized.splice(0), []);
     async function restart() {
       node = newPool(12, records);
-      await node.accepted.load();
       await node.move(atHead, [], []);
       await node.finalize(final, []);
     }

@@ -55,7 +55,7 @@ for (const [name, pattern] of Object.entries(SYNCS)) {
 test("a client's answer waits for a sync of the accepted transactions", async (context) => {
   const { net, node, stick, stalls } = await start(context);
   const [alice, bob] = net.users;
-  stick("accepted$");
+  stick("accepted/journal");
   const answer = node.answer("author_submitExtrinsic", net.transfer(alice, bob, 0)).catch(() => {});
   assert.equal(await Promise.race([answer, stalls()]), undefined);
 });

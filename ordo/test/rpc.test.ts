@@ -57,11 +57,9 @@ test("a client follows a transfer to finality, and can prove its effect", async 
   const at = await until("it is final", () => updates.at(-1).finalized);
   assert.deepEqual(updates, ["future", "ready", { inBlock: at }, { finalized: at }]);
   assert.deepEqual(cheap, ["future", { usurped: hashOf(fromHex(dear)) }]);
-  assert.deepEqual((await submit(dear)).error, {
-    code: 1010,
-    message: "Invalid Transaction",
-    data: "stale",
-  });
+  assert.equal((await submit(dear)).result, hashOf(fromHex(dear)));
+  const { code, data } = (await submit(net.transfer(alice, bob, 1, 2e9))).error;
+  assert.deepEqual([code === 1010 || code === 4005, data], [true, "stale"]);
   const value = await node.call("state_getStorage", key, at);
   assert.equal(fromHex(value).readBigUInt64LE(16), 10n ** 18n + 2_000_000n);
   const { proof } = await node.call("state_getReadProof", [key], at);
@@ -294,4 +292,24 @@ test("pipelined requests are answered in their order, though the first waits for
   await until("the last is answered", () => answers.includes('"id":1'));
   socket.destroy();
   assert.match(answers, /"id":0,"result".* 405 .*"id":1,"error"/s);
+});
+
+test("a node that lags refuses nothing for good, and denies no justification that it may have lost", async (context) => {
+  const slow = new Testnet(1, { slotMillis: 100 });
+  context.after(() => slow.close());
+  const author = slow.addTrusted([0]).start();
+  await author.finalizesMore(4);
+  const late = slow.add([]).start();
+  await late.reaches("it is caught up", ({ caughtUp }) => caughtUp);
+  for (let number = 1; number <= 4; number++) {
+    const hash = await late.call("chain_getBlockHash", number);
+    const { result, error } = await late.answer("tessera_justification", hash);
+    assert.ok(result || error?.code === 4002, `block ${number}`);
+  }
+  assert.equal(await late.call("tessera_justification", slow.genesis.hash), null);
+  await author.stop();
+  const unfunded = slow.transfer(net.users[9], net.users[0], 0);
+  await until("it says that it is behind", async () => {
+    return (await late.answer("author_submitExtrinsic", unfunded)).error.code === 4005;
+  });
 });

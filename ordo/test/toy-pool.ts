@@ -6,9 +6,11 @@ import type { Header } from "../src/codec/block.js";
 import { hashOf } from "../src/crypto.js";
 import type { Node } from "../src/node/node.js";
 import { Accepted } from "../src/pool/accepted.js";
+import { Imported } from "../src/pool/imported.js";
 import { Pool } from "../src/pool/pool.js";
 import type { Subscriber } from "../src/rpc/session.js";
 import { watcher } from "../src/rpc/watches.js";
+import { finish } from "../src/steps.js";
 
 /** A transaction is text: its sender, nonce, priority and last block. A head is each sender's nonce. */
 export const transaction = (text: string) => Buffer.from(text);
@@ -42,28 +44,39 @@ export function newPool(
   const statuses = new Map<string, unknown>();
   pool.on("status", (hash, status) => statuses.set(hash, status));
   /** A block's hash is its body. */
-  const blocks = (body: string[]) => (body.length > 0 ? [{ hash: body.join() }] : []);
-  const store = { body: (hash: string) => hash.split(",").map(transaction) };
+  const blocks = (body: string[]) =>
+    body.length > 0 ? [{ hash: body.join(), number: told.head.number || 1 }] : [];
+  const store = {
+    body: (hash: string) => hash.split(",").map(transaction),
+    header: () => head({}),
+  };
   const told = { head: head({}), finalized: head({}) };
-  const consensus = { caughtUp, diverged: false };
+  const consensus = { answersClients: caughtUp, diverged: false, slot: 100 };
   const node = Object.assign(new EventEmitter(), { pool, chain, store, told, consensus });
   const disk = {
-    keys: async () => [...records.keys()],
+    keys: (prefix: string) => [...records.keys()].filter((key) => key.startsWith(prefix)),
     read: <T>(_: unknown, key: string) => records.get(key) as T,
     write: (_: unknown, key: string, value: unknown) => void records.set(key, value),
     delete: (key: string) => void records.delete(key),
     flush: async () => {},
   };
   const accepted = new Accepted(node as unknown as Node, disk, 1024 * keptCount);
-  const watch = watcher({ pool, accepted });
+  const imported = new Imported(node as unknown as Node, accepted, disk);
+  accepted.load();
+  imported.load();
+  const watch = watcher({ accepted });
   const accept = (text: string, origin = "client") =>
-    accepted.accept(transaction(text), origin, true)?.why;
+    accepted.accept(transaction(text), origin)?.why;
   return {
     pool,
     accepted,
     consensus,
     accept,
     validated,
+    nextNonce(sender: string) {
+      finish(imported.adopting());
+      return finish(accepted.findingNonce(sender));
+    },
     diverge: () => node.emit("diverged"),
     submit: (...texts: string[]) => texts.map((text) => pool.submit(transaction(text))?.why),
     reason: (text: string) => pool.submit(transaction(text))?.reason,
@@ -79,6 +92,7 @@ export function newPool(
     async finalize(nonces: Record<string, number>, body: string[]) {
       told.finalized = head(nonces);
       node.emit("finalized", blocks(body));
+      await imported.pass;
       await accepted.review;
     },
     async move(nonces: Record<string, number>, retracted: string[], enacted: string[]) {
@@ -86,6 +100,7 @@ export function newPool(
       node.emit("head", { retracted: blocks(retracted), enacted: blocks(enacted) });
       pool.moveHead(told.head, [retracted.map(transaction)], [enacted.map(transaction)]);
       while (pool.arrivals["state"] === "working") await sleep(1);
+      await imported.pass;
       await accepted.review;
     },
   };

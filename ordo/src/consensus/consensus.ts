@@ -171,6 +171,11 @@ export class Consensus {
     return this.clock.slot;
   }
 
+  /** S9 */
+  get answersClients(): boolean {
+    return this.caughtUp;
+  }
+
   get isStalled(): boolean {
     return this.slot >= this.tree.finalized.header.slot + STALL_SLOTS;
   }

@@ -4,7 +4,6 @@ import { once } from "node:events";
 import { existsSync, readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
-import { Database } from "../chain/database.js";
 import { readGenesis } from "../chain/genesis.js";
 import { ChainStore } from "../chain/store.js";
 import type { Hash, Header } from "../codec/block.js";
@@ -14,7 +13,8 @@ import { makeFolder } from "../disk.js";
 import { loadIdentity } from "../network/identity.js";
 import { Network } from "../network/network.js";
 import { Pairing } from "../pairing/pairing.js";
-import { exportAccepted, importAccepted, Imported } from "../pool/imported.js";
+import { exportAccepted, importAccepted, takeOverDatabase } from "../pool/imported.js";
+import { Journal } from "../pool/journal.js";
 import { RpcServer } from "../rpc/server.js";
 import { SigningFolder } from "../signing/folder.js";
 import { endLaunch, launchIfStated } from "../signing/launch.js";
@@ -53,11 +53,11 @@ async function openRounds({ data, pairs, signer }: Config, store: ChainStore) {
   return RoundsStore.open(folder, store);
 }
 
-async function openAccepted({ data }: Config): Promise<Database> {
+async function openAccepted({ data }: Config): Promise<Journal> {
   const folder = join(data, "accepted");
-  await makeFolder(folder);
-  const advice = "Delete that folder, and have clients send their open transactions again";
-  return Database.open(folder, true, advice);
+  const journal = await Journal.open(folder);
+  if (existsSync(join(folder, "CURRENT"))) await takeOverDatabase(folder, journal);
+  return journal;
 }
 
 export async function init(config: Config): Promise<void> {
@@ -80,8 +80,6 @@ export async function run(config: Config): Promise<void> {
   const isAtGenesis = store.finalized.number === 0 && !rounds?.loaded?.number;
   const accepted = await openAccepted(config);
   const node = new Node(config, store, signing, rounds, accepted);
-  const imported = new Imported(node, node.accepted, accepted);
-  await Promise.all([node.accepted.load(), imported.load()]);
   if (isAtGenesis) node.once("finalized", () => endLaunch(config.genesis));
   else endLaunch(config.genesis);
   const identity = await loadIdentity(config.data);
@@ -98,7 +96,7 @@ export async function run(config: Config): Promise<void> {
 
   await stopSignal;
   rpc.stop();
-  await Promise.all([network.stop(), node.stop(), imported.stop()]);
+  await Promise.all([network.stop(), node.stop()]);
   await store.database.close();
   await accepted.close();
   await rounds?.close();
@@ -118,9 +116,9 @@ export async function withLogs(config: Config, action: (logs: SigningFolder) => 
 
 /** R5.2 */
 export async function moveAccepted(config: Config, verb: "export" | "import", file: string) {
-  const database = await openAccepted(config);
-  const count = await (verb === "export" ? exportAccepted : importAccepted)(database, file);
-  await database.close();
+  const journal = await openAccepted(config);
+  const count = await (verb === "export" ? exportAccepted : importAccepted)(journal, file);
+  await journal.close();
   report(`${verb}ed ${count} accepted transactions`);
 }
 

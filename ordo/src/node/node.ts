@@ -6,7 +6,6 @@
 import { randomBytes } from "node:crypto";
 import { EventEmitter } from "node:events";
 import { Chain } from "../chain/chain.js";
-import type { Database } from "../chain/database.js";
 import type { ChainStore } from "../chain/store.js";
 import type { Body, Header, Key } from "../codec/block.js";
 import { encode, toHex } from "../codec/scale.js";
@@ -23,6 +22,8 @@ import { fire, type Effect } from "../consensus/rules.js";
 import type { BlockTree } from "../consensus/tree.js";
 import type { Pairing } from "../pairing/pairing.js";
 import { Accepted } from "../pool/accepted.js";
+import { Imported } from "../pool/imported.js";
+import type { Journal } from "../pool/journal.js";
 import { Pool } from "../pool/pool.js";
 import type { SigningFolder } from "../signing/folder.js";
 import type { RoundsStore } from "../signing/rounds.js";
@@ -64,6 +65,7 @@ export class Node extends EventEmitter<Events> {
   readonly tree: BlockTree;
   readonly pool: Pool;
   readonly accepted: Accepted;
+  readonly imported: Imported;
   readonly blocks = new Blocks(this);
   readonly executor = new Executor(this);
   private readonly reports = new Reports(this);
@@ -87,7 +89,7 @@ export class Node extends EventEmitter<Events> {
     readonly store: ChainStore,
     readonly signing: SigningFolder | undefined,
     private readonly rounds: RoundsStore | undefined,
-    acceptedDisk: Database,
+    journal: Journal,
   ) {
     super();
     this.chain = new Chain(store);
@@ -122,7 +124,10 @@ export class Node extends EventEmitter<Events> {
     const { head, finalized } = this.tree;
     this.told = { head: head.header, finalized: finalized.header, voting: 0, alarm: false };
     this.pool = new Pool(this.chain, head.header);
-    this.accepted = new Accepted(this, acceptedDisk);
+    this.accepted = new Accepted(this, journal);
+    this.imported = new Imported(this, this.accepted, journal);
+    this.accepted.load();
+    this.imported.load();
   }
 
   /** G3: it has a block to execute, or its rules wait for the disk. */
@@ -162,6 +167,7 @@ export class Node extends EventEmitter<Events> {
     this.pool.arrivals.stop();
     await this.firing;
     await this.executor.job;
+    await this.imported.stop();
     await this.accepted.stop();
     await this.pairing?.stop();
     clearTimeout(this.timer);

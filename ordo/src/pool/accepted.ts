@@ -4,32 +4,24 @@
  */
 
 import { EventEmitter } from "node:events";
-import { Room } from "../budget.js";
-import type { Database } from "../chain/database.js";
+import type { Validation } from "../chain/chain.js";
 import { Hash, Key, type Header, type Transaction } from "../codec/block.js";
 import { bytes, struct, text, u32, u64, u8 } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
-import { isSmall, weightOf } from "./arrivals.js";
+import { weightOf } from "./arrivals.js";
+import { Included } from "./included.js";
+import type { Journal } from "./journal.js";
 import type { Refusal } from "./pool.js";
-import { Priority } from "./priority.js";
+import { highestFirst, Priority } from "./priority.js";
+import { Rooms } from "./rooms.js";
 
 export const REFUSED_BLOCKS = 64;
 const GAP_BLOCKS = 256;
 const LIFETIME_BLOCKS = 8192;
-/** Of the ordinary room. Each reserve (R5.1) has an eighth as much. */
-const CAPACITY = 2 ** 28;
-/** R5.1's rooms, in order, by the depth that a transaction must be below. */
-const DEPTHS = [Infinity, 16, Infinity, 1];
-const CREDIT_ROOM = 2;
-const CREDIT_GAINED = 2;
-const MAX_CREDIT = 4096;
-const MAX_CREDITORS = 4096;
-/** What one address may have written (R4): this much at once, and a quarter of it each second. */
-const BURST_BYTES = 2 ** 24;
-const BURST_MILLIS = 4000;
 
+const TOO_FAST: Refusal = { why: "full", reason: "this address sends too fast" };
 const NO_ROOM: Refusal = {
   why: "full",
   reason: "this address has too many transactions that are not final",
@@ -69,21 +61,25 @@ interface Kept {
   block?: Hash;
   /** Why it cannot run, and how often F had moved when that began. F has risen by at least as much. */
   trouble?: { why: "refused" | "gap"; since: number };
+  /** What the program last said of it, while it was not pooled. */
+  verdict?: { head: Header; isRefused: boolean };
 }
 
-export type Disk = Pick<Database, "keys" | "read" | "write" | "delete" | "flush">;
+export type Disk = Pick<Journal, "keys" | "read" | "write" | "delete" | "flush">;
 export type Host = Pick<Node, "on" | "pool" | "chain" | "store" | "told"> & {
-  consensus: { caughtUp: boolean; diverged: boolean };
+  consensus: { answersClients: boolean; diverged: boolean; slot: number };
 };
+
+/** R5: any other head would judge by an old state. In a stall a restarted node has no better. */
+export function hasRecentHead({ consensus, told }: Host): boolean {
+  return consensus.answersClients || told.head.slot >= consensus.slot - 1;
+}
 
 export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: boolean] }> {
   private readonly byHash = new Map<Hash, Kept>();
   private readonly bySender = new Map<Key, Set<Kept>>();
-  private readonly rooms: Room[];
-  /** For each address, when the disk will have paid for what it wrote. */
-  private readonly paidMillis = new Map<string, number>();
-  /** Each place in `CREDIT_ROOM` uses one. The latest to gain come last. */
-  private readonly credits = new Map<string, number>();
+  private readonly rooms: Rooms;
+  private readonly included: Included;
   private finalizations = 0;
   /** F's number when this process caught up. No earlier block counts toward a lifetime (R5). */
   private caughtUpAt?: number;
@@ -95,11 +91,12 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
   constructor(
     private readonly node: Host,
     private readonly disk: Disk,
-    capacity = CAPACITY,
+    capacity?: number,
   ) {
     super();
     this.noteCatchingUp();
-    this.rooms = DEPTHS.map((_, room) => new Room(room === 0 ? capacity : capacity / 8));
+    this.included = new Included(node.store);
+    this.rooms = new Rooms(capacity);
     node.pool.on("status", (hash, status) => {
       const kept = this.byHash.get(hash);
       if (!kept || kept.block || status === "dropped") return;
@@ -112,76 +109,177 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     node.on("diverged", () => this.endWatches());
   }
 
-  async load(): Promise<void> {
-    for (const key of await this.disk.keys("kept/")) {
-      const { transaction, ...fields } = this.disk.read(Stored, key)!;
-      this.insert({ ...fields, weight: weightOf(transaction) });
+  load(): void {
+    this.included.load(this.node.told.head);
+    for (const key of this.disk.keys("kept/")) {
+      const stored = this.disk.read(Stored, key);
+      if (!stored) continue;
+      const { transaction, ...fields } = stored;
+      const block = this.included.blockOf(fields.hash);
+      // A crash can come between saving a finalized block and letting its transactions go.
+      if (block && this.isFinal(block)) this.disk.delete(key);
+      else this.insert({ ...fields, weight: weightOf(transaction), block: block?.hash });
     }
   }
 
   /** The caller answers its client only once `saved` has settled. */
-  accept(transaction: Transaction, origin: string, mayBePooled: boolean): Refusal | undefined {
-    const { pool, told } = this.node;
+  accept(transaction: Transaction, origin: string): Refusal | undefined {
+    const { pool } = this.node;
     const hash = hashOf(transaction);
-    const paidMillis = Math.max(this.paidMillis.get(origin) ?? 0, performance.now());
-    if (paidMillis > performance.now() + BURST_MILLIS) {
-      return { why: "full", reason: "this address sends too fast" };
-    }
     const earlier = this.byHash.get(hash);
-    const room = earlier?.room ?? this.roomFor(transaction, origin);
-    if (typeof room === "object") return room;
-    const wasPooled = !!pool.entry(hash);
-    const refusal = mayBePooled && wasPooled ? undefined : pool.submit(transaction);
+    if (earlier) return void this.renew(earlier, transaction);
+    const block = this.included.blockOf(hash);
+    if (block && this.isFinal(block)) return undefined;
+    if (this.rooms.sendsTooFast(origin)) return TOO_FAST;
+    const validation = this.validate(transaction, hash, block);
+    if ("refused" in validation) return { why: "invalid", reason: validation.refused };
+    const depth = validation.nonce - validation.accountNonce;
+    const hasRival = () => this.rivalsOf(validation).length > 0;
+    const room = this.rooms.find(transaction, origin, depth, hasRival);
+    if (room === undefined) return NO_ROOM;
+    const wasKnown = !!(block ?? pool.entry(hash));
+    const refusal = wasKnown ? undefined : this.submit(transaction, hash, validation);
     if (refusal) return refusal;
 
-    // One that is accepted again keeps its place, and R5's counts begin again.
-    const { account, nonce, priority, lastBlock } = pool.entry(hash)!;
-    const fields = {
-      ...{ hash, sender: account.key, nonce, priority },
-      ...{ origin: earlier?.origin ?? origin, room, acceptedAt: told.finalized.number },
-      lastBlock: Math.min(lastBlock, 2 ** 32 - 1),
-    };
-    this.disk.write(Stored, `kept/${hash}`, { ...fields, transaction });
-    this.paidMillis.set(origin, paidMillis + (BURST_MILLIS * transaction.length) / BURST_BYTES);
-    if (earlier) return void Object.assign(earlier, fields, { trouble: undefined });
-    this.insert({ ...fields, weight: weightOf(transaction), earnsCredit: !wasPooled });
-    if (room === CREDIT_ROOM) this.credits.set(origin, this.credits.get(origin)! - 1);
+    this.keep(transaction, validation, {
+      origin,
+      room,
+      earnsCredit: !wasKnown,
+      block: block?.hash,
+    });
+    this.rooms.charge(transaction, origin, room);
     return undefined;
+  }
+
+  /** R5.2: whatever room there is. Returns false if the program refuses it, and so names no sender. */
+  adopt(transaction: Transaction): boolean {
+    const hash = hashOf(transaction);
+    const block = this.included.blockOf(hash);
+    if ((block && this.isFinal(block)) || this.byHash.has(hash)) return true;
+    const validation = this.validate(transaction, hash, block);
+    if ("refused" in validation) return false;
+    this.keep(transaction, validation, { origin: "imported", room: 0, block: block?.hash });
+    this.reviewSoon();
+    return true;
   }
 
   saved(): Promise<void> {
     return this.disk.flush();
   }
 
-  /** R5.1: what may never pay cannot take the reserves. */
-  private roomFor(transaction: Transaction, origin: string): number | Refusal {
-    const { chain, told } = this.node;
-    const hasSpace = (room: Room) => room.fits(origin, weightOf(transaction));
-    if (hasSpace(this.rooms[0])) return 0;
-    if (!isSmall(transaction)) return NO_ROOM;
-    const result = chain.validate(told.head, transaction);
-    if ("refused" in result) return { why: "invalid", reason: result.refused };
-    const { sender, nonce, accountNonce } = result;
-    const hasRival = [...(this.bySender.get(sender) ?? [])].some((kept) => kept.nonce === nonce);
-    const mayUse = (room: number) =>
-      nonce - accountNonce < DEPTHS[room] && (room !== CREDIT_ROOM || !!this.credits.get(origin));
-    const room = this.rooms.findIndex((it, index) => mayUse(index) && hasSpace(it));
-    return room < 0 || hasRival ? NO_ROOM : room;
+  /** R2: what a new watch of an accepted transaction is told. */
+  standing(hash: Hash): { progress: Progress; ending?: Ending } {
+    const kept = this.byHash.get(hash);
+    const block = kept ? kept.block : this.included.blockOf(hash)?.hash;
+    if (!kept) return { progress: { inBlock: block! }, ending: { finalized: block! } };
+    if (block) return { progress: { inBlock: block } };
+    const waits = kept.trouble?.why === "gap" ? "future" : "ready";
+    return { progress: this.node.pool.status(hash) ?? waits };
+  }
+
+  /** R1.1. Gives nothing if the program gives no nonce. */
+  *findingNonce(sender: Key): Steps<number | undefined> {
+    const { pool, told } = this.node;
+    const run = [...(this.bySender.get(sender) ?? [])].sort((a, b) => a.nonce - b.nonce);
+    let [head, next] = [told.head, pool.nextNonce(sender)];
+    for (const kept of run) {
+      if (next === undefined || kept.nonce > next) break;
+      if (kept.nonce < next || !this.holdsNonce(kept)) continue;
+      next = pool.nextMissing(sender, next + 1);
+      yield;
+      // A block may have used more nonces meanwhile.
+      if (head !== told.head)
+        [head, next] = [told.head, Math.max(next, pool.nextNonce(sender) ?? 0)];
+    }
+    return next;
+  }
+
+  /** R1.1: it has not expired at the head, and the program does not refuse it there. */
+  private holdsNonce(kept: Kept): boolean {
+    const { pool, told } = this.node;
+    if (!this.byHash.has(kept.hash) || this.hasExpired(kept)) return false;
+    if (kept.verdict?.head !== told.head) {
+      const transaction = this.read(kept);
+      const isRefused = !transaction || "refused" in pool.validate(transaction);
+      kept.verdict = { head: told.head, isRefused };
+    }
+    return !kept.verdict.isRefused;
+  }
+
+  /** For a block of the head's chain. */
+  private isFinal({ number }: Header): boolean {
+    return number <= this.node.told.finalized.number;
+  }
+
+  private hasExpired({ lastBlock }: Kept): boolean {
+    return lastBlock <= this.node.told.head.number;
+  }
+
+  /** One that is accepted again keeps its place, and R5's counts begin again, as at a start. */
+  private renew(kept: Kept, transaction: Transaction): void {
+    Object.assign(kept, { acceptedAt: this.node.told.finalized.number, trouble: undefined });
+    if (!kept.block) this.node.pool.submit(transaction);
+  }
+
+  /** The head may refuse one that is pooled, and does refuse one that its chain holds. */
+  private validate(transaction: Transaction, hash: Hash, block?: Header) {
+    const { chain, pool, store } = this.node;
+    if (block) return chain.validate(store.header(block.parentHash)!, transaction);
+    const entry = pool.entry(hash);
+    if (!entry) return pool.validate(transaction);
+    const { account, nonce, priority, lastBlock } = entry;
+    return { sender: account.key, nonce, accountNonce: account.nonce, priority, lastBlock };
+  }
+
+  /** X11 holds for a kept rival too, though the pool may not have it just now. */
+  private submit(
+    transaction: Transaction,
+    hash: Hash,
+    validation: Validation,
+  ): Refusal | undefined {
+    const { pool } = this.node;
+    const rivals = this.rivalsOf(validation).filter((kept) => {
+      return !kept.block && !pool.entry(kept.hash) && !this.hasExpired(kept);
+    });
+    const better = rivals.find((it) => it.priority >= validation.priority && this.holdsNonce(it));
+    if (better)
+      return { why: "pooled", reason: `replacing needs priority ${better.priority + 1n}` };
+    const refusal = pool.submit(transaction, true, validation);
+    for (const rival of refusal ? [] : rivals) this.letGo(rival, { usurped: hash });
+    return refusal;
+  }
+
+  private rivalsOf({ sender, nonce }: Validation): Kept[] {
+    return [...(this.bySender.get(sender) ?? [])].filter((kept) => kept.nonce === nonce);
+  }
+
+  private keep(
+    transaction: Transaction,
+    { sender, nonce, priority, lastBlock = Infinity }: Validation,
+    place: Pick<Kept, "origin" | "room" | "earnsCredit" | "block">,
+  ): void {
+    const fields = {
+      ...{ hash: hashOf(transaction), sender, nonce, priority, ...place },
+      acceptedAt: this.node.told.finalized.number,
+      lastBlock: Math.min(lastBlock, 2 ** 32 - 1),
+    };
+    this.disk.write(Stored, `kept/${fields.hash}`, { ...fields, transaction });
+    this.insert({ ...fields, weight: weightOf(transaction) });
   }
 
   private insert(kept: Kept): void {
     const { hash, sender, origin, room, weight } = kept;
     this.byHash.set(hash, kept);
     this.bySender.set(sender, (this.bySender.get(sender) ?? new Set()).add(kept));
-    this.rooms[room].take(origin, weight);
+    this.rooms.all[room].take(origin, weight);
   }
 
   private letGo(kept: Kept, ending: Ending): void {
     const { hash, sender, origin, room, weight } = kept;
-    this.byHash.delete(hash);
+    if (!this.byHash.delete(hash)) return;
     this.bySender.get(sender)!.delete(kept);
     if (this.bySender.get(sender)!.size === 0) this.bySender.delete(sender);
-    this.rooms[room].take(origin, -weight);
+    this.rooms.all[room].take(origin, -weight);
     this.disk.delete(`kept/${hash}`);
     this.emit("progress", hash, ending, true);
   }
@@ -197,10 +295,14 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
   }
 
   private moveHead(retracted: Header[], enacted: Header[]): void {
-    for (const [kept] of this.within(retracted)) this.retract(kept);
-    for (const [kept, block] of this.within(enacted)) {
-      kept.block = block;
-      this.emit("progress", kept.hash, { inBlock: block }, false);
+    const keptIn = (block: Header, isOnChain: boolean) =>
+      this.included.note(block, isOnChain).flatMap((hash) => this.byHash.get(hash) ?? []);
+    for (const kept of retracted.flatMap((block) => keptIn(block, false))) this.retract(kept);
+    for (const block of enacted) {
+      for (const kept of keptIn(block, true)) {
+        kept.block = block.hash;
+        this.emit("progress", kept.hash, { inBlock: block.hash }, false);
+      }
     }
     this.reviewSoon();
   }
@@ -215,24 +317,14 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     this.noteCatchingUp();
     for (const [kept, block] of this.within(headers)) {
       this.letGo(kept, { finalized: block });
-      if (kept.earnsCredit) this.credit(kept.origin);
+      if (kept.earnsCredit) this.rooms.credit(kept.origin);
     }
-    for (const [origin, paidMillis] of this.paidMillis) {
-      if (paidMillis < performance.now()) this.paidMillis.delete(origin);
-    }
+    this.rooms.forgetPaid();
     this.reviewSoon();
   }
 
   private noteCatchingUp(): void {
-    if (this.node.consensus.caughtUp) this.caughtUpAt ??= this.node.told.finalized.number;
-  }
-
-  private credit(origin: string): void {
-    const { credits } = this;
-    const credit = Math.min((credits.get(origin) ?? 0) + CREDIT_GAINED, MAX_CREDIT);
-    credits.delete(origin);
-    credits.set(origin, credit);
-    if (credits.size > MAX_CREDITORS) credits.delete(credits.keys().next().value!);
+    if (this.node.consensus.answersClients) this.caughtUpAt ??= this.node.told.finalized.number;
   }
 
   /** They stay on disk, for a node that is patched. */
@@ -243,9 +335,8 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     }
   }
 
-  /** A node that is catching up would judge by an old state. */
   private reviewSoon(): void {
-    this.isReviewDue = this.node.consensus.caughtUp;
+    this.isReviewDue = hasRecentHead(this.node);
     if (this.isReviewDue) this.review ??= inSlices(this.reviewing(), SHARES.pool, "accepted");
   }
 
@@ -265,7 +356,9 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     const run = [...(this.bySender.get(sender) ?? [])].filter(needsLook);
     let isPoolFull = false;
     let known: { head: Header; first: number; next: number } | undefined;
-    for (const kept of run.sort((a, b) => a.nonce - b.nonce)) {
+    for (const kept of run.sort(
+      (a, b) => a.nonce - b.nonce || highestFirst(a.priority, b.priority),
+    )) {
       if (this.isStopped || consensus.diverged) return;
       if (!this.byHash.has(kept.hash) || kept.block) continue;
       if (known?.head !== told.head) {
@@ -297,11 +390,19 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     }
   }
 
-  private offer({ hash, priority }: Kept): Refusal["why"] | undefined {
+  private offer(kept: Kept): Refusal["why"] | undefined {
     const { pool } = this.node;
-    if (pool.entry(hash)) return undefined;
-    if (priority < pool.leastPriority("")) return "full";
-    return pool.submit(this.disk.read(Stored, `kept/${hash}`)!.transaction)?.why;
+    if (pool.entry(kept.hash)) return undefined;
+    if (kept.priority < pool.leastPriority("")) return "full";
+    const transaction = this.read(kept);
+    return transaction && pool.submit(transaction)?.why;
+  }
+
+  /** Gives nothing if its record is damaged, which the disk has then reported. */
+  private read(kept: Kept): Transaction | undefined {
+    const stored = this.disk.read(Stored, `kept/${kept.hash}`);
+    if (!stored) this.letGo(kept, "dropped");
+    return stored?.transaction;
   }
 
   private isOld({ acceptedAt }: Kept): boolean {
@@ -310,8 +411,10 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
   }
 
   private noteTrouble(kept: Kept, why: "refused" | "gap", blocks: number): void {
+    if (!this.node.consensus.answersClients) return;
     if (kept.trouble?.why !== why) kept.trouble = { why, since: this.finalizations };
-    if (this.finalizations >= kept.trouble.since + blocks) this.letGo(kept, "dropped");
+    const isShort = this.rooms.all[kept.room].isShort(kept.origin, kept.weight);
+    if (isShort && this.finalizations >= kept.trouble.since + blocks) this.letGo(kept, "dropped");
   }
 
   async stop(): Promise<void> {

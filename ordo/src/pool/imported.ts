@@ -1,24 +1,28 @@
 /**
  * Accepted transactions on their way from one client to another (R5.2). The importing node's chain
- * may be old or empty, so it can judge them only once it has caught up. Until then they wait here.
+ * may be old or empty, so it learns their senders only at a recent head. Until then they wait here.
  */
 
+import { ClassicLevel } from "classic-level";
 import { open } from "node:fs/promises";
-import type { Database } from "../chain/database.js";
-import { Transaction } from "../codec/block.js";
+import { join } from "node:path";
+import { Database } from "../chain/database.js";
+import { Transaction, type Header } from "../codec/block.js";
 import { fromHex, toHex, tryDecode } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
-import { replaceFile } from "../disk.js";
+import { removeFile, replaceFile } from "../disk.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
-import { REFUSED_BLOCKS, Stored, type Accepted, type Disk, type Host } from "./accepted.js";
+import { hasRecentHead, REFUSED_BLOCKS, Stored } from "./accepted.js";
+import type { Accepted, Disk, Host } from "./accepted.js";
 
-const PREFIX = "imported/";
+const IMPORTED = "imported/";
 
 /** Returns how many it wrote. */
 export async function exportAccepted(disk: Disk, path: string): Promise<number> {
-  const imported = (await disk.keys(PREFIX)).map((key) => disk.read(Transaction, key)!);
-  const kept = (await disk.keys("kept/"))
-    .map((key) => disk.read(Stored, key)!)
+  const imported = disk.keys(IMPORTED).flatMap((key) => disk.read(Transaction, key) ?? []);
+  const kept = disk
+    .keys("kept/")
+    .flatMap((key) => disk.read(Stored, key) ?? [])
     .sort((a, b) => a.acceptedAt - b.acceptedAt || a.nonce - b.nonce)
     .map(({ transaction }) => transaction);
   const lines = [...imported, ...kept].map((transaction) => Buffer.from(`${toHex(transaction)}\n`));
@@ -26,27 +30,42 @@ export async function exportAccepted(disk: Disk, path: string): Promise<number> 
   return lines.length;
 }
 
-/** Returns how many it read. Their keys are numbered, so that they keep their order. */
-export async function importAccepted(database: Database, path: string): Promise<number> {
-  const keys = await database.keys(PREFIX);
-  const held = new Set(keys.map((key) => hashOf(database.read(Transaction, key)!)));
-  const last = Number(keys.at(-1)?.slice(PREFIX.length) ?? 0);
+/** Returns how many it read. */
+export async function importAccepted(disk: Disk, path: string): Promise<number> {
+  const held = new Set(disk.keys(IMPORTED));
   let count = 0;
   for await (const line of (await open(path)).readLines()) {
     if (line === "") continue;
+    count++;
     const transaction = /^0x[0-9a-f]*$/i.test(line) && tryDecode(Transaction, fromHex(line));
-    if (!transaction) throw new Error(`${path}: entry ${count + 1} is no transaction in 0x hex`);
-    const key = PREFIX + String(last + ++count).padStart(12, "0");
-    if (!held.has(hashOf(transaction))) database.write(Transaction, key, transaction);
-    await database.keepUp();
+    if (!transaction) throw new Error(`${path}: entry ${count} is no transaction in 0x hex`);
+    const key = IMPORTED + hashOf(transaction);
+    if (!held.has(key)) disk.write(Transaction, key, transaction);
   }
-  await database.flush();
+  await disk.flush();
   return count;
 }
 
+/** Earlier versions kept them in a database in that folder. */
+export async function takeOverDatabase(folder: string, disk: Disk): Promise<void> {
+  const advice = "Delete CURRENT there, and have clients send their open transactions again";
+  const database = await Database.open(folder, true, advice);
+  for (const key of await database.keys("kept/")) {
+    disk.write(Stored, key, database.read(Stored, key)!);
+  }
+  for (const key of await database.keys(IMPORTED)) {
+    const transaction = database.read(Transaction, key)!;
+    disk.write(Transaction, IMPORTED + hashOf(transaction), transaction);
+  }
+  await Promise.all([disk.flush(), database.close()]);
+  await removeFile(join(folder, "CURRENT"));
+  await ClassicLevel.destroy(folder);
+}
+
 export class Imported {
-  /** By key: how often F had moved when the node began to refuse it, if it has. */
-  private readonly waiting = new Map<string, number | undefined>();
+  /** By key, with the last head at which the program refused it. */
+  private readonly waiting = new Map<string, Header | undefined>();
+  /** How often F has moved since the node caught up. */
   private finalizations = 0;
   private isStopped = false;
   /** Settles when no pass is under way. */
@@ -54,36 +73,43 @@ export class Imported {
 
   constructor(
     private readonly node: Host,
-    private readonly accepted: Accepted,
+    private readonly accepted: Pick<Accepted, "adopt">,
     private readonly disk: Disk,
   ) {
+    node.on("head", () => this.passSoon());
     node.on("finalized", () => {
-      this.finalizations++;
-      if (this.waiting.size === 0 || !node.consensus.caughtUp) return;
-      this.pass ??= inSlices(this.accepting(), SHARES.pool, "accepted");
+      if (node.consensus.answersClients) this.finalizations++;
+      this.passSoon();
     });
   }
 
-  async load(): Promise<void> {
-    for (const key of await this.disk.keys(PREFIX)) this.waiting.set(key, undefined);
+  load(): void {
+    for (const key of this.disk.keys(IMPORTED)) this.waiting.set(key, undefined);
   }
 
-  /** One that finds no room goes on waiting. The others move in one write, so a crash loses none. */
-  private *accepting(): Steps<void> {
-    for (const [key, since = this.finalizations] of this.waiting) {
-      if (this.isStopped || this.node.consensus.diverged) break;
-      const refusal = this.accepted.accept(this.disk.read(Transaction, key)!, "imported", true);
-      if (refusal?.why === "full") {
-        this.waiting.set(key, undefined);
-      } else if (refusal && this.finalizations < since + REFUSED_BLOCKS) {
-        this.waiting.set(key, since);
+  private passSoon(): void {
+    if (this.waiting.size === 0 || !hasRecentHead(this.node)) return;
+    this.pass ??= inSlices(this.adopting(), SHARES.pool, "accepted").then(() => {
+      this.pass = undefined;
+    });
+  }
+
+  /** Once this ends, the program has been asked about each at this head or a later one (R1.1). */
+  *adopting(): Steps<void> {
+    const { consensus, told } = this.node;
+    for (const [key, refusedAt] of this.waiting) {
+      if (this.isStopped || consensus.diverged) return;
+      if (refusedAt === told.head) continue;
+      const transaction = this.disk.read(Transaction, key);
+      const isRefused = transaction && !this.accepted.adopt(transaction);
+      if (isRefused && (!refusedAt || this.finalizations <= REFUSED_BLOCKS)) {
+        this.waiting.set(key, told.head);
       } else {
         this.waiting.delete(key);
         this.disk.delete(key);
       }
       yield;
     }
-    this.pass = undefined;
   }
 
   async stop(): Promise<void> {

@@ -4,7 +4,7 @@
  */
 
 import { EventEmitter } from "node:events";
-import type { Chain } from "../chain/chain.js";
+import type { Chain, Validation } from "../chain/chain.js";
 import { MAX_TRANSACTION_BYTES, type Rule } from "../chain/execution.js";
 import { isReport } from "../chain/stake.js";
 import { shortId } from "../codec/block.js";
@@ -145,12 +145,17 @@ export class Pool extends EventEmitter<{
     return next;
   }
 
-  /** Validates now. */
-  submit(transaction: Transaction, isLocal = true): Refusal | undefined {
+  /** At the head. */
+  validate(transaction: Transaction): Validation | { refused: string } {
+    if (transaction.length > MAX_TRANSACTION_BYTES) return { refused: "too large" };
+    return this.chain.validate(this.head, transaction);
+  }
+
+  /** Validates now, unless the caller just has. */
+  submit(transaction: Transaction, isLocal = true, validation?: Validation): Refusal | undefined {
     const hash = hashOf(transaction);
     if (this.entries.has(shortId(hash))) return { why: "pooled", reason: "already pooled" };
-    if (transaction.length > MAX_TRANSACTION_BYTES) return { why: "invalid", reason: "too large" };
-    const result = this.chain.validate(this.head, transaction);
+    const result = validation ?? this.validate(transaction);
     if ("refused" in result) return { why: "invalid", reason: result.refused };
     const { sender: key, nonce, accountNonce, priority, lastBlock = Infinity } = result;
     const account: Account = this.accounts.get(key) ?? { key, run: [], nonce, weight: 0, bytes: 0 };

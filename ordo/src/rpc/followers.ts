@@ -28,33 +28,41 @@ type Following = { subscriber: Subscriber; follower: Follower; since: number };
 export class Followers {
   private readonly byClient = new Map<Client, Set<Following>>();
   private events = 0;
-  private wasCaughtUp: boolean;
+  /** S9: these are silent until the node answers clients, and then begin with the state of things. */
+  private readonly waiting = new Set<Following>();
 
   constructor(private readonly node: Node) {
-    this.wasCaughtUp = node.consensus.caughtUp;
-    node.on("head", ({ head }) => this.wasCaughtUp && this.publish({ head }));
+    node.on("head", ({ head }) => node.consensus.answersClients && this.publish({ head }));
     node.on("finalized", (finalized, justification) => {
-      // S9: until then they are silent, and they begin with the state of things.
-      if (this.wasCaughtUp) this.publish({ finalized, justification });
-      else if (node.consensus.caughtUp) this.publish({ ...this.now, justification });
-      this.wasCaughtUp = node.consensus.caughtUp;
+      this.publish({ finalized, justification });
+      this.beginWaiting(justification);
     });
+    node.on("changed", () => this.beginWaiting());
   }
 
   /** Returns what ends the subscription. */
   add(subscriber: Subscriber, follower: Follower): () => void {
     const { client } = subscriber;
-    const following = { subscriber, follower, since: this.events };
+    const following = { subscriber, follower, since: Infinity };
     const all = this.byClient.get(client) ?? new Set();
     this.byClient.set(client, all.add(following));
-    if (this.wasCaughtUp) client.takeNotification(telling(following, this.now));
+    this.waiting.add(following);
+    this.beginWaiting();
     return () => {
+      this.waiting.delete(following);
       if (all.delete(following) && all.size === 0) this.byClient.delete(client);
     };
   }
 
-  private get now(): News {
-    return { head: this.node.told.head, finalized: [this.node.told.finalized] };
+  private beginWaiting(justification?: Justification): void {
+    const { consensus, told } = this.node;
+    if (this.waiting.size === 0 || !consensus.answersClients) return;
+    const now = { head: told.head, finalized: [told.finalized], justification };
+    for (const following of this.waiting) {
+      following.since = this.events;
+      following.subscriber.client.takeNotification(telling(following, now));
+    }
+    this.waiting.clear();
   }
 
   private publish(news: News): void {

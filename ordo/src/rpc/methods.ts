@@ -1,18 +1,22 @@
 /** The methods of R1. */
 
-import { digestItems, type Hash, type Header } from "../codec/block.js";
+import { digestItems, Transaction, type Hash, type Header } from "../codec/block.js";
 import { encode, fixedHex, struct, text, toHex, tryDecode, u32, u8, vec } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import { hashOf } from "../crypto.js";
 import { CLIENT, type Node } from "../node/node.js";
 import { history } from "../signing/folder.js";
+import type { Steps } from "../steps.js";
 import { Recording } from "../trie/proof.js";
 import { keyAfter } from "../trie/trie.js";
 import type { Client, Work } from "./clients.js";
-import { asAccount, asBytes, asHash, asKeys, asNumber, asTransaction, RpcError } from "./params.js";
+import { asAccount, asBytes, asHash, asKeys, asNumber, RpcError } from "./params.js";
 
 /** Of the values in one answer, and of the answers in one batch. */
 export const MAX_ANSWER_BYTES = 2 ** 25;
+
+/** R3: a node whose head is this old may lack the blocks that make a transaction valid. */
+const BEHIND_SLOTS = 8;
 
 /** P12 */
 const RuntimeVersion = struct({
@@ -74,24 +78,44 @@ export function* storageChanges({ store }: Node, header: Header, keys: Buffer[],
 }
 
 function requireCaughtUp({ consensus }: Node): void {
-  if (!consensus.caughtUp) throw new RpcError("catchingUp");
+  if (!consensus.answersClients) throw new RpcError("catchingUp");
 }
 
 /** R5: the client is sent nothing more until the transaction is on disk. */
-export function submit(node: Node, client: Client, param: unknown, mayBePooled = false): Hash {
+export function submit(node: Node, client: Client, param: unknown): Hash {
   if (node.divergence) throw new RpcError("diverged");
   requireCaughtUp(node);
-  const transaction = asTransaction(param);
-  const refusal = node.accepted.accept(transaction, client.origin, mayBePooled);
+  const transaction = tryDecode(Transaction, asBytes(param));
+  if (!transaction) throw invalid(node, "malformed");
+  const refusal = node.accepted.accept(transaction, client.origin);
+  if (refusal?.why === "invalid") throw invalid(node, refusal.reason);
   if (refusal) throw new RpcError(refusal.why, refusal.reason);
   client.holdUntil(node.accepted.saved());
   return hashOf(transaction);
+}
+
+function invalid(node: Node, reason: string): RpcError {
+  const isBehind = node.consensus.slots.at(node.now()) >= node.told.head.slot + BEHIND_SLOTS;
+  return new RpcError(isBehind ? "behind" : "invalid", reason);
+}
+
+/** For steps that add nothing to an answer. */
+function* asWork<T>(steps: Steps<T>): Work<T> {
+  for (let step = steps.next(); ; step = steps.next()) {
+    if (step.done) return step.value;
+    yield 0;
+  }
 }
 
 export type Methods = Record<string, (...params: unknown[]) => unknown>;
 
 export function methods(node: Node): Methods {
   const { blocks, consensus, store, tree } = node;
+  /** F's number when the node caught up. An earlier run may have stored more up to there (R3). */
+  let caughtUpAt = consensus.caughtUp ? 0 : Infinity;
+  node.on("finalized", () => {
+    if (consensus.caughtUp) caughtUpAt = Math.min(caughtUpAt, node.told.finalized.number);
+  });
 
   /** A valid block, by default the head. S9: only a finalized one, until the node is caught up. */
   function find(at: unknown): Header | undefined {
@@ -156,9 +180,11 @@ export function methods(node: Node): Methods {
     state_getMetadata: (at) =>
       hexOrNull(node.chain.customSection(withState(at), "tessera_metadata")),
     state_getRuntimeVersion: (at) => runtimeVersion(node, withState(at)),
-    system_accountNextIndex(account) {
+    *system_accountNextIndex(account) {
       requireCaughtUp(node);
-      const nonce = node.pool.nextNonce(asAccount(account));
+      const sender = asAccount(account);
+      yield* asWork(node.imported.adopting());
+      const nonce = yield* asWork(node.accepted.findingNonce(sender));
       if (nonce === undefined) throw new RpcError("internal", "the program gives no nonce");
       return nonce;
     },
@@ -168,12 +194,14 @@ export function methods(node: Node): Methods {
     system_properties: () => ({ ss58Format: 42, tokenDecimals: 12, tokenSymbol: "TSR" }),
     system_health: () => ({
       peers: node.peers.size,
-      isSyncing: !consensus.caughtUp,
+      isSyncing: !consensus.answersClients,
       shouldHavePeers: node.config.bootNodes.length > 0,
     }),
     tessera_justification(hash) {
       const header = find(asHash(hash));
       const justification = header && blocks.justification(header);
+      const isOld = header && header.number > 0 && header.number < caughtUpAt;
+      if (!justification && isOld && blocks.isFinal(header)) throw new RpcError("pruned");
       return justification && toHex(encode(Justification, justification));
     },
     tessera_status: () => status(node),
@@ -189,7 +217,7 @@ function status({ consensus, tree, signing, pairing, peers, divergence, records 
   const summary = ({ hash, number, stateRoot }: Header) => ({ hash, number, stateRoot });
   return {
     client: CLIENT.name,
-    caughtUp: consensus.caughtUp,
+    caughtUp: consensus.answersClients,
     head: summary(tree.head.header),
     finalized: summary(tree.finalized.header),
     progress: { head: summary(tree.head.header), finalized: summary(tree.finalized.header) },

@@ -1,6 +1,6 @@
 /** Errors (R3), and reading a call's parameters. */
 
-import { Hash, Key, Transaction } from "../codec/block.js";
+import { Hash, Key } from "../codec/block.js";
 import { fromHex, tryDecode, type Codec } from "../codec/scale.js";
 import { blake2b } from "../crypto.js";
 
@@ -14,8 +14,10 @@ const ERRORS = {
   pooled: [1014, "Priority is too low"],
   full: [1016, "The pool is full"],
   catchingUp: [4001, "Catching up"],
+  pruned: [4002, "Pruned"],
   unknownBlock: [4003, "Unknown block"],
   diverged: [4004, "Diverged"],
+  behind: [4005, "Behind"],
 } as const;
 
 export class RpcError extends Error {
@@ -49,12 +51,6 @@ function as<T>(codec: Codec<T>, bytes: Buffer, what: string): T {
 
 export function asHash(value: unknown): Hash {
   return as(Hash, asBytes(value), "a hash");
-}
-
-export function asTransaction(value: unknown): Transaction {
-  const transaction = tryDecode(Transaction, asBytes(value));
-  if (!transaction) throw new RpcError("invalid", "malformed");
-  return transaction;
 }
 
 export function asKeys(value: unknown): Buffer[] {

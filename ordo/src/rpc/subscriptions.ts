@@ -59,7 +59,7 @@ export function topics(node: Node): Record<string, Topic> {
     author_submitAndWatchExtrinsic: {
       notification: "author_extrinsicUpdate",
       unsubscribe: "author_unwatchExtrinsic",
-      start: (subscriber, param) => watch(subscriber, submit(node, subscriber.client, param, true)),
+      start: (subscriber, param) => watch(subscriber, submit(node, subscriber.client, param)),
     },
   };
 }

@@ -5,7 +5,7 @@ import type { Progress } from "../pool/accepted.js";
 import type { Node } from "../node/node.js";
 import type { Subscriber } from "./session.js";
 
-export function watcher({ pool, accepted }: Pick<Node, "pool" | "accepted">) {
+export function watcher({ accepted }: Pick<Node, "accepted">) {
   const watches = new Map<Hash, { last: Progress; subscribers: Set<Subscriber> }>();
 
   accepted.on("progress", (hash, progress, isLast) => {
@@ -16,13 +16,14 @@ export function watcher({ pool, accepted }: Pick<Node, "pool" | "accepted">) {
     for (const subscriber of watch.subscribers) subscriber.notify(() => progress, isLast);
   });
 
-  /** For a transaction that has just been accepted, and so is pooled. */
+  /** For a transaction that has just been accepted. */
   return (subscriber: Subscriber, hash: Hash) => {
-    const last = pool.status(hash)!;
+    const { progress: last, ending } = accepted.standing(hash);
+    subscriber.notify(() => last);
+    if (ending) subscriber.notify(() => ending, true);
     const watch = watches.get(hash) ?? { last, subscribers: new Set() };
     watches.set(hash, watch);
     watch.subscribers.add(subscriber);
-    subscriber.notify(() => last);
     return () => {
       watch.subscribers.delete(subscriber);
       if (watch.subscribers.size === 0 && watches.get(hash) === watch) watches.delete(hash);

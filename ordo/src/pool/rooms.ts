@@ -1,0 +1,65 @@
+/** Which room an accepted transaction takes, and what an address may have written (R4, R5.1). */
+
+import { Room } from "../budget.js";
+import type { Transaction } from "../codec/block.js";
+import { isSmall, weightOf } from "./arrivals.js";
+
+/** Of the ordinary room. Each reserve has an eighth as much. */
+const CAPACITY = 2 ** 28;
+/** The rooms, in order, by the depth that a transaction must be below. */
+const DEPTHS = [Infinity, 16, Infinity, 1];
+const CREDIT_ROOM = 2;
+const CREDIT_GAINED = 2;
+const MAX_CREDIT = 4096;
+const MAX_CREDITORS = 4096;
+/** What one address may have written: this much at once, and a quarter of it each second. */
+const BURST_BYTES = 2 ** 24;
+const BURST_MILLIS = 4000;
+
+export class Rooms {
+  readonly all: Room[];
+  /** For each address, when the disk will have paid for what it wrote. */
+  private readonly paidMillis = new Map<string, number>();
+  /** Each place in `CREDIT_ROOM` uses one. The latest to gain come last. */
+  private readonly credits = new Map<string, number>();
+
+  constructor(capacity = CAPACITY) {
+    this.all = DEPTHS.map((_, room) => new Room(room === 0 ? capacity : capacity / 8));
+  }
+
+  sendsTooFast(origin: string): boolean {
+    return (this.paidMillis.get(origin) ?? 0) > performance.now() + BURST_MILLIS;
+  }
+
+  /** What may never pay cannot take the reserves. */
+  find(transaction: Transaction, origin: string, depth: number, hasRival: () => boolean) {
+    const hasSpace = (room: Room) => room.fits(origin, weightOf(transaction));
+    if (hasSpace(this.all[0])) return 0;
+    if (!isSmall(transaction) || hasRival()) return undefined;
+    const mayUse = (room: number) =>
+      depth < DEPTHS[room] && (room !== CREDIT_ROOM || !!this.credits.get(origin));
+    const room = this.all.findIndex((it, index) => mayUse(index) && hasSpace(it));
+    return room < 0 ? undefined : room;
+  }
+
+  /** For one that is newly accepted. */
+  charge({ length }: Transaction, origin: string, room: number): void {
+    const paidMillis = Math.max(this.paidMillis.get(origin) ?? 0, performance.now());
+    this.paidMillis.set(origin, paidMillis + (BURST_MILLIS * length) / BURST_BYTES);
+    if (room === CREDIT_ROOM) this.credits.set(origin, this.credits.get(origin)! - 1);
+  }
+
+  credit(origin: string): void {
+    const { credits } = this;
+    const credit = Math.min((credits.get(origin) ?? 0) + CREDIT_GAINED, MAX_CREDIT);
+    credits.delete(origin);
+    credits.set(origin, credit);
+    if (credits.size > MAX_CREDITORS) credits.delete(credits.keys().next().value!);
+  }
+
+  forgetPaid(): void {
+    for (const [origin, paidMillis] of this.paidMillis) {
+      if (paidMillis < performance.now()) this.paidMillis.delete(origin);
+    }
+  }
+}

@@ -1,0 +1,122 @@
+/** Damage to the file of accepted transactions costs only the records that it touches (R5). */
+
+import assert from "node:assert/strict";
+import * as fs from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { Database } from "../src/chain/database.js";
+import { Transaction } from "../src/codec/block.js";
+import { fromHex, text } from "../src/codec/scale.js";
+import { Journal } from "../src/pool/journal.js";
+import { Testnet } from "./testnet.js";
+
+const FIRST_PAGE_BYTES = 4096;
+
+/** A closed journal in which "a" has been replaced by "b", and "c" and "d" came later. */
+async function written(context: TestContext) {
+  const folder = fs.mkdtempSync(join(tmpdir(), "ordo-journal-"));
+  context.after(() => fs.rmSync(folder, { recursive: true }));
+  const log = context.mock.method(console, "log", () => {}).mock;
+  const journal = await Journal.open(folder);
+  for (const key of "abcd") {
+    if (key === "b") journal.delete("a");
+    journal.write(text, key, key);
+    await journal.flush();
+  }
+  await journal.close();
+  const file = join(folder, "journal");
+  return {
+    folder,
+    bytes: fs.readFileSync(file),
+    /** What is kept once the file is like that and "e" has been added, and whether it was told. */
+    async after(damaged: Buffer): Promise<[kept: string, isTold: boolean]> {
+      fs.writeFileSync(file, damaged);
+      log.resetCalls();
+      const first = await Journal.open(folder);
+      first.write(text, "e", "e");
+      await first.close();
+      const second = await Journal.open(folder);
+      const kept = second.keys("").map((key) => second.read(text, key));
+      await second.close();
+      return [kept.join(""), log.callCount() > 0];
+    },
+  };
+}
+
+test("a flipped bit costs at most its own record, revives none, and is told", async (context) => {
+  const { bytes, after } = await written(context);
+  // Every line's end, and some of its digits.
+  const places = [...bytes.keys()].filter((at) => {
+    return at === 20 || (at >= FIRST_PAGE_BYTES && (bytes[at] === 10 || at % 7 === 0));
+  });
+  for (const at of places) {
+    const flipped = Buffer.from(bytes);
+    flipped[at] ^= 1 << (at % 8);
+    const [kept, isTold] = await after(flipped);
+    assert.ok(kept === "bcde" || (isTold && ["cde", "bde", "bce"].includes(kept)), `byte ${at}`);
+  }
+});
+
+test("a cut is told even at the end of a record, and what is before it stays", async (context) => {
+  const { bytes, after } = await written(context);
+  const last = bytes.lastIndexOf("\n", -2) + 1;
+  assert.deepEqual(await after(bytes), ["bcde", false]);
+  assert.deepEqual(await after(bytes.subarray(0, -1)), ["bcde", true]);
+  assert.deepEqual(await after(bytes.subarray(0, last + 5)), ["bce", true]);
+  assert.deepEqual(await after(bytes.subarray(0, last)), ["bce", true]);
+  assert.deepEqual(await after(bytes.subarray(0, 0)), ["e", true]);
+});
+
+test("the file is written anew as it grows, and loses nothing that comes meanwhile", async (context) => {
+  const { folder } = await written(context);
+  const journal = await Journal.open(folder);
+  const large = "x".repeat(2 ** 20);
+  for (let count = 0; count < 12; count++) journal.write(text, "large", large);
+  let isSaved = false;
+  void journal.flush().then(() => (isSaved = true));
+  let count = 0;
+  for (; !isSaved; await new Promise(setImmediate)) journal.write(text, `n${count++}`, "");
+  journal.delete("c");
+  await journal.close();
+  assert.ok(fs.statSync(join(folder, "journal")).size < 2 ** 24);
+  const reopened = await Journal.open(folder);
+  context.after(() => reopened.close());
+  const read = ["b", "c", "large"].map((key) => reopened.read(text, key)?.length);
+  assert.deepEqual([read, reopened.keys("n").length], [[1, undefined, 2 ** 20], count]);
+});
+
+test("a bit flipped in every file of the folder costs a node one transaction at most", async (context) => {
+  const net = new Testnet(1);
+  context.after(() => net.close());
+  const node = net.add([]);
+  const [alice, bob] = net.users;
+  const file = join(node.folder, "accepted.txt");
+  const transfers = Array.from({ length: 20 }, (_, nonce) => net.transfer(alice, bob, nonce));
+  fs.writeFileSync(file, transfers.join("\n"));
+  node.command("accepted", "import", "--file", file);
+  const folder = join(node.folder, "data/accepted");
+  for (const name of fs.readdirSync(folder, { recursive: true, encoding: "utf8" })) {
+    if (fs.statSync(join(folder, name)).isDirectory()) continue;
+    const bytes = fs.readFileSync(join(folder, name));
+    bytes[bytes.length >> 1] ^= 1;
+    fs.writeFileSync(join(folder, name), bytes);
+  }
+  const { stdout } = node.command("accepted", "export", "--file", file);
+  assert.match(stdout, /accepted\/journal is damaged.*exported 19 /s);
+});
+
+test("what an earlier version kept in a database is taken over", async (context) => {
+  const net = new Testnet(1);
+  context.after(() => net.close());
+  const node = net.add([]);
+  const transfer = net.transfer(net.users[0], net.users[1], 0);
+  const database = await Database.open(join(node.folder, "data/accepted"), false, "");
+  database.write(Transaction, "imported/1", fromHex(transfer));
+  await database.close();
+  const file = join(node.folder, "accepted.txt");
+  for (const _ of [1, 2]) {
+    node.command("accepted", "export", "--file", file);
+    assert.equal(fs.readFileSync(file, "utf8"), `${transfer}\n`);
+  }
+});
