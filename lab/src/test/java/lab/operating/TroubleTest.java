@@ -75,6 +75,24 @@ class TroubleTest {
   }
 
   @Test
+  void aJoinDeletesAnArchiveOnlyIfToldTo() throws Exception {
+    Site.writeGenesis(root);
+    Map<String, Object> keepsAll = Map.of("storage.archive", true);
+    try (Site trusted = validator("trusted", Map.of());
+        Site archive =
+            new Site(root, "archive", Client.KESTREL, List.of(), List.of(trusted), keepsAll)) {
+      List.of(trusted, archive).forEach(Site::start);
+      archive.awaitFinality();
+      archive.stop();
+      trusted.awaitFinality();
+
+      assertThat(archive.refusalOf("join", "--from-genesis")).contains("--discard-history");
+      assertThat(archive.run("db", "verify")).doesNotContain("Not executed");
+      assertThat(archive.run("join", "--from-genesis", "--discard-history")).contains("Ready");
+    }
+  }
+
+  @Test
   void aLostWriteAheadLogFailsVerificationUntilTheNodeHasCaughtUp() throws Exception {
     Site.writeGenesis(root);
     try (Site validator = validator("validator", Map.of());

@@ -88,7 +88,7 @@ public final class HighestFinalized {
   }
 
   private Optional<BlockId> read() {
-    if (!Files.exists(file)) {
+    if (Files.notExists(file)) {
       return Optional.empty();
     }
     try {

@@ -1,6 +1,7 @@
 package kestrel.cli;
 
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,11 +32,19 @@ final class AccountFile {
 
   AccountKey create() throws IOException {
     if (Files.exists(file)) {
-      throw new OperatorError(file + " exists, and may be the only copy of a key");
+      throw alreadyExists();
     }
     char[] password = SecretInput.password(passwordFile, true, ADVICE);
-    DurableFiles.writePrivate(file.toAbsolutePath(), KeyFile.encrypt(KeyFile.newSeed(), password));
+    try {
+      DurableFiles.createPrivate(file, KeyFile.encrypt(KeyFile.newSeed(), password));
+    } catch (FileAlreadyExistsException _) {
+      throw alreadyExists();
+    }
     return decrypt(SecretInput.read(file, "account's key"), password);
+  }
+
+  private OperatorError alreadyExists() {
+    return new OperatorError(file + " exists, and may be the only copy of a key");
   }
 
   AccountKey open() {

@@ -182,9 +182,7 @@ public final class DbCommand {
 
   private static OperatorError damaged(String problem) {
     return new OperatorError(
-        "the database is damaged: "
-            + problem
-            + ". Delete the chain folder, but not the signing folder, and sync again.");
+        "the database is damaged: " + problem + ". " + PlainErrors.IF_THE_CHAIN_IS_DAMAGED);
   }
 
   private static void row(String name, Object value) {

@@ -47,6 +47,11 @@ public final class JoinCommand implements Callable<Integer> {
       description = "Take a checkpoint whose validators may have withdrawn their stake.")
   private boolean allowExpired;
 
+  @Option(
+      names = "--discard-history",
+      description = "Join although this node is an archive, which deletes all that it has kept.")
+  private boolean discardHistory;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Config config = options.read();
@@ -65,6 +70,12 @@ public final class JoinCommand implements Callable<Integer> {
       if (store.divergence() != null) {
         throw new OperatorError(
             "this node has diverged, and joining would hide that. See docs/operating.md.");
+      }
+      if (config.storage().archive() && store.finalized().number() > 0 && !discardHistory) {
+        throw new OperatorError(
+            "this node is an archive, and joining would delete the blocks and states that it has"
+                + " kept. To keep them, put another archive in network.boot_nodes and run the node,"
+                + " or move the chain folder aside. Otherwise add --discard-history.");
       }
       if (fromGenesis == (checkpoint != null)) {
         throw new OperatorError(

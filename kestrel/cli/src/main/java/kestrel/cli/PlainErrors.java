@@ -18,6 +18,10 @@ import picocli.CommandLine;
 
 /** Tells an operator what went wrong in one line. Only a bug gets a stack trace. */
 public final class PlainErrors implements CommandLine.IExecutionExceptionHandler {
+  static final String IF_THE_CHAIN_IS_DAMAGED =
+      "If the chain folder is damaged, move it aside, keep the rest of the data folder, and the"
+          + " node will fetch the chain anew. An archive needs its backup or another archive.";
+
   @Override
   public int handleExecutionException(
       Exception thrown, CommandLine command, CommandLine.ParseResult parsed) throws Exception {
@@ -35,8 +39,8 @@ public final class PlainErrors implements CommandLine.IExecutionExceptionHandler
       case LocalFault _ ->
           "stopped by a fault of this machine, which is no verdict on any block: "
               + failure.getMessage()
-              + ". Check the disk and start again. If that fails too, delete the chain folder, but"
-              + " not the signing folder, and the node will fetch the chain anew.";
+              + ". Check the disk and its free space, and start again. "
+              + IF_THE_CHAIN_IS_DAMAGED;
       case NodeFailure _, UncheckedIOException _, CompletionException _ ->
           adviceFor(requireNonNull(failure.getCause()));
       case FileSystemException _ ->

@@ -32,7 +32,8 @@ public final class RunCommand implements Callable<Integer> {
 
   /** Returns or throws only once the node has closed its files. */
   public static void runUntilStopped(KestrelNode node) throws Exception {
-    try (var _ = new StopOnSignal(node::stop)) {
+    try (Lifetime lifetime = new Lifetime(node::stop)) {
+      node.whenEnding(lifetime::ending);
       node.run();
       LoggerFactory.getLogger(RunCommand.class).info("Stopped");
     }

@@ -45,7 +45,7 @@ public final class SignerCommand implements Callable<Integer> {
       return 0;
     }
     SignerProcess signer = new SignerProcess(config);
-    try (var _ = new StopOnSignal(signer::stop)) {
+    try (var _ = new Lifetime(signer::stop)) {
       signer.run();
     }
     return 0;

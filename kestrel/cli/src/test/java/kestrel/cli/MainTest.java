@@ -38,6 +38,8 @@ class MainTest {
 
     new PlainErrors().handleExecutionException(thrown, command, command.parseArgs("report.json"));
 
-    assertThat(said.toString()).contains("a row is missing", "Check the disk");
+    assertThat(said.toString())
+        .contains("a row is missing", "Check the disk")
+        .doesNotContain("delete");
   }
 }

@@ -75,6 +75,11 @@ public final class KestrelNode {
     }
   }
 
+  /** The listener hears of a stop or a failure at once, before anything is closed. */
+  public void whenEnding(Runnable listener) {
+    var _ = ended.thenRun(listener);
+  }
+
   /** Any thread may call it. */
   public void stop() {
     ended.complete(null);

@@ -71,6 +71,23 @@ class StoreTest {
   }
 
   @Test
+  void aFinalizedBlockWhoseBodyIsLostIsAFaultAndNotAnAbsence() {
+    Header block = chain.grow(chain.genesis);
+    chain.finalize(block);
+    chain.store.awaitIdle();
+    chain.close();
+    try (RocksDatabase database =
+        new RocksDatabase(new StoreFolder(chain.folder).chain(), TestChain.SMALL)) {
+      database.write(
+          batch -> batch.delete(RocksDatabase.Table.BULK, DatabaseKeys.of('b', block.id())));
+    }
+    chain.reopen();
+
+    assertThatThrownBy(() -> chain.store.blocks().block(block.hash()))
+        .hasMessageContaining("the body of the finalized block");
+  }
+
+  @Test
   void aPatchedProgramMustExecuteTheBlocksAboveFAgain() {
     chain.store.forgetVerdictsUnlessBy(new byte[] {1});
     Header finalized = chain.grow(chain.genesis);

@@ -9,9 +9,10 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.Socket;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -62,16 +63,35 @@ public final class Identity {
   /** Reads the identity kept in this file, making one if there is none. */
   public static Identity loadOrCreate(Path file) throws IOException {
     if (!Files.exists(file)) {
-      // A temporary file is readable by its owner alone.
-      Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), "identity", ".tmp");
-      Files.write(draft, randomSeed(), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      create(file.toAbsolutePath());
     }
     byte[] seed = Files.readAllBytes(file);
     if (seed.length != SEED_BYTES) {
       throw new IOException(file + " is not an identity. Delete it, and a new one will be made.");
     }
     return new Identity(seed);
+  }
+
+  /** Others pin the key, so it never replaces one, and is durable before anyone is told of it. */
+  private static void create(Path file) throws IOException {
+    // A temporary file is readable by its owner alone.
+    Path draft = Files.createTempFile(file.getParent(), "identity", ".tmp");
+    try {
+      Files.write(draft, randomSeed(), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+      Files.createLink(file, draft);
+    } catch (FileAlreadyExistsException _) {
+      // Unlike a rename, a link leaves the one that is there.
+    } finally {
+      Files.delete(draft);
+    }
+    // The folders may be as new as the file.
+    for (Path above = file.getParent(); above != null; above = above.getParent()) {
+      if (Files.isWritable(above) && Files.isReadable(above)) {
+        try (FileChannel folder = FileChannel.open(above, StandardOpenOption.READ)) {
+          folder.force(true);
+        }
+      }
+    }
   }
 
   public Key key() {

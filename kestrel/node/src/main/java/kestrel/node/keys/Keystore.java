@@ -59,8 +59,8 @@ public final class Keystore {
     if (config.keys() == null && seedFile == null) {
       throw new OperatorError("the configuration has no place for keys: set validator.keys");
     }
-    if (seedFile != null && !Files.exists(seedFile)) {
-      DurableFiles.writePrivate(seedFile, "");
+    if (seedFile != null && Files.notExists(seedFile)) {
+      DurableFiles.createPrivate(seedFile, "");
     }
     if (config.keys() != null) {
       List<Key> held = encryptedKeys();
@@ -115,7 +115,7 @@ public final class Keystore {
 
   private List<Key> encryptedKeys() {
     Path folder = config.keys();
-    if (folder == null || !Files.exists(folder)) {
+    if (folder == null || Files.notExists(folder)) {
       return List.of();
     }
     try (Stream<Path> files = Files.list(folder)) {

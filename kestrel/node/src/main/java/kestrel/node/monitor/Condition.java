@@ -21,7 +21,7 @@ public enum Condition {
       "This node and its partner disagree, so one client has a bug. If finality has stopped, choose one with kestrel signer --choose."),
   MUST_JOIN(
       false,
-      "Its peers have pruned the blocks that this node needs. Stop it and run kestrel join, or add an archive node to network.boot_nodes."),
+      "Its peers have pruned the blocks that this node needs. Add an archive node to network.boot_nodes. Or, unless this node is itself an archive, stop it and run kestrel join."),
   CATCHING_UP(
       false,
       "No block made since this node started is final yet. If this lasts, check its peers and its clock."),

@@ -219,7 +219,7 @@ public final class SignerProcess {
         SignerChannel channel = SignerChannel.accept(identity, socket, nodes, params)) {
       handshakes.remove(socket);
       read(nodes.indexOf(channel.peer()), channel);
-    } catch (IOException | InterruptedException e) {
+    } catch (IOException | InterruptedException | RuntimeException e) {
       if (handshakes.remove(socket)) {
         log.warn("Refused {}: {}", socket.getRemoteSocketAddress(), e.getMessage());
       }

@@ -103,10 +103,14 @@ public final class BlockStore {
     if (header == null) {
       return null;
     }
+    boolean wasFinal = header.number() <= finalized().number();
     Body body =
         header.number() == 0
             ? Body.EMPTY
             : database.read(BULK, DatabaseKeys.of(BODY, header.id()), Body::read);
+    if (body == null && wasFinal && isFinalized(header.id()) && header.number() >= oldest()) {
+      throw database.corrupt("the body of the finalized block " + header + " is missing");
+    }
     return body == null ? null : new Block(header, body);
   }
 

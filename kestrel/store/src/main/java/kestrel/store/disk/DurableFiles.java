@@ -48,6 +48,20 @@ public final class DurableFiles {
     replace(file, out -> out.write(text.getBytes(UTF_8)), Access.PRIVATE);
   }
 
+  /**
+   * For a new secret, which only its owner can read. Unlike the rest, it can be left half written.
+   *
+   * @throws java.nio.file.FileAlreadyExistsException rather than replace anything
+   */
+  public static void createPrivate(Path file, String text) throws IOException {
+    Path folder = folderOf(file);
+    createFolder(folder, Access.PRIVATE);
+    Files.createFile(file, asFileAttribute(fromString(Access.PRIVATE.file())));
+    fill(file, out -> out.write(text.getBytes(UTF_8)));
+    sync(file);
+    sync(folder);
+  }
+
   public static void delete(Path file) throws IOException {
     if (Files.deleteIfExists(file)) {
       sync(folderOf(file));

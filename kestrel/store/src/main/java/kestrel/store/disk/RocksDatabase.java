@@ -2,6 +2,7 @@ package kestrel.store.disk;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,6 +48,13 @@ public final class RocksDatabase implements AutoCloseable {
     void run() throws RocksDBException;
   }
 
+  /**
+   * Each write leaves a record with its serial number, and deletes that of the write before. The
+   * first also leaves number 0. So there are two such records unless earlier writes are lost while
+   * later ones are not, which RocksDB does not notice if its manifest has been cut short.
+   */
+  private static final char SERIAL = '#';
+
   private final Path path;
   private final boolean synced;
   private final RocksOptions tuning;
@@ -56,6 +64,10 @@ public final class RocksDatabase implements AutoCloseable {
   /** Closing under a native call would crash the process, so each call holds this to read. */
   private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
 
+  /** Keeps writes in the order of their serial numbers. RocksDB takes one at a time anyway. */
+  private final Object writing = new Object();
+
+  private long lastWrite;
   private boolean closed;
   private @Nullable String loss;
 
@@ -63,6 +75,7 @@ public final class RocksDatabase implements AutoCloseable {
     NativeLibrary.load();
     this.path = path;
     this.synced = options.synced();
+    inspectFiles();
     this.tuning = new RocksOptions(options);
     List<ColumnFamilyDescriptor> families =
         List.of(
@@ -78,6 +91,36 @@ public final class RocksDatabase implements AutoCloseable {
       }
       throw fault(path, e);
     }
+    try {
+      lastWrite = readLastWrite();
+    } catch (LocalFault e) {
+      close();
+      throw e;
+    }
+  }
+
+  private void inspectFiles() {
+    try {
+      if (RocksFiles.inspect(path).orElse(null) instanceof String damage) {
+        throw corrupt(damage);
+      }
+    } catch (IOException e) {
+      throw fault(path, e);
+    }
+  }
+
+  private long readLastWrite() {
+    List<Long> ends =
+        scan(DatabaseKeys.of(SERIAL), DatabaseKeys.after(SERIAL)).stream()
+            .map(record -> DatabaseKeys.numberIn(record.key()))
+            .toList();
+    if (ends.isEmpty()) {
+      return 0;
+    }
+    if (ends.size() != 2 || ends.getFirst() != 0) {
+      throw corrupt("it has lost some earlier writes, so its MANIFEST or a log is damaged");
+    }
+    return ends.getLast();
   }
 
   /** By default RocksDB drops its log from the first bad record on, and tells nobody. */
@@ -165,9 +208,23 @@ public final class RocksDatabase implements AutoCloseable {
       try (WriteBatch batch = new WriteBatch();
           WriteOptions options = new WriteOptions().setSync(sync)) {
         writes.accept(new Batch(batch));
-        rocks.write(options, batch);
+        synchronized (writing) {
+          giveSerial(batch);
+          rocks.write(options, batch);
+          lastWrite++;
+        }
       }
     });
+  }
+
+  private void giveSerial(WriteBatch batch) throws RocksDBException {
+    ColumnFamilyHandle records = handle(Table.RECORDS);
+    if (lastWrite == 0) {
+      batch.put(records, DatabaseKeys.of(SERIAL, 0), new byte[0]);
+    } else {
+      batch.delete(records, DatabaseKeys.of(SERIAL, lastWrite));
+    }
+    batch.put(records, DatabaseKeys.of(SERIAL, lastWrite + 1), new byte[0]);
   }
 
   /** Frees at once the files that lie wholly in a range, which must already be durably deleted. */

@@ -228,8 +228,16 @@ public final class DiskRows implements AutoCloseable {
     while (files.size() > count && !closing) {
       RowFile smallest =
           Collections.min(files.values(), Comparator.comparingLong(DiskRows::liveBytes));
+      if (!isNamed(smallest)) {
+        return;
+      }
       io(() -> dissolve(smallest));
     }
+  }
+
+  /** Until the batch that made a file is written, that batch would name it again after it went. */
+  private boolean isNamed(RowFile file) {
+    return database.get(RECORDS, DatabaseKeys.of(FILE, file.entry.serial())) != null;
   }
 
   private static int liveBytes(RowFile file) {

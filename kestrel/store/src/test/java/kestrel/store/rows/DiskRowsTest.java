@@ -82,6 +82,19 @@ class DiskRowsTest {
   }
 
   @Test
+  void aFileThatTheDatabaseDoesNotNameYetIsNotMoved() {
+    NewRows small = new NewRows(8, added.rows().subList(0, 400), 240_000, new long[0]);
+    database.write(batch -> {
+      disk.put(batch, small);
+      disk.keepAtMost(1);
+    });
+    close();
+    open(OPTIONS);
+
+    assertThat(disk.read(NewRows.id(8, 399))).isEqualTo(small.rows().get(399));
+  }
+
+  @Test
   void aFileShrinksAndAtLastMovesIntoTheDatabaseUnderAReader() throws IOException {
     AtomicBoolean done = new AtomicBoolean();
     CompletableFuture<Void> reader =

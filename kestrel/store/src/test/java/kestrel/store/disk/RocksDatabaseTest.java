@@ -1,0 +1,144 @@
+package kestrel.store.disk;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static kestrel.store.disk.RocksDatabase.Table.RECORDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import kestrel.protocol.LocalFault;
+import kestrel.store.TestChain;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage to a closed database, whose first two writes are in tables and whose last is in a log. */
+class RocksDatabaseTest {
+  private static final char KIND = 'n';
+  private static final int WRITES = 3;
+  private static final int LENGTH_AT = 4;
+  private static final int TYPE_AT = 6;
+  private static final int HEADER_BYTES = 7;
+
+  @TempDir Path folder;
+
+  @BeforeEach
+  void writeOnceInEachRun() {
+    for (long number : LongStream.range(0, WRITES).toArray()) {
+      try (RocksDatabase database = open()) {
+        database.writeDurably(
+            batch -> batch.put(RECORDS, DatabaseKeys.of(KIND, number), new byte[1]));
+      }
+    }
+  }
+
+  @Test
+  void aManifestThatIsCutShortNeverLeavesAHole(@TempDir Path copies) throws IOException {
+    byte[] whole = Files.readAllBytes(file("MANIFEST"));
+    List<String> faults = new ArrayList<>();
+    for (int end : recordStarts(whole)) {
+      Path copy = copyTo(copies.resolve("cut-" + end));
+      Files.write(copy.resolve(file("MANIFEST").getFileName()), Arrays.copyOf(whole, end));
+      try (RocksDatabase database = new RocksDatabase(copy, TestChain.SMALL)) {
+        List<Long> numbers = numbersIn(database);
+        assertThat(numbers).isEqualTo(LongStream.range(0, numbers.size()).boxed().toList());
+      } catch (LocalFault fault) {
+        faults.add(String.valueOf(fault.getMessage()));
+      }
+    }
+    assertThat(faults).anyMatch(fault -> fault.contains("lost some earlier writes"));
+  }
+
+  @Test
+  void aDamagedLengthInTheManifestIsNamedAndCostsNoTable() throws IOException {
+    Path manifest = file("MANIFEST");
+    for (int start : recordStarts(Files.readAllBytes(manifest))) {
+      flip(manifest, start + LENGTH_AT + 1, 0x10);
+      assertThatThrownBy(this::open).hasMessageContaining(manifest.getFileName().toString());
+      flip(manifest, start + LENGTH_AT + 1, 0x10);
+    }
+    assertIsWhole();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MANIFEST", ".log"})
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aDamagedTypeDoesNotHangTheStart(String name) throws IOException {
+    Path file = file(name);
+    flip(file, recordStarts(Files.readAllBytes(file)).getLast() + TYPE_AT, 0x04);
+    assertIsWhole();
+  }
+
+  @Test
+  void aLostListOfFilesIsNotTakenForANewDatabase() throws IOException {
+    Path current = file("CURRENT");
+    Path aside = Files.move(current, folder.resolve("aside"));
+    assertThatThrownBy(this::open).hasMessageContaining("CURRENT is missing");
+    Files.move(aside, current);
+    assertIsWhole();
+  }
+
+  private RocksDatabase open() {
+    return new RocksDatabase(folder, TestChain.SMALL);
+  }
+
+  private void assertIsWhole() {
+    try (RocksDatabase database = open()) {
+      assertThat(numbersIn(database)).hasSize(WRITES);
+    }
+  }
+
+  private static List<Long> numbersIn(RocksDatabase database) {
+    return database.scan(DatabaseKeys.of(KIND), DatabaseKeys.after(KIND)).stream()
+        .map(record -> DatabaseKeys.numberIn(record.key()))
+        .toList();
+  }
+
+  private List<Path> files() throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.sorted().toList();
+    }
+  }
+
+  /** The newest with this in its name. */
+  private Path file(String name) throws IOException {
+    return files().stream()
+        .filter(file -> file.getFileName().toString().contains(name))
+        .toList()
+        .getLast();
+  }
+
+  private Path copyTo(Path copy) throws IOException {
+    Files.createDirectory(copy);
+    for (Path file : files()) {
+      Files.copy(file, copy.resolve(file.getFileName()));
+    }
+    return copy;
+  }
+
+  private static List<Integer> recordStarts(byte[] bytes) {
+    ByteBuffer records = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
+    List<Integer> starts = new ArrayList<>();
+    for (int at = 0; at < bytes.length; at += HEADER_BYTES + records.getShort(at + LENGTH_AT)) {
+      starts.add(at);
+    }
+    return starts;
+  }
+
+  private static void flip(Path file, int at, int bit) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[at] ^= (byte) bit;
+    Files.write(file, bytes);
+  }
+}
