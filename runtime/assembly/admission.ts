@@ -19,7 +19,8 @@ const REFUSED: u32 = 1;
 const MAX_ANSWER_SIZE: u32 = 72;
 const NOTE_SIZE: u32 = ACCOUNT_ID_SIZE + 21;
 
-const REPORT_FUEL: u64 = 4_000_000;
+/** A report that aborted would be admitted again, so this covers tolls (spec H5) on any trie. */
+const REPORT_FUEL: u64 = 24_000_000;
 
 export const enum Purpose {
   Block,

@@ -9,6 +9,7 @@ import { clear, set, Span } from "./host";
 import { Queue } from "./queue";
 import { RollCall } from "./roll";
 import { capacity, Seat, Seats } from "./seats";
+import { prolongIncident } from "./slashing";
 import { Rules } from "./stakers";
 import { ABSENT, get, Keys } from "./storage";
 
@@ -21,6 +22,8 @@ export function closeEpoch(number: u32, slot: u64, rules: Rules, events: Events)
   const serving = Seats.read(stored, new Seats());
   const next = get(Keys.elected());
   const elected = Seats.read(next == ABSENT ? stored : next, serving);
+  prolongIncident(serving, slot);
+  prolongIncident(elected, slot);
   keepReturned(serving, elected, roll);
   const handsOver = roll.hasQuorum(elected);
   if (!handsOver && !roll.hasQuorum(serving)) {

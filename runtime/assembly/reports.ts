@@ -111,12 +111,14 @@ export class Report {
   }
 
   /**
-   * Above any bid, so that no flood can get a member evicted or shield an offender. Candidates go by
-   * stake, so the first to enter a block fill the queue, and the rest are refused.
+   * Above any bid, so that no flood can get a member evicted or shield an offender. Members' answers
+   * go before offences, which are large and can wait. Candidates go by stake, so the first to enter
+   * a block fill the queue, and the rest are refused.
    */
   priority(): u64 {
     const staker = new Staker(new VotingKey(this.key).owner);
-    if (this.kind != Kind.Presence || staker.seated) return LEAST_PRIORITY + SEATED_LEAD;
+    if (this.kind != Kind.Presence) return LEAST_PRIORITY + SEATED_LEAD;
+    if (staker.seated) return LEAST_PRIORITY + SEATED_LEAD + 1;
     return (
       LEAST_PRIORITY + (staker.stake.isBelow(SEATED_LEAD) ? staker.stake.low : SEATED_LEAD - 1)
     );

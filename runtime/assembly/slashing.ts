@@ -1,11 +1,13 @@
 // The price of signing twice: little for a lone accident, and everything when a third do it.
 
 import { Account } from "./accounts";
+import { Amount } from "./amount";
 import { lengthOf } from "./bytes";
 import { parentSlot } from "./clock";
 import { Event, Events } from "./events";
 import { set } from "./host";
 import { Reader } from "./reader";
+import { Seats } from "./seats";
 import { Rules, Staker, VotingKey } from "./stakers";
 import { get, getOrZeros, getU32, Keys, setU32 } from "./storage";
 import { Writer } from "./writer";
@@ -13,7 +15,7 @@ import { Writer } from "./writer";
 /** As a staker's incident: the penalty is paid in full. */
 export const SETTLED: u32 = u32.MAX_VALUE;
 
-const INCIDENT_SIZE: u32 = 16;
+const INCIDENT_SIZE: u32 = 32;
 
 /** Offences that follow each other closely. It has no fixed end for a group to straddle. */
 @unmanaged
@@ -22,13 +24,18 @@ class Incident {
   offenders: u32;
   seats: u32;
 
+  /** What its offenders had staked, together. */
+  get staked(): Amount {
+    return Amount.at(changetype<usize>(this) + offsetof<Incident>());
+  }
+
   static read(id: u32): Incident {
     return changetype<Incident>(getOrZeros(Keys.incident(id), INCIDENT_SIZE));
   }
 
   save(id: u32): void {
     const value = new Writer(INCIDENT_SIZE).u64(this.lastSlot).u32(this.offenders).u32(this.seats);
-    set(Keys.incident(id), value.written());
+    set(Keys.incident(id), value.amount(this.staked).written());
   }
 }
 
@@ -41,7 +48,7 @@ export function punish(key: VotingKey, events: Events): void {
   const lock = new Rules().lock;
   const staker = new Staker(key.owner);
   staker.dropKey();
-  staker.incident = countOffender(slot, lock);
+  staker.incident = countOffender(slot, lock, staker.stake);
   staker.freeAt = max(staker.freeAt, slot + lock);
   events.emit(Event.Offended).accountId(staker.id).accountId(key.id);
 
@@ -53,11 +60,9 @@ export function punish(key: VotingKey, events: Events): void {
 
 /** Burns what is owed by now. Later offenders raise it, so it is settled again on leaving. */
 export function settlePenalty(account: Account, staker: Staker, events: Events): void {
-  const incident = Incident.read(staker.incident);
-  const share = min(3 * incident.offenders - 2, incident.seats);
-  const owed = staker.stake.clone();
-  owed.add(staker.slashed);
-  owed.scale(share * share, incident.seats * incident.seats);
+  const stake = staker.stake.clone();
+  stake.add(staker.slashed);
+  const owed = penalty(Incident.read(staker.incident), stake);
   if (!owed.exceeds(staker.slashed)) return;
 
   owed.subtract(staker.slashed);
@@ -67,18 +72,43 @@ export function settlePenalty(account: Account, staker: Staker, events: Events):
   events.emitAmount(Event.Slashed, staker.id, owed);
 }
 
+/** Heads can be cheap, so the others add no more to a lone offender's penalty than they staked. */
+function penalty(incident: Incident, stake: Amount): Amount {
+  const share = min(3 * incident.offenders - 2, incident.seats);
+  const byHeads = stake.clone();
+  byHeads.scale(share * share, incident.seats * incident.seats);
+  const most = stake.clone();
+  most.scale(1, incident.seats * incident.seats);
+  most.add(incident.staked);
+  most.subtract(stake);
+  return byHeads.exceeds(most) ? most : byHeads;
+}
+
+/**
+ * An offender cannot be punished again, so the incident stays open while one has a seat. Otherwise a
+ * third could each offend alone, keep their seats by stalling the elections, and then act together.
+ */
+export function prolongIncident(seats: Seats, slot: u64): void {
+  const id = getU32(Keys.lastIncident());
+  if (id == 0 || !seats.hasOffenderOf(id)) return;
+  const incident = Incident.read(id);
+  incident.lastSlot = slot;
+  incident.save(id);
+}
+
 /** Returns the incident that the offender belongs to. */
-function countOffender(slot: u64, lock: u64): u32 {
+function countOffender(slot: u64, lock: u64, stake: Amount): u32 {
   let id = getU32(Keys.lastIncident());
   let incident = Incident.read(id);
   if (id == 0 || slot >= incident.lastSlot + lock / 2) {
     setU32(Keys.lastIncident(), ++id);
     const validators = get(Keys.validators());
-    incident = new Incident();
+    incident = Incident.read(id);
     incident.seats = max(1, u32(new Reader(validators).compact(lengthOf(validators))));
   }
   incident.lastSlot = slot;
   incident.offenders++;
+  incident.staked.add(stake);
   incident.save(id);
   return id;
 }

@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "d8548191414f7db5c6acab55ed81a1333dfae9cbc9fbe278e6164cdb4c5c56c6",
-  "9521e484dae093382ffcb878276f896a6aedb33d2204755bd4db5d3222670362",
+  "127ef54f4d4769b46946852ca9d28c44068cf2255e09590433ee05e9f8f7429f",
+  "088c1f7074f8582a87a8955c792e6088ac8c246cd4af5ba17a5ed0cc3e6ecd04",
 ];
 
 test("the build gives the same bytes on every machine", () => {

@@ -254,7 +254,7 @@ test("a member's answer outranks every candidate's, and candidates' rank by stak
   const priorities = [poor, rich, network.members[0]].map(({ voter }) =>
     priorityOf(network, network.presence(voter)),
   );
-  const leads = [STAKE, 1000n * STAKE, 2n ** 61n];
+  const leads = [STAKE, 1000n * STAKE, 2n ** 61n + 1n];
   assert.deepEqual(
     priorities,
     leads.map((lead) => 2n ** 62n + lead),
@@ -274,13 +274,6 @@ test("no stake, however great, lifts a candidate's answer to a member's", () => 
     return priorityOf(network, network.presence(voter)) - 2n ** 62n;
   });
   assert.deepEqual(leads, [2n ** 61n - 2n, 2n ** 61n - 1n, 2n ** 61n - 1n]);
-});
-
-test("a report may use four million units of fuel", () => {
-  const network = new Network(4);
-  network.runTo(EPOCH - 1);
-  const answer = Buffer.from(network.ask("admit", network.presence(network.members[0].voter)));
-  assert.equal(answer.readBigUInt64LE(1), 4_000_000n);
 });
 
 test("in a set of any size, a secret is mixed into the seed from 32 blocks after its commitment", () => {

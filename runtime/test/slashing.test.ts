@@ -4,6 +4,7 @@ import { compactAddLength, compactStripLength, u8aConcat } from "@polkadot/util"
 import { blake2AsU8a } from "@polkadot/util-crypto";
 import { doubleSeal, header, item, seals, vote, votes } from "./evidence.js";
 import { hashOf, Person, u64 } from "./chain.js";
+import { StorageFuel } from "./fuel.js";
 import { EPOCH, LOCK, Network, STAKE } from "./network.js";
 
 test("a lone offender loses little, at once, and its seat at the next handover", () => {
@@ -118,7 +119,7 @@ test("a penalty is settled once, however many offend later", () => {
   network.epochs(2);
   network.runTo(network.number + LOCK + 1);
   assert.deepEqual(network.unbond(first, 1n), ["Unbonded"]);
-  network.write("staking.incidents", { offenders: 4, seats: 10 }, 1);
+  network.write("staking.incidents", { offenders: 4, seats: 10, staked: 4n * STAKE }, 1);
   assert.deepEqual(network.unbond(first, 1n), ["Unbonded"]);
 });
 
@@ -129,7 +130,13 @@ test("two precommits conflict too, and a pool holds a key's offence apart from i
   const [a, b] = ["a", "b"].map((body) => vote(voter, header(voter, body), { kind: 1 }));
   [network.presence(voter), votes(a, b)].forEach((report, kind) => {
     const sender = blake2AsU8a(u8aConcat([kind], voter.id));
-    const answer = u8aConcat([0], sender, u64(0), u64(0), u64(2n ** 62n + 2n ** 61n));
+    const answer = u8aConcat(
+      [0],
+      sender,
+      u64(0),
+      u64(0),
+      u64(2n ** 62n + 2n ** 61n + BigInt(1 - kind)),
+    );
     assert.deepEqual(network.ask("validate", report), answer);
   });
 });
@@ -204,4 +211,72 @@ test("presence is refused from a key that has retired, and for a block that is y
   assert.equal(network.refusal(network.presence(retired.voter)), "stale");
   const withoutHash = network.presence(voter, network.number + 1, new Uint8Array());
   assert.equal(network.refusal(withoutHash), "signature");
+});
+
+test("no report runs out of fuel, though there is a branch at every nibble of its paths", () => {
+  /** Far more than its instructions, with the hashing of the longest headers. */
+  const SLACK = 4_000_000;
+  const network = new Network(4);
+  const { id, voter } = network.members[0];
+  network.runTo(EPOCH - 1);
+  const paths = [
+    network.key("system.account", id),
+    network.key("staking.stakers", id),
+    network.key("staking.keys", voter.id),
+  ];
+  for (const path of paths) {
+    for (let at = "0x".length + 64; at < path.length; at++) {
+      const neighbour = path.slice(0, at) + (path[at] === "0" ? "1" : "0") + path.slice(at + 1);
+      network.state.set(neighbour, new Uint8Array());
+    }
+  }
+  for (const report of [network.presence(voter), doubleSeal(voter)]) {
+    const limit = Buffer.from(network.ask("admit", report)).readBigUInt64LE(1);
+    assert.equal(limit, 24_000_000n);
+    const meter = (network.dispatchMeter = new StorageFuel(network.state));
+    network.apply(report);
+    assert.ok(meter.used > SLACK && meter.used + SLACK < limit, `${meter.used}`);
+  }
+});
+
+test("cheap offenders raise a lone offender's penalty by no more than they staked", () => {
+  const network = new Network(10);
+  const [victim, ...cheap] = network.members.slice(0, 5);
+  const little = STAKE / 1000n;
+  network.block();
+  for (const { id, voter } of cheap) {
+    const staker = network.read("staking.stakers", id).toJSON();
+    network.write("staking.stakers", { ...staker, stake: little }, id);
+    network.block([doubleSeal(voter)]);
+  }
+  network.block([doubleSeal(victim.voter)]);
+
+  assert.equal(STAKE - network.stake(victim), STAKE / 100n + 4n * little);
+});
+
+test("members that offend one by one, and keep their seats by a stall, are one incident", () => {
+  const network = new Network(10);
+  const offenders = network.members.slice(0, 4);
+  network.stop(...offenders);
+  for (const { voter } of offenders) {
+    network.block([doubleSeal(voter)]);
+    network.epochs(Math.ceil(LOCK / EPOCH));
+  }
+
+  assert.ok(offenders.every(({ voter }) => network.serves(voter)));
+  assert.equal(network.read("staking.lastIncident").toNumber(), 1);
+  assert.equal(network.stake(offenders[3]), 0n);
+});
+
+test("an offender that is elected, and has yet to serve, keeps its incident open too", () => {
+  const network = new Network(4, 5);
+  const { voter } = network.candidate("newcomer");
+  network.epochs();
+  network.stop(...network.members);
+  network.block([doubleSeal(voter)]);
+  network.epochs(Math.ceil(LOCK / EPOCH));
+  network.block([doubleSeal(network.members[0].voter)]);
+
+  assert.ok(!network.serves(voter));
+  assert.equal(network.read("staking.lastIncident").toNumber(), 1);
 });

@@ -388,6 +388,7 @@ function staking(table: TypeTable, types: Common): Pallet {
     last_slot: u64,
     offenders: u32,
     seats: u32,
+    staked: u128,
   });
   const keys = (name: string) => zerosIfAbsent(plain(name, table.vec(account)), 1);
   return {

@@ -15,6 +15,11 @@ export function endEpoch(stake: Stake, slot: number): Hex[] | undefined {
   const roll = new RollCall(stake);
   const sitting = stake.list(Key.Validators);
   const elected = state.trie.get(Key.Elected) ? stake.list(Key.Elected) : [...sitting];
+  const incident = stake.incident(Number(state.uint(Key.LastIncident)));
+  const belongs = (key: Hex) => roll.ownerOf(key).incident === incident.id;
+  if (incident.id !== 0 && [...sitting, ...elected].some(belongs)) {
+    stake.saveIncident({ ...incident, lastSlot: BigInt(slot) });
+  }
   for (const key of sitting) {
     const hasReturned = roll.isPresent(key) && stake.isCandidate(roll.record(key));
     if (hasReturned && !elected.includes(key) && elected.length < capacity(stake))

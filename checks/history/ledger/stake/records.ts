@@ -36,6 +36,7 @@ export interface Incident {
   lastSlot: bigint;
   offenders: number;
   seats: number;
+  staked: bigint;
 }
 
 export class Stake {
@@ -105,12 +106,18 @@ export class Stake {
   }
 
   incident(id: number): Incident {
-    const cursor = this.state.read(keyOf(Key.Incidents, uint(4, id)), 16);
-    return { id, lastSlot: cursor.big(8), offenders: cursor.number(4), seats: cursor.number(4) };
+    const cursor = this.state.read(keyOf(Key.Incidents, uint(4, id)), 32);
+    return {
+      id,
+      lastSlot: cursor.big(8),
+      offenders: cursor.number(4),
+      seats: cursor.number(4),
+      staked: cursor.big(16),
+    };
   }
 
-  saveIncident({ id, lastSlot, offenders, seats }: Incident): void {
-    const record = concat(uint(8, lastSlot), uint(4, offenders), uint(4, seats));
+  saveIncident({ id, lastSlot, offenders, seats, staked }: Incident): void {
+    const record = concat(uint(8, lastSlot), uint(4, offenders), uint(4, seats), uint(16, staked));
     this.state.set(keyOf(Key.Incidents, uint(4, id)), record);
     this.state.set(Key.LastIncident, uint(4, id));
   }
@@ -135,9 +142,12 @@ export class Stake {
 
   /** Burns what an offender has not yet paid of its penalty, and gives its record after that. */
   settle(staker: Staker): Staker {
-    const { offenders, seats } = this.incident(staker.incident);
+    const { offenders, seats, staked } = this.incident(staker.incident);
     const share = BigInt(Math.min(3 * offenders - 2, seats));
-    const penalty = ((staker.stake + staker.slashed) * share ** 2n) / BigInt(seats) ** 2n;
+    const own = staker.stake + staker.slashed;
+    const byHeads = (own * share ** 2n) / BigInt(seats) ** 2n;
+    const most = own / BigInt(seats) ** 2n + staked - own;
+    const penalty = byHeads < most ? byHeads : most;
     const due = penalty - staker.slashed;
     if (due <= 0n) return staker;
     const account = this.state.account(staker.id)!;

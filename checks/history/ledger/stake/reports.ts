@@ -123,12 +123,17 @@ function eject(stake: Stake, key: VotingKey): void {
   let incident = stake.incident(Number(state.uint(Key.LastIncident)));
   if (incident.id === 0 || now >= incident.lastSlot + lock / 2n) {
     const seats = Math.max(1, stake.list(Key.Validators).length);
-    incident = { id: incident.id + 1, lastSlot: now, offenders: 0, seats };
+    incident = { id: incident.id + 1, lastSlot: now, offenders: 0, seats, staked: 0n };
   }
-  stake.saveIncident({ ...incident, lastSlot: now, offenders: incident.offenders + 1 });
+  const owner = stake.staker(key.owner);
+  stake.saveIncident({
+    ...incident,
+    lastSlot: now,
+    offenders: incident.offenders + 1,
+    staked: incident.staked + owner.stake,
+  });
   state.events.emit("Offended", key.owner, key.id);
 
-  const owner = stake.staker(key.owner);
   const freeAt = owner.freeAt > now + lock ? owner.freeAt : now + lock;
   stake.saveStaker(stake.settle({ ...owner, key: NO_KEY, freeAt, incident: incident.id }));
 }
