@@ -370,6 +370,7 @@ final class SimulatedNode {
       world.promises.afterDiverging(machine, effect);
     }
     switch (effect) {
+      case Effect.Vet _ -> {}
       case Effect.Pause _ -> world.count("peers in debt");
       case Effect.Send(PeerId peer, Message message) -> say(peer, message);
       case Effect.Dial(Address address, _) -> world.wires.dial(this, address);

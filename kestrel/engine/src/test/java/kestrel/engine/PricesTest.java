@@ -57,6 +57,14 @@ class PricesTest {
   }
 
   @Test
+  void theTransportIsToldOfACallerThatProvesAMembersKeyAndOfNoOther() {
+    bench.greetedPeer(SHARED);
+    PeerId member = bench.greetedPeer(SHARED, bench.members.getFirst());
+
+    assertThat(bench.take(Effect.Vet.class)).containsExactly(new Effect.Vet(member, true));
+  }
+
+  @Test
   void anAddressThatKeepsOffendingHasNoPlaceForAWhile() {
     for (int i = 0; i < 3; i++) {
       bench.handle(new Event.Disconnected(bench.greetedPeer(SHARED), "", true));

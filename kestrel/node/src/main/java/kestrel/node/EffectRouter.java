@@ -28,6 +28,7 @@ record EffectRouter(
   void carryOut(Effect effect) {
     switch (effect) {
       case Effect.Dial dial -> peers.dial(dial);
+      case Effect.Vet vet -> peers.vet(vet);
       case Effect.Pause pause -> peers.pause(pause);
       case Effect.Send send -> peers.send(send);
       case Effect.Disconnect disconnect -> peers.disconnect(disconnect);

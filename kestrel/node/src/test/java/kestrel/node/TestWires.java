@@ -94,6 +94,9 @@ final class TestWires implements PeerNetwork {
   public void pause(PeerId peer, long millis) {}
 
   @Override
+  public void vet(PeerId peer, boolean isVetted) {}
+
+  @Override
   public void disconnect(PeerId peer, String reason) {
     if (connections.remove(peer) instanceof FarEnd(TestWires far, PeerId id)) {
       events.accept(new Event.Disconnected(peer, reason, false));

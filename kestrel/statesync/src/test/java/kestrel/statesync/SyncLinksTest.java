@@ -333,6 +333,11 @@ class SyncLinksTest {
     }
 
     @Override
+    public void vet(PeerId peer, boolean isVetted) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void pause(PeerId peer, long millis) {
       throw new UnsupportedOperationException();
     }

@@ -15,11 +15,6 @@ import kestrel.protocol.wire.Tag;
 /** Joins frames into the bytes of whole messages, and refuses what breaks N2. */
 final class FrameDecoder extends ByteToMessageDecoder {
   private final Map<Lane, ByteArrayOutputStream> partial = new EnumMap<>(Lane.class);
-  private final Runnable whenGrown;
-
-  FrameDecoder(Runnable whenGrown) {
-    this.whenGrown = whenGrown;
-  }
 
   /** How much of unfinished messages is held. */
   long bytes() {
@@ -55,9 +50,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
       throw new DecodeException("a message is too large for its lane");
     }
     in.readBytes(message, length);
-    if ((flags & FrameQueue.END_FLAG) == 0) {
-      whenGrown.run();
-    } else {
+    if ((flags & FrameQueue.END_FLAG) != 0) {
       partial.remove(lane);
       out.add(message.toByteArray());
     }

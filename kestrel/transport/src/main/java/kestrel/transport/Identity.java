@@ -24,6 +24,7 @@ import java.security.spec.EdECPrivateKeySpec;
 import java.security.spec.NamedParameterSpec;
 import java.time.Instant;
 import java.util.Date;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import kestrel.crypto.Key;
 import org.bouncycastle.asn1.edec.EdECObjectIdentifiers;
@@ -105,7 +106,14 @@ public final class Identity {
         (SSLSocket) tls.context().getSocketFactory().createSocket(socket, null, -1, true);
     secured.setUseClientMode(dialled);
     secured.setNeedClientAuth(!dialled);
+    secured.setSSLParameters(withCheapGroups(secured.getSSLParameters()));
     return secured;
+  }
+
+  /** A caller chooses the key exchange, and the larger groups take many times as long (N1). */
+  static SSLParameters withCheapGroups(SSLParameters parameters) {
+    parameters.setNamedGroups(new String[] {"x25519", "secp256r1"});
+    return parameters;
   }
 
   SslContext listenerTls() throws IOException {

@@ -11,7 +11,6 @@ import java.util.EnumSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -20,12 +19,13 @@ import kestrel.protocol.Setback;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.wire.AwaitedAnswers;
 import kestrel.protocol.wire.Message;
+import kestrel.protocol.wire.Origin;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Tag;
 import org.jspecify.annotations.Nullable;
 
 /** One peer, after the handshake: what waits to go to it, and what it has sent that waits. */
-final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
+final class PeerConnection extends SimpleChannelInboundHandler<byte[]> implements Buffers.Holder {
   /** Reading from the socket stops while this much from the peer is still to be handled. */
   private static final long MAX_UNHANDLED_BYTES = 512 << 10;
 
@@ -52,9 +52,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
   private final PeerId id;
   private final Channel channel;
   private final Consumer<Event> events;
-  private final Executor worker;
+  private final Inflow inflow;
   private final Traffic traffic;
-  private final FrameDecoder inbox;
+  private final FrameDecoder inbox = new FrameDecoder();
   private final FrameQueue outbox = new FrameQueue();
   private final AwaitedAnswers awaited = new AwaitedAnswers();
   private final Queue<byte[]> undecoded = new ArrayDeque<>();
@@ -84,24 +84,31 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
   private volatile @Nullable String closeReason;
 
   PeerConnection(
-      PeerId id,
-      Channel channel,
-      Consumer<Event> events,
-      Executor worker,
-      Traffic traffic,
-      Runnable whenBuffersGrow) {
+      PeerId id, Channel channel, Inflow inflow, Consumer<Event> events, Traffic traffic) {
     this.id = id;
     this.channel = channel;
+    this.inflow = inflow;
     this.events = events;
-    this.worker = worker;
     this.traffic = traffic;
-    this.inbox = new FrameDecoder(whenBuffersGrow);
     channel.pipeline().addLast(inbox, this);
   }
 
+  @Override
+  public Origin origin() {
+    return inflow.origin();
+  }
+
+  void moveTo(Share share) {
+    inflow.share().buffers.forget(this);
+    inflow.moveTo(share);
+    countBuffers();
+  }
+
   /** What is half received, received but not handled, or unsent. */
-  long bufferedBytes() {
-    return closeReason == null ? inbox.bytes() + unhandledBytes + outbox.bytes() : 0;
+  private void countBuffers() {
+    if (closeReason == null) {
+      inflow.share().buffers.count(this, inbox.bytes() + unhandledBytes + outbox.bytes());
+    }
   }
 
   void send(Message message, Runnable whenGone) {
@@ -120,6 +127,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
       isPumpDue = true;
       channel.eventLoop().execute(this::pump);
     }
+    countBuffers();
   }
 
   void sendUnframed(byte[] bytes) {
@@ -141,9 +149,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
     pauseTimer = channel.eventLoop().schedule(this::resume, millis, TimeUnit.MILLISECONDS);
   }
 
-  void close(String reason) {
+  @Override
+  public void close(String reason) {
     if (closeReason == null) {
       closeReason = reason;
+      inflow.share().buffers.forget(this);
       outbox.discard();
       undecoded.clear();
       channel.close();
@@ -157,6 +167,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
     }
     channel.flush();
     watchForCongestion();
+    countBuffers();
   }
 
   private void watchForCongestion() {
@@ -204,6 +215,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
     takeTurn();
   }
 
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    countBuffers();
+  }
+
   private void resume() {
     pauseTimer = null;
     takeTurn();
@@ -230,7 +246,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
     }
     boolean mayRead = unhandledBytes < MAX_UNHANDLED_BYTES;
     isWaitingForRoom = !mayRead || !undecoded.isEmpty();
-    channel.config().setAutoRead(mayRead);
+    inflow.setWanted(mayRead);
+    countBuffers();
   }
 
   private void startDecoding(byte[] arrived) {
@@ -245,7 +262,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> {
     if (bytes.length <= MAX_INLINE_DECODE_BYTES) {
       deliver(bytes, length);
     } else {
-      worker.execute(() -> deliverFromWorker(bytes));
+      inflow.share().work(channel, origin(), () -> deliverFromWorker(bytes));
     }
   }
 

@@ -31,6 +31,9 @@ public interface PeerNetwork {
   /** Reports no message from the peer for so long, in place of any earlier pause. */
   void pause(PeerId peer, long millis);
 
+  /** Says whether a caller is vetted (N14). Until then it shares what all strangers have. */
+  void vet(PeerId peer, boolean isVetted);
+
   /** Drops what is unsent. A {@code Disconnected} with this reason follows. */
   void disconnect(PeerId peer, String reason);
 }

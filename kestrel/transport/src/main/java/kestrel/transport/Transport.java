@@ -44,7 +44,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Transport implements PeerNetwork, AutoCloseable {
   private static final int MAX_CONNECTIONS = 512;
-  private static final long MAX_BUFFERED_BYTES = 64 << 20;
   private static final int CONNECT_MILLIS = 4000;
   private static final int HANDSHAKE_MILLIS = 10_000;
 
@@ -52,8 +51,10 @@ public final class Transport implements PeerNetwork, AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("network", true), SocketKind.BEST.handlers());
   private final EventLoop loop = group.next();
-  private final ExecutorService worker =
-      Executors.newSingleThreadExecutor(new DefaultThreadFactory("network-worker", true));
+  private final ExecutorService vettedWorker = newWorker("network-worker");
+  private final ExecutorService strangersWorker = newWorker("network-strangers");
+  private final Share vetted = Share.ofVetted(loop, vettedWorker);
+  private final Share strangers = Share.ofStrangers(loop, strangersWorker);
   private final Map<PeerId, PeerConnection> connections = new ConcurrentHashMap<>();
   private final HandshakeLimiter handshakes = new HandshakeLimiter();
   private final Traffic traffic = new Traffic();
@@ -126,7 +127,6 @@ public final class Transport implements PeerNetwork, AutoCloseable {
         whenGone.run();
       } else {
         connection.send(message, whenGone);
-        shedIfOverfull();
       }
     });
   }
@@ -150,6 +150,11 @@ public final class Transport implements PeerNetwork, AutoCloseable {
   }
 
   @Override
+  public void vet(PeerId peer, boolean isVetted) {
+    with(peer, connection -> connection.moveTo(isVetted ? vetted : strangers));
+  }
+
+  @Override
   public void disconnect(PeerId peer, String reason) {
     with(peer, connection -> connection.close(reason));
   }
@@ -159,7 +164,8 @@ public final class Transport implements PeerNetwork, AutoCloseable {
     // A connection accepted while the loop stops would be logged with a stack trace.
     listener.close().awaitUninterruptibly();
     group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
-    worker.shutdownNow();
+    vettedWorker.shutdownNow();
+    strangersWorker.shutdownNow();
   }
 
   static String describe(Throwable error) {
@@ -211,23 +217,29 @@ public final class Transport implements PeerNetwork, AutoCloseable {
 
   private void shakeHands(SocketChannel channel, @Nullable Address dialled) {
     SocketKind.tune(channel);
+    boolean isDialled = dialled != null;
+    Inflow inflow =
+        new Inflow(channel, originOf(channel), isDialled ? vetted : strangers, isDialled);
     SslHandler tls =
-        (dialled == null ? listenerTls : diallerTls).newHandler(channel.alloc(), worker);
+        (isDialled ? diallerTls : listenerTls)
+            .newHandler(channel.alloc(), inflow::runHandshakeTask);
+    tls.engine().setSSLParameters(Identity.withCheapGroups(tls.engine().getSSLParameters()));
     tls.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS);
     tls.setCloseNotifyFlushTimeoutMillis(200);
     tls.handshakeFuture()
         .addListener(handshake -> {
           handshakes.leave(channel);
           if (handshake.isSuccess()) {
-            open(channel, tls, dialled);
+            open(channel, tls, inflow, dialled);
           } else {
             refuse(channel, dialled, handshake.cause());
           }
         });
-    channel.pipeline().addLast(tls, new CloseOnError());
+    channel.pipeline().addLast(inflow, tls, inflow.afterTls(), new CloseOnError());
   }
 
-  private void open(SocketChannel channel, SslHandler tls, @Nullable Address dialled) {
+  private void open(
+      SocketChannel channel, SslHandler tls, Inflow inflow, @Nullable Address dialled) {
     Key identity;
     try {
       identity = AnyEd25519Key.identityOf(tls.engine().getSession().getPeerCertificates());
@@ -237,11 +249,10 @@ public final class Transport implements PeerNetwork, AutoCloseable {
     }
     PeerId peer = new PeerId(++connectionsMade);
     channel.pipeline().remove(CloseOnError.class);
-    connections.put(
-        peer, new PeerConnection(peer, channel, events, worker, traffic, this::shedIfOverfull));
+    connections.put(peer, new PeerConnection(peer, channel, inflow, events, traffic));
     channel.closeFuture().addListener(_ -> connections.remove(peer));
     Address local = new Address(channel.localAddress().getAddress().getHostAddress(), port());
-    events.accept(new Event.Connected(peer, identity, originOf(channel), dialled, local));
+    events.accept(new Event.Connected(peer, identity, inflow.origin(), dialled, local));
   }
 
   private static Origin originOf(SocketChannel channel) {
@@ -253,21 +264,6 @@ public final class Transport implements PeerNetwork, AutoCloseable {
     channel.close();
     if (dialled != null) {
       events.accept(new Event.DialFailed(dialled, describe(why)));
-    }
-  }
-
-  /** Every peer may send the largest message, but not all of them at once. */
-  private void shedIfOverfull() {
-    long total = 0;
-    PeerConnection fullest = null;
-    for (PeerConnection connection : connections.values()) {
-      total += connection.bufferedBytes();
-      if (fullest == null || connection.bufferedBytes() > fullest.bufferedBytes()) {
-        fullest = connection;
-      }
-    }
-    if (fullest != null && total > MAX_BUFFERED_BYTES) {
-      fullest.close("it held the most when buffers ran short");
     }
   }
 
@@ -286,6 +282,10 @@ public final class Transport implements PeerNetwork, AutoCloseable {
     } catch (RejectedExecutionException closed) {
       // The transport has closed, and with it every connection that the task could concern.
     }
+  }
+
+  private static ExecutorService newWorker(String name) {
+    return Executors.newSingleThreadExecutor(new DefaultThreadFactory(name, true));
   }
 
   private static ChannelInitializer<SocketChannel> onOpen(Consumer<SocketChannel> action) {

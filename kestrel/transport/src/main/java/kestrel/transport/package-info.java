@@ -13,7 +13,9 @@
  * <p>{@link kestrel.transport.SignerLink} is a separate connection, to the signer of a node that
  * has one (G1).
  *
- * <p>For peers, one thread does all I/O and owns all state. A second takes the slow work away from
- * it: handshakes, and decoding large messages.
+ * <p>For peers, one thread does all I/O and owns all state. Strangers and vetted peers each have a
+ * {@link kestrel.transport.Share}: a part of that thread's time, memory for buffers, and a worker
+ * for the slow work, which is handshakes and decoding large messages. {@link
+ * kestrel.transport.Inflow} charges a connection to its share before TLS sees a byte.
  */
 package kestrel.transport;

@@ -2,9 +2,12 @@ package kestrel.transport;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +16,8 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
@@ -39,6 +44,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransportTest {
   private static final Status STATUS =
@@ -152,6 +158,54 @@ class TransportTest {
     alice.transport.send(aliceDialsBob(), large);
 
     assertThat(bob.next(Event.Disconnected.class).reason()).contains("buffers ran short");
+  }
+
+  @Test
+  void strangersThatFillTheirBuffersTakeNothingFromAVettedPeer() throws InterruptedException {
+    for (int i = 0; i < 3; i++) {
+      alice.transport.send(aliceDialsBob(), bulky(20 << 20));
+      bob.next(Event.Received.class);
+    }
+    PeerId member = aliceDialsBob();
+    bob.transport.vet(new PeerId(4), true);
+    alice.transport.send(member, bulky(30 << 20));
+
+    assertThat(bob.next(Event.Received.class).peer()).isEqualTo(new PeerId(4));
+  }
+
+  @Test
+  void aKeyUpdateIsTakenButARunOfThemEndsTheConnection() throws IOException, InterruptedException {
+    try (Socket socket = new Socket("127.0.0.1", bob.transport.port())) {
+      SSLSocket tls = alice.identity.secure(socket, true);
+      tls.startHandshake();
+      bob.next(Event.Connected.class);
+      // After the first, each of these sends a key update.
+      tls.startHandshake();
+      byte[] hello = HELLO.encode();
+      tls.getOutputStream().write(new byte[] {FrameQueue.END_FLAG, (byte) hello.length, 0});
+      tls.getOutputStream().write(hello);
+      assertThat(bob.read()).isEqualTo(HELLO);
+
+      var _ = catchIOException(() -> {
+        for (int i = 0; i < 1000; i++) {
+          tls.startHandshake();
+        }
+      });
+      assertThat(bob.next(Event.Disconnected.class).reason()).contains("records with no data");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"secp521r1", "ffdhe8192"})
+  void aCallerCannotChooseACostlyKeyExchange(String group) throws IOException {
+    try (Socket socket = new Socket("127.0.0.1", bob.transport.port())) {
+      SSLSocket tls = alice.identity.secure(socket, true);
+      SSLParameters parameters = tls.getSSLParameters();
+      parameters.setNamedGroups(new String[] {group});
+      tls.setSSLParameters(parameters);
+
+      assertThatIOException().isThrownBy(tls::startHandshake);
+    }
   }
 
   @ParameterizedTest

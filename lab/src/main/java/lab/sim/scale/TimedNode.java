@@ -185,6 +185,7 @@ final class TimedNode {
 
   private void carryOut(Effect effect) {
     switch (effect) {
+      case Effect.Vet _ -> {}
       case Effect.Pause _ -> meter.count("paused", 1);
       case Effect.Send(PeerId peer, Message message) -> uplink.send(peer, message);
       case Effect.Dial(Address to, _) -> uplink.dial(cluster.nodeAt(to));

@@ -105,6 +105,9 @@ public sealed interface Effect {
   /** Hand over no message from this peer for so long, whatever was said before. Needs no answer. */
   record Pause(PeerId peer, long millis) implements Effect {}
 
+  /** This caller has become vetted, or is a stranger again (N14). Needs no answer. */
+  record Vet(PeerId peer, boolean isVetted) implements Effect {}
+
   /** Queue this message, behind earlier ones of its lane. Needs no answer. */
   record Send(PeerId peer, Message message) implements Effect {}
 

@@ -76,7 +76,10 @@ public final class PeerConnections {
       // N1 may keep the connection that the boot node made, and not this node's own.
       context.connections.values().stream()
           .filter(each -> each.identity.equals(peer.identity))
-          .forEach(each -> each.isBootNode = true);
+          .forEach(each -> {
+            each.isBootNode = true;
+            tellIfVetted(each);
+          });
     }
     if (peer.identity.equals(context.settings.identity())) {
       close(peer, "it is this node");
@@ -202,6 +205,14 @@ public final class PeerConnections {
       peer.account.close();
       peer.account = context.ledger.open(peer.origin, member);
       context.charge(peer, Prices.CONNECTION);
+      tellIfVetted(peer);
+    }
+  }
+
+  /** The transport knows whom it dialled, but not what a caller has proved. */
+  private void tellIfVetted(Peer peer) {
+    if (!peer.wasDialled()) {
+      context.emit(new Effect.Vet(peer.id, peer.isVetted()));
     }
   }
 

@@ -35,6 +35,10 @@ public record PeerService(
     transport.pause(pause.peer(), pause.millis());
   }
 
+  public void vet(Effect.Vet vet) {
+    transport.vet(vet.peer(), vet.isVetted());
+  }
+
   public void send(Effect.Send send) {
     transport.send(send.peer(), send.message());
   }

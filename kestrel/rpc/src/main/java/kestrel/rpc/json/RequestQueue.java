@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import kestrel.protocol.FairWorkers;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,7 @@
 package kestrel.rpc.json;
 
 import java.util.concurrent.Executor;
+import kestrel.protocol.FairWorkers;
 import kestrel.protocol.Shares;
 
 /**

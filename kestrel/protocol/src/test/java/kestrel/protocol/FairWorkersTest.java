@@ -1,4 +1,4 @@
-package kestrel.rpc.json;
+package kestrel.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package kestrel.rpc.json;
+package kestrel.protocol;
 
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -9,17 +9,17 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
 /**
- * Shares worker threads among addresses (R4). A free worker serves the address that has had the
+ * Shares worker threads among addresses (R4, N4). A free worker serves the address that has had the
  * least of their time, so neither more connections nor dearer calls buy a larger share. No worker
  * is idle while work waits, so an address that is alone gets them all.
  */
-final class FairWorkers {
-  interface Work {
+public final class FairWorkers {
+  public interface Work {
     /** Works for about {@link #TURN_NANOS}, and says whether it has left something half done. */
     boolean takeTurn();
   }
 
-  static final long TURN_NANOS = 500_000;
+  public static final long TURN_NANOS = 500_000;
 
   /** An address's work. It is forgotten when idle, so that no time can be saved up. */
   private static final class Line {
@@ -43,12 +43,12 @@ final class FairWorkers {
   /** What the address that was served last had used, which is where a newcomer starts. */
   private long frontNanos;
 
-  FairWorkers(Executor workers, LongSupplier nanos) {
+  public FairWorkers(Executor workers, LongSupplier nanos) {
     this.workers = workers;
     this.nanos = nanos;
   }
 
-  void add(String address, Work work) {
+  public void add(String address, Work work) {
     synchronized (this) {
       lines.computeIfAbsent(address, _ -> new Line(address, frontNanos)).waiting.addLast(work);
     }

@@ -1,0 +1,90 @@
+package kestrel.transport;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import kestrel.protocol.wire.BoundedMap;
+import kestrel.protocol.wire.TokenBucket;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A part of the network thread's time, and who may use it (N4). Reading is timed, not priced, so it
+ * is paid for whatever made it slow. Whoever is in debt waits, and is not closed.
+ */
+final class ReadTime {
+  interface Reader {
+    /** Takes in the next piece of what has come, and says whether another can follow at once. */
+    boolean readNext();
+  }
+
+  private static final long BURST_MICROS = 250_000;
+  private static final long MICROS_PER_PERCENT = 10_000;
+  private static final int MAX_PAYERS = 1024;
+
+  private final EventExecutor loop;
+  private final int percentEach;
+  private final TokenBucket together;
+  private final Map<String, TokenBucket> byPayer = new BoundedMap<>(MAX_PAYERS);
+
+  /** Longest waiting first, each with its payer's balance. */
+  private final Map<Reader, TokenBucket> waiting = new LinkedHashMap<>();
+
+  private @Nullable Future<?> timer;
+
+  ReadTime(EventExecutor loop, int percentEach, int percentTogether) {
+    this.loop = loop;
+    this.percentEach = percentEach;
+    this.together = newBalance(percentTogether);
+  }
+
+  /** The reader has its turn before this returns, unless there is a debt. */
+  void ask(Reader reader, String payer) {
+    waiting.putIfAbsent(reader, byPayer.computeIfAbsent(payer, _ -> newBalance(percentEach)));
+    serve();
+  }
+
+  void forget(Reader reader) {
+    waiting.remove(reader);
+  }
+
+  private void serve() {
+    if (timer != null) {
+      timer.cancel(false);
+      timer = null;
+    }
+    while (!waiting.isEmpty()) {
+      long beganNanos = loop.ticker().nanoTime();
+      long nowMillis = TimeUnit.NANOSECONDS.toMillis(beganNanos);
+      Reader reader = leastSpent(nowMillis);
+      TokenBucket own = waiting.getOrDefault(reader, together);
+      long debtMillis = Math.max(own.debtMillis(nowMillis), together.debtMillis(nowMillis));
+      if (debtMillis > 0) {
+        timer = loop.schedule(this::serve, debtMillis, TimeUnit.MILLISECONDS);
+        return;
+      }
+      waiting.remove(reader);
+      if (reader.readNext()) {
+        waiting.put(reader, own);
+      }
+      // Anything longer was a pause of the whole process, which is nobody's doing.
+      long micros =
+          Math.min(BURST_MICROS, Math.ceilDiv(loop.ticker().nanoTime() - beganNanos, 1000));
+      own.spend(micros, nowMillis);
+      together.spend(micros, nowMillis);
+    }
+  }
+
+  private Reader leastSpent(long nowMillis) {
+    Comparator<TokenBucket> byBalance = Comparator.comparingLong(each -> each.balance(nowMillis));
+    return Collections.max(waiting.entrySet(), Map.Entry.comparingByValue(byBalance)).getKey();
+  }
+
+  private TokenBucket newBalance(int percent) {
+    long nowMillis = TimeUnit.NANOSECONDS.toMillis(loop.ticker().nanoTime());
+    return new TokenBucket(percent * MICROS_PER_PERCENT, BURST_MICROS, nowMillis);
+  }
+}
