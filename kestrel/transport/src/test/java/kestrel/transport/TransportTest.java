@@ -186,11 +186,12 @@ class TransportTest {
       tls.getOutputStream().write(hello);
       assertThat(bob.read()).isEqualTo(HELLO);
 
-      var _ = catchIOException(() -> {
-        for (int i = 0; i < 1000; i++) {
-          tls.startHandshake();
-        }
-      });
+      var _ =
+          catchIOException(() -> {
+            for (int i = 0; i < 1000; i++) {
+              tls.startHandshake();
+            }
+          });
       assertThat(bob.next(Event.Disconnected.class).reason()).contains("records with no data");
     }
   }

@@ -55,6 +55,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
   private final InetAddress address;
   private final Service service;
   private final SharedResources resources;
+  private final HttpTurns httpTurns = new HttpTurns();
   private final Gate gate;
   private final Session overHttp;
   private final Session overWebSocket;
@@ -66,8 +67,6 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
   private volatile long activeAtNanos = System.nanoTime();
 
   // The rest is the I/O thread's.
-  private boolean isWebSocket;
-
   /** What has come in since the last whole request. */
   private long arrivingBytes;
 
@@ -116,6 +115,10 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
     channel.close();
   }
 
+  HttpTurns httpTurns() {
+    return httpTurns;
+  }
+
   Gate gate() {
     return gate;
   }
@@ -141,7 +144,6 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
     arrivingBytes = 0;
     activeAtNanos = System.nanoTime();
     if (message instanceof WebSocketFrame frame) {
-      isWebSocket = true;
       dispatch(
           overWebSocket, ByteBufUtil.getBytes(frame.content()), answer -> sendFrame(answer, true));
     } else if (message instanceof FullHttpRequest request) {
@@ -164,6 +166,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    requests.discard();
     resources
         .workers()
         .add(
@@ -287,7 +290,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
       toldToBacklog = held;
       resources.backlog().add(channel, change);
     }
-    channel.config().setAutoRead(requests.size() < MAX_WAITING_REQUESTS);
-    requests.startTurns(!isWebSocket);
+    channel.config().setAutoRead(requests.size() < MAX_WAITING_REQUESTS && !httpTurns.isFull());
+    requests.startTurns();
   }
 }

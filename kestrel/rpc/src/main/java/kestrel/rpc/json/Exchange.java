@@ -15,6 +15,11 @@ import tools.jackson.databind.node.NullNode;
  * be served between the calls of a batch (R4).
  */
 final class Exchange {
+  /** A parsed value takes up to this much however short its text is, so values are bounded too. */
+  private static final int VALUE_BYTES = 96;
+
+  static final int MAX_VALUES = 131_072;
+
   private final Session session;
   private final RpcLimits limits;
   private final byte[] message;
@@ -27,6 +32,7 @@ final class Exchange {
   private final ByteArrayOutputStream answers = new ByteArrayOutputStream(0);
   private @Nullable JsonNode batch;
   private int answered;
+  private long values;
 
   /** The first notifications wait for the reply, and so count as part of it. */
   private long notifiedBytes;
@@ -58,9 +64,9 @@ final class Exchange {
         });
   }
 
-  /** The length of a batch's reply so far. */
-  long replyBytes() {
-    return answers.size() + notifiedBytes;
+  /** What a half-answered batch holds besides its text. */
+  long heldBytes() {
+    return message.length + values * VALUE_BYTES + replyBytes();
   }
 
   boolean isFromOperator() {
@@ -75,7 +81,26 @@ final class Exchange {
     holds.add(release);
   }
 
+  private long replyBytes() {
+    return answers.size() + notifiedBytes;
+  }
+
+  /** Every value or name but the outermost follows one of these marks. */
+  private static int mostValuesIn(byte[] json) {
+    int count = 0;
+    for (byte each : json) {
+      count += each == '[' || each == '{' || each == ',' || each == ':' ? 1 : 0;
+    }
+    return count;
+  }
+
   private boolean begin() {
+    values = mostValuesIn(message);
+    if (values > MAX_VALUES) {
+      String why = "a request holds at most " + MAX_VALUES + " values";
+      reply = Session.failure(NullNode.instance, session.refuse(Refusal.REQUEST_SIZE, why));
+      return false;
+    }
     JsonNode request;
     try {
       request = Session.JSON.readTree(message);

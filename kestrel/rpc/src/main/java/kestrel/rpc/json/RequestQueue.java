@@ -2,6 +2,8 @@ package kestrel.rpc.json;
 
 import io.netty.channel.Channel;
 import java.util.Deque;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,7 +24,14 @@ final class RequestQueue {
   /** A client counts as a bulk reader until it has had this many small answers in a row. */
   private static final int SMALL_ANSWERS = 4;
 
-  record Request(Session session, byte[] message, boolean fromOperator, Consumer<Outgoing> send) {}
+  /** About what a waiting request costs beyond its bytes. */
+  private static final int OVERHEAD_BYTES = 128;
+
+  record Request(Session session, byte[] message, boolean fromOperator, Consumer<Outgoing> send) {
+    long heldBytes() {
+      return (long) message.length + OVERHEAD_BYTES;
+    }
+  }
 
   private record Begun(Request request, Exchange exchange) {}
 
@@ -34,7 +43,7 @@ final class RequestQueue {
   private final Deque<Request> waiting = new ConcurrentLinkedDeque<>();
   private final AtomicInteger unanswered = new AtomicInteger();
   private final AtomicLong unansweredBytes = new AtomicLong();
-  private final AtomicInteger turns = new AtomicInteger();
+  private final Set<Turns> turns = ConcurrentHashMap.newKeySet();
   private final AtomicInteger awaitingRoom = new AtomicInteger();
   private final AtomicInteger smallAnswersOwed = new AtomicInteger();
 
@@ -61,17 +70,26 @@ final class RequestQueue {
 
   void add(Request request) {
     unanswered.incrementAndGet();
-    unansweredBytes.addAndGet(request.message.length);
+    unansweredBytes.addAndGet(request.heldBytes());
     waiting.add(request);
   }
 
   /** Call on the I/O thread. Two turns start, so that one slow request does not stop the next. */
-  void startTurns(boolean inOrder) {
-    int most = Math.min(size(), inOrder || isBulk() ? 1 : MAX_TURNS);
-    for (int i = 0; i < 2 && turns.get() < most && !waiting.isEmpty() && mayWork(); i++) {
-      turns.incrementAndGet();
-      (isBulk() ? resources.bulkWorkers() : resources.workers()).add(address, new Turns());
+  void startTurns() {
+    int most = Math.min(size(), isBulk() ? 1 : MAX_TURNS);
+    for (int i = 0; i < 2 && turns.size() < most && !waiting.isEmpty() && mayWork(); i++) {
+      Turns next = new Turns();
+      turns.add(next);
+      (isBulk() ? resources.bulkWorkers() : resources.workers()).add(address, next);
     }
+  }
+
+  /**
+   * A closed client's bytes are no longer counted, so they must not wait for a turn to be freed.
+   */
+  void discard() {
+    waiting.clear();
+    turns.forEach(each -> each.begun = null);
   }
 
   private boolean isBulk() {
@@ -84,9 +102,9 @@ final class RequestQueue {
 
   /** One turn at the workers, and as many more as it takes to finish a batch that it began. */
   private final class Turns implements FairWorkers.Work {
-    private @Nullable Begun begun;
+    private volatile @Nullable Begun begun;
 
-    /** How much of a half-made reply has been counted among the client's bytes. */
+    /** How much of a half-answered batch has been counted among the client's bytes. */
     private long countedBytes;
 
     @Override
@@ -101,9 +119,9 @@ final class RequestQueue {
         isHalfDone = hasWork && begun != null;
         return isHalfDone;
       } finally {
-        count(isHalfDone && begun != null ? begun.exchange.replyBytes() : 0);
+        count(isHalfDone && begun instanceof Begun(_, Exchange batch) ? batch.heldBytes() : 0);
         if (!isHalfDone) {
-          turns.decrementAndGet();
+          turns.remove(this);
         }
         changed.run();
       }
@@ -127,9 +145,9 @@ final class RequestQueue {
       return true;
     }
 
-    private void count(long replyBytes) {
-      unansweredBytes.addAndGet(replyBytes - countedBytes);
-      countedBytes = replyBytes;
+    private void count(long bytes) {
+      unansweredBytes.addAndGet(bytes - countedBytes);
+      countedBytes = bytes;
     }
   }
 
@@ -155,7 +173,7 @@ final class RequestQueue {
       return;
     }
     unanswered.decrementAndGet();
-    unansweredBytes.addAndGet(-request.message.length);
+    unansweredBytes.addAndGet(-request.heldBytes());
     request.send.accept(reply);
     changed.run();
   }

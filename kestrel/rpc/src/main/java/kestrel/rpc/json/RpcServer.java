@@ -16,7 +16,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
@@ -124,7 +123,7 @@ public final class RpcServer implements AutoCloseable {
         .pipeline()
         .addLast(connection.outflow())
         .addLast(connection.meter())
-        .addLast(new HttpServerCodec())
+        .addLast(connection.httpTurns(), connection.httpTurns().encoder())
         .addLast(connection.gate())
         .addLast(new Aggregator())
         .addLast(new Upgrade())

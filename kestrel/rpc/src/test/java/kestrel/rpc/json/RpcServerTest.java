@@ -104,6 +104,22 @@ class RpcServerTest {
   }
 
   @Test
+  void aRequestOfTooManyValuesIsRefusedBeforeItIsParsed() throws Exception {
+    String padding = ",[]".repeat(Exchange.MAX_VALUES);
+    assertThat(post(call("number", "1" + padding)).at("/error/data").asString()).contains("values");
+  }
+
+  @Test
+  void aHalfAnsweredBatchIsChargedForItsParsedFormAndNotOnlyItsText() {
+    Session session = new Session(serviceOf(new Methods()), "a", null, () -> {}, new Shares(1));
+    byte[] batch = ("[[" + "[[[[]]]],".repeat(10_000) + "0]]").getBytes(US_ASCII);
+    Exchange exchange = session.begin(batch, false);
+
+    assertThat(exchange.step()).isTrue();
+    assertThat(exchange.heldBytes()).isGreaterThan(40L * batch.length);
+  }
+
+  @Test
   void aNumberInAStringIsHexOrDecimal() throws Exception {
     assertThat(post(call("number", "\"0x10\"")).at("/result").intValue()).isEqualTo(16);
     assertThat(post(call("number", "\"010\"")).at("/result").intValue()).isEqualTo(10);
