@@ -1,0 +1,12 @@
+# Pipelined HTTP requests got each other's responses
+
+**How it showed.** A client sent a good payment and then a bad one on one connection, without waiting. The good one got the other's "Invalid Transaction", and was finalized.
+
+**The cause.** A payment's answer is held until the journal has saved it, and the next request was begun meanwhile.
+Every response that needs no worker could overtake as well: that to `OPTIONS`, a refused method, origin or size, `100 Continue`, and the upgrade to a WebSocket.
+
+**The fix.** `HttpTurns` decodes one request at a time. The next waits as bytes until the last response has been written, whichever handler made it. Reading stops once 16 KiB wait.
+
+**The cost.** A connection's pipelined payments now wait for one sync each. A batch, a WebSocket or more connections still share syncs.
+
+**The tests.** `HttpTurnsTest`, and `bin/attack pipelined-posts`.
