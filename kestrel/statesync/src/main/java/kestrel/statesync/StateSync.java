@@ -48,6 +48,7 @@ public record StateSync(Store store, SyncPeers source, ValidatorSetProof setProo
     PeerComparison comparison = new PeerComparison(store.genesis(), source, setProof.last());
     setProof.extend();
     if (setProof.proven().isEmpty()) {
+      refuseIfPeersAreAhead();
       return;
     }
     comparison.check(setProof.proven());
@@ -61,16 +62,31 @@ public record StateSync(Store store, SyncPeers source, ValidatorSetProof setProo
     }
   }
 
+  /** Their word proves nothing, but it is reason enough not to report success. */
+  private void refuseIfPeersAreAhead() throws InterruptedException {
+    List<SyncPeers.Peer> peers = source.peers();
+    long ahead =
+        peers.stream()
+            .filter(peer -> peer.status().position().setId() > setProof.last().setId())
+            .count();
+    if (2 * ahead > peers.size()) {
+      throw new OperatorError(
+          "not joining: peers are in later sets, but none has kept the proof of how this node's"
+              + " set ended. Give --checkpoint, with a fresh one from a node that you trust.");
+    }
+  }
+
   private Plan firstPlan(StateLoader loader) {
     if (loader.progress().length == 0) {
       return atLatest(NEW_SWEEP);
     }
     Plan saved = ScaleReader.decode(loader.progress(), Plan::read);
-    if (!isUsable(saved.pivot())) {
+    FinalHeader pivot = setProof.proveAgain(saved.pivot());
+    if (pivot == null || pivot.header().number() <= store.finalized().number()) {
       return atLatest(saved.pending());
     }
-    log.info("Resuming the state of {}", saved.pivot().header());
-    return saved;
+    log.info("Resuming the state of {}", pivot.header());
+    return new Plan(pivot, saved.pending());
   }
 
   private Plan atLatest(List<Gap> pending) {
@@ -110,14 +126,6 @@ public record StateSync(Store store, SyncPeers source, ValidatorSetProof setProo
     log.warn("No peer serves the state of {} now. What has been fetched is kept.", pivot.header());
     setProof.extend();
     return atLatest(left);
-  }
-
-  /** A saved pivot is of no use if the store has passed it, or its set is not proven. */
-  private boolean isUsable(FinalHeader pivot) {
-    List<FinalHeader> below = provenBelow(pivot);
-    long knownSetId = below.isEmpty() ? store.blocks().setId() : below.getLast().setId();
-    boolean setIsKnown = pivot.header().announcement() != null || pivot.setId() == knownSetId;
-    return setIsKnown && pivot.header().number() > store.finalized().number();
   }
 
   private List<FinalHeader> provenBelow(FinalHeader pivot) {

@@ -5,10 +5,14 @@ import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.ValidJustification;
+import kestrel.protocol.wire.Blocks;
+import kestrel.protocol.wire.GetBlocks;
 import kestrel.protocol.wire.GetJustifications;
 import kestrel.protocol.wire.Justifications;
 import kestrel.store.api.FinalHeader;
+import org.jspecify.annotations.Nullable;
 
 /** The finalized headers that lead, set by set, from a trusted block to the latest one known. */
 public final class ValidatorSetProof {
@@ -18,11 +22,13 @@ public final class ValidatorSetProof {
   private final Hash genesisHash;
   private final SyncPeers source;
   private final List<FinalHeader> proven = new ArrayList<>();
+  private Checkpoint trusted;
   private Checkpoint last;
 
   public ValidatorSetProof(Hash genesisHash, SyncPeers source, Checkpoint trusted) {
     this.genesisHash = genesisHash;
     this.source = source;
+    this.trusted = trusted;
     this.last = trusted;
   }
 
@@ -41,11 +47,10 @@ public final class ValidatorSetProof {
    */
   public void trust(long setId, Hash changeBlock) throws InterruptedException {
     while (setId > last.setId()) {
-      for (Justifications.Item item :
-          items(source.ask(id -> new GetJustifications(id, setId - 1)))) {
-        Header header = item.header();
+      for (Header header : shown(setId, changeBlock)) {
         if (header.hash().equals(changeBlock) && header.announcement() != null) {
           last = new Checkpoint(header, setId, header.announcement());
+          trusted = last;
           // Its justification is by a set that we never learned, so it is not kept or served.
           proven.add(new FinalHeader(header, null, setId));
           return;
@@ -53,6 +58,43 @@ public final class ValidatorSetProof {
       }
       StateSync.pauseBecause("no peer has shown the checkpoint " + changeBlock.brief() + " yet");
     }
+  }
+
+  /** The hash is the proof. A peer that has itself joined keeps no justification of this block. */
+  private List<Header> shown(long setId, Hash changeBlock) throws InterruptedException {
+    List<Justifications.Item> ends = items(source.ask(id -> new GetJustifications(id, setId - 1)));
+    if (!ends.isEmpty()) {
+      return ends.stream().map(Justifications.Item::header).toList();
+    }
+    SyncPeers.Reply reply =
+        source.ask(id -> new GetBlocks(id, new GetBlocks.DownFrom(changeBlock), 1, false));
+    return ((Blocks) reply.answer()).items().stream().map(Blocks.Item::header).toList();
+  }
+
+  /**
+   * An earlier attempt may have trusted something else. So a block that it saved counts only if it
+   * is final by what is trusted now, and is otherwise null.
+   */
+  @Nullable FinalHeader proveAgain(FinalHeader saved) {
+    Header header = saved.header();
+    Checkpoint before = trusted;
+    for (FinalHeader block : proven) {
+      if (block.header().number() == header.number()) {
+        return block.header().equals(header) ? block : null;
+      }
+      if (block.header().number() < header.number() && !block.header().equals(trusted.header())) {
+        before = before.movedTo(block.header());
+      }
+    }
+    // A change block below the last proven block would be among the proven.
+    boolean fits =
+        header.number() > trusted.header().number()
+            && (header.announcement() == null || header.number() > last.header().number());
+    return fits
+            && saved.justification() instanceof Justification justification
+            && follows(before, new Justifications.Item(header, justification))
+        ? new FinalHeader(header, justification, before.movedTo(header).setId())
+        : null;
   }
 
   void extend() throws InterruptedException {
@@ -70,9 +112,7 @@ public final class ValidatorSetProof {
   }
 
   private boolean accept(Justifications.Item item) {
-    if (!item.justification().target().equals(item.header().id())
-        || !isOnChain(item)
-        || ValidJustification.check(item.justification(), last.setId(), last.set()).isEmpty()) {
+    if (!follows(last, item)) {
       return false;
     }
     if (!proven.isEmpty() && proven.getLast().header().announcement() == null) {
@@ -83,10 +123,16 @@ public final class ValidatorSetProof {
     return true;
   }
 
+  private boolean follows(Checkpoint before, Justifications.Item item) {
+    return item.justification().target().equals(item.header().id())
+        && isOnChain(before, item)
+        && ValidJustification.check(item.justification(), before.setId(), before.set()).isPresent();
+  }
+
   /** Only votes for blocks that name this chain could be held against their signers (B3, F8). */
-  private boolean isOnChain(Justifications.Item item) {
+  private boolean isOnChain(Checkpoint before, Justifications.Item item) {
     Header header = item.header();
-    boolean needsSeed = last.header().seed() != null || header.seed() != null;
+    boolean needsSeed = before.header().seed() != null || header.seed() != null;
     return (!needsSeed || header.names(genesisHash))
         && item.justification().staysOnChain(header, genesisHash);
   }

@@ -31,6 +31,8 @@ import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.Answer;
+import kestrel.protocol.wire.Blocks;
+import kestrel.protocol.wire.GetBlocks;
 import kestrel.protocol.wire.GetJustifications;
 import kestrel.protocol.wire.GetState;
 import kestrel.protocol.wire.Justifications;
@@ -172,6 +174,54 @@ class StateSyncTest {
       assertThat(store.finalized()).isEqualTo(early);
       assertThat(store.blocks().setId()).isEqualTo(FIRST_SET);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, false", "5, true", "15, true"})
+  void aBlockThatAnEarlierAttemptSavedIsGivenUpUnlessTheCheckpointProvesIt(
+      long number, boolean announces) throws InterruptedException {
+    breakOffAJoinAt(header(number, announces ? setOf(FIRST) : null));
+
+    joinFromCheckpoint(this::honest);
+
+    assertJoined();
+  }
+
+  @Test
+  void aCheckpointIsTakenFromAPeerThatKeepsNoJustificationOfIt() throws InterruptedException {
+    AtomicInteger asked = new AtomicInteger();
+    joinFromCheckpoint(withId ->
+        switch (withId.apply(1)) {
+          case GetJustifications get when get.setId() == FIRST_SET -> {
+            assertThat(asked.incrementAndGet()).isOne();
+            yield new SyncPeers.Reply(get.emptyAnswer(), blames::add);
+          }
+          case GetBlocks get ->
+              new SyncPeers.Reply(
+                  new Blocks(get.id(), List.of(new Blocks.Item(change, null, null))), blames::add);
+          default -> honest(withId);
+        });
+
+    assertJoined();
+  }
+
+  @Test
+  void aJoinThatProvesNothingFailsIfPeersAreInLaterSets() {
+    Status later = new Status(pivot.id(), pivot.id(), new Position(FIRST_SET + 1, 1));
+    SyncPeers joined =
+        new SyncPeers() {
+          @Override
+          public Reply ask(LongFunction<Request> withId) {
+            return new Reply(withId.apply(1).emptyAnswer(), blames::add);
+          }
+
+          @Override
+          public List<Peer> peers() {
+            return List.of(new Peer("joined:1", true, later, this));
+          }
+        };
+
+    assertThatThrownBy(() -> join(joined)).hasMessageContaining("--checkpoint");
   }
 
   @Test
@@ -501,6 +551,15 @@ class StateSyncTest {
               new ValidatorSetProof(GENESIS.hash(), source, Checkpoint.genesis(GENESIS)),
               HASTY)
           .run();
+    }
+  }
+
+  private void joinFromCheckpoint(SyncPeers source) throws InterruptedException {
+    try (Store store = open()) {
+      ValidatorSetProof setProof =
+          new ValidatorSetProof(GENESIS.hash(), source, Checkpoint.genesis(GENESIS));
+      setProof.trust(FIRST_SET + 1, change.hash());
+      new StateSync(store, source, setProof, HASTY).run();
     }
   }
 
