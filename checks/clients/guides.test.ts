@@ -1,4 +1,4 @@
-// The guides' shell blocks, run word for word against one network from `bin/lab up`.
+// The guides' shell blocks, run word for word against networks from `bin/lab up`.
 
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
@@ -6,10 +6,9 @@ import { Checkout, Guide, PASSWORD } from "./guide.js";
 
 const QUICK = "--kestrel 1 --ordo 3 --slot-millis 1000 --epoch-blocks 4 --rate 2";
 
-describe("a reader of the guides", () => {
+describe("a reader of the guide to validating", () => {
   const checkout = new Checkout();
   const validating = new Guide("docs/validating.md");
-  const operating = new Guide("docs/operating.md");
 
   before(() => checkout.startNetwork(validating.block("bin/lab up"), QUICK));
   after(() => checkout.close());
@@ -51,6 +50,14 @@ describe("a reader of the guides", () => {
     assert.match(await awaitStatus(/Stake +0 TSR/), /Free +1(099|10\d)\./);
     validating.assertFollowed();
   });
+});
+
+describe("a reader of the guides to operating and upgrading", () => {
+  const checkout = new Checkout();
+  const operating = new Guide("docs/operating.md");
+
+  before(() => checkout.startNetwork("bin/lab up", QUICK));
+  after(() => checkout.close());
 
   test("joins from a checkpoint, and runs a healthy full node", async (t) => {
     const terminal = checkout.terminal();

@@ -67,8 +67,8 @@ public final class GenesisCommand implements Callable<Integer> {
 
   @Option(
       names = "--lock-slots",
-      description = "How long stake stays locked after its last term. Default: four epochs.")
-  private @Nullable Long lockSlots;
+      description = "How long stake stays locked after its last term. Default: 403200.")
+  private long lockSlots = Terms.FULL_LOCK_SLOTS;
 
   @Option(names = "--notice-blocks", description = "The least notice of an upgrade.")
   private int noticeBlocks = 2;
@@ -82,12 +82,11 @@ public final class GenesisCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     long start = genesisMillis == null ? System.currentTimeMillis() : genesisMillis;
-    long lock = requireNonNullElse(lockSlots, Terms.withShortLock(epochBlocks).lockSlots());
     Genesis genesis =
         new Genesis(seed, ChainParams.preset(start, slotMillis), validators, users)
             .fillers(fillers)
             .userStorage(owners, items, itemBytes)
-            .elections(new Terms(epochBlocks, lock), requireNonNullElse(seats, validators))
+            .elections(new Terms(epochBlocks, lockSlots), requireNonNullElse(seats, validators))
             .notice(noticeBlocks);
     System.out.printf("Writing %,d accounts to %s...%n", (long) users + fillers, file);
     Header header = genesis.launch(file);

@@ -14,7 +14,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import kestrel.protocol.OperatorError;
+import kestrel.store.GenesisFile;
 import lab.hooks.KestrelMutants;
+import lab.ledger.Terms;
 import lab.network.Client;
 import lab.network.NodePlan;
 import lab.network.NodeProcess;
@@ -151,6 +153,10 @@ public final class Home {
     Venue venue = site.venue();
     Map<String, Object> all = new HashMap<>(settings);
     all.put("network.advertise", venue.advertised(member).toString());
+    if (site.plan().scenario().chain().terms().hasShortLock()) {
+      all.putIfAbsent(
+          "checkpoint", Terms.lastingCheckpoint(GenesisFile.header(site.genesisFile())));
+    }
     if (keysMayMove) {
       Path own = sideOf(side).toAbsolutePath();
       all.put("data", own.resolve("data").toString());

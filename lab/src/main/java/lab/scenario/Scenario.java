@@ -68,8 +68,7 @@ public record Scenario(
               (long) in.number("end_fuel", (double) preset.endFuel()),
               (long) in.number("block_fuel", (double) preset.blockFuel()));
       int epoch = in.count("epoch_blocks", 0);
-      int shortLock = (int) Terms.withShortLock(epoch).lockSlots();
-      Terms terms = new Terms(epoch, in.count("lock_slots", shortLock));
+      Terms terms = new Terms(epoch, in.count("lock_slots", Terms.FULL_LOCK_SLOTS));
       return new Chain(params, terms, in.count("spare_seats", 0), in.count("notice_blocks", 0));
     }
 

@@ -282,6 +282,11 @@ final class Promises {
     require(hasCause, "no false halt", machine, diverged.rejected());
   }
 
+  /** All simulated nodes check headers alike. */
+  void diverged(Machine machine, Effect.DivergedOnHeader diverged) {
+    require(false, "no false halt", machine, diverged.failed());
+  }
+
   void afterDiverging(Machine machine, Effect effect) {
     boolean goesOn =
         effect instanceof Effect.Sign

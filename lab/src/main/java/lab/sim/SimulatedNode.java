@@ -400,6 +400,7 @@ final class SimulatedNode {
         world.count("divergences");
         world.promises.diverged(machine, diverged);
       }
+      case Effect.DivergedOnHeader diverged -> world.promises.diverged(machine, diverged);
       case Effect.KeepHighSlot(HighSlot high) -> after(workMillis(), () -> keep(high));
       case Effect.Alarm _ -> world.count("alarms");
       case Effect.Equivocated(Equivocation evidence) -> {

@@ -75,6 +75,12 @@ public final class UpCommand implements Callable<Integer> {
       description = "Blocks between elections; 0 for none.")
   private int epochBlocks = 10;
 
+  @Option(
+      names = "--lock-slots",
+      paramLabel = "N",
+      description = "How long stake stays locked after its last term.")
+  private long lockSlots = Terms.FULL_LOCK_SLOTS;
+
   @Option(names = "--rate", paramLabel = "TX_PER_S", description = "The load; 0 for none.")
   private double rate = 50;
 
@@ -126,14 +132,14 @@ public final class UpCommand implements Callable<Integer> {
     if (slotMillis < 60 || rate < 0) {
       throw new OperatorError("--slot-millis must be at least 60, and --rate at least 0");
     }
-    List<NodePlan> plans = plans();
-    plans.forEach(NodePlan::requireFreePorts);
+    List<NodePlan> ports = plans(Map.of());
+    ports.forEach(NodePlan::requireFreePorts);
     Files.createDirectories(folder);
     Files.deleteIfExists(folder.resolve("network.json"));
 
     // A node that starts after slot 0 has to wait for a block before it votes (S2).
     int cores = Runtime.getRuntime().availableProcessors();
-    for (long leadMillis = 5_000 + 1_500L * pairs + CORE_MILLIS_TO_START * plans.size() / cores;
+    for (long leadMillis = 5_000 + 1_500L * pairs + CORE_MILLIS_TO_START * ports.size() / cores;
         leadMillis < MAX_LEAD_MILLIS;
         leadMillis *= 2) {
       System.out.printf(
@@ -146,10 +152,13 @@ public final class UpCommand implements Callable<Integer> {
       Genesis genesis = genesis(System.currentTimeMillis() + leadMillis);
       Path file = folder.resolve("genesis.bin");
       Header header = genesis.launch(file);
+      String checkpoint = Terms.lastingCheckpoint(header);
+      List<NodePlan> plans =
+          plans(terms().hasShortLock() ? Map.of("checkpoint", checkpoint) : Map.of());
       try (LocalNetwork network =
           new LocalNetwork(plans.subList(0, kestrels + ordos), pairsAmong(plans), folder, file)) {
         if (network.awaitStart()) {
-          describe(network);
+          describe(network, checkpoint);
           watch(network, genesis, header);
           return 0;
         }
@@ -159,7 +168,7 @@ public final class UpCommand implements Callable<Integer> {
     throw new OperatorError("this machine is too busy to start that many nodes");
   }
 
-  private List<NodePlan> plans() {
+  private List<NodePlan> plans(Map<String, Object> settings) {
     int singles = kestrels + ordos;
     int count = singles + 2 * pairs;
     Accounts validators = Accounts.validators(seed, seats());
@@ -184,7 +193,7 @@ public final class UpCommand implements Callable<Integer> {
               loopback(httpPort + i),
               List.of(validators.secret(i < singles ? i : singles + pair)),
               bootNodes,
-              Map.of()));
+              settings));
     }
     return plans;
   }
@@ -223,12 +232,15 @@ public final class UpCommand implements Callable<Integer> {
     Genesis genesis =
         new Genesis(seed, ChainParams.preset(genesisMillis, slotMillis), seats(), USERS);
     guests().keys().forEach(genesis::fund);
-    Terms terms = Terms.withShortLock(epochBlocks);
-    return genesis.elections(terms, seats() + SPARE_SEATS).notice(epochBlocks);
+    return genesis.elections(terms(), seats() + SPARE_SEATS).notice(epochBlocks);
+  }
+
+  private Terms terms() {
+    return new Terms(epochBlocks, lockSlots);
   }
 
   /** Scripts wait for this file, so it appears whole. */
-  private void describe(LocalNetwork network) throws IOException {
+  private void describe(LocalNetwork network, String checkpoint) throws IOException {
     List<Map<String, Object>> nodes = new ArrayList<>();
     for (LocalNetwork.Member member : network.members()) {
       NodePlan plan = member.plan();
@@ -249,6 +261,8 @@ public final class UpCommand implements Callable<Integer> {
         Map.of(
             "nodes",
             nodes,
+            "checkpoint",
+            checkpoint,
             "accounts",
             seedsOf(guests()),
             "council",

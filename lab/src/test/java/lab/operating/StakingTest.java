@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import kestrel.crypto.Hex;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
 import lab.Repository;
 import lab.ledger.Accounts;
 import lab.ledger.Genesis;
@@ -31,12 +32,17 @@ class StakingTest {
 
   @TempDir private Path root;
 
+  /** The lock is shorter than a slow start. */
+  private Map<String, Object> trusting = Map.of();
+
   @BeforeEach
   void launch() throws IOException {
-    new Genesis(1, ChainParams.preset(System.currentTimeMillis(), 600), FIRST_SET, 10)
-        .elections(new Terms(4, 12), FIRST_SET + 1)
-        .notice(5)
-        .launch(root.resolve("genesis.bin"));
+    Header genesis =
+        new Genesis(1, ChainParams.preset(System.currentTimeMillis(), 600), FIRST_SET, 10)
+            .elections(new Terms(4, 12), FIRST_SET + 1)
+            .notice(5)
+            .launch(root.resolve("genesis.bin"));
+    trusting = Map.of("checkpoint", Terms.lastingCheckpoint(genesis));
   }
 
   @Test
@@ -94,11 +100,11 @@ class StakingTest {
   private Site network() throws IOException {
     List<byte[]> seeds =
         IntStream.range(0, FIRST_SET).mapToObj(Accounts.validators(1, FIRST_SET)::secret).toList();
-    return new Site(root, "network", Client.ORDO, seeds, List.of(), Map.of());
+    return new Site(root, "network", Client.ORDO, seeds, List.of(), trusting);
   }
 
   private Site fullNode(String name, Site boot) throws IOException {
-    return new Site(root, name, Client.KESTREL, List.of(), List.of(boot), Map.of());
+    return new Site(root, name, Client.KESTREL, List.of(), List.of(boot), trusting);
   }
 
   private String member(int index) throws IOException {

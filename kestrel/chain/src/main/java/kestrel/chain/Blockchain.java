@@ -41,9 +41,13 @@ public record Blockchain(
     return StakeRules.of(store.state(at.hash()).get(StakeRules.KEY));
   }
 
-  /** S9, and never with less than this node has answered before, whatever its disk has lost. */
+  /**
+   * S9 and F12, and never with less than this node has answered before, whatever its disk has lost.
+   */
   public boolean isCaughtUp(ConsensusStatus status) {
-    return status.caughtUp() && highest.isReachedBy(status.finalized().header());
+    return status.caughtUp()
+        && !status.expired()
+        && highest.isReachedBy(status.finalized().header());
   }
 
   @Override

@@ -8,6 +8,7 @@ import kestrel.crypto.Hash;
 import kestrel.node.config.Config;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.statesync.NetworkSyncPeers;
 import kestrel.statesync.Pacing;
 import kestrel.statesync.StateSync;
@@ -101,17 +102,15 @@ public final class JoinCommand implements Callable<Integer> {
 
   private void trust(Store store, ValidatorSetProof setProof, String checkpoint)
       throws InterruptedException {
-    if (!checkpoint.matches("\\d{1,15}:0x\\p{XDigit}{64}:(\\d{1,15}|never)")) {
-      throw new OperatorError(
-          "--checkpoint must be as kestrel checkpoint prints it: SET:HASH:SLOT");
-    }
-    String[] parts = checkpoint.split(":");
-    long setId = Long.parseLong(parts[0]);
-    Hash hash = Hash.fromHex(parts[1]);
-    boolean expires = !parts[2].equals("never");
-    if (expires
-        && store.genesis().params().slotAt(System.currentTimeMillis())
-            >= Long.parseLong(parts[2])) {
+    OperatorCheckpoint given =
+        OperatorCheckpoint.parse(checkpoint)
+            .orElseThrow(() ->
+                new OperatorError(
+                    "--checkpoint must be as kestrel checkpoint prints it: SET:HASH:SLOT"));
+    long setId = given.setId();
+    Hash hash = given.block();
+    boolean expires = given.endSlot() != OperatorCheckpoint.NEVER;
+    if (expires && store.genesis().params().slotAt(System.currentTimeMillis()) >= given.endSlot()) {
       refuseUnlessAllowed("has expired");
     }
     Header own = store.blocks().endOfSet(setId - 1);

@@ -20,6 +20,8 @@ import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.HighSlot;
 import kestrel.protocol.signing.SigningResult;
+import kestrel.protocol.stake.StakeRules;
+import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.protocol.wire.Peers;
 
@@ -77,6 +79,16 @@ public final class Engine {
     protocol.restore(addresses);
   }
 
+  /** Before the first event: the rules in F's state, which hold the lock (F12). */
+  public void restore(StakeRules rules) {
+    consensus.expiry().setRules(rules);
+  }
+
+  /** Before the first event: the operator's checkpoint, and whether its block is final (F13). */
+  public void trust(OperatorCheckpoint checkpoint, boolean isFinal) {
+    consensus.expiry().setCheckpoint(checkpoint, isFinal);
+  }
+
   /** Before the first event: the node is still diverged (D3), and will only answer its peers. */
   public void restoreDivergence() {
     consensus.stayDiverged();
@@ -114,7 +126,7 @@ public final class Engine {
       case Event.Persisted _ -> complete(consensus::persisted);
       case Event.Signed signed -> complete(() -> signed(signed.signatures()));
       case Event.SigningFailed _ -> complete(consensus::signingFailed);
-      case Event.Finalized _ -> complete(consensus::finalized);
+      case Event.Finalized done -> complete(() -> finalized(done));
       case Event.OfPair _ -> complete(() -> arrived(arrivals));
     }
     return protocol.finish();
@@ -155,6 +167,11 @@ public final class Engine {
       protocol.executed(header, verdict);
     }
     consensus.executed(verdict.block(), verdict.valid());
+  }
+
+  private void finalized(Event.Finalized done) {
+    consensus.expiry().setRules(done.rules());
+    consensus.finalized();
   }
 
   private void built(Event.Built block) {

@@ -18,10 +18,14 @@ import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.engine.api.Event;
 import kestrel.engine.consensus.Consensus;
+import kestrel.engine.forkchoice.Expiry;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.Justification;
+import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Answer;
@@ -32,6 +36,7 @@ import kestrel.protocol.wire.Justifications;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Request;
 import kestrel.protocol.wire.Status;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -41,6 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CatchingUpTest {
   private static final int STEP_MILLIS = 50;
   private static final long SLOT = PeerStory.SLOT_MILLIS;
+  private static final StakeRules SHORT_LOCK = new StakeRules(0, 20);
 
   private final PeerStory story = new PeerStory();
   private final Consensus node = story.engine.consensus();
@@ -48,6 +54,7 @@ class CatchingUpTest {
   private final Set<Hash> rejected = new HashSet<>();
   private final List<Long> finalized = new ArrayList<>();
   private boolean isExecuting = true;
+  private @Nullable StakeRules rules;
 
   /** A peer that answers from one chain. */
   private final class Server {
@@ -78,6 +85,14 @@ class CatchingUpTest {
         chain.add(story.block(tip(), tip().slot() + 1, body));
       }
       return this;
+    }
+
+    /** Adds a block whose seal is not its author's. */
+    Header growUnsealed() {
+      Header sealed = story.block(tip(), tip().slot() + 1, Body.EMPTY).header();
+      Signature blank = Signature.fromBytes(new byte[Signature.BYTES]);
+      chain.add(new Block(sealed.unsealed().seal(blank), Body.EMPTY));
+      return tip();
     }
 
     Server justify() {
@@ -365,6 +380,115 @@ class CatchingUpTest {
     assertThat(story.punished()).isEmpty();
   }
 
+  @Test
+  void aMembersBareHeadersPastTheHorizonDoNotFreezeTheSync() {
+    Server honest = new Server().grow(EngineLimits.HEADER_LOOKAHEAD + 300, 0).justify();
+    Server member = new Server().grow(EngineLimits.HEADER_LOOKAHEAD + 100, 1);
+    member.lie = items -> told(Lie.NO_BODY, items);
+    member.show();
+    run(SLOT);
+    story.handle(new Event.Disconnected(member.id, "it left", false));
+
+    honest.show();
+    run(20 * SLOT);
+
+    assertThat(finalized).contains(honest.tip().number());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBodyOverTheLimitsIsExecutedOnlyIfAQuorumHasFinalizedIt(boolean isJustified) {
+    Server peer = new Server().grow(1, story.genesis.params().maxTransactions() + 1);
+    rejected.add(peer.tip().hash());
+    (isJustified ? peer.justify() : peer).show();
+
+    run(3 * SLOT);
+
+    assertThat(story.take(Effect.Store.class)).hasSize(isJustified ? 1 : 0);
+    assertThat(node.isDiverged()).isEqualTo(isJustified);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 100, 1000})
+  void aFinalizedHeaderThatDoesNotPassIsADivergenceHoweverDeepItLies(int blocksAbove) {
+    Server peer = new Server().grow(3, 0);
+    Header failed = peer.growUnsealed();
+    peer.grow(blocksAbove, 0).justify().show();
+
+    run(5 * SLOT);
+
+    assertThat(story.take(Effect.DivergedOnHeader.class))
+        .extracting(Effect.DivergedOnHeader::failed)
+        .containsExactly(failed);
+    assertThat(node.isDiverged()).isTrue();
+  }
+
+  @Test
+  void aHeaderThatDoesNotPassStopsNothingUnlessTheJustifiedChainHoldsIt() {
+    Server honest = new Server().grow(100, 0).justify();
+    Server liar = new Server().sharing(honest, 3);
+    liar.growUnsealed();
+    liar.grow(200, 0).show();
+    run(SLOT);
+
+    honest.show();
+    run(3 * SLOT);
+
+    assertThat(finalized).containsExactly(100L);
+    assertThat(node.isDiverged()).isFalse();
+  }
+
+  @Test
+  void anExpiredNodeFetchesAndFinalizesNothing() {
+    node.expiry().setRules(SHORT_LOCK);
+    Server forger = new Server().grow(100, 0).justify().show();
+
+    run(3 * SLOT);
+
+    assertThat(finalized).isEmpty();
+    assertThat(forger.asked).isEmpty();
+  }
+
+  @Test
+  void anExpiredNodeFinalizesOnlyWhatLeadsToItsCheckpoint() {
+    Server honest = new Server().grow(130, 0).justify().grow(200, 0).changeSet();
+    honest.grow(50, 0).changeSet();
+    trust(honest);
+    honest.grow(5, 0).justify();
+    Server forger = new Server().sharing(honest, 20).grow(1, 1).justify().grow(10, 0).changeSet();
+    forger.grow(400, 0).justify().show();
+    honest.show();
+
+    run(10 * SLOT);
+
+    assertThat(finalized).endsWith(331L, 382L, 387L).doesNotContain(21L, 32L);
+    assertThat(node.checkpoint().header()).isEqualTo(honest.tip());
+    assertThat(node.expiry().hasExpired()).isFalse();
+  }
+
+  @Test
+  void aCheckpointThatDoesNotLeadToFIsOfNoUse() {
+    Server peer = new Server();
+    Header orphan =
+        story.seal(
+            story.genesis, new UnsealedHeader(Hash.ZERO, 1, Hash.ZERO, Hash.ZERO, 1, 0, null));
+    peer.chain.add(new Block(orphan, Body.EMPTY));
+    trust(peer.grow(30, 0).changeSet());
+    peer.show();
+
+    run(SLOT);
+
+    assertThat(node.expiry().standing()).isEqualTo(Expiry.Standing.WRONG_CHECKPOINT);
+  }
+
+  /** The node has a short lock, and this peer's tip as its checkpoint. */
+  private void trust(Server server) {
+    long setId = story.firstRound.setId() + server.changes;
+    rules = SHORT_LOCK;
+    story.engine.restore(rules);
+    story.engine.trust(new OperatorCheckpoint(setId, server.tip().hash(), 10_000), false);
+  }
+
   private void catchUpDespite(Lie lie, int blocks) {
     Server honest = new Server().grow(blocks, 1);
     Server liar = new Server().sharing(honest, blocks);
@@ -419,7 +543,7 @@ class CatchingUpTest {
   private void work() {
     for (Effect.Finalize write : story.take(Effect.Finalize.class)) {
       finalized.add(write.justification().target().number());
-      story.handle(new Event.Finalized());
+      story.handle(new Event.Finalized(rules));
     }
     List<Effect.Execute> due = story.take(Effect.Execute.class);
     for (Effect.Execute execute : due) {

@@ -48,6 +48,7 @@ record EffectRouter(
       case Effect.ForPair task -> requireNonNull(pair).carryOut(task);
       case Effect.Alarm alarm -> divergences.raise(alarm);
       case Effect.Diverged diverged -> divergences.record(diverged);
+      case Effect.DivergedOnHeader diverged -> divergences.record(diverged);
       case Effect.Equivocated proof -> {
         stake.offended(proof.evidence());
         divergences.keep(proof.evidence());

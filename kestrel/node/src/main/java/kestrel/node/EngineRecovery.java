@@ -8,6 +8,8 @@ import kestrel.node.config.Config;
 import kestrel.protocol.Version;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.signer.HighSlotFile;
 import kestrel.signer.RoundsLog;
 import kestrel.signer.SignerException;
@@ -57,6 +59,12 @@ final class EngineRecovery {
         world.remoteSigner() == null
             ? new Engine(start, settings, world.random())
             : Engine.behindSigner(start, settings, world.random());
+    world.chain().stakeRules(start.finalized().header()).ifPresent(engine::restore);
+    if (config.checkpoint() instanceof OperatorCheckpoint checkpoint) {
+      BlockStore blocks = world.chain().store().blocks();
+      Header held = blocks.header(checkpoint.block());
+      engine.trust(checkpoint, held != null && blocks.isFinalized(held.id()));
+    }
     engine.restore(new HighSlotFile(world.rounds()).read());
     for (StoredBlock block : world.chain().store().unfinalized()) {
       engine.restore(block.header(), block.whole());

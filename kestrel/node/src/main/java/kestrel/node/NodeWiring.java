@@ -119,7 +119,10 @@ final class NodeWiring {
             loop::post);
 
     Header finalized = chain.store().finalized();
-    boolean caughtUp = engine.consensus().isCaughtUp() && chain.highest().isReachedBy(finalized);
+    boolean caughtUp =
+        engine.consensus().isCaughtUp()
+            && !engine.consensus().expiry().hasExpired()
+            && chain.highest().isReachedBy(finalized);
     view =
         new ChainView(
             chain.store(),

@@ -71,7 +71,7 @@ final class TestNetwork implements AutoCloseable {
         state);
   }
 
-  private static List<KeyValue> scribesState() {
+  static List<KeyValue> scribesState() {
     return List.of(
         new KeyValue(ProgramCache.CODE, Scribe.program(VALIDITY)),
         new KeyValue(Scribe.SOURCE, SOURCE_VALUE));

@@ -203,7 +203,11 @@ final class TimedNode {
       case Effect.Persist _ -> after(Costs.SYNC, () -> handle(new Event.Persisted()));
       case Effect.Sign(List<SigningRequest> orders) -> after(2 * Costs.SYNC, () -> sign(orders));
       case Effect.Finalize finalize -> after(Costs.FINALIZE, () -> finalizeBy(finalize));
-      case Effect.Diverged _, Effect.Alarm _, Effect.Equivocated _, Effect.ForPair _ ->
+      case Effect.Diverged _,
+          Effect.DivergedOnHeader _,
+          Effect.Alarm _,
+          Effect.Equivocated _,
+          Effect.ForPair _ ->
           throw new IllegalStateException("among honest nodes: " + effect);
     }
   }

@@ -15,8 +15,10 @@ import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
+import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.protocol.vote.Vote;
 import kestrel.signer.SignerException;
 import kestrel.signer.SigningHistory;
@@ -48,6 +50,7 @@ public final class Script {
             seeds,
             autoResume,
             logs,
+            trust(request),
             new ScriptedNode.Birth(
                 wallMillis,
                 challenge(request),
@@ -102,6 +105,15 @@ public final class Script {
   /** For a generator, which aims at the moments that the rules name. */
   public SlotClock clock() {
     return node.clock();
+  }
+
+  private static ScriptedNode.Trust trust(JsonNode request) {
+    return new ScriptedNode.Trust(
+        request.hasNonNull("lock") ? new StakeRules(0, request.get("lock").longValue()) : null,
+        request.hasNonNull("checkpoint")
+            ? OperatorCheckpoint.parse(request.get("checkpoint").stringValue())
+                .orElseThrow(() -> new IllegalArgumentException("the checkpoint is malformed"))
+            : null);
   }
 
   private void tick(long millis) {

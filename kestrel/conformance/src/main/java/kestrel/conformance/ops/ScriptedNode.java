@@ -2,8 +2,10 @@ package kestrel.conformance.ops;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.BlockStatus;
@@ -24,10 +26,12 @@ import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.signing.SigningResult;
+import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.FinalityProof;
 import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
+import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.wire.PeerId;
 import kestrel.signer.MemoryDisk;
@@ -44,6 +48,9 @@ final class ScriptedNode {
   /** How a process begins. */
   record Birth(long wallMillis, Challenge challenge, boolean launch) {}
 
+  /** F12 and F13: the rules that every state holds, and the setting of every process. */
+  record Trust(@Nullable StakeRules rules, @Nullable OperatorCheckpoint checkpoint) {}
+
   /** A header, and how far it had come when its process ended. */
   private record Held(Header header, BlockStatus status) {}
 
@@ -52,6 +59,8 @@ final class ScriptedNode {
   private final Header genesis;
   private final List<byte[]> seeds;
   private final boolean autoResume;
+  private final Trust trust;
+  private final Set<Hash> finalizedBlocks = new HashSet<>();
   private final Map<Hash, Boolean> verdicts = new HashMap<>();
   private MemoryDisk logDisk = new MemoryDisk();
   private MemoryDisk mirrorDisk = new MemoryDisk();
@@ -62,11 +71,17 @@ final class ScriptedNode {
   private JustificationQueue justifications;
 
   ScriptedNode(
-      Header genesis, List<byte[]> seeds, boolean autoResume, List<SigningLog> logs, Birth birth)
+      Header genesis,
+      List<byte[]> seeds,
+      boolean autoResume,
+      List<SigningLog> logs,
+      Trust trust,
+      Birth birth)
       throws SignerException {
     this.genesis = genesis;
     this.seeds = seeds;
     this.autoResume = autoResume;
+    this.trust = trust;
     install(logs);
     signer = Signer.open(genesis.hash(), seeds, logDisk, mirrorDisk, autoResume);
     consensus = start(Checkpoint.genesis(genesis), FinalityProof.GENESIS, birth);
@@ -184,7 +199,10 @@ final class ScriptedNode {
       case Effect.Execute(Header header) -> giveVerdict(header.hash());
       case Effect.Build build -> consensus.built(emptyBlock(build));
       case Effect.Persist _ -> consensus.persisted();
-      case Effect.Finalize _ -> consensus.finalized();
+      case Effect.Finalize write -> {
+        write.chain().forEach(header -> finalizedBlocks.add(header.hash()));
+        consensus.finalized();
+      }
       case Effect.Sign(List<SigningRequest> orders) -> {
         SigningResult signatures = signer.carryOut(orders);
         signed.addAll(signatures.cast());
@@ -198,17 +216,27 @@ final class ScriptedNode {
   }
 
   private Consensus start(Checkpoint finalized, FinalityProof proof, Birth birth) {
-    return new Consensus(
-        new StartState(
-            genesis,
-            finalized,
-            proof,
-            savedRounds,
-            signer.logs(),
-            birth.wallMillis,
-            birth.challenge,
-            birth.launch),
-        EngineLimits.NONE);
+    Consensus started =
+        new Consensus(
+            new StartState(
+                genesis,
+                finalized,
+                proof,
+                savedRounds,
+                signer.logs(),
+                birth.wallMillis,
+                birth.challenge,
+                birth.launch),
+            EngineLimits.NONE);
+    if (finalized.header().equals(genesis)) {
+      finalizedBlocks.clear();
+      finalizedBlocks.add(genesis.hash());
+    }
+    started.expiry().setRules(trust.rules);
+    if (trust.checkpoint instanceof OperatorCheckpoint checkpoint) {
+      started.expiry().setCheckpoint(checkpoint, finalizedBlocks.contains(checkpoint.block()));
+    }
+    return started;
   }
 
   private void giveVerdict(Hash hash) {

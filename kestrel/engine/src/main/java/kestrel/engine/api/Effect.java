@@ -80,6 +80,11 @@ public sealed interface Effect {
   record Diverged(Header rejected, Justification justification, long signedBySetId)
       implements Effect {}
 
+  /** D3, for a block whose header does not pass (B3) on this parent. Needs no answer. */
+  record DivergedOnHeader(
+      Header failed, Header parent, Justification justification, long signedBySetId)
+      implements Effect {}
+
   /** D2, once for each rejected block: more than f members vote for it. Needs no answer. */
   record Alarm(Header rejected, Position position, VoteKind kind, int members) implements Effect {}
 

@@ -11,6 +11,7 @@ import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.signing.SigningResult;
+import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.wire.Address;
@@ -97,8 +98,12 @@ public sealed interface Event {
   /** Answers {@link Effect.Sign} or {@link Effect.Persist}: nothing more is signed (S3). */
   record SigningFailed() implements Event {}
 
-  /** Answers {@link Effect.Finalize}. */
-  record Finalized() implements Event {}
+  /** Answers {@link Effect.Finalize}, with the rules in the new F's state if it has any (X12). */
+  record Finalized(@Nullable StakeRules rules) implements Event {
+    public Finalized() {
+      this(null);
+    }
+  }
 
   /** Answers {@link Effect.Admit}: the pool has judged this many. */
   record Admitted(int count) implements Event {}

@@ -21,9 +21,11 @@ import kestrel.engine.api.StartState;
 import kestrel.engine.forkchoice.AuthorTurns;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.ExecutionOrder;
+import kestrel.engine.forkchoice.Expiry;
 import kestrel.engine.forkchoice.Freshness;
 import kestrel.engine.forkchoice.HeaderAdmission;
 import kestrel.engine.forkchoice.LiveBlock;
+import kestrel.engine.forkchoice.LiveHeaderBudget;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.forkchoice.WantedBodies;
 import kestrel.engine.grandpa.Finalizer;
@@ -75,6 +77,8 @@ public final class Consensus {
   private final AuthorTurns turns;
   private final BlockTree tree;
   private final HeaderAdmission placement;
+  private final LiveHeaderBudget budget;
+  private final Expiry expiry;
   private final WantedBodies bodies;
   private final ExecutionOrder executions;
   private final VotePool votes;
@@ -111,7 +115,9 @@ public final class Consensus {
     beating = new HeartbeatSender(start, clock, freshness, tree, progress, votes, heartbeats, keys);
     shadow = new ShadowVoter(votes);
     authoring = new BlockAuthor(genesis, tree, turns, keys, heartbeats, outbox);
-    finalizing = new Finalizer(checkpoint, tree, votes, outbox);
+    expiry = new Expiry(tree, clock);
+    finalizing = new Finalizer(checkpoint, tree, votes, expiry, outbox);
+    budget = new LiveHeaderBudget(genesis, limits, tree, this::isNeeded, outbox);
     bodies = new WantedBodies(genesis.params(), tree, clock, this::isBacked);
     executions = new ExecutionOrder(tree, clock, limits, this::isBacked);
     voting = new Voter(genesis.params(), tree, votes, keys, shadow, outbox);
@@ -232,6 +238,12 @@ public final class Consensus {
     placement.needed().add(target);
   }
 
+  /** The same, for a justification of the current set whose target is not live yet. */
+  public void await(ValidJustification valid) {
+    want(valid.justification().target());
+    finalizing.await(valid.justification());
+  }
+
   /** F10: drops the votes of those rounds above r+1 that are not wanted (N7). */
   public void dropRoundsUnless(LongPredicate wanted) {
     votes.dropFutureRoundsUnless(wanted);
@@ -337,7 +349,9 @@ public final class Consensus {
     } while (fired);
     bodies.giveSurplusBlocksTheirTurns();
     finalizing.raiseAlarms();
-    holder.afterRules(voting, isDiverged());
+    if (isDiverged() || !expiry.hasExpired()) {
+      holder.afterRules(voting, isDiverged());
+    }
     return takeEffects();
   }
 
@@ -374,8 +388,14 @@ public final class Consensus {
   private boolean fireLaterRule() {
     return finalizing.mark()
         || finalizing.diverge()
+        || finalizing.divergeOnHeader(placement)
         || beginFinalizing()
-        || voting.jump()
+        || (!expiry.hasExpired() && takePart());
+  }
+
+  /** Rules 5 to 14. */
+  private boolean takePart() {
+    return voting.jump()
         || keys.rejoin()
         || beating.beat()
         || keys.resume()
@@ -390,6 +410,7 @@ public final class Consensus {
   /** Rule 1, which never waits for the disk. Says whether it has asked for a verdict. */
   private boolean place() {
     placement.place(clock.nowMillis());
+    budget.trim();
     LiveBlock block = executions.take(finalizing::willStayLive);
     if (block != null) {
       outbox.ask(new Effect.Execute(block.header));
@@ -451,7 +472,7 @@ public final class Consensus {
 
   /** When, on the timer, time alone may next make a rule apply; {@code Long.MAX_VALUE} if never. */
   public long wakeMillis() {
-    if (isDiverged()) {
+    if (isDiverged() || expiry.hasExpired()) {
       return Long.MAX_VALUE;
     }
     long blocksMillis =
@@ -482,6 +503,10 @@ public final class Consensus {
     return clock;
   }
 
+  public Expiry expiry() {
+    return expiry;
+  }
+
   public Freshness freshness() {
     return freshness;
   }
@@ -506,6 +531,11 @@ public final class Consensus {
   /** F8: the best block that the current set is known to have decided, or else F. */
   public Header bestMarked() {
     return finalizing.bestMarked();
+  }
+
+  /** The number of a block that the current set has decided and that is not live, or else 0. */
+  public long awaitedNumber() {
+    return finalizing.awaitedNumber();
   }
 
   /** Once the node has diverged, no clock moves it (D3). */
@@ -549,6 +579,11 @@ public final class Consensus {
   public @Nullable ValidatorSet authorsAfter(Hash hash) {
     LiveBlock block = tree.find(hash);
     return block == null ? null : block.nextAuthors;
+  }
+
+  /** F8: whether this is F or a live block, and its children are the current set's to finalize. */
+  public boolean areChildrenInCurrentSet(Hash hash) {
+    return tree.find(hash) instanceof LiveBlock block && block.areChildrenInCurrentSet();
   }
 
   /** The sets that valid blocks above F announce (N5). */
@@ -601,6 +636,10 @@ public final class Consensus {
     return tree.find(hash) instanceof LiveBlock block && isBacked(block);
   }
 
+  private boolean isNeeded(LiveBlock block) {
+    return needs(block.header.id()) || isBacked(block);
+  }
+
   private boolean isBacked(LiveBlock block) {
     return votes.hasHonestBacker(block) || finalizing.isMarkedFromAbove(block);
   }
@@ -626,6 +665,7 @@ public final class Consensus {
         checkpoint(),
         position(),
         isCaughtUp(),
+        expiry.standing(),
         isDiverged(),
         !keys.hasFailed() && !isDiverged(),
         keys.states(),

@@ -5,6 +5,7 @@ import java.util.List;
 import kestrel.crypto.Key;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.forkchoice.BlockTree;
+import kestrel.engine.forkchoice.Expiry;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.grandpa.Tally;
 import kestrel.engine.grandpa.VotePool;
@@ -32,6 +33,7 @@ public record ConsensusStatus(
     Checkpoint finalized,
     Position position,
     boolean caughtUp,
+    Expiry.Standing expiry,
     boolean diverged,
     boolean signing,
     List<KeyState> keys,
@@ -41,6 +43,11 @@ public record ConsensusStatus(
     long slot,
     long ledMillis,
     long satOutMillis) {
+
+  /** F12. */
+  public boolean expired() {
+    return expiry != Expiry.Standing.TRUSTED;
+  }
 
   /** Who voted for what, most votes first, and who has not voted. */
   public record RoundTally(VoteKind kind, List<Backing> targets, List<Key> missing) {

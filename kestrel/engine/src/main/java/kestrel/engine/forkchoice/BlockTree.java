@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.BlockStatus;
 import kestrel.protocol.block.BlockId;
@@ -193,7 +194,21 @@ public final class BlockTree {
 
   /** Moves F, and returns the headers that are no longer live. */
   public List<Header> finalizeAt(LiveBlock target) {
-    List<LiveBlock> before = List.copyOf(blocks.values());
+    finalized = target;
+    target.becomeFinalized();
+    return keepOnly(block -> block.number() > target.number());
+  }
+
+  /** F10: forgets these blocks and their descendants, and returns the headers of all. */
+  List<Header> drop(Set<LiveBlock> spare) {
+    blocks.values().forEach(block -> block.children.removeIf(spare::contains));
+    return keepOnly(block -> !spare.contains(block));
+  }
+
+  /** Keeps F, and the wanted blocks whose parents are kept. Returns the headers of the rest. */
+  private List<Header> keepOnly(Predicate<LiveBlock> isWanted) {
+    List<LiveBlock> before = new ArrayList<>(blocks.values());
+    before.remove(finalized);
     blocks.clear();
     bySlot.clear();
     validTips.clear();
@@ -201,20 +216,18 @@ public final class BlockTree {
     changeBlocks.clear();
     hasRejected = false;
     headerBytes = 0;
-    finalized = target;
-    bestVotable = target;
-    target.becomeFinalized();
-    index(target);
+    bestVotable = finalized;
+    index(finalized);
     List<Header> left = new ArrayList<>();
     for (LiveBlock block : before) {
-      if (block.number() > target.number() && blocks.containsKey(block.header.parentHash())) {
+      if (isWanted.test(block) && blocks.containsKey(block.header.parentHash())) {
         block.linkTo(block.parent());
         index(block);
-      } else if (block != target) {
+      } else {
         left.add(block.header);
       }
     }
-    executable.removeIf(block -> block == target || !blocks.containsKey(block.header.hash()));
+    executable.removeIf(block -> block == finalized || !blocks.containsKey(block.header.hash()));
     return left;
   }
 

@@ -48,6 +48,12 @@ public final class HeaderAdmission {
   /** Waiting blocks that have been built on, but that a crowded tree would not take at once. */
   private final SequencedSet<Hash> leftOut = new LinkedHashSet<>();
 
+  /** Needed headers that have failed B3, until {@link #takeFailed}. */
+  private final Map<Hash, Header> failed = new LinkedHashMap<>();
+
+  /** Since F last moved. The chain above such a header never connects, and so never comes. */
+  private boolean hasAnyFailed;
+
   private long lastLeftOutSlot = -1;
   private long deadVersion;
 
@@ -103,7 +109,8 @@ public final class HeaderAdmission {
 
   /** What is needed within reach comes first, so that no flood of orphans can crowd it out. */
   public List<BlockId> missingHeaders() {
-    return Stream.concat(needed.withinReach(), missingParents.values().stream())
+    Stream<BlockId> wanted = hasAnyFailed ? needed.all() : needed.withinReach();
+    return Stream.concat(wanted, missingParents.values().stream())
         .filter(id -> id.number() > tree.finalized().number() && findHeader(id.hash()) == null)
         .distinct()
         .toList();
@@ -113,6 +120,13 @@ public final class HeaderAdmission {
   public List<Seal> takeFreshSeals() {
     List<Seal> taken = List.copyOf(freshSeals);
     freshSeals.clear();
+    return taken;
+  }
+
+  /** D3: the needed headers that have failed B3 since this was last asked, by hash. */
+  public Map<Hash, Header> takeFailed() {
+    Map<Hash, Header> taken = Map.copyOf(failed);
+    failed.clear();
     return taken;
   }
 
@@ -165,6 +179,7 @@ public final class HeaderAdmission {
   public void afterFinalizing(List<Header> noLongerLive) {
     long number = tree.finalized().number();
     needed.afterFinalizing();
+    hasAnyFailed = false;
     dead.headers().stream().filter(header -> header.number() <= number).forEach(dead::remove);
     noLongerLive.stream().filter(header -> header.number() > number).forEach(dead::add);
     missingParents.clear();
@@ -185,14 +200,22 @@ public final class HeaderAdmission {
       admitWithAncestors(header, nowMillis);
     } else if (AuthorSchedule.faultOf(genesis, parent.nextAuthors, parent.header, header)
         instanceof BlockFault fault) {
-      // A saved one was dead, and will be so again once a lost chain is as long as it was (S3.2).
-      if (!needed.isSaved(header.id())) {
-        drop(header, Drop.of(fault));
-      }
+      fail(header, fault);
     } else if (mustWaitForWindow(header, nowMillis)) {
       waiting.lookAgainAtWindow(header);
     } else {
       admit(header, parent);
+    }
+  }
+
+  private void fail(Header header, BlockFault fault) {
+    hasAnyFailed = true;
+    if (needed.contains(header.id())) {
+      failed.put(header.hash(), header);
+    }
+    // A saved one was dead, and will be so again once a lost chain is as long as it was (S3.2).
+    if (!needed.isSaved(header.id())) {
+      drop(header, Drop.of(fault));
     }
   }
 

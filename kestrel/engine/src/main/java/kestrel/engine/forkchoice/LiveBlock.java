@@ -125,6 +125,10 @@ public final class LiveBlock {
     return authorsFrom.isFinalized();
   }
 
+  public boolean areChildrenInCurrentSet() {
+    return isFinalized() || (isInCurrentSet() && header.announcement() == null);
+  }
+
   /** A block that has not been executed may announce keys that anyone has made up. */
   public boolean hasProvenAuthor() {
     return authorsFrom.isValid();

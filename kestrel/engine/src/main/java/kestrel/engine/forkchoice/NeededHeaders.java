@@ -68,8 +68,12 @@ public final class NeededHeaders {
     return saved.contains(block);
   }
 
+  Stream<BlockId> all() {
+    return needed.keySet().stream();
+  }
+
   Stream<BlockId> withinReach() {
-    return needed.keySet().stream().filter(block -> tree.isWithinReach(block.number()));
+    return all().filter(block -> tree.isWithinReach(block.number()));
   }
 
   /** A needed header shows which parent is needed in turn. */

@@ -63,6 +63,11 @@ public final class SlotClock {
     return params.slotAt(wallMillis());
   }
 
+  /** F12: a suspended machine's timer stands still, and a wall clock may have been set back. */
+  long latestSlot() {
+    return params.slotAt(Math.max(wallMillis(), localMillis()));
+  }
+
   /** The latest time that a quorum has borne out, and what the timer has counted since (B1.3). */
   public long confirmedMillis() {
     return timerMillis + confirmedOffsetMillis;

@@ -19,6 +19,7 @@ import kestrel.engine.api.Effect;
 import kestrel.engine.api.News;
 import kestrel.engine.api.Outbox;
 import kestrel.engine.forkchoice.BlockTree;
+import kestrel.engine.forkchoice.Expiry;
 import kestrel.engine.forkchoice.HeaderAdmission;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.protocol.block.Header;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class Finalizer {
   private final BlockTree tree;
   private final VotePool votes;
+  private final Expiry expiry;
   private final Outbox outbox;
   private final NavigableMap<LiveBlock, Justification> marks = new TreeMap<>(LiveBlock.BEST_FIRST);
   private final Set<Hash> alarmed = new HashSet<>();
@@ -44,10 +46,15 @@ public final class Finalizer {
   private @Nullable LiveBlock pending;
   private boolean diverged;
 
-  public Finalizer(Checkpoint checkpoint, BlockTree tree, VotePool votes, Outbox outbox) {
+  /** The lowest valid justification of this set whose target has not become live. */
+  private @Nullable Justification awaited;
+
+  public Finalizer(
+      Checkpoint checkpoint, BlockTree tree, VotePool votes, Expiry expiry, Outbox outbox) {
     this.checkpoint = checkpoint;
     this.tree = tree;
     this.votes = votes;
+    this.expiry = expiry;
     this.outbox = outbox;
   }
 
@@ -84,9 +91,23 @@ public final class Finalizer {
     if (valid.setId() == checkpoint.setId()
         && target != null
         && target.isInCurrentSet()
+        && expiry.allows(target)
         && valid.justification().staysOnChain(target.header, genesisHash)) {
       marks.putIfAbsent(target, valid.justification());
     }
+  }
+
+  /** A valid justification of the current set waits for its target, which may never pass (D3). */
+  public void await(Justification valid) {
+    if (awaited == null
+        || tree.live(awaited.target()) != null
+        || valid.target().number() < awaited.target().number()) {
+      awaited = valid;
+    }
+  }
+
+  public long awaitedNumber() {
+    return awaited == null || tree.live(awaited.target()) != null ? 0 : awaited.target().number();
   }
 
   /** Rule 2. The justification is made now, because its votes may be dropped before it is used. */
@@ -94,12 +115,14 @@ public final class Finalizer {
     for (Justification saved : votes.savedJustifications()) {
       if (tree.live(saved.target()) instanceof LiveBlock target
           && target.isInCurrentSet()
+          && expiry.allows(target)
           && marks.putIfAbsent(target, saved) == null) {
         return true;
       }
     }
     for (long round : votes.rounds()) {
       if (votes.view(round).decision() instanceof Decision decision
+          && expiry.allows(decision.block())
           && !marks.containsKey(decision.block())) {
         marks.put(decision.block(), justify(decision, round));
         return true;
@@ -115,7 +138,7 @@ public final class Finalizer {
     }
     for (Map.Entry<LiveBlock, Justification> mark : marks.descendingMap().entrySet()) {
       LiveBlock rejected = mark.getKey().rejected;
-      if (rejected != null) {
+      if (rejected != null && expiry.allows(mark.getKey())) {
         diverged = true;
         outbox.ask(new Effect.Diverged(rejected.header, mark.getValue(), checkpoint.setId()));
         return true;
@@ -124,11 +147,33 @@ public final class Finalizer {
     return false;
   }
 
+  /** D3's {@code header}: a quorum has finalized a chain through a header that fails B3. */
+  public boolean divergeOnHeader(HeaderAdmission placement) {
+    Map<Hash, Header> failed = placement.takeFailed();
+    if (failed.isEmpty() || awaited == null || expiry.hasExpired()) {
+      return false;
+    }
+    Hash hash = awaited.target().hash();
+    Header header = failed.getOrDefault(hash, placement.findHeader(hash));
+    while (header != null && !failed.containsKey(header.hash())) {
+      Hash below = header.parentHash();
+      Header parent = failed.getOrDefault(below, placement.findHeader(below));
+      header = parent != null && parent.announcement() == null ? parent : null;
+    }
+    if (header != null
+        && tree.find(header.parentHash()) instanceof LiveBlock parent
+        && parent.areChildrenInCurrentSet()) {
+      diverged = true;
+      outbox.ask(new Effect.DivergedOnHeader(header, parent.header, awaited, checkpoint.setId()));
+    }
+    return diverged;
+  }
+
   /** The first half of rule 4. F moves in {@link #finish}, once the disk has it (F11). */
   public Effect.@Nullable Finalize begin() {
     for (Map.Entry<LiveBlock, Justification> mark : marks.entrySet()) {
       LiveBlock block = mark.getKey();
-      if (block.isValid()) {
+      if (block.isValid() && expiry.allows(block)) {
         pending = block;
         return new Effect.Finalize(
             checkpoint.movedTo(block.header), block.chain(), mark.getValue(), checkpoint.setId());
@@ -142,6 +187,8 @@ public final class Finalizer {
     LiveBlock block = requireNonNull(pending, "nothing is being finalized");
     Justification justification = requireNonNull(marks.get(block));
     pending = null;
+    awaited = null;
+    expiry.noteFinalizing(block);
     checkpoint = checkpoint.movedTo(block.header);
     placement.afterFinalizing(tree.finalizeAt(block));
     marks.keySet().removeIf(marked -> tree.live(marked.header.id()) == null);
@@ -152,7 +199,7 @@ public final class Finalizer {
 
   /** D2. */
   public void raiseAlarms() {
-    if (tree.hasRejected()) {
+    if (tree.hasRejected() && !expiry.hasExpired()) {
       for (long round : votes.rounds()) {
         raiseAlarms(round, VoteKind.PREVOTE);
         raiseAlarms(round, VoteKind.PRECOMMIT);

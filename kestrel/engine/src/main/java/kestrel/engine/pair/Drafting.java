@@ -216,7 +216,7 @@ final class Drafting {
             .filter(ready -> ready.getValue() <= oldMillis)
             .filter(ready -> !included.contains(ready.getKey()) && !screen.isBarred(ready.getKey()))
             .count();
-    int room = parts.author().maxTransactions() - draft.body().size();
+    int room = parts.author().transactionsAfter(head) - draft.body().size();
     return Math.min(leftOut, room) * SHORT_DIVISOR > draft.body().size();
   }
 

@@ -128,10 +128,13 @@ public final class BlockIntake {
         || (consensus.statusOf(block) == BlockStatus.WAITING && !early.containsKey(block));
   }
 
-  /** Returns whether the body was the block's, within the chain's limits (N4), and wanted. */
+  /**
+   * Returns whether the body was the block's, and wanted. One that breaks the chain's limits is
+   * wanted only if an honest member backs it, since this node must then reject it aloud (N4, D3).
+   */
   boolean body(Block block) {
     if (!wantsBody(block.hash())
-        || !block.body().isWithin(context.params)
+        || !(block.body().isWithin(context.params) || consensus.isBacked(block.hash()))
         || !block.bodyMatches()) {
       return false;
     }
@@ -145,7 +148,7 @@ public final class BlockIntake {
   }
 
   public void store(Block block) {
-    if (!context.isOld(block.header())) {
+    if (!context.isOld(block.header()) && block.body().isWithin(context.params)) {
       latestBodies.put(block.hash(), block.body());
     }
     context.load.stored(block);

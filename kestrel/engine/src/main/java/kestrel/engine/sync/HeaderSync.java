@@ -50,6 +50,11 @@ final class HeaderSync {
   /** For the next page of headers, from any peer that claims to be far ahead. */
   private Lookup ascent;
 
+  /** F's number when it last moved or the trails last began again, and the time of that. */
+  private long notedNumber = -1;
+
+  private long notedMillis;
+
   HeaderSync(
       PeerContext context,
       PendingRequests requests,
@@ -73,6 +78,7 @@ final class HeaderSync {
   }
 
   void advance() {
+    beginAgainIfStuck();
     List<Peer> far = new ArrayList<>();
     Map<BlockId, List<Peer>> near = new LinkedHashMap<>();
     for (Peer peer : context.peers()) {
@@ -97,6 +103,25 @@ final class HeaderSync {
     near.forEach(this::descend);
     if (!far.isEmpty()) {
       climb(far);
+    }
+  }
+
+  /**
+   * A member's bare headers can put the tip past the horizon, and the head never follows them. So
+   * while F stands still, a trail that is held back there goes on from the head now and then.
+   */
+  private void beginAgainIfStuck() {
+    boolean hasMoved = context.finalizedNumber() != notedNumber;
+    if (!hasMoved && context.now() - notedMillis < context.slots(PeerContext.RETRY_SLOTS)) {
+      return;
+    }
+    notedNumber = context.finalizedNumber();
+    notedMillis = context.now();
+    for (Peer peer : context.peers()) {
+      Trail trail = trailOf(peer);
+      if (!hasMoved && climbFrom(peer, trail) > intake.headerHorizon()) {
+        trail.cursor = context.consensus.head().number() + 1;
+      }
     }
   }
 

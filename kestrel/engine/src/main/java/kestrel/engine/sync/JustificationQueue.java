@@ -121,7 +121,7 @@ public final class JustificationQueue {
           return;
         }
         if (!isLive(offer)) {
-          consensus.want(offer.target);
+          consensus.await(offer.valid);
           return;
         }
         consensus.justification(offer.valid);
@@ -130,8 +130,10 @@ public final class JustificationQueue {
     }
   }
 
+  /** An expired set can justify anything, so nothing is fetched or waited for on its word. */
   private boolean isOfUse(Offer offer) {
     return offer.setId == currentSetId()
+        && (!consensus.expiry().hasExpired() || isLive(offer))
         && offer.target.number() > consensus.checkpoint().header().number()
         && !offer.target.equals(consensus.bestMarked().id())
         && (offer.valid == null || consensus.statusOf(offer.target.hash()) != BlockStatus.DEAD);

@@ -52,12 +52,14 @@ public final class JustificationSync {
   void cameWithBlocks(Peer peer, List<Blocks.Item> items) {
     long setId = -1;
     long takenNumber = Long.MIN_VALUE;
-    for (Blocks.Item item : items) {
+    for (int i = 0; i < items.size(); i++) {
+      Blocks.Item item = items.get(i);
       Header header = item.header();
       if (header.number() <= context.finalizedNumber()) {
         continue;
       }
       if (!consensus.statusOf(header.hash()).isPlaced()) {
+        offerFirst(peer, items.subList(i, items.size()));
         return;
       }
       boolean isDue = header.announcement() != null || header.number() >= takenNumber + STRIDE;
@@ -69,6 +71,18 @@ public final class JustificationSync {
       if (setId >= 0 && header.announcement() != null) {
         setId++;
       }
+    }
+  }
+
+  /** A quorum may have finalized a chain whose first header this node refuses (D3). */
+  private void offerFirst(Peer peer, List<Blocks.Item> unplaced) {
+    if (consensus.areChildrenInCurrentSet(unplaced.getFirst().header().parentHash())) {
+      unplaced.stream()
+          .filter(item -> item.justification() != null || item.header().announcement() != null)
+          .findFirst()
+          .filter(item -> item.header().number() <= peer.status().finalized().number())
+          .map(Blocks.Item::justification)
+          .ifPresent(justification -> queue.offer(peer.id, currentSetId(), justification));
     }
   }
 

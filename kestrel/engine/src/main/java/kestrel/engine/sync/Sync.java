@@ -2,6 +2,7 @@ package kestrel.engine.sync;
 
 import java.util.List;
 import kestrel.engine.api.BlockStatus;
+import kestrel.engine.forkchoice.Expiry;
 import kestrel.engine.gossip.RecentTransactions;
 import kestrel.engine.peers.Favourites;
 import kestrel.engine.peers.Peer;
@@ -25,6 +26,7 @@ public final class Sync {
   public final BlockAnnouncer announcer;
   public final Favourites entrySources;
   public final JustificationSync justifications;
+  private final CheckpointSync checkpoint;
   private final HeaderSync headers;
   private final BodyRebuilder rebuilder;
   private final BlockFetch fetch;
@@ -35,6 +37,7 @@ public final class Sync {
     this.requests = new PendingRequests(context);
     this.intake = new BlockIntake(context);
     this.justifications = new JustificationSync(context, requests, timer);
+    this.checkpoint = new CheckpointSync(context, requests, timer);
     this.headers = new HeaderSync(context, requests, intake, justifications, timer);
     this.entrySources = new Favourites(context, 1, 1);
     this.rebuilder = new BodyRebuilder(context, requests, intake, recent, entrySources);
@@ -45,7 +48,7 @@ public final class Sync {
   public void receive(Peer peer, Announce announce) {
     Header header = announce.header();
     peer.knownBlocks.add(header.hash());
-    if (header.number() <= context.finalizedNumber()) {
+    if (header.number() <= context.finalizedNumber() || !canFinalize()) {
       return;
     }
     if (context.consensus.statusOf(header.hash()) == BlockStatus.UNKNOWN) {
@@ -79,10 +82,19 @@ public final class Sync {
       return;
     }
     timer.after(context.slots(1));
-    intake.takeInEarlyBlocks();
-    justifications.advance();
-    headers.advance();
-    fetch.advance(justifications.provedNumber());
+    checkpoint.advance();
+    if (canFinalize()) {
+      intake.takeInEarlyBlocks();
+      justifications.advance();
+      headers.advance();
+      fetch.advance(justifications.provedNumber());
+    }
     context.settle();
+  }
+
+  /** F12: blocks that can never be finalized would only fill the disk. */
+  private boolean canFinalize() {
+    Expiry.Standing standing = context.consensus.expiry().standing();
+    return standing == Expiry.Standing.TRUSTED || standing == Expiry.Standing.ON_THE_WAY;
   }
 }

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** B7: asks for a block when it is a key's turn, and seals it if it is still wanted when built. */
 public final class BlockAuthor {
+  /** Every block above F keeps its state and body on disk, however long finality stalls. */
+  private static final int MAX_FILLED_ABOVE_FINALIZED = 1024;
+
   private final Header genesis;
   private final BlockTree tree;
   private final AuthorTurns turns;
@@ -87,8 +90,10 @@ public final class BlockAuthor {
     return building != null;
   }
 
-  public int maxTransactions() {
-    return maxTransactions;
+  /** How many transactions a child of this block may be given. */
+  public int transactionsAfter(LiveBlock parent) {
+    long aboveFinalized = parent.number() + 1 - tree.finalized().number();
+    return aboveFinalized > MAX_FILLED_ABOVE_FINALIZED ? 0 : maxTransactions;
   }
 
   /** When an author may next begin, in this slot or the next. */
@@ -120,7 +125,7 @@ public final class BlockAuthor {
                 slot,
                 next.rank(),
                 next.author(),
-                maxTransactions,
+                transactionsAfter(head),
                 Effect.Build.Source.WHOLE_POOL);
         if (build.equals(failed) || !isOpen(slot)) {
           return false;

@@ -46,7 +46,7 @@ class AuthoringTest {
 
     story.at(story.now + 1);
     assertThat(author.isBuilding()).isTrue();
-    assertThat(author.maxTransactions()).isEqualTo(10);
+    assertThat(author.transactionsAfter(story.parts.tree().head())).isEqualTo(10);
     assertThat(story.effects(Effect.Build.class))
         .map(Effect.Build::maxTransactions)
         .containsExactly(10);

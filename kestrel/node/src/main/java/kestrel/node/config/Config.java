@@ -9,6 +9,7 @@ import java.util.Objects;
 import kestrel.chain.Blockchain;
 import kestrel.crypto.Key;
 import kestrel.protocol.OperatorError;
+import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.protocol.wire.Address;
 import kestrel.rpc.json.RpcAccess;
 import kestrel.rpc.json.RpcLimits;
@@ -27,6 +28,7 @@ public record Config(
     String name,
     Path genesis,
     Path data,
+    @Nullable OperatorCheckpoint checkpoint,
     Network network,
     Rpc rpc,
     Address http,
@@ -240,6 +242,7 @@ public record Config(
         root.text("name", "node"),
         root.path("genesis"),
         data,
+        checkpoint(root),
         Network.from(root.table("network")),
         Rpc.from(root.table("rpc")),
         root.table("http").address("listen", "127.0.0.1:9615"),
@@ -249,6 +252,15 @@ public record Config(
         Storage.from(root.table("storage")),
         poolLimits(root.table("pool")),
         root.number("threads", Runtime.getRuntime().availableProcessors(), 1, 1_024));
+  }
+
+  private static @Nullable OperatorCheckpoint checkpoint(TomlTable root) {
+    String text = root.text("checkpoint", "");
+    return text.isEmpty()
+        ? null
+        : OperatorCheckpoint.parse(text)
+            .orElseThrow(() ->
+                root.wrong("checkpoint", "must be as kestrel checkpoint prints it: SET:HASH:SLOT"));
   }
 
   private static PoolLimits poolLimits(TomlTable table) {

@@ -19,6 +19,15 @@ public enum Condition {
   DISPUTE(
       true,
       "This node and its partner disagree, so one client has a bug. If finality has stopped, choose one with kestrel signer --choose."),
+  EXPIRED(
+      false,
+      "This node's last finalized block is older than the lock, so its validators could forge a chain. Check the clock. Then set checkpoint to what kestrel checkpoint prints on a node that you trust, and restart. See docs/operating.md."),
+  WRONG_CHECKPOINT(
+      false,
+      "The checkpoint is not on this node's chain, or is older than the sets that it keeps. Compare it with a fresh one from another node that you trust."),
+  SEEKING_CHECKPOINT(
+      false,
+      "This node is fetching the headers below its checkpoint. If this lasts, no peer has them all: add an archive node to network.boot_nodes, or stop it and run kestrel join."),
   MUST_JOIN(
       false,
       "Its peers have pruned the blocks that this node needs. Add an archive node to network.boot_nodes. Or, unless this node is itself an archive, stop it and run kestrel join."),

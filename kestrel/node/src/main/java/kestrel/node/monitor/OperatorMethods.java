@@ -19,6 +19,7 @@ import kestrel.node.service.ShadowRecord;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.RpcError;
 import kestrel.sandbox.WasmModule;
@@ -41,6 +42,7 @@ public record OperatorMethods(
       String advice,
       Participation.Report participation,
       boolean caughtUp,
+      boolean expired,
       Summary head,
       Summary finalized,
       long set,
@@ -101,12 +103,12 @@ public record OperatorMethods(
    */
   private String checkpointOf(Checkpoint finalized) {
     Header start = requireNonNull(chain.store().blocks().endOfSet(finalized.setId() - 1));
-    String expiry =
+    long endSlot =
         chain
             .stakeRules(finalized.header())
-            .map(rules -> ":" + rules.lockEnd(finalized.header().slot()))
-            .orElse(":never");
-    return finalized.setId() + ":" + start.hash() + expiry;
+            .map(rules -> rules.lockEnd(finalized.header().slot()))
+            .orElse(OperatorCheckpoint.NEVER);
+    return new OperatorCheckpoint(finalized.setId(), start.hash(), endSlot).toString();
   }
 
   private Rehearsed rehearse(Hash hash, byte[] code) {
@@ -164,6 +166,7 @@ public record OperatorMethods(
         moment.condition().advice(),
         moment.participation(),
         chain.isCaughtUp(now),
+        now.expired(),
         new Summary(now.head()),
         new Summary(now.finalized().header()),
         now.position().setId(),

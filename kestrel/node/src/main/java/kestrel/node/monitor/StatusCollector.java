@@ -14,6 +14,7 @@ import kestrel.engine.api.Event;
 import kestrel.engine.api.PeerSummary;
 import kestrel.engine.consensus.Consensus;
 import kestrel.engine.consensus.ConsensusStatus;
+import kestrel.engine.forkchoice.Expiry;
 import kestrel.engine.validator.KeyState;
 import kestrel.node.config.Config;
 import kestrel.node.loop.Clock;
@@ -153,6 +154,9 @@ public record StatusCollector(
     if (pair() instanceof PairReport pair && pair.dispute() != null) {
       return Condition.DISPUTE;
     }
+    if (conditionOf(status.expiry()) instanceof Condition expired) {
+      return expired;
+    }
     if (warnings.mustJoin()) {
       return Condition.MUST_JOIN;
     }
@@ -181,6 +185,15 @@ public record StatusCollector(
     }
     boolean someAreMissing = votes.voted() > 0 && votes.voted() < status.finalized().set().size();
     return someAreMissing && votes.spare() == 0 ? Condition.NO_MARGIN : Condition.HEALTHY;
+  }
+
+  private static @Nullable Condition conditionOf(Expiry.Standing expiry) {
+    return switch (expiry) {
+      case NEEDS_CHECKPOINT -> Condition.EXPIRED;
+      case WRONG_CHECKPOINT -> Condition.WRONG_CHECKPOINT;
+      case SEEKING_CHECKPOINT -> Condition.SEEKING_CHECKPOINT;
+      case TRUSTED, ON_THE_WAY -> null;
+    };
   }
 
   private static Condition causeOfStall(Header finalized, List<PeerSummary> peers) {

@@ -59,14 +59,20 @@ public final class Warnings {
               status.satOutMillis(),
               jumps));
       status.keys().forEach(this::note);
-      noteGap(status, PeerSummary.mostCredible(engine.peers()));
+      noteGap(status, engine.consensus().awaitedNumber(), PeerSummary.mostCredible(engine.peers()));
       note(conditionOf.apply(status));
     }
   }
 
-  private void noteGap(ConsensusStatus status, List<PeerSummary> peers) {
+  private void noteGap(ConsensusStatus status, long awaitedNumber, List<PeerSummary> peers) {
     List<Long> finalized = peers.stream().map(peer -> peer.status().finalized().number()).toList();
-    mustJoin = gap.isUnbridgeable(status.head().number(), finalized, lookedMillis);
+    HistoryGap.Progress progress =
+        new HistoryGap.Progress(
+            status.finalized().header().number(),
+            status.head().number(),
+            status.head().slot(),
+            awaitedNumber);
+    mustJoin = gap.isUnbridgeable(progress, finalized, status.slot(), lookedMillis);
   }
 
   private void noteMove(long offsetMillis) {

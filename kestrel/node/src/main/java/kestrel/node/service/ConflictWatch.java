@@ -87,7 +87,12 @@ public final class ConflictWatch {
       }
       default -> {}
     }
-    if (!isLooking && Math.abs(nowMillis - lookedMillis) >= store.genesis().params().slotMillis()) {
+    if (consensus.expiry().hasExpired()) {
+      // Whoever has the old keys could sign all of this (F12).
+      ahead.clear();
+      shown.clear();
+    } else if (!isLooking
+        && Math.abs(nowMillis - lookedMillis) >= store.genesis().params().slotMillis()) {
       lookedMillis = nowMillis;
       look(consensus);
     }

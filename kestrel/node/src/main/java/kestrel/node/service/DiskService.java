@@ -103,7 +103,7 @@ public record DiskService(
       for (Header header : finalize.chain()) {
         chain.times().note(header.hash(), Moment.FINALIZED, clock.wallMillis());
       }
-      events.accept(new Event.Finalized());
+      events.accept(new Event.Finalized(chain.stakeRules(last).orElse(null)));
       logFinality(finalize);
     });
   }

@@ -20,6 +20,9 @@ public record Divergence(
     long setId)
     implements Encodable {
 
+  /** The rule for a block that was never executed, since its header does not pass (B3). */
+  static final String HEADER = "header";
+
   /** R1's form, and the report's path if it could be written. */
   public record Summary(
       String hash,

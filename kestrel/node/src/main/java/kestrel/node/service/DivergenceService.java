@@ -19,7 +19,9 @@ import kestrel.execution.Verdict;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
 import kestrel.protocol.LocalFault;
+import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.BlockFault;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.Encodable;
@@ -80,6 +82,23 @@ public final class DivergenceService {
     threads.executor(NodeThread.IMPORT).execute(() -> confirm(diverged));
   }
 
+  public void record(Effect.DivergedOnHeader diverged) {
+    threads.executor(NodeThread.IMPORT).execute(() -> confirm(diverged));
+  }
+
+  private void confirm(Effect.DivergedOnHeader diverged) {
+    Divergence found =
+        new Divergence(
+            diverged.failed(),
+            Divergence.HEADER,
+            null,
+            diverged.justification(),
+            diverged.signedBySetId());
+    chain.store().blocks().put(diverged.parent());
+    chain.store().saveDivergence(found.encode());
+    reportHeader(found);
+  }
+
   private void confirm(Effect.Diverged diverged) {
     Verdict.Rejected verdict = rejectionOf(diverged.rejected());
     if (verdict == null) {
@@ -105,7 +124,12 @@ public final class DivergenceService {
       return false;
     }
     Divergence earlier = Divergence.decode(saved);
-    if (rejectionOf(earlier.rejected()) != null) {
+    boolean isOfHeader = earlier.rule().equals(Divergence.HEADER);
+    if (isOfHeader && faultOf(earlier.rejected()) != null) {
+      reportHeader(earlier);
+      return true;
+    }
+    if (!isOfHeader && rejectionOf(earlier.rejected()) != null) {
       report(earlier);
       return true;
     }
@@ -196,6 +220,41 @@ public final class DivergenceService {
     return null;
   }
 
+  /** B3. No change block lies between F and this header, so the current set authors it. */
+  private @Nullable BlockFault faultOf(Header header) {
+    return AuthorSchedule.faultOf(
+        chain.store().genesis(), chain.checkpoint().set(), parentOf(header), header);
+  }
+
+  private Header parentOf(Header header) {
+    return requireNonNull(
+        chain.store().blocks().header(header.parentHash()), "a block of the divergence is lost");
+  }
+
+  /** There is no execution to explain, so the report holds the two headers and the proof. */
+  private void reportHeader(Divergence found) {
+    Header header = found.rejected();
+    String fault = String.valueOf(faultOf(header));
+    ObjectNode json = Json.object().put("hash", header.hash().toString());
+    json.put("number", header.number()).put("rule", found.rule()).put("fault", fault);
+    json.put("header", Hex.encode(header.encode()));
+    json.put("parent", Hex.encode(parentOf(header).encode())).put("set_id", found.setId());
+    json.put("justification", Hex.encode(found.justification().encode()));
+    Path file = reportFile(header).toAbsolutePath();
+    save(file, Json.pretty(json));
+    summary = found.summary(Files.exists(file) ? file : null);
+    log.error(
+        "DIVERGED: a quorum finalized {}, but its header does not pass: {}. This node imports and"
+            + " signs nothing more, and answers for its finalized chain. The proof is in {}",
+        header,
+        fault,
+        file);
+  }
+
+  private Path reportFile(Header header) {
+    return evidenceFolder.resolve("divergence-" + header.hash().brief() + ".json");
+  }
+
   private void report(Divergence found) {
     Path file = writeReport(found);
     summary = found.summary(file);
@@ -215,7 +274,7 @@ public final class DivergenceService {
   /** The node has stopped whether or not this succeeds, and the next start tries it again. */
   private @Nullable Path writeReport(Divergence found) {
     Header header = found.rejected();
-    Path file = evidenceFolder.resolve("divergence-" + header.hash().brief() + ".json");
+    Path file = reportFile(header);
     try {
       if (!Files.exists(file)) {
         Block block = requireNonNull(chain.blocks().block(header.hash()));

@@ -63,7 +63,9 @@ public record HeadPublisher(ChainView view, HighestFinalized highest, List<Runna
     return new ChainHead(
         consensus.head(),
         consensus.checkpoint().header(),
-        consensus.isCaughtUp() && highest.isReachedBy(consensus.checkpoint().header()),
+        consensus.isCaughtUp()
+            && !consensus.expiry().hasExpired()
+            && highest.isReachedBy(consensus.checkpoint().header()),
         consensus.isDiverged());
   }
 

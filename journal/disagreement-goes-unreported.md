@@ -1,0 +1,15 @@
+# `disagreement-goes-unreported`: a quorum finalized a block that Kestrel refused, and Kestrel went on
+
+**How it showed.** Three of four keys finalized a block with one transaction too many, or with the wrong author. Kestrel asked for it for ever, and sealed a fork of its own.
+
+**Cause.** Only execution could reject a block. A body over the limits counted as missing, and a header that failed B3 was discarded, so that its justification marked nothing.
+
+**Fix.** Spec D3. A body over the limits is taken if more than f members back its block, and execution then rejects it by `limits`. That also raises D2's alarm when there is no quorum.
+A valid justification whose target is not live is remembered. If a header on its chain fails B3, the node diverges by the rule `header`, writes a report, and checks that header again at each start.
+The headers above such a one never connect, so once any has failed the node also takes the next justification from the same answer, and fetches its chain from the top down.
+
+**Cost.** A stranger's bad header can make a node that is catching up fetch some headers twice.
+
+**Not covered.** A finalized block that does not decode, or fits in no message, is never seen, so the node only falls behind. Votes short of a quorum for a header that fails B3 raise no alarm.
+
+**Tests.** `CatchingUpTest.aBodyOverTheLimitsIsExecutedOnlyIfAQuorumHasFinalizedIt` and `aFinalizedHeaderThatDoesNotPassIsADivergenceHoweverDeepItLies`; `TrustTest.aDivergenceOnAHeaderIsReportedAndOutlastsARestart`.

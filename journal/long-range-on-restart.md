@@ -1,0 +1,16 @@
+# `long-range-on-restart`: a node that had been away finalized a chain forged with old keys
+
+**How it showed.** A validator rotated its key, and the old key's lock ran out. A stranger with that key called a Kestrel and an Ordo as they started on their old disks. Both finalized its chain, and said that they were healthy.
+
+**Cause.** Only `join` looked at the lock. `run` took any justification of its current set, however old F was.
+
+**Fix.** Spec F12 and F13. `Expiry` compares F's slot plus the lock in F's own state with the later of the wall clock and the local clock, before every rule.
+While F has expired the node marks, signs, fetches and answers nothing, raises no alarm on the old set's word, and its condition is `expired`.
+The setting `checkpoint` lifts that until a slot that it names. If its block is above F, `CheckpointSync` first fetches the headers down to F by hash, and only blocks among them can be marked.
+So a forged block is never final, even for a moment. One hash in 128 is remembered, and each change block's.
+
+**Cost.** An empty disk on a chain older than the lock needs an operator's word. So does every node after a stall or an outage that long, and no cure avoids that, since a forger can show one node just that world.
+A wall clock that is a lock too fast pauses its node. One that is set back by as much defeats the rule. The way down is not saved, so a restart fetches those headers again.
+The lab's default lock is now a full network's, and runs that need a short one give their nodes a lasting checkpoint at genesis.
+
+**Tests.** `ExpiryTest`, `TrustTest`, and `CatchingUpTest.anExpiredNodeFinalizesOnlyWhatLeadsToItsCheckpoint`, in which the forger's chain is the longer and comes first. The simulator has no lock.

@@ -1,0 +1,69 @@
+package kestrel.engine.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.EngineLimits;
+import kestrel.protocol.block.Header;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** F10 and B7: what a node holds and builds while finality stands still. */
+class LongStallTest {
+  private static final int BUDGET_BYTES = 20_000;
+
+  @Test
+  void aMembersBareHeadersStayWithinTheBudgetAndDisplaceNobodyElses() {
+    Story story = new Story(new EngineLimits(BUDGET_BYTES, 4, 4), 4);
+    story.atSlot(2000);
+    Header honest = story.headerOnly(story.block(story.genesis, story.slotWhere(1, 0, 0)));
+    story.echoFromNowOn(100);
+    List<Header> bare = new ArrayList<>();
+    for (long slot = story.slotWhere(0, 0, 0); slot < 2000; slot = story.slotWhere(0, 0, slot)) {
+      bare.add(story.block(story.genesis, slot));
+    }
+    story.prevote(bare.getFirst(), 3);
+
+    bare.forEach(story::headerOnly);
+
+    List<Header> held = story.node.liveAndDeadHeaders();
+    assertThat(held.stream().mapToLong(Header::size).sum()).isLessThan(4 * BUDGET_BYTES);
+    assertThat(held).contains(honest, bare.getFirst());
+
+    Header dropped = bare.get(1);
+    assertThat(held).doesNotContain(dropped);
+    story.finalizeBy(story.valid(dropped), 0, 1, 2);
+    assertThat(story.finalized()).isEqualTo(dropped);
+  }
+
+  @Test
+  void aLongChainOfBareHeadersLosesItsTopAndKeepsWhatIsExecutedNext() {
+    Story story = new Story(new EngineLimits(BUDGET_BYTES, 4, 4), 4);
+    story.atSlot(2000);
+    story.echoFromNowOn(100);
+    Header first = story.headerOnly(story.block(story.genesis, 1));
+    for (Header tip = first; tip.number() < 100; ) {
+      tip = story.headerOnly(story.block(tip, tip.slot() + 1));
+    }
+
+    assertThat(story.node.liveAndDeadHeaders()).hasSizeLessThan(50).contains(first);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1023, true", "1024, false"})
+  void anAuthorFillsNoBlockThatIsMoreThan1024AboveF(int headNumber, boolean isFilled) {
+    Story story = new Story(4, 0);
+    story.slowDown(effect -> effect instanceof Effect.Build);
+    story.chainOn(story.genesis, headNumber);
+
+    story.atSlot(story.slotWhere(0, 0, 1100));
+    story.beat(1, 2, 3);
+    story.at(story.now + 3 * Story.T);
+
+    assertThat(story.effects(Effect.Build.class).getLast().maxTransactions() > 0)
+        .isEqualTo(isFilled);
+  }
+}

@@ -1,0 +1,94 @@
+package kestrel.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import kestrel.crypto.Signature;
+import kestrel.engine.api.Effect;
+import kestrel.node.monitor.Condition;
+import kestrel.node.service.DivergenceService;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.stake.StakeRules;
+import kestrel.protocol.vote.Justification;
+import kestrel.trie.KeyValue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** F12, F13 and D3: a whole node that cannot take a quorum's word, and what it says. */
+class TrustTest {
+  private static final int LOCK_SLOTS = 30;
+  private static final int CATCHING_UP = 4001;
+
+  @TempDir Path folder;
+
+  @Test
+  void aNodeThatWasCutOffForLongerThanTheLockStopsAnsweringAndSaysWhy() throws IOException {
+    try (TestNetwork network = withLock()) {
+      network.start(0);
+      TestNode node = network.start();
+      network.runUntil(() -> node.durable().number() == 2);
+
+      node.wires().cut();
+      network.runSlots(LOCK_SLOTS + 1);
+      node.heal();
+      network.runSlots(20);
+
+      assertThat(node.durable().number()).isEqualTo(2);
+      assertThat(node.overview().condition()).isEqualTo(Condition.EXPIRED);
+      assertThat(node.rpc().call("tessera_status").get("expired").asBoolean()).isTrue();
+      assertThat(node.rpc().errorOf("chain_getFinalizedHead")).isEqualTo(CATCHING_UP);
+    }
+  }
+
+  @Test
+  void anEmptyDiskOnAnOldChainCatchesUpOnlyWithACheckpoint() throws IOException {
+    try (TestNetwork network = withLock()) {
+      TestNode validator = network.start(0);
+      network.runSlots(LOCK_SLOTS + 5);
+      String checkpoint = validator.rpc().call("tessera_status").get("checkpoint").asString();
+
+      TestNode unwary = network.start();
+      TestNode told = network.start(Map.of("checkpoint", checkpoint));
+      network.runUntil(() -> told.overview().condition() == Condition.HEALTHY);
+
+      assertThat(unwary.durable()).isEqualTo(network.genesis);
+      assertThat(unwary.overview().condition()).isEqualTo(Condition.EXPIRED);
+    }
+  }
+
+  @Test
+  void aDivergenceOnAHeaderIsReportedAndOutlastsARestart() throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 1)) {
+      TestNode validator = network.start(0);
+      network.runUntil(() -> validator.durable().number() == 1);
+      Header parent = validator.durable();
+      network.runUntil(() -> validator.durable().number() == 2);
+      Header failed = validator.durable().unsealed().seal(Signature.fromBytes(new byte[64]));
+      TestNode node = network.add(Map.of());
+      node.start();
+
+      new DivergenceService(node.chain(), node.config.data(), node.threads())
+          .record(
+              new Effect.DivergedOnHeader(
+                  failed, parent, new Justification(1, failed.id(), List.of(), List.of()), 0));
+      node.threads().runAll();
+      node.kill();
+      node.start();
+      network.runSlots(2);
+
+      assertThat(node.overview().condition()).isEqualTo(Condition.DIVERGED);
+      var divergence = node.rpc().call("tessera_status").get("divergence");
+      assertThat(divergence.get("rule").asString()).isEqualTo("header");
+      assertThat(Path.of(divergence.get("report").asString())).content().contains("parent");
+    }
+  }
+
+  private TestNetwork withLock() throws IOException {
+    KeyValue rules = new KeyValue(StakeRules.KEY, new StakeRules(0, LOCK_SLOTS).encode());
+    List<KeyValue> state = TestNetwork.scribesState();
+    return new TestNetwork(folder, 1, List.of(state.getFirst(), rules, state.getLast()));
+  }
+}
