@@ -27,4 +27,9 @@ export class Recent<V> {
     this.young.set(key, value);
     return value;
   }
+
+  delete(key: string): void {
+    this.young.delete(key);
+    this.old.delete(key);
+  }
 }

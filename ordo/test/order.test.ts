@@ -12,7 +12,7 @@ import type { Position } from "../src/consensus/set.js";
 import { SigningLog } from "../src/signing/log.js";
 import { REPOSITORY } from "./process.js";
 
-const SCRIPTS = ["clocks", "finality", "forks", "restarts", "turns"]
+const SCRIPTS = ["clocks", "expiry", "finality", "forks", "restarts", "turns"]
   .flatMap((name) =>
     readFileSync(join(REPOSITORY, `spec/vectors/${name}.jsonl`), "utf8").split("\n"),
   )

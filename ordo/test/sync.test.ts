@@ -47,7 +47,7 @@ function syncing(headers: Header[], head: Header, answer: (it: Message<"getBlock
     },
     ...{ justifications: [], announced: [], credit: 0, room: 16, noteMiss() {} },
   };
-  const node = { consensus, tree, blocks: { isFinal: () => true }, wake() {} };
+  const node = { consensus, tree, blocks: { isFinal: () => true, trim() {} }, wake() {} };
   const sync = new Sync(node as unknown as Node, new Set([peer as unknown as Peer]));
   const passUntil = (what: string, isDone: () => boolean) =>
     until(what, () => {

@@ -54,7 +54,7 @@ function naming({ hash: head, number: headNumber }: Header, asked: unknown[]): P
 }
 
 function pass(consensus: Consensus, peers: Peer[]): void {
-  const node = { consensus, tree: consensus.tree, blocks: { isFinal: () => true } };
+  const node = { consensus, tree: consensus.tree, blocks: { isFinal: () => true, trim() {} } };
   new Sync(node as unknown as Node, new Set(peers)).pass();
 }
 

@@ -39,6 +39,12 @@ export function periodIn(state: Trie): number | undefined {
   return terms?.length === 12 ? terms.readUInt32LE() : undefined;
 }
 
+/** In slots. Undefined if the state has no stake. */
+export function lockIn(state: Trie): number | undefined {
+  const terms = state.get(Buffer.from(":stake"));
+  return terms?.length === 12 ? Number(terms.readBigUInt64LE(4)) : undefined;
+}
+
 /** What an author signs for its draw, if any: for this slot's secret, then for the one to reveal. */
 export function drawMessages(state: Trie, genesisHash: Hash, slot: number, author: Key): Buffer[] {
   if (periodIn(state) === undefined) return [];

@@ -124,6 +124,14 @@ export class ChainStore {
     this.write(Body, `body/${hash}`, body);
   }
 
+  /** Unless it was once found valid. */
+  forget(hash: Hash): void {
+    if (this.database.get(`valid/${hash}`)) return;
+    for (const part of ["header", "body"]) this.database.delete(`${part}/${hash}`);
+    this.headers.delete(hash);
+    this.bodies.delete(hash);
+  }
+
   putValid({ header, body }: Block, entries: Update["entries"]): void {
     const { hash: change } = header.announcement ? header : this.lastChange(header.parentHash);
     entries.forEach((entry, hash) =>

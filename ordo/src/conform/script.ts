@@ -1,10 +1,11 @@
 /** The op `script` (C5, C6): the node's own state machine, with no disk and no execution. */
 
-import { Challenge, EMPTY_BODY_ROOT, Header } from "../codec/block.js";
+import { Challenge, EMPTY_BODY_ROOT, Header, type Hash } from "../codec/block.js";
 import { decode, encode, fromHex, toHex, tryDecode, type Codec, type Hex } from "../codec/scale.js";
 import { Heartbeat, Justification, Vote } from "../codec/votes.js";
 import { Consensus, emptyChain, toSave, type Duty } from "../consensus/consensus.js";
 import type { SavedChain, SavedRounds } from "../consensus/consensus.js";
+import { parseCheckpoint } from "../consensus/expiry.js";
 import { fire, type Effect } from "../consensus/rules.js";
 import type { Status } from "../consensus/tree.js";
 import { KeyPair } from "../crypto.js";
@@ -26,6 +27,8 @@ export interface Script {
   logs?: LogJson[];
   auto_resume?: boolean;
   launch?: boolean;
+  lock?: number;
+  checkpoint?: string;
   challenge: Hex;
   now: number;
   steps: Step[];
@@ -43,6 +46,8 @@ class ScriptedNode {
   private readonly genesis: Header;
   private node: Consensus;
   private savedRounds?: SavedRounds;
+  /** Every block that is final in the chain database. */
+  private final = new Set<Hash>();
   private wall = 0;
 
   constructor(
@@ -104,10 +109,17 @@ class ScriptedNode {
       if (this.script.auto_resume === false) log.trusted = false;
       return new Signer(pair, log);
     });
+    if (chain.finalized.number === 0) this.final = new Set([this.genesis.hash]);
+    const { lock, checkpoint } = this.script;
     const start = {
       wallMillis: this.wall,
       challenge: decode(Challenge, fromHex(challenge)),
       isLaunch,
+      trust: {
+        lockOf: () => lock,
+        isFinal: (hash: Hash) => this.final.has(hash),
+        checkpoint: checkpoint == null ? undefined : parseCheckpoint(checkpoint),
+      },
     };
     return new Consensus(this.genesis, chain, signers, start, this.savedRounds);
   }
@@ -118,6 +130,9 @@ class ScriptedNode {
     for (const effect of fire(node)) {
       this.observe(node, effect);
       if (effect.type === "build") effect.duty.built = emptyBlock(effect.duty);
+      if (effect.type === "saveFinalized") {
+        for (const { header } of effect.block.chain()) this.final.add(header.hash);
+      }
       if (effect.type === "sealed") signed.push({ header: toHex(effect.header.bytes) });
       if (effect.type === "voted") signed.push({ vote: toHex(encode(Vote, effect.vote)) });
       if (effect.type === "beat") {

@@ -82,6 +82,11 @@ export class Clock {
     return this.slots.at(this.now);
   }
 
+  /** F12: the wall clock counts too, since a suspended machine's timer stands still. */
+  get latestSlot(): number {
+    return this.slots.at(Math.max(this.wall, this.local));
+  }
+
   get millisIntoSlot(): number {
     return this.now - this.slots.start(this.slot);
   }

@@ -9,6 +9,7 @@ import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
 import { verify } from "../crypto.js";
 import type { Signer } from "../signing/signer.js";
 import { Clock } from "./clock.js";
+import { Expiry, type Trust } from "./expiry.js";
 import { Heartbeats } from "./heartbeats.js";
 import { isValidJustification } from "./justification.js";
 import { Rounds } from "./rounds.js";
@@ -22,6 +23,8 @@ export interface Start {
   wallMillis: number;
   challenge: Challenge;
   isLaunch: boolean;
+  /** Without it, F never expires. */
+  trust?: Trust;
 }
 
 /** What a node finds in its chain database when it starts. */
@@ -73,6 +76,7 @@ export class Consensus {
   challenge: Challenge;
   readonly turns: Turns;
   readonly tree: BlockTree;
+  readonly expiry: Expiry;
   /** In ascending key order. */
   signers: Signer[];
   readonly heartbeats: Heartbeats;
@@ -93,6 +97,8 @@ export class Consensus {
   /** It was caught up by a launch, so its challenge need never be echoed. */
   private isLaunched = false;
   diverged = false;
+  /** D3: a justification covers this block, whose header does not pass. */
+  failure?: { rejected: TreeBlock; justification: Justification };
   /** A log has changed, and must be durable before anything else happens. */
   logsChanged = false;
 
@@ -109,6 +115,7 @@ export class Consensus {
     this.signers = signers.toSorted(byKey);
     this.turns = new Turns(this.clock, () => this.set.t);
     this.tree = new BlockTree(genesis, this.clock, this.turns, chain.finalized, chain.set.keys);
+    this.expiry = new Expiry(this.clock, this.tree, start.trust);
     if (chain.highSlot) this.clock.resumeAt(chain.highSlot);
     this.rounds = new Rounds(this.tree, chain.set, 1);
     this.justifications = chain.justifications;
@@ -163,6 +170,11 @@ export class Consensus {
     return this.rounds.set;
   }
 
+  /** The marks that rules 3 and 4 act on (F12). */
+  get marked(): TreeBlock[] {
+    return [...this.tree.marks.keys()].filter((block) => this.expiry.allows(block));
+  }
+
   get position(): Position {
     return { setId: this.set.id, round: this.rounds.current };
   }
@@ -171,9 +183,9 @@ export class Consensus {
     return this.clock.slot;
   }
 
-  /** S9 */
+  /** S9, F12 */
   get answersClients(): boolean {
-    return this.caughtUp;
+    return this.caughtUp && !this.expiry.hasExpired;
   }
 
   get isStalled(): boolean {
@@ -236,6 +248,7 @@ export class Consensus {
   takeJustification(justification: Justification): boolean {
     const target = this.tree.live.get(justification.targetHash);
     if (!target || target.changeBelow || this.tree.marks.has(target)) return true;
+    if (!this.expiry.allows(target)) return true;
     if (target.header.number !== justification.targetNumber) return false;
     const isForeign = ({ seed }: Header) => seed?.genesisHash !== this.genesis.hash;
     if (target.header.seed && justification.ancestry.some(isForeign)) return true;

@@ -45,12 +45,12 @@ const LED_ALONE_SLOTS = 16;
 const MAX_ECHOED = 2000;
 
 const FIRED: Firing = [];
-const FINALITY: Rule[] = [mark, diverge, finalize, jump];
+/** Rules 1 to 4. No other fires while F has expired (F12). */
+const FINALITY: Rule[] = [contest, confirm, mark, diverge, finalize];
 const COMING_BACK: Rule[] = [rejoin, beat, resume];
 const RULES = [
-  contest,
-  confirm,
   ...FINALITY,
+  jump,
   ...COMING_BACK,
   author,
   wake,
@@ -70,7 +70,7 @@ export function* fire(node: Consensus): Generator<Effect> {
     node.tree.keepTime();
     if (node.heartbeats.keepTime()) continue;
     let firing: Firing | undefined;
-    for (const rule of RULES) firing ??= rule(node);
+    for (const rule of node.expiry.hasExpired ? FINALITY : RULES) firing ??= rule(node);
     if (!firing) return;
     yield* firing;
   }
@@ -105,7 +105,7 @@ function mark(node: Consensus): Firing | undefined {
   if (tree.marks.size > marks) return FIRED;
   for (const round of rounds.held) {
     const decision = rounds.poll(round, PRECOMMIT).bestDecidedBy(rounds.set.t);
-    if (decision && !tree.marks.has(decision.block)) {
+    if (decision && !tree.marks.has(decision.block) && node.expiry.allows(decision.block)) {
       tree.marks.set(decision.block, justify(tree, round, rounds.set.t, decision));
       return FIRED;
     }
@@ -113,7 +113,12 @@ function mark(node: Consensus): Firing | undefined {
 }
 
 function diverge(node: Consensus): Firing | undefined {
-  for (const [block, justification] of node.tree.marks) {
+  if (node.failure && !node.expiry.hasExpired) {
+    node.diverged = true;
+    return [{ type: "diverged", ...node.failure }];
+  }
+  for (const block of node.marked) {
+    const justification = node.tree.marks.get(block)!;
     const rejected = block.firstNotValid;
     if (rejected?.status === "rejected") {
       node.diverged = true;
@@ -123,7 +128,7 @@ function diverge(node: Consensus): Firing | undefined {
 }
 
 function finalize(node: Consensus): Firing | undefined {
-  const block = node.tree.best(node.tree.marks.keys(), ({ status }) => status === "valid");
+  const block = node.tree.best(node.marked, ({ status }) => status === "valid");
   return block && moveFinalized(node, block);
 }
 

@@ -49,6 +49,8 @@ export class TreeBlock {
   /** F10: either makes its body needed, whatever its author has done. */
   isBacked = false;
   hasHadTurn = false;
+  /** It is in the saved rounds, and so is never dropped (S3.2). */
+  isSaved = false;
 
   constructor(readonly header: Header) {}
 
@@ -94,6 +96,8 @@ export class BlockTree {
   readonly marks = new Map<TreeBlock, Justification>();
   /** Grows whenever a vote might come to stand for another block. */
   version = 0;
+  /** How many headers have been discarded because they do not pass (D3). */
+  failures = 0;
   /** A running node may discard a header that passes, and fetch it again if it matters (N4). */
   admits = (_block: TreeBlock, _parent: TreeBlock) => true;
   /** What came from the node's own disks. It is not fresh (S2), and is never dropped (S3.2). */
@@ -217,6 +221,21 @@ export class BlockTree {
       if (isSpare(hash) && this.dead.delete(hash)) this.version++;
   }
 
+  /** F10: drops these live blocks, none of them valid, with their descendants. Returns all that went. */
+  drop(blocks: TreeBlock[]): Set<TreeBlock> {
+    const dropped = new Set(blocks);
+    for (const block of dropped) {
+      for (const child of block.children) dropped.add(child);
+      this.live.delete(block.header.hash);
+      this.unexecuted.delete(block);
+      this.version++;
+    }
+    for (const parent of new Set(blocks.map(({ parent }) => parent!))) {
+      parent.children = parent.children.filter((child) => !dropped.has(child));
+    }
+    return dropped;
+  }
+
   /** Cases 1 and 2 of B4. */
   private discardOrBury(header: Header): boolean {
     const { number, hash } = this.finalized.header;
@@ -237,6 +256,7 @@ export class BlockTree {
     const parent = this.get(header.parentHash);
     if (!parent) return false;
     block.author = authorIfPasses(this.genesis, parent.nextAuthors, parent.header, header) ?? "";
+    if (!block.author) this.failures++;
     // One that was saved as dead will be so again, once F is as high as it was (S3.2).
     if (!block.author) return !this.reloaded.has(header.hash);
     if (!this.admits(block, parent)) return true;

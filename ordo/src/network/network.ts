@@ -13,7 +13,7 @@ import type { Message } from "./messages.js";
 import { Offers } from "./offers.js";
 import type { Peer } from "./peer.js";
 import { Peers } from "./peers.js";
-import { PrunedWarning } from "./pruned.js";
+import { StuckWarning } from "./stuck.js";
 import { Sync } from "./sync.js";
 import { TransactionGossip } from "./transactions.js";
 import { VoteGossip } from "./votes.js";
@@ -51,8 +51,8 @@ export class Network {
     peers.on("slot", () => {
       peers.isIgnored = folding.askingSlots >= STALL_SLOTS || offers.overdue().length > 0;
     });
-    const pruned = new PrunedWarning(node);
-    peers.on("slot", () => void pruned.onSlot([...peers.connected]));
+    const stuck = new StuckWarning(node);
+    peers.on("slot", () => void stuck.onSlot([...peers.connected]));
     peers.on("status", () => this.onChange());
     node.on("changed", () => this.onChange());
     node.on("voted", () => this.flushVotes());

@@ -14,6 +14,7 @@ import { REACH_BYTES, upToBytes, type TreeBlock } from "../consensus/tree.js";
 import type { Node } from "../node/node.js";
 import { attentiveMillis } from "../steps.js";
 import { sample } from "./addresses.js";
+import { Descents } from "./descents.js";
 import { Inquiry } from "./inquiry.js";
 import { MAX_BLOCKS } from "./messages.js";
 import type { Peer } from "./peer.js";
@@ -34,7 +35,7 @@ const UNPLACED_BYTES = 2 ** 25;
 
 type Place = Pick<Header, "hash" | "number">;
 
-interface Need {
+export interface Need {
   key: string;
   /** The peers that say they have it. Without this, any peer may be asked. */
   claims?(peer: Peer): boolean;
@@ -80,12 +81,14 @@ export class Sync {
   private tip: TreeBlock;
   /** When a third block last could have its turn (F10). */
   private turnTimer = 0;
+  private readonly descents: Descents;
 
   constructor(
     private readonly node: Node,
     private readonly peers: Set<Peer>,
   ) {
     this.tip = node.tree.head;
+    this.descents = new Descents(node);
   }
 
   private get patienceMillis(): number {
@@ -110,9 +113,10 @@ export class Sync {
   pass(): void {
     const { tree, consensus } = this.node;
     if (consensus.diverged) return;
-    this.tip = tree.best([tree.head, ...tree.unexecuted], () => true)!;
     for (const peer of this.peers) this.applyJustifications(peer);
     noteBacking(consensus);
+    this.node.blocks.trim();
+    this.tip = tree.best([tree.head, ...tree.unexecuted], () => true)!;
     // A little sooner than T, since passes come only now and then.
     if (consensus.clock.timer >= this.turnTimer + 0.75 * consensus.slots.T) {
       this.turnTimer = consensus.clock.timer;
@@ -153,6 +157,10 @@ export class Sync {
   }
 
   private *needs(): Generator<Need> {
+    const { expiry, tree } = this.node.consensus;
+    const prover = [...this.peers].find((peer) => this.provesFinality(peer));
+    yield* this.descents.needs(prover?.justifications[0]);
+    if (expiry.hasExpired && !expiry.knowsWay) return tree.shed(new Set());
     yield* this.justificationNeed();
     yield* this.bodyNeeds();
     yield* this.forwardNeeds();
@@ -302,9 +310,9 @@ export class Sync {
   }
 
   private *justificationNeed(): Generator<Need> {
-    const { set, slots, tree } = this.node.consensus;
+    const { marked, set, slots, tree } = this.node.consensus;
     const peers = [...this.peers];
-    if (tree.marks.size > 0 || peers.some((peer) => this.provesFinality(peer))) return;
+    if (marked.length > 0 || peers.some((peer) => this.provesFinality(peer))) return;
     const ask = (peer: Peer) => {
       const setId = Math.min(set.id, peer.status.setId);
       return peer.request({ type: "getJustifications", setId }, (it) =>
@@ -376,6 +384,8 @@ export class Sync {
     const { blocks, consensus, tree } = this.node;
     peer.justifications = peer.justifications.filter((justification) => {
       const { hash, number } = targetOf(justification);
+      // A forged one would keep the node from asking for the true one (F12).
+      if (!consensus.expiry.allowsHeader({ hash, number })) return false;
       if (number <= tree.finalized.header.number || tree.dead.get(hash)?.number === number) {
         if (!blocks.isFinal({ hash, number })) void this.node.takeConflict(justification);
         return false;

@@ -5,6 +5,7 @@ import { bodyRoot, type Body, type Hash, type Header } from "../codec/block.js";
 import type { Justification } from "../codec/votes.js";
 import { back, wantsBody } from "../consensus/rationing.js";
 import { STALL_SLOTS } from "../consensus/slots.js";
+import { surplus } from "../consensus/surplus.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import { Recent } from "../recent.js";
 import type { Node } from "./node.js";
@@ -15,6 +16,8 @@ const MAX_RIVALS = 2;
 const MAX_SPONSORED_RIVALS = 16;
 /** Of one author, while F stays. A node that is behind may need them all, if its clock is slow. */
 const MAX_FAR_AHEAD_WHEN_BEHIND = 256;
+/** A header of at most this size uses up none of its author's places once it is dropped. */
+const SMALL_HEADER_BYTES = 4096;
 const MAX_TIMED_BLOCKS = 4096;
 
 export type Moment = "buildStarted" | "built" | "received" | "imported" | "finalized";
@@ -32,6 +35,9 @@ export class Blocks {
   readonly times = new Map<Hash, Record<Moment, number | null>>();
   private readonly sponsors = new WeakMap<TreeBlock, Sponsor>();
   private readonly rivals = new Recent<{ count: number }>(65_536);
+  /** The count that each block was admitted by. */
+  private readonly counts = new WeakMap<TreeBlock, { count: number }>();
+  private trimmedVersion = 0;
 
   constructor(private readonly node: Node) {}
 
@@ -75,11 +81,13 @@ export class Blocks {
     const block = tree.live.get(hash);
     if (block && sponsor?.isShown) back(block);
     if (!body || !block || !wantsBody(consensus, block)) return !!tree.header(hash);
-    if (!isWithinLimits(store.params, body) || bodyRoot(body) !== header.bodyRoot) return false;
+    // D3: if members vote for a body that is too large, the node must come to reject it.
+    const fits = isWithinLimits(store.params, body);
+    if (!(fits || block.isBacked) || bodyRoot(body) !== header.bodyRoot) return false;
     store.putBody(hash, body);
     this.note(hash, "received");
     tree.add(header, "whole");
-    this.node.emit("whole", header, body);
+    if (fits) this.node.emit("whole", header, body);
     return true;
   }
 
@@ -88,7 +96,8 @@ export class Blocks {
     const { header, author } = block;
     const change = parent.changeBelow ?? (parent.parent && parent.header.announcement && parent);
     const patron = change ? change.author : author;
-    const { clock, caughtUp, tree } = this.node.consensus;
+    const { clock, caughtUp, expiry, tree } = this.node.consensus;
+    if (!block.isOwn && !expiry.allowsHeader(header)) return false;
     // An author has no end of future slots, so its blocks for them are all rivals (F10).
     const isFarAhead = header.slot > clock.slot + STALL_SLOTS;
     const place = isFarAhead ? tree.finalized.header.hash : `${header.slot}/${header.rank}`;
@@ -100,13 +109,28 @@ export class Blocks {
     const isAdmitted =
       rivals.count < most ||
       block.isOwn ||
+      expiry.hasExpired ||
       !!sponsor?.isNeeded ||
       tree.reloaded.has(header.hash) ||
       (mayPay && sponsor.allowance.rivals-- > 0);
     if (!isAdmitted) return false;
     rivals.count++;
+    this.counts.set(block, rivals);
     this.countRivals(block);
     return true;
+  }
+
+  /** F10: keeps the live headers within their budget. */
+  trim(): void {
+    const { consensus, store, tree } = this.node;
+    if (this.trimmedVersion === tree.version) return;
+    for (const block of tree.drop(surplus(consensus))) {
+      store.forget(block.header.hash);
+      // An honest chain must be free to come back, but large headers not to go round for ever.
+      if (block.status !== "header" || block.header.bytes.length > SMALL_HEADER_BYTES) continue;
+      for (const rivals of [block.rivals, this.counts.get(block)]) if (rivals) rivals.count--;
+    }
+    this.trimmedVersion = tree.version;
   }
 
   /** Once for each live block, also those that a start finds. */

@@ -5,6 +5,7 @@ import { homedir } from "node:os";
 import { dirname, resolve, sep } from "node:path";
 import { parse, TomlError } from "smol-toml";
 import { fromHex } from "../codec/scale.js";
+import { parseCheckpoint } from "../consensus/expiry.js";
 import { KeyPair } from "../crypto.js";
 import { parseAddress } from "../network/addresses.js";
 
@@ -79,6 +80,7 @@ export function readConfig(file: string) {
     name: setting("name", "node"),
     genesis: path("genesis"),
     data,
+    checkpoint: toml.checkpoint ? parseCheckpoint(setting("checkpoint", "")) : undefined,
     listen: address("network.listen", "0.0.0.0:30333"),
     advertise: setting("network.advertise", ""),
     bootNodes: setting<string[]>("network.boot_nodes", []),

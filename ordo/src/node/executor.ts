@@ -12,6 +12,8 @@ import type { Divergence } from "./records.js";
 import { describe, report } from "../report.js";
 
 const LAGGING_BLOCKS = 2;
+/** B7: higher above F than this, a block gets no transactions, so that a stall fills no disk. */
+const LOADED_BLOCKS = 1024;
 
 export class Executor {
   /** Why each rejected block was, in case it is later justified (D3). */
@@ -115,8 +117,10 @@ export class Executor {
     // A late block loses to a backup, and delays finality, so a slow author takes fewer.
     const beganMillis = performance.now();
     const partOfTimeUsed = () => (performance.now() - beganMillis) / consensus.slots.T;
-    const candidates = pool.candidates(Math.ceil(this.mostTransactions()), partOfTimeUsed);
     const { parent, slot, rank, signer } = duty;
+    const isLoaded = parent.header.number < tree.finalized.header.number + LOADED_BLOCKS;
+    const most = isLoaded ? Math.ceil(this.mostTransactions()) : 0;
+    const candidates = pool.candidates(most, partOfTimeUsed);
     const order = {
       parent: parent.header,
       slot,

@@ -6,8 +6,10 @@
 import { randomBytes } from "node:crypto";
 import { EventEmitter } from "node:events";
 import { Chain } from "../chain/chain.js";
+import { authorIfPasses } from "../chain/schedule.js";
+import { lockIn } from "../chain/stake.js";
 import type { ChainStore } from "../chain/store.js";
-import type { Body, Header, Key } from "../codec/block.js";
+import type { Body, Hash, Header, Key } from "../codec/block.js";
 import { encode, toHex } from "../codec/scale.js";
 import {
   heartbeatMessage,
@@ -19,7 +21,7 @@ import {
 import { Consensus } from "../consensus/consensus.js";
 import { isValidJustification } from "../consensus/justification.js";
 import { fire, type Effect } from "../consensus/rules.js";
-import type { BlockTree } from "../consensus/tree.js";
+import { TreeBlock, type BlockTree } from "../consensus/tree.js";
 import type { Pairing } from "../pairing/pairing.js";
 import { Accepted } from "../pool/accepted.js";
 import { Imported } from "../pool/imported.js";
@@ -106,11 +108,16 @@ export class Node extends EventEmitter<Events> {
       challenge: toHex(randomBytes(16)),
       isLaunch: false,
     };
+    const trust = {
+      lockOf: (header: Header) => lockIn(store.state(header)),
+      isFinal: (hash: Hash) => store.finalizedHash(store.header(hash)?.number ?? 0) === hash,
+      checkpoint: config.checkpoint,
+    };
     this.consensus = new Consensus(
       store.genesis,
       this.records.load(),
       active,
-      start,
+      { ...start, trust },
       rounds?.loaded,
     );
     this.tree = this.consensus.tree;
@@ -154,12 +161,33 @@ export class Node extends EventEmitter<Events> {
     const earlier = this.records.divergence;
     if (!earlier) return;
     const header = this.store.header(earlier.hash)!;
-    this.divergence = await this.executor.execute(header);
+    const isOfHeader = earlier.rule === "header";
+    if (!isOfHeader) this.divergence = await this.executor.execute(header);
+    else if (!this.passes(header)) this.divergence = earlier;
     this.consensus.diverged = !!this.divergence;
     if (this.divergence) return this.reportDivergence();
     this.records.clearDivergence();
-    this.tree.add(header, "valid");
-    report(`${describe(header)} is now valid, so this node resumes`);
+    this.tree.add(header, isOfHeader ? "header" : "valid");
+    report(
+      `${describe(header)} ${isOfHeader ? "now passes" : "is now valid"}, so this node resumes`,
+    );
+  }
+
+  /** B3, for a header with no change block between F and itself. */
+  private passes(header: Header): boolean {
+    const { genesis, set } = this.consensus;
+    return !!authorIfPasses(genesis, set.keys, this.store.header(header.parentHash)!, header);
+  }
+
+  /** D3: a valid justification covers this header, which does not pass. Its parent is F or live. */
+  takeFailure(header: Header, justification: Justification): void {
+    const rejected = new TreeBlock(header);
+    const { hash, number, stateRoot: headerRoot } = header;
+    const divergence = { hash, number, rule: "header", headerRoot, computedRoot: null };
+    this.executor.rejections.set(rejected, divergence);
+    for (const it of [header, this.tree.header(header.parentHash)!]) this.store.putHeader(it);
+    this.consensus.failure ??= { rejected, justification };
+    this.wake();
   }
 
   async stop(): Promise<void> {
@@ -314,7 +342,7 @@ export class Node extends EventEmitter<Events> {
 
   /** D4, for a justification whose target can never be finalized here. */
   async takeConflict(justification: Justification): Promise<void> {
-    if (this.records.conflict) return;
+    if (this.records.conflict || this.consensus.expiry.hasExpired) return;
     const { records, store, tree } = this;
     const below = Math.min(justification.targetNumber - 1, tree.finalized.header.number);
     const set = records.setAfter(store.finalizedHash(Math.max(below, 0))!);

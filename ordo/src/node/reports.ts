@@ -39,7 +39,7 @@ export class Reports {
       !!period &&
       Math.floor((before - phase) / period) < Math.floor((header.number - phase) / period);
 
-    const voting = consensus.signers.filter((signer) => signer.voting);
+    const voting = consensus.signers.filter((it) => it.voting && !consensus.expiry.hasExpired);
     for (const signer of period ? voting : []) {
       const isDue = !this.voting.includes(signer) || hasReached(fromHex(signer.key).readUInt32LE());
       if (isDue) void this.reportPresence(signer.key, header);

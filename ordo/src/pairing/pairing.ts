@@ -189,7 +189,7 @@ export class Pairing {
   private review(): void {
     const { consensus } = this.node;
     this.line.tellProgress();
-    if (consensus.diverged) return;
+    if (consensus.diverged || consensus.expiry.hasExpired) return;
     if (this.slot !== consensus.slot) {
       this.slot = consensus.slot;
       consensus.wishes.clear();

@@ -10,7 +10,7 @@ const REMEMBERED_TRANSACTIONS = 2 ** 16;
 const BLOCKS_AT_START = 32;
 
 export class Included {
-  private readonly places = new Recent<{ block?: Header }>(REMEMBERED_TRANSACTIONS);
+  private readonly places = new Recent<Header>(REMEMBERED_TRANSACTIONS);
 
   constructor(private readonly store: Pick<ChainStore, "body" | "header">) {}
 
@@ -26,14 +26,13 @@ export class Included {
   note(block: Header, isOnChain: boolean): Hash[] {
     const hashes = this.store.body(block.hash)!.map(hashOf);
     for (const hash of hashes) {
-      this.places.obtain(hash, () => ({}) as { block?: Header }).block = isOnChain
-        ? block
-        : undefined;
+      this.places.delete(hash);
+      if (isOnChain) this.places.obtain(hash, () => block);
     }
     return hashes;
   }
 
   blockOf(hash: Hash): Header | undefined {
-    return this.places.obtain(hash, () => undefined)?.block;
+    return this.places.obtain(hash, () => undefined);
   }
 }

@@ -213,7 +213,9 @@ export function methods(node: Node): Methods {
   };
 }
 
-function status({ consensus, tree, signing, pairing, peers, divergence, records }: Node) {
+function status({ consensus, tree, signing, pairing, peers, divergence, records, store }: Node) {
+  const { expiry, set } = consensus;
+  const change = store.lastChange(tree.finalized.header.hash);
   const summary = ({ hash, number, stateRoot }: Header) => ({ hash, number, stateRoot });
   return {
     client: CLIENT.name,
@@ -221,7 +223,9 @@ function status({ consensus, tree, signing, pairing, peers, divergence, records 
     head: summary(tree.head.header),
     finalized: summary(tree.finalized.header),
     progress: { head: summary(tree.head.header), finalized: summary(tree.finalized.header) },
-    set: consensus.set.id,
+    expired: expiry.hasExpired,
+    checkpoint: `${set.id}:${change.hash}:${expiry.slotText}`,
+    set: set.id,
     round: consensus.rounds.current,
     peers: peers.size,
     alarm: consensus.rounds.alarm || !!records.conflict || !!pairing?.pair.dispute,

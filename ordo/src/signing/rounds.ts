@@ -128,7 +128,9 @@ export class RoundsStore {
   private saveBlock(header: Header, tree: BlockTree): boolean {
     const { hash } = header;
     const saved = this.blocks.get(hash);
-    const isWhole = (tree.live.get(hash)?.status ?? "header") !== "header";
+    const block = tree.live.get(hash);
+    if (block) block.isSaved = true;
+    const isWhole = (block?.status ?? "header") !== "header";
     if (saved && (saved.isWhole || !isWhole)) return false;
     this.database.write(Header, `header/${hash}`, header);
     if (isWhole) this.database.write(Body, `body/${hash}`, this.chain.body(hash)!);

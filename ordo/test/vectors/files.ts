@@ -4,6 +4,7 @@ import { calls } from "./calls.js";
 import { chains } from "./chains.js";
 import { clocks } from "./clocks.js";
 import { encodings } from "./encodings.js";
+import { expiry } from "./expiry.js";
 import { finality } from "./finality.js";
 import { forks } from "./forks.js";
 import { hosts } from "./hosts.js";
@@ -32,6 +33,7 @@ export const FILES: Record<string, () => Iterable<Vector>> = {
   finality,
   restarts,
   clocks,
+  expiry,
   turns,
   messages,
 };

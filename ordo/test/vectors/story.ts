@@ -86,6 +86,9 @@ interface Opening {
   /** For every own key. By default trusted, and with its slots used up, so that it never authors. */
   log?: Log | null;
   autoResume?: boolean;
+  lock?: number;
+  /** Its block, its set counted from the first, and its `SLOT`. */
+  checkpoint?: [block: Named, set: number, slot: number | "never"];
 }
 
 /** By default that of a voting key at the first position, with genesis as its head. */
@@ -316,11 +319,14 @@ export class Story {
     const { own = [], now = timeOf(0, -1), log = {}, autoResume } = this.opening;
     const { launch = this.opening.now === undefined } = this.opening;
     const node = { seeds: own.map(seedOf), logs: this.logs(log), auto_resume: autoResume, now };
+    const [block, set = 0, slot] = this.opening.checkpoint ?? [];
     const request = {
       op: "script",
       genesis: this.genesis.bytes,
       ...node,
       launch,
+      lock: this.opening.lock,
+      checkpoint: block && `${this.firstSetId + set}:${toHex(block.hash)}:${slot}`,
       challenge: FIRST,
       steps: this.steps,
     };

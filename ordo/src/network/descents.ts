@@ -1,0 +1,76 @@
+/**
+ * Following a chain of headers down by their hashes, however long it is, and keeping none of them:
+ * from the operator's checkpoint (F13), and from a justified block that never becomes live (D3).
+ */
+
+import { authorIfPasses } from "../chain/schedule.js";
+import type { Hash, Header } from "../codec/block.js";
+import type { Justification } from "../codec/votes.js";
+import type { ValidatorSet } from "../consensus/set.js";
+import type { Node } from "../node/node.js";
+import { MAX_BLOCKS } from "./messages.js";
+import type { Peer } from "./peer.js";
+import type { Need } from "./sync.js";
+
+interface Search {
+  justification: Justification;
+  set: ValidatorSet;
+  /** The highest block whose header has not been seen. */
+  next: Hash;
+}
+
+export class Descents {
+  private search?: Search;
+  /** How many headers had failed B3 when the last search began. */
+  private failures = 0;
+
+  constructor(private readonly node: Node) {}
+
+  /** `proof` is a valid justification of the current set, whose target is not live. */
+  *needs(proof?: Justification): Generator<Need> {
+    const { expiry, set, tree } = this.node.consensus;
+    if (expiry.hasExpired) {
+      const { way } = expiry;
+      const isShort = () => way!.next.number > tree.finalized.header.number;
+      if (way && isShort()) yield this.need(way.next.hash, (it) => isShort() && way.take(it));
+      return;
+    }
+    if (!proof || this.search?.set !== set) this.search = undefined;
+    if (proof && !this.search && this.failures < tree.failures) {
+      this.failures = tree.failures;
+      this.search = { justification: proof, set, next: proof.targetHash };
+    }
+    const { search } = this;
+    if (search) yield this.need(search.next, (header) => this.look(search, header));
+  }
+
+  /** `take` gets each header of the answer, from the top, until it returns false. */
+  private need(from: Hash, take: (header: Header) => boolean): Need {
+    const { number } = this.node.tree.finalized.header;
+    const request = { type: "getBlocks" as const, from, count: MAX_BLOCKS, bodies: false };
+    return {
+      key: `down/${from}`,
+      claims: ({ status }) => status.finalizedNumber > number,
+      ask: (peer: Peer) =>
+        peer.request(request, ({ blocks }) => blocks.every(({ header }) => take(header))),
+    };
+  }
+
+  private look(search: Search, header: Header): boolean {
+    const { genesis, set, tree } = this.node.consensus;
+    const { justification } = search;
+    if (search !== this.search || search.set !== set || header.hash !== search.next) return false;
+    const parent = tree.get(header.parentHash);
+    // Past a change block, this set's word counts for nothing (F8).
+    const isChange = (it: Header) => !!it.announcement && it.hash !== justification.targetHash;
+    const isPastChange =
+      isChange(header) || (!!parent?.parent && (!!parent.changeBelow || isChange(parent.header)));
+    search.next = header.parentHash;
+    if (!isPastChange && !parent && header.number > tree.finalized.header.number + 1) return true;
+    this.search = undefined;
+    if (parent && !isPastChange && !authorIfPasses(genesis, set.keys, parent.header, header)) {
+      this.node.takeFailure(header, justification);
+    }
+    return false;
+  }
+}

@@ -1,0 +1,84 @@
+/** Tells the operator when the node cannot catch up by itself: F has expired (F12), or the peers have pruned (N11). */
+
+import { join } from "node:path";
+import { isValidJustification } from "../consensus/justification.js";
+import type { Node } from "../node/node.js";
+import { describe, report } from "../report.js";
+import type { Peer } from "./peer.js";
+
+const PATIENCE_SLOTS = 10;
+const REPEAT_SLOTS = 100;
+
+export class StuckWarning {
+  /** For how many slots F has stood still behind the peers'. */
+  private slots = 0;
+  /** What was last said of an expired F, and in which slot of the timer. */
+  private told?: { advice: string; slot: number };
+
+  constructor(private readonly node: Node) {
+    node.on("finalized", () => (this.slots = 0));
+  }
+
+  async onSlot(peers: Peer[]): Promise<void> {
+    const { expiry } = this.node.consensus;
+    this.tellExpiry();
+    if (!expiry.hasExpired || expiry.knowsWay) await this.askForNextBlock(peers);
+  }
+
+  private tellExpiry(): void {
+    const { expiry, clock, tree } = this.node.consensus;
+    if (!expiry.hasExpired) {
+      if (this.told) report("the last finalized block can be trusted again");
+      this.told = undefined;
+      return;
+    }
+    const advice = this.advice;
+    if (advice === this.told?.advice && clock.timerSlot < this.told.slot + REPEAT_SLOTS) return;
+    this.told = { advice, slot: clock.timerSlot };
+    report(
+      `WARNING: ${describe(tree.finalized.header)} has expired. It is older than the lock, so its ` +
+        `members could forge any later chain, and this node signs and serves nothing. ${advice}`,
+    );
+  }
+
+  private get advice(): string {
+    const { expiry, tree } = this.node.consensus;
+    if (expiry.knowsWay) return "It is catching up to the checkpoint";
+    if (!expiry.way) {
+      return (
+        "Check this machine's time. Then copy `checkpoint` from tessera_status of a node that " +
+        "you trust to the top of the configuration, and restart"
+      );
+    }
+    return expiry.way.next.number > tree.finalized.header.number
+      ? "It is fetching the headers below the checkpoint, which takes a peer that keeps every block"
+      : "The checkpoint's block is on another chain. Check where the checkpoint came from";
+  }
+
+  /** Anyone can be any number of strangers (N14), so it takes most vetted peers' word, or a proof. */
+  private async askForNextBlock(peers: Peer[]): Promise<void> {
+    const { config, consensus, executor, tree } = this.node;
+    const { header } = tree.finalized;
+    const vetted = peers.filter(({ isVetted }) => isVetted);
+    const claimants = vetted.filter(({ status }) => status.finalizedNumber > header.number);
+    const provers = peers.filter(({ justifications: [lowest] }) => {
+      return !!lowest && isValidJustification(lowest, consensus.set);
+    });
+    const isLeftBehind = 2 * claimants.length > vetted.length || provers.length > 0;
+    if (!isLeftBehind || consensus.diverged || executor.ready.length > 0) return;
+    const ahead = [...new Set([...claimants, ...provers])];
+    if (++this.slots % REPEAT_SLOTS !== PATIENCE_SLOTS) return;
+
+    const next = { type: "getBlocks" as const, from: header.number + 1, count: 1, bodies: true };
+    const answers = await Promise.all(ahead.map((peer) => peer.request(next)));
+    const isServed = answers.some((answer) => answer?.blocks.at(0)?.body);
+    if (isServed || !answers.some(Boolean) || tree.finalized.header !== header) return;
+    report(
+      `WARNING: this node is stuck at ${describe(header)}. Its peers have finalized later ` +
+        `blocks and pruned the next one, and Ordo cannot join without it. Stop this node. ` +
+        `Then either add a node that keeps every block, as any Ordo does, to network.boot_nodes, ` +
+        `or replace ${join(config.data, "chain")} with a copy of that folder from a stopped Ordo ` +
+        `that you trust. Copy no other folder, and delete no other`,
+    );
+  }
+}

@@ -1,0 +1,176 @@
+/** What members can sign, and a running node must not simply go along with (F10, F12, F13, D3). */
+
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { authors } from "../src/chain/schedule.js";
+import { bodyRoot, sealHeader, type Body, type Header } from "../src/codec/block.js";
+import { toHex } from "../src/codec/scale.js";
+import { PRECOMMIT, voteMessage } from "../src/codec/votes.js";
+import type { Duty } from "../src/consensus/consensus.js";
+import { ValidatorSet } from "../src/consensus/set.js";
+import { Executor } from "../src/node/executor.js";
+import type { Node } from "../src/node/node.js";
+import { dialler } from "./stranger.js";
+import { member, Testnet, until, type TestNode } from "./testnet.js";
+
+const members = [0, 1, 2, 3].map(member);
+const keys = members.map(({ key }) => key);
+
+function setCheckpoint(node: TestNode, checkpoint: string): TestNode {
+  const rest = readFileSync(node.config, "utf8").replace(/^checkpoint.*\n/, "");
+  writeFileSync(node.config, `checkpoint = "${checkpoint}"\n${rest}`);
+  return node;
+}
+
+test("a node whose F has expired finalizes only the chain of its checkpoint", async (context) => {
+  const net = new Testnet(1, {
+    hasStake: true,
+    candidates: 1,
+    slotMillis: 100,
+    ageMillis: 200_000,
+  });
+  context.after(() => net.close());
+  const firstSet = ValidatorSet.first(net.genesis).id;
+  const apart = { discovery: false, boot_nodes: [] };
+  const [forger, honest] = [net.add([0, 1], apart), net.add([0, 1], apart)];
+  async function grow(node: TestNode, blocks: number) {
+    setCheckpoint(node, `${firstSet}:${net.genesis.hash}:999999`).command("history", "trust");
+    await node.start().reaches("a set has ended", ({ set }) => set > firstSet);
+    const status = await node.finalizesMore(blocks);
+    await node.stop("SIGTERM");
+    writeFileSync(join(node.folder, "seeds.txt"), "");
+    return status;
+  }
+  const [, { checkpoint, finalized }] = await Promise.all([grow(forger, 10), grow(honest, 1)]);
+  const late = net.add([], { ...apart, boot_nodes: [forger.address, honest.address] });
+
+  forger.start();
+  await late.start().reaches("it has a peer", ({ peers }) => peers > 0);
+  await until("it says what it needs", () => /has expired.*checkpoint/.test(late.output));
+  assert.equal((await late.answer("chain_getFinalizedHead")).error.code, 4001);
+  await late.stop();
+
+  await setCheckpoint(late, checkpoint)
+    .start()
+    .reaches("it has the forger again", ({ peers, expired }) => peers > 0 && expired);
+  honest.start();
+  await late.reaches(
+    "it is there",
+    ({ progress }) => progress.finalized.number >= finalized.number,
+  );
+  assert.equal(await late.call("chain_getBlockHash", finalized.number), finalized.hash);
+});
+
+/** A node with no keys, on a chain of four members that has stalled at genesis for 1,000 slots. */
+async function stalled(context: TestContext) {
+  const net = new Testnet(4, { ageMillis: 300_000 });
+  context.after(() => net.close());
+  const { genesis } = net;
+  const node = net.add([]).start();
+  await node.reaches("it answers", () => true);
+  function childOf(parent: Header, slot: number, odd: Partial<Header> = {}, isMisplaced = false) {
+    const place = { parentHash: parent.hash, number: parent.number + 1, slot, announcement: null };
+    const author = keys.indexOf(authors(genesis, keys, parent, slot)[0]) + Number(isMisplaced);
+    return sealHeader({ ...genesis, params: undefined, ...place, ...odd }, members[author % 4]);
+  }
+  return { genesis, node, childOf, caller: await dialler(genesis)(node) };
+}
+
+/** Serves the chain as final, until the node diverges. Each block has that body. */
+async function divergence(
+  { genesis, node, caller }: Awaited<ReturnType<typeof stalled>>,
+  chain: Header[],
+  body: Body,
+) {
+  const header = chain.at(-1)!;
+  const { hash, number } = header;
+  const target = { round: 1, targetHash: hash, targetNumber: number };
+  const message = voteMessage({
+    ...target,
+    kind: PRECOMMIT,
+    setId: ValidatorSet.first(genesis).id,
+  });
+  const precommits = members.slice(1).map((it) => {
+    return { hash, number, key: it.key, signature: it.sign(message) };
+  });
+  const justified = [{ header, justification: { ...target, precommits, ancestry: [] } }];
+  const top = { head: hash, headNumber: number, finalized: hash, finalizedNumber: number };
+  const status = await node.reaches("it diverges", (status) => {
+    caller.peer.send({ ...caller.status, ...top });
+    for (const request of caller.heard.splice(0)) {
+      if (request.type === "getJustifications") {
+        caller.peer.send({ type: "justifications", id: request.id, justified });
+      }
+      if (request.type !== "getBlocks") continue;
+      const { id, from, count, bodies } = request;
+      const below = () => chain.slice(0, chain.findIndex((it) => it.hash === from) + 1).reverse();
+      const blocks = (typeof from === "number" ? chain.slice(from - 1) : below())
+        .slice(0, count)
+        .map((header) => ({ header, body: bodies ? body : null, justification: null }));
+      caller.peer.send({ type: "blocks", id, blocks });
+    }
+    return !!status.divergence;
+  });
+  await node.stop();
+  const again = await node.start().reaches("it answers", () => true);
+  assert.deepEqual(again.divergence, status.divergence);
+  return [status.divergence.rule, status.divergence.hash];
+}
+
+test("a finalized block that is over the limits is a divergence", async (context) => {
+  const stall = await stalled(context);
+  const body = Array(stall.genesis.params!.maxTransactions + 1).fill(Buffer.of(0));
+  const block = stall.childOf(stall.genesis, 1, { bodyRoot: bodyRoot(body) });
+  assert.deepEqual(await divergence(stall, [block], body), ["limits", block.hash]);
+});
+
+for (const length of [1, 600]) {
+  test(`a wrong author at the foot of ${length} finalized blocks is a divergence`, async (context) => {
+    const stall = await stalled(context);
+    const chain = [stall.childOf(stall.genesis, 1, {}, true)];
+    while (chain.length < length) chain.push(stall.childOf(chain.at(-1)!, chain.length + 1));
+    assert.deepEqual(await divergence(stall, chain, []), ["header", chain[0].hash]);
+  });
+}
+
+test("headers with no bodies have a budget, and keep no block out", async (context) => {
+  const { genesis, childOf, caller } = await stalled(context);
+  const echo = Array.from({ length: 2000 }, () => toHex(randomBytes(16))).sort();
+  const announcement = Array.from({ length: 1000 }, () => toHex(randomBytes(32)));
+  const odd = { echo, announcement, bodyRoot: genesis.hash };
+  const headers: Header[] = [];
+  for (let slot = 1; slot <= 301; slot++) {
+    headers.push(childOf(genesis, slot, slot <= 300 ? odd : { bodyRoot: genesis.hash }));
+    caller.peer.send({ type: "announce", header: headers.at(-1)!, entries: null });
+    await caller.isRead();
+  }
+  async function isHeld({ hash: from }: Header): Promise<boolean> {
+    const answer = await caller.peer.request({ type: "getBlocks", from, count: 1, bodies: false });
+    return answer!.blocks.length > 0;
+  }
+  await until("the oldest is dropped", async () => !(await isHeld(headers[0])));
+  assert.ok(await isHeld(headers[300]));
+});
+
+test("an author more than 1,024 blocks above F takes no transactions", async () => {
+  const offered: number[] = [];
+  for (const number of [1028, 1029]) {
+    const head = { header: { number } };
+    const node = {
+      tree: { head, finalized: { header: { number: 5 } } },
+      consensus: { slot: 1, slots: { T: 1000 } },
+      store: { params: { maxTransactions: 7 } },
+      pool: { candidates: (most: number) => offered.push(most) },
+      now: () => 0,
+    };
+    const building = function* () {
+      return { verdict: "valid" };
+    };
+    const executor = new Executor({ ...node, chain: { building } } as unknown as Node);
+    await executor["build"]({ parent: head, slot: 1, signer: {} } as unknown as Duty);
+  }
+  assert.deepEqual(offered, [7, 0]);
+});
