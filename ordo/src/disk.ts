@@ -1,6 +1,7 @@
 /** Small files that must survive a power cut, and noticing when a disk fails or lies. */
 
-import { closeSync, fsync, openSync, renameSync, writeFileSync } from "node:fs";
+import { randomBytes } from "node:crypto";
+import { closeSync, fsync, linkSync, openSync, renameSync, writeFileSync } from "node:fs";
 import { mkdir, readFile, rm } from "node:fs/promises";
 import { dirname } from "node:path";
 import { promisify } from "node:util";
@@ -71,6 +72,19 @@ export async function renameFile(from: string, path: string): Promise<void> {
     throw new DiskFault(`cannot write ${path}: ${(error as Error).message}`);
   }
   await sync(dirname(path), "r");
+}
+
+/** For a key. If another process makes the file first, that one's stays. */
+export async function createUnlessPresent(path: string, contents: string): Promise<void> {
+  const draft = `${path}.${randomBytes(4).toString("hex")}`;
+  await sync(draft, "wx", contents);
+  try {
+    linkSync(draft, path);
+  } catch (error) {
+    const { code, message } = error as NodeJS.ErrnoException;
+    if (code !== "EEXIST") throw new DiskFault(`cannot write ${path}: ${message}`);
+  }
+  await removeFile(draft);
 }
 
 /** Makes an empty file, and fails if there is one. */

@@ -2,11 +2,20 @@
 
 import { ClassicLevel } from "classic-level";
 import assert from "node:assert/strict";
-import { readdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
+import {
+  mkdtempSync,
+  readdirSync,
+  rmSync,
+  readFileSync,
+  symlinkSync,
+  writeFileSync,
+} from "node:fs";
+import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { fromHex } from "../src/codec/scale.js";
 import { blake2b } from "../src/crypto.js";
+import { loadIdentity } from "../src/network/identity.js";
 import { accountKey } from "./program.js";
 import { Testnet, until, type TestNode } from "./testnet.js";
 
@@ -91,4 +100,12 @@ test("a full disk stops the signing", { skip: process.platform !== "linux" }, as
     return true;
   });
   await assertStops(node, /cannot write .*logs.new.*no space left/);
+});
+
+test("two that make an identity at once get the same, and it is the one on disk", async (context) => {
+  const data = mkdtempSync(join(tmpdir(), "ordo-identity-"));
+  context.after(() => rmSync(data, { recursive: true }));
+  const made = await Promise.all([loadIdentity(data), loadIdentity(data)]);
+  const { key } = await loadIdentity(data);
+  assert.deepEqual([made[0].key, made[1].key, readdirSync(data)], [key, key, ["identity.pem"]]);
 });

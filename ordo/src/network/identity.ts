@@ -6,7 +6,7 @@ import { join } from "node:path";
 import type { TLSSocket } from "node:tls";
 import type { Key } from "../codec/block.js";
 import { toHex } from "../codec/scale.js";
-import { readIfPresent, replaceFile } from "../disk.js";
+import { createUnlessPresent, readIfPresent } from "../disk.js";
 
 export type Identity = ReturnType<typeof identityOf>;
 
@@ -17,10 +17,8 @@ export function newIdentityKey(): string {
 
 export async function loadIdentity(data: string): Promise<Identity> {
   const file = join(data, "identity.pem");
-  const stored = (await readIfPresent(file))?.toString();
-  const pem = stored ?? newIdentityKey();
-  if (!stored) await replaceFile(file, pem);
-  return identityOf(pem);
+  if (!(await readIfPresent(file))) await createUnlessPresent(file, newIdentityKey());
+  return identityOf(String(await readIfPresent(file)));
 }
 
 export function identityOf(pem: string) {

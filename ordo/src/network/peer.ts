@@ -119,8 +119,10 @@ export class Peer extends Link {
     socket.on("close", () => this.outstanding.forEach((settle) => settle()));
   }
 
+  /** For the log, so nothing that could pass for a line of it. */
   get name(): string {
-    return this.dialled || this.greeting?.address || this.identity.slice(0, 10);
+    const address = this.dialled || this.greeting?.address || "";
+    return /^[\w.:[\]-]+$/.test(address) ? address : this.identity.slice(0, 10);
   }
 
   get allowance(): Ledger["allowance"] {

@@ -20,8 +20,16 @@ import { MAX_ADDRESSES, REQUESTS, VERSION, type Message, type MessageType } from
 import { Ledger, Peer } from "./peer.js";
 
 const HANDSHAKE_MILLIS = 5000;
-/** Roughly what the thread spends on one, outside any job that could be timed. */
+/** The cheapest. Others can cost a hundred times as much, and the caller chooses (N1). */
+const KEY_EXCHANGE = "X25519";
+/** Roughly what the thread spends on each half of one, outside any job that could be timed. */
 const HANDSHAKE_COST_MILLIS = 1;
+/** N1: of key updates and tickets, and one more for each second. */
+const MAX_IDLE_RECORDS = 64;
+/** Roughly what one read of key updates costs, which cannot be stopped half way. */
+const IDLE_READ_MILLIS = 40;
+/** Anyone can have itself dropped, so only this many strangers are logged in a minute. */
+const MAX_DROPS_LOGGED = 100;
 /** As N7 asks. The oldest count, so that coming back anew gains nothing. */
 const PROMPT_STRANGERS = 4;
 /** For the vetted peers, and as much again for strangers. */
@@ -69,6 +77,7 @@ export class Peers extends EventEmitter<Events> {
   /** N5: the chain shows that its peers pass on nothing of its own. The network keeps this. */
   isIgnored = false;
   private askedMillis = 0;
+  private drops = { minute: 0, count: 0 };
   private lastPosition = { setId: 0, round: 0, slot: 0 };
 
   constructor(
@@ -80,7 +89,9 @@ export class Peers extends EventEmitter<Events> {
     const { config } = node;
     node.peers = this.connected;
     const options = { ...identity.tls, requestCert: true, handshakeTimeout: HANDSHAKE_MILLIS };
-    const tls = createServer(options, (socket) => this.open(socket));
+    const tls = createServer({ ...options, ecdhCurve: KEY_EXCHANGE }, (socket) =>
+      this.open(socket),
+    );
     tls.on("secureConnection", () => SHARES.strangers.charge(HANDSHAKE_COST_MILLIS));
     tls.on("tlsClientError", (_, socket) => socket.destroy());
     this.server = createTcpServer({ pauseOnConnect: true }, (socket) => {
@@ -97,7 +108,12 @@ export class Peers extends EventEmitter<Events> {
           crowd[0].socket.destroy();
         }
       }
-      SHARES.strangers.run(() => socket.destroyed || tls.emit("connection", socket), origin);
+      // A caller may hang up half way, so the first half is paid for in advance, by its subnet.
+      SHARES.strangers.run(() => {
+        if (socket.destroyed) return;
+        tls.emit("connection", socket);
+        SHARES.strangers.charge(HANDSHAKE_COST_MILLIS);
+      }, GROUPINGS[1](origin));
     });
     this.secureContext = createSecureContext(identity.tls);
     this.proveKeys();
@@ -316,11 +332,12 @@ export class Peers extends EventEmitter<Events> {
     socket.setNoDelay();
     const peer = new Peer(socket, identity, dialled?.address, this.take.bind(this));
     this.all.add(peer);
+    this.limitIdleRecords(socket, peer);
     socket.on("close", () => {
       this.all.delete(peer);
       if (this.connected.delete(peer) && peer.hasKeptUs) this.noteBootNode(peer, true);
       this.classify();
-      if (peer.closedBy?.startsWith("it ")) report(`dropped ${peer.name}: ${peer.closedBy}`);
+      if (peer.closedBy?.startsWith("it ")) this.reportDrop(peer);
       if (peer.remote.isPrivate || !/^it (broke|sent)/.test(peer.closedBy ?? "")) return;
       this.barred.add(peer.origin);
       setTimeout(() => this.barred.delete(peer.origin), BARRED_MILLIS);
@@ -335,6 +352,29 @@ export class Peers extends EventEmitter<Events> {
       proofs: [...this.proofs].map(([key, signature]) => ({ key, signature })),
     });
     peer.send(this.status());
+  }
+
+  /** TLS deals with these as it reads, outside every share. A key update shows only as a new secret. */
+  private limitIdleRecords(socket: TLSSocket, peer: Peer): void {
+    let count = 0;
+    const note = () => {
+      const seconds = (attentiveMillis() - peer.openedMillis) / 1000;
+      if (peer.closedBy || ++count <= MAX_IDLE_RECORDS + seconds) return;
+      peer.close("it sent too many TLS records with no data");
+      SHARES.strangers.charge(IDLE_READ_MILLIS);
+      // Its neighbours may have as much waiting, and would be read before anything else is done.
+      const subnet = GROUPINGS[1](originOf(peer.remote.host));
+      for (const { origin, socket } of this.callers.values()) {
+        if (GROUPINGS[1](origin) === subnet) socket.destroy();
+      }
+    };
+    socket.on("keylog", note).on("session", note);
+  }
+
+  private reportDrop({ name, closedBy, isVetted }: Peer): void {
+    const minute = Math.floor(performance.now() / 60_000);
+    if (minute !== this.drops.minute) this.drops = { minute, count: 0 };
+    if (isVetted || ++this.drops.count <= MAX_DROPS_LOGGED) report(`dropped ${name}: ${closedBy}`);
   }
 
   private noteBootNode({ identity, greeting }: Peer, isLost: boolean): void {

@@ -110,7 +110,7 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
   }
 
   load(): void {
-    this.included.load(this.node.told.head);
+    this.included.load(this.node.told.head, this.node.told.finalized);
     for (const key of this.disk.keys("kept/")) {
       const stored = this.disk.read(Stored, key);
       if (!stored) continue;

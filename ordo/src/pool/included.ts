@@ -6,19 +6,25 @@ import type { ChainStore } from "../chain/store.js";
 import { Recent } from "../recent.js";
 
 const REMEMBERED_TRANSACTIONS = 2 ** 16;
-/** How many blocks a start looks through. */
+/** How many blocks a start looks through, from the head and from F. */
 const BLOCKS_AT_START = 32;
 
 export class Included {
   private readonly places = new Recent<Header>(REMEMBERED_TRANSACTIONS);
+  /** F at the start. What is final stays so, and is read only once a client needs it. */
+  private unread?: Header;
 
   constructor(private readonly store: Pick<ChainStore, "body" | "header">) {}
 
-  load(head: Header): void {
-    let block: Header | undefined = head;
-    for (let count = 0; count < BLOCKS_AT_START && block && block.number > 0; count++) {
+  load(head: Header, finalized: Header): void {
+    this.noteDown(head, finalized.number);
+    this.unread = finalized;
+  }
+
+  private noteDown(top: Header, floor: number): void {
+    const last = Math.max(floor, top.number - BLOCKS_AT_START);
+    for (let block = top; block.number > last; block = this.store.header(block.parentHash)!) {
       this.note(block, true);
-      block = this.store.header(block.parentHash);
     }
   }
 
@@ -33,6 +39,8 @@ export class Included {
   }
 
   blockOf(hash: Hash): Header | undefined {
+    if (this.unread) this.noteDown(this.unread, 0);
+    this.unread = undefined;
     return this.places.obtain(hash, () => undefined);
   }
 }

@@ -1,0 +1,73 @@
+/** What a stranger can make a node do below its messages (N1, N4). */
+
+import assert from "node:assert/strict";
+import { createCipheriv, createHmac } from "node:crypto";
+import { once } from "node:events";
+import { createConnection } from "node:net";
+import { Duplex } from "node:stream";
+import { after, before, test } from "node:test";
+import { connect } from "node:tls";
+import { parseAddress } from "../src/network/addresses.js";
+import { identityOf, newIdentityKey } from "../src/network/identity.js";
+import { dialler } from "./stranger.js";
+import { Testnet, until } from "./testnet.js";
+
+const net = new Testnet(1, { slotMillis: 600_000 });
+const node = net.add([]);
+const endpoint = parseAddress(node.address)!;
+const { tls } = identityOf(newIdentityKey());
+
+before(() => node.start().reaches("it answers", () => true));
+after(() => net.close());
+
+/** RFC 8446's HKDF-Expand-Label, with no context. */
+function expand(secret: Buffer, label: string, length: number): Buffer {
+  const name = Buffer.from(`tls13 ${label}`);
+  const info = Buffer.concat([Buffer.of(0, length, name.length), name, Buffer.of(0, 1)]);
+  return createHmac("sha256", secret).update(info).digest().subarray(0, length);
+}
+
+/** A key update, as the first record under that secret. */
+function keyUpdate(secret: Buffer): Buffer {
+  const [header, content] = [Buffer.of(23, 3, 3, 0, 22), Buffer.of(24, 0, 0, 1, 0, 22)];
+  const cipher = createCipheriv("aes-128-gcm", expand(secret, "key", 16), expand(secret, "iv", 12));
+  cipher.setAAD(header);
+  return Buffer.concat([header, cipher.update(content), cipher.final(), cipher.getAuthTag()]);
+}
+
+test("a caller cannot choose a costly key exchange", async () => {
+  const socket = connect({ ...tls, ...endpoint, ecdhCurve: "P-521" });
+  await assert.rejects(once(socket, "secureConnect").finally(() => socket.destroy()));
+});
+
+test("a caller that sends key updates without end is dropped", async (context) => {
+  // Node cannot send them, so they are written past it.
+  const plain = createConnection(endpoint).on("error", () => {});
+  context.after(() => plain.destroy());
+  const through = new Duplex({ read() {}, write: (data, _, done) => plain.write(data, done) });
+  plain.on("data", (data) => through.push(data));
+  let secret: Buffer = Buffer.alloc(0);
+  const socket = connect({ ...tls, socket: through, ciphers: "TLS_AES_128_GCM_SHA256" });
+  socket.on("keylog", (line) => {
+    const [label, , hex] = String(line).trim().split(" ");
+    if (label === "CLIENT_TRAFFIC_SECRET_0") secret = Buffer.from(hex, "hex");
+  });
+  await once(socket, "data");
+  for (let count = 0; count < 1000; count++, secret = expand(secret, "traffic upd", 32)) {
+    plain.write(keyUpdate(secret));
+  }
+  await until("it is dropped", () => node.output.includes("dropped"));
+  assert.match(node.output, /dropped .* TLS records with no data/);
+});
+
+test("strangers that are dropped can neither fill the log nor forge a line of it", async () => {
+  const address = Buffer.from("x\nALARM: forged");
+  for (let count = 0; count < 150; count++) {
+    const { socket } = await dialler(net.genesis)(node, { address });
+    socket.write(Buffer.of(4, 1, 0, 8));
+    await new Promise((resolve) => socket.on("close", resolve));
+  }
+  assert.doesNotMatch(node.output, /^ALARM/m);
+  const minutes = Math.ceil(process.uptime() / 60);
+  assert.ok(node.output.match(/dropped/g)!.length <= 100 * minutes);
+});
