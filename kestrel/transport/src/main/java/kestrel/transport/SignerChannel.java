@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ChainParams;
@@ -26,6 +27,12 @@ import kestrel.protocol.wire.Address;
  * waits: an end that stops reading is cut off, so a hung node cannot hold up its partner.
  */
 public final class SignerChannel implements AutoCloseable {
+  /**
+   * A node has one identity for its peers and its signer. Only this name tells its true connection
+   * from one that a stranger has had it make, by giving it the signer's address as a peer's.
+   */
+  private static final String PROTOCOL = "tessera-signer";
+
   private static final int HANDSHAKE_MILLIS = 5000;
 
   /** Either end gives up a connection that has brought nothing for this long. */
@@ -47,7 +54,10 @@ public final class SignerChannel implements AutoCloseable {
       throws IOException {
     this.socket = socket;
     socket.setTcpNoDelay(true);
-    tls.setEnabledProtocols(new String[] {"TLSv1.3"});
+    SSLParameters parameters = tls.getSSLParameters();
+    parameters.setProtocols(new String[] {"TLSv1.3"});
+    parameters.setApplicationProtocols(new String[] {PROTOCOL});
+    tls.setSSLParameters(parameters);
     tls.setSoTimeout(HANDSHAKE_MILLIS);
     try {
       peer = AnyEd25519Key.identityOf(tls.getSession().getPeerCertificates());
@@ -56,6 +66,9 @@ public final class SignerChannel implements AutoCloseable {
     }
     if (!pinned.contains(peer)) {
       throw new IOException("its identity is " + peer + ", which is not in the settings");
+    }
+    if (!PROTOCOL.equals(tls.getApplicationProtocol())) {
+      throw new IOException("it does not speak " + PROTOCOL + ": it is old, or called for a peer");
     }
     tls.setSoTimeout(Math.clamp(SILENT_SLOTS * params.slotMillis(), 0, 1 << 30));
     in = new DataInputStream(new BufferedInputStream(tls.getInputStream(), BUFFER_BYTES));

@@ -63,6 +63,15 @@ class SignerChannelTest {
   }
 
   @Test
+  void aSignerRefusesItsOwnNodeWhenThatCallsForAPeer() throws Exception {
+    Future<SignerChannel> accepted = accept();
+    try (Socket socket = new Socket(listener.getInetAddress(), listener.getLocalPort())) {
+      node.secure(socket, true).startHandshake();
+      assertThatThrownBy(accepted::get).hasMessageContaining("called for a peer");
+    }
+  }
+
+  @Test
   void aNodeRefusesAnotherSigner() {
     var _ = accept();
     assertThatThrownBy(() -> dial(node, node.key())).hasMessageContaining("not in the settings");

@@ -1,5 +1,7 @@
 package kestrel.engine.pair;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -7,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.validator.KeyHolder;
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class Asks {
   /** Faulty members can name any number of made-up blocks. */
   private static final int NAMED_AT_ONCE = 3;
+
+  /** Two rounds hold no more of one member, even of one that votes twice (F2). */
+  private static final int VOTES_OF_A_MEMBER = 10;
 
   private final KeyHolder.Parts parts;
   private final SignerSession session;
@@ -89,8 +95,16 @@ final class Asks {
     wasJustShown = true;
   }
 
+  /** Checking is this node's own work, so a partner that could add to it could make it absent. */
   void check(List<Vote> shown) {
-    List<Vote> wanted = shown.stream().filter(parts.votes()::wouldHold).toList();
+    Map<Key, Integer> counts = new HashMap<>();
+    List<Vote> wanted = new ArrayList<>();
+    for (Vote vote : shown) {
+      if (parts.votes().wouldHold(vote)
+          && counts.merge(vote.voter(), 1, Integer::sum) <= VOTES_OF_A_MEMBER) {
+        wanted.add(vote);
+      }
+    }
     if (!wanted.isEmpty() && !isCheckingVotes) {
       isCheckingVotes = true;
       parts.outbox().ask(new Effect.CheckShown(wanted));

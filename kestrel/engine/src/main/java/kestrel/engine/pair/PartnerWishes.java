@@ -103,12 +103,13 @@ final class PartnerWishes {
   }
 
   void giveWhatIsDue(Voter voter) {
+    session.noteFinalized();
     for (Asked asked : wishes.isEmpty() ? List.<Asked>of() : List.copyOf(wishes.values())) {
       Reply reply = judge(asked, voter);
       if (reply == Reply.Wait.VOTES) {
         asks.lackVotes(hash -> isFaulty(hash) || old.contains(hash));
       }
-      if ((reply == Reply.Wait.BLOCK || reply == Reply.Wait.VOTES) && isBusy()) {
+      if (isOwnDelay(reply)) {
         reply = Reply.Wait.WORK;
       }
       if (!reply.equals(asked.told)) {
@@ -243,6 +244,15 @@ final class PartnerWishes {
       return BlockFault.SEAL;
     }
     return wish.draft().bodyMatches() ? null : BlockFault.BODY;
+  }
+
+  /** Whether what it lacks is no excuse, so that the signer may go on without it (G10). */
+  private boolean isOwnDelay(Reply reply) {
+    return switch (reply) {
+      case Reply.Wait.BLOCK -> session.isFarBehind() || isBusy();
+      case Reply.Wait.VOTES -> isBusy();
+      default -> false;
+    };
   }
 
   private boolean isBusy() {

@@ -187,6 +187,7 @@ public final class RemoteKeys implements KeyHolder {
     parts.keys().replace(keys.values());
     notedPosition = Position.ZERO;
     if (session.open(connection)) {
+      keys.values().forEach(SharedValidator::listenAgain);
       drafting.draftAgain();
       heard.clear();
       votes.save(Long.MAX_VALUE).votes().forEach(vote -> noteHeld(vote, false));

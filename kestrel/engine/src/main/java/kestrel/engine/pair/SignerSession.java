@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's connection to its signer (G1). Without one nothing is said, and nothing queues. */
 final class SignerSession {
   private static final long NONE = -1;
+  private static final int BEHIND_SLOTS = 16;
   private static final Pair UNKNOWN = new Pair(Partner.NONE, false, List.of(), "");
 
   private final KeyHolder.Parts parts;
@@ -22,6 +23,9 @@ final class SignerSession {
   private @Nullable Progress told;
   private long toldMillis;
   private boolean hasDiverged;
+
+  /** Whether F has been old ever since this node started, or was last told that it is absent. */
+  private boolean isAway = true;
 
   SignerSession(KeyHolder.Parts parts) {
     this.parts = parts;
@@ -51,6 +55,17 @@ final class SignerSession {
 
   void setPair(Pair latest) {
     pair = latest;
+    isAway |= latest.partner() == Partner.ALONE;
+  }
+
+  /** Comes before the partner is answered, in every step. */
+  void noteFinalized() {
+    isAway &= parts.clock().slot() - parts.tree().finalized().header.slot() > BEHIND_SLOTS;
+  }
+
+  /** G3: the partner may have pruned what this node lacks. No stall alone makes this true. */
+  boolean isFarBehind() {
+    return isAway;
   }
 
   /** A node that has diverged follows the chain no more, and its partner must not wait for it. */

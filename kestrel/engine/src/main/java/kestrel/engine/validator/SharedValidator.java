@@ -35,9 +35,14 @@ public final class SharedValidator extends LocalValidator {
   public void adopt(boolean isTrusted, boolean isNewRun) {
     if (isNewRun) {
       setVoting(false);
-      twins.listenAgain();
+      listenAgain();
     }
     log = log.withTrust(isTrusted);
+  }
+
+  /** G8.1: with no signer the key could not answer a twin, which may be at work by now. */
+  public void listenAgain() {
+    twins.listenAgain();
   }
 
   public void noteSigned(Ballot ballot) {

@@ -85,6 +85,7 @@ final class Story {
   private @Nullable SavedRounds saved;
   private Function<KeyHolder.Parts, KeyHolder> holder = OwnKeys::new;
   private int blocksMade;
+  private long signerConnection;
   private Challenge challenge = Challenge.NONE;
   private List<Challenge> echo = List.of();
 
@@ -156,13 +157,19 @@ final class Story {
   void restartBehindSigner(int member) {
     holder = given -> new RemoteKeys(given, strangers().member(0));
     restart();
-    var trust = new SignerMessage.Keys.Trust(set.member(member), true);
-    fromSigner(new SignerMessage.Keys(genesis.hash(), new Challenge(4, 4), List.of(trust)));
+    connectToSigner(member);
     echo = List.of(node.freshness().challenge());
   }
 
+  /** A new connection, to the same run of the signer. */
+  void connectToSigner(int member) {
+    signerConnection++;
+    var trust = new SignerMessage.Keys.Trust(set.member(member), true);
+    fromSigner(new SignerMessage.Keys(genesis.hash(), new Challenge(4, 4), List.of(trust)));
+  }
+
   void fromSigner(SignerMessage message) {
-    node.arrived(node.showHolder(new Event.FromSigner(1, List.of(message))));
+    node.arrived(node.showHolder(new Event.FromSigner(signerConnection, List.of(message))));
     settle();
   }
 

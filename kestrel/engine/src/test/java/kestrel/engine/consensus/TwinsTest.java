@@ -11,6 +11,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.pair.SignerMessage.Heard;
 import kestrel.protocol.pair.SignerMessage.Sign;
+import kestrel.protocol.pair.Wish;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Heartbeat;
@@ -100,6 +101,23 @@ class TwinsTest {
     story.fromSigner(story.toSigner(Heard.class).getFirst());
     assertThat(story.toSigner(Sign.class)).hasSize(1);
     assertThat(story.isVoting()).isTrue();
+  }
+
+  @Test
+  void aPairThatWasCutOffFromItsSignerGivesWayToTheStandby() {
+    Story story = new Story(4);
+    story.restartBehindSigner(0);
+    for (int block = 0; block < 4; block++) {
+      story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    }
+    story.connectToSigner(0);
+    story.effects.clear();
+    story.beat(0);
+    story.fromSigner(story.toSigner(Heard.class).getFirst());
+    story.nextBlock();
+
+    assertThat(story.node.status().keys().getFirst().contested()).isTrue();
+    assertThat(story.toSigner(Wish.class)).allMatch(Wish::isKeyless);
   }
 
   @Test

@@ -178,7 +178,9 @@ public final class SignerProcess {
     if (now.disputes() > before.disputes()) {
       log.error("ALARM: one client has a bug, since {}", now.dispute());
     }
-    if (now.untrustedKeys() > before.untrustedKeys()) {
+    // A twin that is at work shows new votes in every round, so this is said ever more rarely.
+    if (Long.highestOneBit(now.lackedVotes()) > before.lackedVotes()
+        || now.untrustedKeys() > before.untrustedKeys()) {
       log.error(
           "A vote was seen that the log lacks: the log is old, or its key is IN USE ELSEWHERE."
               + " That key is silent until a new block is final without it");

@@ -11,7 +11,11 @@ final class Attendance {
   /** In a dispute a slow node is waited for, but not one whose work has stopped for this long. */
   private static final int HANG_SLOTS = 2;
 
+  /** After this long a node's own record lets it back in, whatever its partner claims. */
+  private static final int RETURN_SLOTS = 4;
+
   private final long gossipMillis;
+  private final long returnMillis;
   private final long hangMillis;
   private final List<Seat> both;
   private final List<Seat> configured;
@@ -19,6 +23,7 @@ final class Attendance {
 
   Attendance(ChainParams params, int nodes) {
     this.gossipMillis = params.gossipMillis();
+    this.returnMillis = RETURN_SLOTS * params.slotMillis();
     this.hangMillis = HANG_SLOTS * params.slotMillis();
     this.both = List.of(new Seat(0, params), new Seat(1, params));
     this.configured = both.subList(0, nodes);
@@ -99,6 +104,7 @@ final class Attendance {
       if (!seat.isConnected && !seat.isPresent()) {
         continue;
       }
+      seat.absentMillis = seat.isPresent() ? 0 : seat.absentMillis + millis;
       long heldUpMillis = countHoldingUp(seat, millis, nowMillis);
       boolean isLate =
           nowMillis - seat.heardMillis > gossipMillis
@@ -115,7 +121,9 @@ final class Attendance {
   void admit() {
     for (Seat seat : configured) {
       Seat partner = partnerOf(seat);
-      boolean keepsUp = seat.presence.hasFullCredit() && seat.isLevelWith(partner);
+      boolean keepsUp =
+          seat.presence.hasFullCredit()
+              && (seat.isLevelWith(partner) || seat.absentMillis >= returnMillis);
       if (!seat.isPresent() && seat.isRunning() && (keepsUp || !partner.isPresent())) {
         enter(seat);
       }

@@ -3,10 +3,8 @@ package kestrel.signer.pair;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
@@ -29,7 +27,6 @@ import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.signing.SigningResult;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
-import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
@@ -46,15 +43,13 @@ public final class PairSigner {
   private final RandomGenerator random;
   private final Attendance attendance;
   private final Scheduler scheduler;
-
-  /** Where each node has sent Rejoined for a key, in this run and on this connection. */
-  private final List<Map<Key, Rejoins>> rejoined = List.of(new TreeMap<>(), new TreeMap<>());
-
+  private final Rejoining rejoining;
   private final List<SigningRequest> distrusted = new ArrayList<>();
   private final Set<Seat> newcomers = new HashSet<>();
   private final List<Delivery> replies = new ArrayList<>();
   private Challenge run;
   private boolean haveKeysChanged;
+  private long lackedVotes;
 
   public PairSigner(
       ChainParams params, Signer signer, int nodes, boolean failsOver, RandomGenerator random) {
@@ -64,6 +59,7 @@ public final class PairSigner {
     this.scheduler =
         new Scheduler(
             params, attendance, failsOver, wish -> wish.isKeyless() || !ordersFor(wish).isEmpty());
+    this.rejoining = new Rejoining(params, failsOver);
     this.run = Challenge.draw(random);
   }
 
@@ -88,13 +84,9 @@ public final class PairSigner {
     scheduler.receive(seat(node), withHeldKeysOnly(message));
     switch (message) {
       case Voted(Vote vote) -> compareWithLog(vote);
-      case Rejoined(Challenge itsRun, Key key)
-          when itsRun.equals(run)
-              && isUntrusted(key)
-              && seat(node).progress instanceof Progress told ->
-          rejoined
-              .get(node)
-              .merge(key, new Rejoins(told.position(), told.position()), Rejoins::then);
+      case Progress _ -> rejoining.progressed(seat(node));
+      case Rejoined(Challenge itsRun, Key key) when itsRun.equals(run) && isUntrusted(key) ->
+          rejoining.rejoined(seat(node), key);
       case Sign(long id, Key key, byte[] statement) -> {
         boolean isInShare =
             !Beat.isMessage(statement) || seat(node).beats.admit(statement, scheduler.nowMillis());
@@ -155,7 +147,8 @@ public final class PairSigner {
 
   public SignerStatus status() {
     List<SigningLog> logs = signer.logs();
-    return scheduler.status(logs.size(), (int) logs.stream().filter(log -> !log.trusted()).count());
+    int untrusted = (int) logs.stream().filter(log -> !log.trusted()).count();
+    return scheduler.status(logs.size(), untrusted, lackedVotes);
   }
 
   // Signing.
@@ -217,8 +210,9 @@ public final class PairSigner {
       SigningRequest order = new SigningRequest.Distrust(log.key(), vote.ballot());
       if (!log.after(order).equals(log)) {
         distrusted.add(order);
+        lackedVotes++;
         run = Challenge.draw(random);
-        rejoined.forEach(Map::clear);
+        attendance.seats().forEach(rejoining::forget);
         haveKeysChanged = true;
       }
     }
@@ -229,30 +223,9 @@ public final class PairSigner {
     return attendance.seats().stream().noneMatch(seat -> seat.beats.contains(message));
   }
 
-  /** Neither node alone can set the floors too low, which is unsafe, or too high, which locks. */
   private void rejoin() throws SignerException {
-    List<Seat> present = present().toList();
-    if (present.isEmpty()
-        || !(present.getFirst().progress instanceof Progress first)
-        || !(present.getLast().progress instanceof Progress last)
-        || !first.position().equals(last.position())
-        || !first.finalized().equals(last.finalized())
-        || first.finalizedSlot() != last.finalizedSlot()) {
-      return;
-    }
-    long slotFloor = first.finalizedSlot() + SigningLog.LOST_LOG_SLOTS;
-    List<SigningRequest> orders = new ArrayList<>();
-    rejoined
-        .get(present.getFirst().index)
-        .forEach((key, one) -> {
-          if (rejoined.get(present.getLast().index).get(key) instanceof Rejoins other
-              && one.sharedWith(other) instanceof Position at) {
-            Position floor = new Position(at.setId(), at.round() - 1);
-            orders.add(new SigningRequest.Trust(key, floor, slotFloor));
-          }
-        });
+    List<SigningRequest> orders = rejoining.takeDue(present().toList());
     signer.carryOut(orders);
-    orders.forEach(order -> rejoined.forEach(told -> told.remove(order.key())));
     haveKeysChanged |= !orders.isEmpty();
   }
 
@@ -267,7 +240,7 @@ public final class PairSigner {
   }
 
   private void forgetConnection(int node) {
-    rejoined.get(node).clear();
+    rejoining.forget(seat(node));
     replies.removeIf(delivery -> delivery.node() == node);
   }
 

@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
  * lowest on, and the node has saved the rounds up to the last.
  */
 record Rejoins(Position lowest, Position last) {
+  static Rejoins at(Position position) {
+    return new Rejoins(position, position);
+  }
+
   Rejoins then(Rejoins next) {
     return new Rejoins(lowest.isAfter(next.lowest) ? next.lowest : lowest, next.last);
   }

@@ -111,6 +111,7 @@ final class Scheduler {
     if (message instanceof Progress progress) {
       if (progress.finalizedSlot() > seat.finalizedSlot()) {
         partner.unmetMillis.clear();
+        seat.followedMillis += Math.min(nowMillis - seat.finalizedMillis, params.slotMillis());
         seat.finalizedMillis = nowMillis;
       }
       seat.progress = progress;
@@ -154,7 +155,7 @@ final class Scheduler {
     return made;
   }
 
-  SignerStatus status(int keys, int untrustedKeys) {
+  SignerStatus status(int keys, int untrustedKeys, long lackedVotes) {
     List<SignerStatus.Node> nodes =
         attendance.seats().stream()
             .map(seat ->
@@ -172,6 +173,7 @@ final class Scheduler {
         runsOneClient() || nodes.stream().anyMatch(node -> !node.present()),
         keys,
         untrustedKeys,
+        lackedVotes,
         dispute.text(nowMillis),
         dispute.count(),
         approvedByBoth,
@@ -240,10 +242,8 @@ final class Scheduler {
   private void answered(Seat seat, Answer answer) {
     // What the node wished before this is taken first, so that its last word stands.
     takeArrivals(seat);
-    if (answer.reply() == Reply.Wait.BETTER
-        && seat.open.get(Wish.Kind.DRAFT) instanceof Seat.Open own
-        && own.id.equals(answer.id())) {
-      own.isConceded = true;
+    if (answer.reply() == Reply.Wait.BETTER) {
+      seat.concede(answer.id());
     }
     Seat wisher = attendance.partnerOf(seat);
     for (Seat.Open open : List.copyOf(wisher.open.values())) {

@@ -92,6 +92,16 @@ final class Seat {
   /** When its F last rose. */
   long finalizedMillis;
 
+  /** For how long its F has been rising, in this run and on this connection. */
+  long followedMillis;
+
+  /** For how long it has been absent, on this connection. */
+  long absentMillis;
+
+  /** Its draft whose slot both nodes have finalized, until it has had time to concede it. */
+  @Nullable Open overtaken;
+
+  long overtakenMillis;
   long heardMillis;
   int unansweredAsks;
 
@@ -124,10 +134,22 @@ final class Seat {
     progress = null;
     told = null;
     trial = null;
+    overtaken = null;
+    absentMillis = 0;
     hasOldRefusals = true;
     presence.leave();
     arrived.clear();
     open.clear();
+  }
+
+  /** G6. */
+  void concede(Hash draft) {
+    if (open.get(Wish.Kind.DRAFT) instanceof Open own && own.id.equals(draft)) {
+      own.isConceded = true;
+    }
+    if (overtaken != null && overtaken.id.equals(draft)) {
+      overtaken.isConceded = true;
+    }
   }
 
   /** Then no ban gives way. Instead, nothing more is signed without this node. */
@@ -152,7 +174,7 @@ final class Seat {
     return progress == null ? 0 : progress.finalizedSlot();
   }
 
-  /** By either measure, so that a partner that misstates one cannot keep this node out. */
+  /** By either measure, so that a partner that misstates one delays this node by nothing. */
   boolean isLevelWith(Seat partner) {
     return finalizedSlot() >= partner.finalizedSlot()
         || (progress != null && partner.hasFinalized(progress.finalized()));

@@ -7,6 +7,7 @@ import kestrel.crypto.Hash;
  * Where a {@link PairSigner} stood at one moment. The counts are since its start.
  *
  * @param oneClient whether a node is absent, or a pair's two nodes run the same client
+ * @param lackedVotes the votes of its keys that it was shown, and that its logs lacked (G8.1)
  * @param dispute what the nodes disagree on, or empty
  * @param signedByBoth the wishes that both nodes agreed to
  * @param signedAlone those approved on one node's word
@@ -16,6 +17,7 @@ public record SignerStatus(
     boolean oneClient,
     int keys,
     int untrustedKeys,
+    long lackedVotes,
     String dispute,
     long disputes,
     long signedByBoth,

@@ -59,14 +59,23 @@ final class Stalls {
     }
   }
 
-  /** Unless the wisher has conceded, a worse block took the slot while the partner objected. */
+  /**
+   * Unless the wisher concedes, a worse block took the slot while the partner objected. A
+   * concession may follow the Progress that ends the draft, so it has as long as any answer.
+   */
   void dropOvertakenDraft(Seat seat, long nowMillis) {
     if (seat.open.get(Wish.Kind.DRAFT) instanceof Seat.Open draft
         && !draft.isApproved
         && !isNeeded(seat, draft.wish)) {
       seat.open.remove(Wish.Kind.DRAFT);
-      if (!draft.isConceded && 2 * draft.objectedMillis >= params.widthMillis()) {
-        dispute.stuck(attendance.partnerOf(seat), seat, draft.wish, draft.objection, nowMillis);
+      seat.overtaken = draft;
+      seat.overtakenMillis = nowMillis;
+    }
+    if (seat.overtaken instanceof Seat.Open lost
+        && nowMillis - seat.overtakenMillis >= params.gossipMillis() / 4) {
+      seat.overtaken = null;
+      if (!lost.isConceded && 2 * lost.objectedMillis >= params.widthMillis()) {
+        dispute.stuck(attendance.partnerOf(seat), seat, lost.wish, lost.objection, nowMillis);
       }
     }
   }

@@ -421,6 +421,15 @@ class PairSignerTest {
   }
 
   @Test
+  void aTwinsVotesAreReportedAlsoWhileTheLogIsUntrusted() throws SignerException {
+    disk = new MemoryDisk();
+    signer = restart();
+    showVoteOfRound(5);
+    showVoteOfRound(6);
+    assertThat(signer.status().lackedVotes()).isEqualTo(2);
+  }
+
+  @Test
   void onlyStatementsAreSignedWithoutTheLog() throws SignerException {
     say(A, new Sign(1, KEY, prevote(5, 1).ballot().encode()));
     say(A, new Sign(2, KEY, new Statement.Secret(9).message(GENESIS)));
@@ -655,7 +664,7 @@ class PairSignerTest {
 
   @ParameterizedTest
   @EnumSource(names = {"TIME", "BETTER", "WORK"})
-  void aSlotThatIsLostToThePartnersObjectionRaisesTheAlarmAtOnce(Reply.Wait wait)
+  void aSlotThatIsLostToThePartnersObjectionRaisesTheAlarmWithinAQuarterOfT(Reply.Wait wait)
       throws SignerException {
     Wish wish = draft(11, 1);
     say(A, wish);
@@ -665,8 +674,113 @@ class PairSignerTest {
 
     say(B, at(6, 11));
     say(A, at(6, 11));
+    pass(300);
 
     assertThat(last(A, Pair.class).isInDispute()).isEqualTo(wait != Reply.Wait.WORK);
+  }
+
+  @Test
+  void aConcessionThatFollowsTheProgressWhichEndsItsDraftStillCounts() throws SignerException {
+    Wish wish = draft(11, 1);
+    say(A, wish);
+    say(B, new Answer(wish.id(), Reply.Wait.BETTER));
+    pass(1000, A, B);
+
+    say(B, at(6, 11));
+    say(A, at(6, 11));
+    say(A, new Answer(wish.id(), Reply.Wait.BETTER));
+    pass(300);
+
+    assertThat(last(A, Pair.class).dispute()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatMisstatesItsFinalBlockAndItsSlotKeepsNobodyOutForLong() throws SignerException {
+    progress[A] = new Progress("test", false, new Position(7, 5), hash(9), 1L << 47);
+    say(A, progress[A]);
+    signer.disconnected(B);
+    connect(B);
+
+    pass(4 * 6000, A, B);
+
+    assertThat(isPresent(B)).isTrue();
+  }
+
+  @Test
+  void aNodeThatIsFarBehindStaysAbsentHoweverLongItIsConnected() throws SignerException {
+    signer.disconnected(B);
+    progress[B] = new Progress("test", false, new Position(7, 1), hash(2), 2);
+    connect(B);
+    Wish wish = prevote(5, 1);
+    say(A, wish);
+    say(B, new Answer(wish.id(), Reply.Wait.WORK));
+
+    for (int slot = 0; slot < 20; slot++) {
+      pass(6000, A, B);
+      assertThat(isPresent(B)).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {A, B})
+  void aNodeThatFollowsTheChainUnheardKeepsNoLogUntrustedForLong(int sound) throws SignerException {
+    disk = new MemoryDisk();
+    signer = restart();
+    for (int slot = 11; slot < 30; slot++) {
+      progress[sound] = at(slot + 1, slot + 1);
+      progress[1 - sound] = at(slot, slot);
+      pass(6000, A, B);
+      say(sound, new Rejoined(last(A, Keys.class).run(), KEY));
+      if (slot < 26) {
+        assertThat(signer.status().untrustedKeys()).isOne();
+      }
+    }
+
+    assertThat(signer.status().untrustedKeys()).isZero();
+    agree(prevote(26, 1));
+    agree(prevote(29, 2));
+    assertThat(votes()).containsExactly(prevote(29, 2).base());
+  }
+
+  enum Rejoiner {
+    NOBODY,
+    ONE_IN_A_STALL,
+    ONE_AT_AN_OLD_ROUND,
+    ONE_AT_A_FAR_SLOT
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noWaitLetsOneNodeSetFloorsThatItsPartnerDoesNotBearOut(Rejoiner rejoiner)
+      throws SignerException {
+    disk = new MemoryDisk();
+    signer = restart();
+    for (int slot = 11; slot < 60; slot++) {
+      progress[B] = rejoiner == Rejoiner.ONE_IN_A_STALL ? at(5, 10) : at(slot, slot);
+      progress[A] =
+          switch (rejoiner) {
+            case NOBODY, ONE_IN_A_STALL -> progress[B];
+            case ONE_AT_AN_OLD_ROUND -> at(5, slot);
+            case ONE_AT_A_FAR_SLOT -> at(slot, 1_000_000 + slot);
+          };
+      pass(6000, A, B);
+      if (rejoiner != Rejoiner.NOBODY) {
+        say(A, new Rejoined(last(A, Keys.class).run(), KEY));
+      }
+    }
+
+    assertThat(signer.status().untrustedKeys()).isOne();
+  }
+
+  @Test
+  void failingOverALostLogIsTrustedOnTheWordOfEitherNode() throws SignerException {
+    failsOver = true;
+    disk = new MemoryDisk();
+    signer = restart();
+    say(B, at(9, 14));
+    say(B, new Rejoined(last(B, Keys.class).run(), KEY));
+
+    assertThat(signer.status().untrustedKeys()).isZero();
   }
 
   @Test

@@ -1,0 +1,84 @@
+package kestrel.engine.consensus;
+
+import static kestrel.protocol.vote.VoteKind.PREVOTE;
+import static kestrel.protocol.vote.VoteKind.PROPOSAL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import kestrel.crypto.Hash;
+import kestrel.engine.api.Effect;
+import kestrel.protocol.block.BlockId;
+import kestrel.protocol.pair.Reply;
+import kestrel.protocol.pair.SignerMessage.Answer;
+import kestrel.protocol.pair.SignerMessage.AskBlock;
+import kestrel.protocol.pair.SignerMessage.Pair;
+import kestrel.protocol.pair.SignerMessage.Partner;
+import kestrel.protocol.pair.SignerMessage.ShowVotes;
+import kestrel.protocol.pair.Wish;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.Vote;
+import org.junit.jupiter.api.Test;
+
+/** What a node behind a signer tells its partner, and takes from it (G3, G5). */
+class PartnerTest {
+  private static final BlockId UNKNOWN = new BlockId(new Hash(1, 2, 3, 4), 5000);
+
+  private final Story story = new Story(4);
+
+  @Test
+  void aNodeThatStartsFarBehindIsNotWaitedForButStillAsks() {
+    story.atSlot(17);
+    story.restartBehindSigner(0);
+
+    assertThat(answerTo(story.node.position(), UNKNOWN)).isEqualTo(Reply.Wait.WORK);
+    story.at(story.now + Story.T);
+    assertThat(story.toSigner(AskBlock.class)).contains(new AskBlock(UNKNOWN.hash()));
+  }
+
+  @Test
+  void aNodeThatIsFarBehindStillDisagreesOnVotes() {
+    story.atSlot(17);
+    story.restartBehindSigner(0);
+
+    Position later = new Position(story.node.position().setId(), 9);
+    assertThat(answerTo(later, story.genesis.id())).isEqualTo(Reply.Wait.VOTES);
+  }
+
+  @Test
+  void noStallMakesANodeFarBehindUntilItHasBeenAbsent() {
+    story.atSlot(16);
+    story.restartBehindSigner(0);
+    story.atSlot(100);
+    assertThat(answerTo(story.node.position(), UNKNOWN)).isEqualTo(Reply.Wait.BLOCK);
+
+    story.fromSigner(new Pair(Partner.ALONE, false, List.of(), ""));
+    story.fromSigner(new Pair(Partner.PRESENT, false, List.of(), ""));
+    assertThat(answerTo(story.node.position(), UNKNOWN)).isEqualTo(Reply.Wait.WORK);
+
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    assertThat(answerTo(story.node.position(), UNKNOWN)).isEqualTo(Reply.Wait.BLOCK);
+  }
+
+  @Test
+  void aShowMakesANodeCheckOnlyAFewVotesOfEachMember() {
+    story.restartBehindSigner(0);
+    List<Vote> shown = new ArrayList<>();
+    for (int round = 1; round <= 100; round++) {
+      shown.addAll(story.votes(PREVOTE, round, story.genesis, 1, 1));
+    }
+    shown.addAll(story.votes(PREVOTE, 1, story.genesis, 2));
+
+    story.fromSigner(new ShowVotes(shown));
+
+    assertThat(story.effects(Effect.CheckShown.class).getFirst().votes())
+        .hasSize(11)
+        .endsWith(shown.getLast());
+  }
+
+  private Reply answerTo(Position position, BlockId target) {
+    story.fromSigner(new Wish.ToVote(new Ballot(position, PROPOSAL, target), List.of()));
+    return story.toSigner(Answer.class).getLast().reply();
+  }
+}

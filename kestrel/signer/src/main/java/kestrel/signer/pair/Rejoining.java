@@ -1,0 +1,106 @@
+package kestrel.signer.pair;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import kestrel.crypto.Key;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.pair.SignerMessage.Progress;
+import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Position;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says when an untrusted log may be trusted again, and with which floors (G8). Neither node alone
+ * can set them too low, which is unsafe, or too high, which locks the key.
+ */
+final class Rejoining {
+  /** A node whose F rises for this long, and that has not rejoined, is heard by no author. */
+  private static final int UNHEARD_SLOTS = 16;
+
+  /** Such a node learns of each block from its partner, and so is a little behind it. */
+  private static final int APART_SLOTS = 3;
+
+  private final long unheardMillis;
+  private final boolean failsOver;
+
+  /** Where each node has sent Rejoined for a key, in this run and on this connection. */
+  private final List<Map<Key, Rejoins>> rejoined = List.of(new TreeMap<>(), new TreeMap<>());
+
+  /** Where each node has been since it had followed the chain for that long. */
+  private final Map<Seat, Rejoins> followed = new HashMap<>();
+
+  Rejoining(ChainParams params, boolean failsOver) {
+    this.unheardMillis = UNHEARD_SLOTS * params.slotMillis();
+    this.failsOver = failsOver;
+  }
+
+  void rejoined(Seat seat, Key key) {
+    if (seat.progress instanceof Progress told) {
+      rejoined.get(seat.index).merge(key, Rejoins.at(told.position()), Rejoins::then);
+    }
+  }
+
+  void progressed(Seat seat) {
+    if (seat.followedMillis >= unheardMillis && seat.progress instanceof Progress told) {
+      followed.merge(seat, Rejoins.at(told.position()), Rejoins::then);
+    }
+  }
+
+  /** The run or the node's connection has ended. */
+  void forget(Seat seat) {
+    rejoined.get(seat.index).clear();
+    followed.remove(seat);
+    seat.followedMillis = 0;
+  }
+
+  /** Gives each order once. */
+  List<SigningRequest> takeDue(List<Seat> present) {
+    List<Seat> asked =
+        failsOver
+            ? present.stream().filter(seat -> !rejoined.get(seat.index).isEmpty()).limit(1).toList()
+            : present;
+    if (asked.isEmpty() || !standTogether(asked.getFirst(), asked.getLast())) {
+      return List.of();
+    }
+    Seat first = asked.getFirst();
+    Seat last = asked.getLast();
+    long slotFloor =
+        Math.max(first.finalizedSlot(), last.finalizedSlot()) + SigningLog.LOST_LOG_SLOTS;
+    Set<Key> keys = new TreeSet<>();
+    asked.forEach(seat -> keys.addAll(rejoined.get(seat.index).keySet()));
+
+    List<SigningRequest> orders = new ArrayList<>();
+    for (Key key : keys) {
+      if (rejoinsOf(first, key) instanceof Rejoins one
+          && rejoinsOf(last, key) instanceof Rejoins other
+          && one.sharedWith(other) instanceof Position at) {
+        Position floor = new Position(at.setId(), at.round() - 1);
+        orders.add(new SigningRequest.Trust(key, floor, slotFloor));
+        rejoined.forEach(told -> told.remove(key));
+      }
+    }
+    return orders;
+  }
+
+  private @Nullable Rejoins rejoinsOf(Seat seat, Key key) {
+    return rejoined.get(seat.index).get(key) instanceof Rejoins told ? told : followed.get(seat);
+  }
+
+  private boolean standTogether(Seat first, Seat last) {
+    if (!(first.progress instanceof Progress one) || !(last.progress instanceof Progress other)) {
+      return false;
+    }
+    if (followed.containsKey(first) || followed.containsKey(last)) {
+      return Math.abs(one.finalizedSlot() - other.finalizedSlot()) <= APART_SLOTS;
+    }
+    return one.position().equals(other.position())
+        && one.finalized().equals(other.finalized())
+        && one.finalizedSlot() == other.finalizedSlot();
+  }
+}
