@@ -28,6 +28,10 @@ final class InitCommand implements Callable<Integer> {
         if (chain.store().finalized().number() > 0) {
           throw new OperatorError("this network has finalized blocks, so it cannot be launched");
         }
+        if (!Launch.isInTime(chain.store().genesis().params(), System.currentTimeMillis())) {
+          throw new OperatorError(
+              "slot 0 began over ten minutes ago, so it is too late for a launch. If no key has signed on this chain, use history trust");
+        }
         new Launch(settings.genesis()).declare();
       }
       System.out.println("Ready, with genesis " + chain.store().genesis().hash());

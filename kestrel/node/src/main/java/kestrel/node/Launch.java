@@ -12,7 +12,13 @@ import java.util.List;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Position;
+import kestrel.signer.Signer;
+import kestrel.signer.SignerException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,10 +28,13 @@ import org.slf4j.LoggerFactory;
  * restore would take back.
  */
 public final class Launch {
-  /** The word went while the node started. Nothing has been signed, and no log made trusted. */
+  /** The word went while the node started. Nothing has been signed, and no log left trusted. */
   static final class Missed extends RuntimeException {}
 
   private static final Logger log = LoggerFactory.getLogger(Launch.class);
+
+  /** Slack for slow starts. A word that is found any later has come back with an old image. */
+  private static final long LATEST_MILLIS = 600_000;
 
   private final Path folder;
   private boolean isOver;
@@ -39,6 +48,49 @@ public final class Launch {
   /** Says that nothing has been signed on this chain. What has used the word stays used. */
   public void declare() throws IOException {
     Files.createDirectories(folder);
+  }
+
+  /** Whether a network with these parameters can still be new. */
+  public static boolean isInTime(ChainParams params, long wallMillis) {
+    return wallMillis - params.slotStartMillis(0) < LATEST_MILLIS;
+  }
+
+  /** Whether a start with these logs would be a launch, if F is genesis. It changes nothing. */
+  public boolean appliesTo(Signer signer, Path data, ChainParams params, long wallMillis) {
+    if (!isOpenTo(keysOf(signer), data) || signer.hasEverSigned()) {
+      return false;
+    }
+    if (!isInTime(params, wallMillis)) {
+      log.warn("This start is not a launch, because slot 0 began over ten minutes ago");
+      return false;
+    }
+    return true;
+  }
+
+  /**
+   * Trusts the logs and claims the word, in that order, so that no power cut uses the word up and
+   * leaves a log untrusted. If the claim fails it takes that trust back, and says so.
+   */
+  public boolean carryOut(Signer signer, Path data) throws SignerException {
+    List<Key> doubted =
+        signer.logs().stream().filter(each -> !each.trusted()).map(SigningLog::key).toList();
+    signer.carryOut(
+        doubted.stream()
+            .<SigningRequest>map(key -> new SigningRequest.Trust(key, Position.ZERO, 0))
+            .toList());
+    if (claim(keysOf(signer), data)) {
+      log.info("This start launches a new network, so every signing log is trusted");
+      return true;
+    }
+    signer.carryOut(
+        doubted.stream()
+            .<SigningRequest>map(key -> new SigningRequest.Distrust(key, null))
+            .toList());
+    return false;
+  }
+
+  private static List<Key> keysOf(Signer signer) {
+    return signer.logs().stream().map(SigningLog::key).toList();
   }
 
   /** Whether the word is there, and unused for all of these. It changes nothing. */
@@ -87,7 +139,13 @@ public final class Launch {
 
   /** Takes the word back for everyone, once any block is final. */
   public void follow(Header finalized) {
-    if (finalized.number() > 0 && !isOver) {
+    if (finalized.number() > 0) {
+      end();
+    }
+  }
+
+  public void end() {
+    if (!isOver) {
       isOver = true;
       remove();
     }

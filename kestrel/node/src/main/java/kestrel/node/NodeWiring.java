@@ -40,27 +40,25 @@ import kestrel.rpc.ChainView;
 import kestrel.rpc.json.Service;
 import kestrel.signer.HighSlotFile;
 import kestrel.signer.RoundsLog;
+import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.transport.PeerNetwork;
 import kestrel.transport.SignerLink;
 import kestrel.txpool.TransactionPool;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A whole node in the world that it is handed: the engine, the services around it, and how each is
  * joined to the others. It makes no thread and opens no port.
  */
 final class NodeWiring {
-  private static final Logger log = LoggerFactory.getLogger(NodeWiring.class);
-
   private final Config config;
   private final Clock clock;
   private final Threads threads;
   private final Blockchain chain;
   private final StatementSigner signer;
   private final @Nullable PairService pair;
+  private final Signer ownKeys;
   private final List<Key> keys;
   private final Launch launch;
   private final boolean isLaunch;
@@ -84,13 +82,14 @@ final class NodeWiring {
     chain = world.chain();
     SignerLink remoteSigner = world.remoteSigner();
     signer = remoteSigner == null ? world.signer() : remoteSigner;
-    keys = world.signer().logs().stream().map(SigningLog::key).toList();
+    ownKeys = world.signer();
+    keys = ownKeys.logs().stream().map(SigningLog::key).toList();
     this.launch = launch;
     // The launch folder may have come back unused, as with a machine's or a container's image.
     isLaunch =
-        launch.isOpenTo(keys, config.data())
-            && chain.store().finalized().number() == 0
-            && !world.signer().hasEverSigned();
+        chain.store().finalized().number() == 0
+            && launch.appliesTo(
+                ownKeys, config.data(), chain.store().genesis().params(), clock.wallMillis());
     RoundsLog rounds = EngineRecovery.openRounds(world);
     engine = EngineRecovery.restore(config, world, rounds, isLaunch);
     engine.consensus().explainTo(activity);
@@ -160,7 +159,7 @@ final class NodeWiring {
   }
 
   /** Starts the engine, on a network that reports to {@link #post}. */
-  void run(PeerNetwork network) {
+  void run(PeerNetwork network) throws SignerException {
     useUpLaunch();
     StakeWatch stake =
         new StakeWatch(
@@ -225,13 +224,11 @@ final class NodeWiring {
   }
 
   /** This comes last, so that a start which fails uses nothing up (S2). */
-  private void useUpLaunch() {
-    boolean isFirst = launch.claim(keys, config.data());
-    if (isLaunch && !isFirst) {
+  private void useUpLaunch() throws SignerException {
+    if (!isLaunch) {
+      launch.claim(keys, config.data());
+    } else if (!launch.carryOut(ownKeys, config.data())) {
       throw launch.miss();
-    }
-    if (isLaunch) {
-      log.info("This start launches a new network, so every signing log is trusted");
     }
   }
 

@@ -21,11 +21,20 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import kestrel.chain.Blockchain;
+import kestrel.crypto.Key;
 import kestrel.node.config.Config;
 import kestrel.node.keys.Keystore;
 import kestrel.node.signer.SignerProcess;
+import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.pair.SignerMessage.Progress;
+import kestrel.protocol.pair.SignerMessage.Sign;
+import kestrel.protocol.pair.SignerMessage.Signed;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.wire.Address;
 import kestrel.store.disk.DurableFiles;
+import kestrel.transport.Identity;
+import kestrel.transport.SignerChannel;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -96,7 +105,7 @@ class KestrelNodeTest {
 
   @Test
   void aPortThatIsTakenIsNamedAndUsesNothingUp() throws Exception {
-    Header genesis = TestNetwork.writeGenesis(folder, 1, 0);
+    Header genesis = TestNetwork.writeGenesis(folder, 1, System.currentTimeMillis());
     Config config = configure();
     new Keystore(config).add(List.of(TestNetwork.seed(0)));
     try (ServerSocket _ =
@@ -113,13 +122,8 @@ class KestrelNodeTest {
 
   @Test
   void aSignerIsNotReadyUntilOneOfItsNodesHasCome() throws Exception {
-    TestNetwork.writeGenesis(folder, 1, 0);
-    String listen = configure().network().listen().toString();
-    Config config =
-        Config.read(
-            folder.resolve("node.toml"),
-            Map.of("signer.listen", listen, "signer.nodes", "['" + TestNetwork.key(1) + "']"));
-    new Keystore(config).add(List.of(TestNetwork.seed(0)));
+    TestNetwork.writeGenesis(folder, 1, System.currentTimeMillis());
+    Config config = configureSigner(TestNetwork.key(1));
     SignerProcess signer = new SignerProcess(config);
     Future<Boolean> running = inBackground(signer::run);
     try {
@@ -134,6 +138,41 @@ class KestrelNodeTest {
       signer.stop();
       assertThat(running).succeedsWithin(PATIENCE);
     }
+  }
+
+  @Test
+  void aSignerEndsTheLaunchOnceItsNodeTellsOfAFinalBlock() throws Exception {
+    Header genesis = TestNetwork.writeGenesis(folder, 1, System.currentTimeMillis());
+    Identity node = Identity.random();
+    Config config = configureSigner(node.key());
+    SignerProcess signer = new SignerProcess(config);
+    Future<Boolean> running = inBackground(signer::run);
+    try {
+      awaitHealth(config, 503, running);
+      Address address = config.serving().listen();
+      ChainParams patient = ChainParams.preset(0, PATIENCE.toMillis());
+      try (var channel = SignerChannel.dial(node, address, config.identity().key(), patient)) {
+        channel.send(new Progress("test", false, new Position(1, 1), genesis.hash(), 1));
+        channel.send(new Sign(1, node.key(), new byte[0]));
+        while (!(channel.receive(1, 1 << 20).getFirst() instanceof Signed)) {
+          // The signer's greeting comes first.
+        }
+      }
+    } finally {
+      signer.stop();
+      assertThat(running).succeedsWithin(PATIENCE);
+    }
+    assertThat(folder.resolve("genesis.bin.launch")).doesNotExist();
+  }
+
+  private Config configureSigner(Key node) throws Exception {
+    String listen = configure().network().listen().toString();
+    Config config =
+        Config.read(
+            folder.resolve("node.toml"),
+            Map.of("signer.listen", listen, "signer.nodes", "['" + node + "']"));
+    new Keystore(config).add(List.of(TestNetwork.seed(0)));
+    return config;
   }
 
   private interface Work {

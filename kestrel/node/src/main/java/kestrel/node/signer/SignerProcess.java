@@ -27,8 +27,6 @@ import kestrel.node.keys.ValidatorKeys;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.signing.SigningLog;
-import kestrel.protocol.signing.SigningRequest;
-import kestrel.protocol.vote.Position;
 import kestrel.protocol.wire.Address;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
@@ -58,6 +56,7 @@ public final class SignerProcess {
   private final Identity identity;
   private final Signer signer;
   private final PairSigner rules;
+  private final Launch launch;
 
   /** Each node's reader has one input here at most, so a node that floods waits for itself. */
   private final BlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
@@ -68,6 +67,7 @@ public final class SignerProcess {
   /** The nodes whose readers are to rest, since they are over their share (G11). */
   private final Set<Integer> flooding = ConcurrentHashMap.newKeySet();
 
+  private long nextRefusalNanos = System.nanoTime();
   private volatile SignerStatus status;
   private volatile boolean isStopping;
 
@@ -80,6 +80,7 @@ public final class SignerProcess {
     signer.warnings().forEach(log::warn);
     boolean failsOver = config.serving().failOver();
     this.rules = new PairSigner(params, signer, nodes.size(), failsOver, new SecureRandom());
+    this.launch = new Launch(config.genesis());
     this.status = rules.status();
   }
 
@@ -112,13 +113,11 @@ public final class SignerProcess {
 
   /** S2. It comes after the ports are bound, so that a start which fails does not use it up. */
   private void launchIfDeclared() throws SignerException {
-    List<Key> keys = signer.logs().stream().map(SigningLog::key).toList();
-    if (new Launch(config.genesis()).claim(keys, config.data()) && !signer.hasEverSigned()) {
-      signer.carryOut(
-          keys.stream()
-              .<SigningRequest>map(key -> new SigningRequest.Trust(key, Position.ZERO, 0))
-              .toList());
+    if (launch.appliesTo(signer, config.data(), params, System.currentTimeMillis())) {
+      launch.carryOut(signer, config.data());
       status = rules.status();
+    } else {
+      launch.claim(signer.logs().stream().map(SigningLog::key).toList(), config.data());
     }
   }
 
@@ -143,6 +142,9 @@ public final class SignerProcess {
     SignerStatus before = status;
     status = rules.status();
     report(before, status);
+    if (status.nodes().stream().anyMatch(node -> node.finalizedSlot() > 0)) {
+      launch.end();
+    }
   }
 
   private OptionalInt chosenNode() throws IOException {
@@ -222,10 +224,20 @@ public final class SignerProcess {
       handshakes.remove(socket);
       read(nodes.indexOf(channel.peer()), channel);
     } catch (IOException | InterruptedException | RuntimeException e) {
-      if (handshakes.remove(socket)) {
+      if (handshakes.remove(socket) && mayReportRefusal()) {
         log.warn("Refused {}: {}", socket.getRemoteSocketAddress(), e.getMessage());
       }
     }
+  }
+
+  /** Once a second, since anyone who can reach the port can be refused without end. */
+  private synchronized boolean mayReportRefusal() {
+    long nowNanos = System.nanoTime();
+    boolean isDue = nowNanos - nextRefusalNanos >= 0;
+    if (isDue) {
+      nextRefusalNanos = nowNanos + TimeUnit.SECONDS.toNanos(1);
+    }
+    return isDue;
   }
 
   private void read(int node, SignerChannel channel) throws InterruptedException {
