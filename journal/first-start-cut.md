@@ -1,3 +1,16 @@
+# `first-start-cut`: a power cut in a first start used up the launch
+
+**How it showed.** The power was cut just before each sync of a first start in turn. At 9 of Kestrel's 116 points, and 5 of the signer's 22, the next start was no launch and had an untrusted log.
+With over a third of the keys in that state, a new network never finalizes.
+
+**Cause.** The claim was made durable before the trust and the mirror.
+
+**Fix.** Both now go through `Launch.carryOut`, which saves the trust and the mirror first, and then claims. If the claim fails, it takes the trust back (S2).
+
+**Cost.** A start that loses the claim makes two more writes.
+
+**Tests.** `LaunchedLogsTest.noPowerCutUsesTheWordUpAndLeavesTheLogUntrusted` and `aStartThatFindsTheWordGoneLeavesNoLogTrusted`.
+
 ## In Ordo
 
 There were two faults. LevelDB names its first manifest in `CURRENT` without syncing that manifest, so after a cut Ordo took a new, empty database for a damaged one, and never started.

@@ -1,0 +1,14 @@
+# `lagging-partner`: a pair waited for ever on a node that could not catch up
+
+**How it showed.** One node lacked blocks that its peers had pruned. The pair worked until its signer or its sound node was restarted, and then signed nothing for 60 slots, with an alarm that blamed a bug.
+
+**Cause.** Either restart makes the lagging node present. It answered `block`, and asked for one that its partner no longer had. A node that waits to be shown a block is never late.
+
+**Fix.** A node that is far behind says `work` in place of `block`, and so goes absent by the rules that there were (G3). It is far behind if its F has been over 16 slots old ever since it started, or was last absent.
+
+That rests on the node's own record. Had we made a node absent whenever its partner cannot show a block, a liar could oust it by naming one that does not exist.
+An old F alone would let a liar do so in any stall. "Not yet caught up" would miss a node that had been, and was then paused for a day. And `votes` stays `votes`, since that is how a disagreement on the rules shows.
+
+**Cost.** After such a restart the pair waits about 3 s, once. A node that restarts in a long stall can be made absent by a partner that names a block and does not show it; that partner had signed alone during the restart too.
+
+**Tests.** The first three of `PartnerTest`, and `PairSignerTest.aNodeThatIsFarBehindStaysAbsentHoweverLongItIsConnected`.
