@@ -1,17 +1,24 @@
 package kestrel.cli;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import kestrel.conformance.Json;
 import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.stake.StakeRules;
+import kestrel.wallet.AccountState;
+import kestrel.wallet.ProgramEvent;
 import kestrel.wallet.StorageItem;
 import tools.jackson.databind.JsonNode;
 
 /** A finalized block and its state, as a running node of either client gives them. */
 record RemoteBlock(RunningNode node, String hash, long number) {
+  private static final int PRUNED = 4002;
+
   static RemoteBlock lastFinalized(RunningNode node) throws InterruptedException {
     String hash = node.ask("chain_getFinalizedHead").asString();
     String number = node.ask("chain_getHeader", hash).required("number").asString();
@@ -37,6 +44,33 @@ record RemoteBlock(RunningNode node, String hash, long number) {
     long period = read(StakeRules.KEY).flatMap(StakeRules::of).map(StakeRules::period).orElse(0L);
     long stated = read(StorageItem.EPOCH_BLOCKS, ScaleReader::u32).orElse(0L);
     return period == 0 || stated == 0 ? period : stated;
+  }
+
+  /** The nonce that the account's next transaction needs after this block. */
+  long nonceOf(Key account) throws InterruptedException {
+    Optional<byte[]> state = read(StorageItem.account(account));
+    return state.isPresent()
+        ? AccountState.decode(state.get()).nonce()
+        : read(StorageItem.reapedNonce(account))
+            .map(bytes -> ScaleReader.decode(bytes, ScaleReader::u32))
+            .orElse(0L);
+  }
+
+  /** Whether the node has let go of its state. */
+  boolean isPruned() throws InterruptedException {
+    JsonNode reply = node.reply("state_getStorage", Hex.encode(StorageItem.NUMBER.key()), hash);
+    return reply.at("/error/code").asInt(0) == PRUNED;
+  }
+
+  /** Those of every page. */
+  List<ProgramEvent> events() throws InterruptedException {
+    List<ProgramEvent> events =
+        new ArrayList<>(ProgramEvent.decodeAll(read(StorageItem.EVENTS.key()).orElseThrow()));
+    long pages = read(StorageItem.EVENT_PAGES, ScaleReader::u32).orElse(0L);
+    for (long page = 1; page <= pages; page++) {
+      events.addAll(ProgramEvent.decodeAll(read(StorageItem.moreEvents(page)).orElseThrow()));
+    }
+    return events;
   }
 
   /** Negative if the block does not hold it. */

@@ -38,10 +38,19 @@ final class RunningNode {
   }
 
   JsonNode ask(String method, Object... parameters) throws InterruptedException {
+    JsonNode reply = reply(method, parameters);
+    if (!reply.has("result")) {
+      throw new OperatorError(address() + " did not answer " + method + ": " + reply.path("error"));
+    }
+    return reply.get("result");
+  }
+
+  /** Has a result or an error. If it throws, the node may still have acted on the request. */
+  JsonNode reply(String method, Object... parameters) throws InterruptedException {
     if (signer().isPresent()) {
       throw new OperatorError(config + " is a signer's file. Give that of one of its nodes");
     }
-    String address = config == null ? rpc : Config.read(config, Map.of()).rpc().listen().toString();
+    String address = address();
     String body =
         JsonMapper.shared()
             .writeValueAsString(
@@ -53,16 +62,14 @@ final class RunningNode {
               .timeout(PATIENCE)
               .POST(HttpRequest.BodyPublishers.ofString(body))
               .build();
-      JsonNode answer =
-          JsonMapper.shared()
-              .readTree(client.send(request, HttpResponse.BodyHandlers.ofString()).body());
-      if (!answer.has("result")) {
-        throw new OperatorError(
-            address + " did not answer " + method + ": " + answer.path("error"));
-      }
-      return answer.get("result");
+      return JsonMapper.shared()
+          .readTree(client.send(request, HttpResponse.BodyHandlers.ofString()).body());
     } catch (IOException | JacksonException | IllegalArgumentException e) {
       throw new OperatorError("no node answers RPC at " + address + ". Is it running?", e);
     }
+  }
+
+  private String address() {
+    return config == null ? rpc : Config.read(config, Map.of()).rpc().listen().toString();
   }
 }

@@ -33,6 +33,11 @@ final class SendOptions {
       description = "Pays this much more, to go first when blocks are full.")
   private BigInteger tip = BigInteger.ZERO;
 
+  @Option(
+      names = "--after-pending",
+      description = "Signs although an earlier transaction of the account is not finalized yet.")
+  private boolean isAfterPending;
+
   void send(Call call) throws InterruptedException {
     if (tip.bitLength() > 62) {
       throw new OperatorError("no tip may be that large");
@@ -44,14 +49,25 @@ final class SendOptions {
     }
     String[] parts = terms.split(":");
     Hash genesis = Hash.fromHex(parts[0]);
+    long nonce = Long.parseLong(parts[1]);
+    if (offline == null && !isAfterPending) {
+      requireNonePending(key.key(), nonce);
+    }
     Transaction transaction =
-        key.sign(
-            new Draft(
-                genesis, Era.immortal(genesis), Long.parseLong(parts[1]), tip.longValue(), call));
+        key.sign(new Draft(genesis, Era.immortal(genesis), nonce, tip.longValue(), call));
     if (offline != null) {
       System.out.println(Hex.encode(transaction.encode()));
     } else {
-      new Submission(node, transaction).complete();
+      new Submission(node, transaction).sendNew();
+    }
+  }
+
+  /** The one that is pending may be this same command's, from a run that was cut short. */
+  private void requireNonePending(Key sender, long nextNonce) throws InterruptedException {
+    if (nextNonce > RemoteBlock.lastFinalized(node).nonceOf(sender)) {
+      throw new OperatorError(
+          "nothing was sent, since an earlier transaction of this account may still be finalized."
+              + " Wait, and see what it did. To send another all the same, add --after-pending.");
     }
   }
 

@@ -1,46 +1,193 @@
 package kestrel.cli;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import kestrel.crypto.Hex;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Transaction;
 import kestrel.wallet.CallError;
 import kestrel.wallet.ProgramEvent;
-import kestrel.wallet.StorageItem;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
-/** Sends a transaction through a node, and waits to see what it did in a finalized block. */
-record Submission(RunningNode node, Transaction transaction) {
+/**
+ * Sends a transaction through a node, and waits to see what it did in a finalized block.
+ *
+ * <p>Whoever is told that it failed will sign it again, with the next nonce. So once it may have
+ * reached any node, no trouble ends the wait, and no message calls it lost.
+ */
+final class Submission {
   private static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final Duration POLL = Duration.ofMillis(500);
 
-  void complete() throws InterruptedException {
-    long searched = RemoteBlock.lastFinalized(node).number();
-    node.ask("author_submitExtrinsic", Hex.encode(transaction.encode()));
-    System.out.println("Sent " + transaction.hash() + ". Waiting for it to be finalized...");
-    for (long end = System.nanoTime() + PATIENCE.toNanos(); System.nanoTime() - end < 0; ) {
-      Thread.sleep(POLL);
-      for (long last = RemoteBlock.lastFinalized(node).number(); searched < last; ) {
-        RemoteBlock block = RemoteBlock.numbered(node, ++searched);
-        int index = block.indexOf(transaction);
-        if (index >= 0) {
-          report(block, index);
-          return;
-        }
-      }
-    }
-    throw new OperatorError(
-        "it is not finalized yet, but still may be. Check its effect before you send it again.");
+  /** Refused, outbid, no room, catching up, diverged and behind: it was not taken (R3). */
+  private static final Set<Integer> REFUSALS = Set.of(1010, 1014, 1016, 4001, 4004, 4005);
+
+  private static final int INVALID = 1010;
+
+  /** How far back to look for an earlier sending, through a node that has no index. */
+  private static final int BLOCKS_SEARCHED_BACK = 64;
+
+  private sealed interface Outcome {}
+
+  private record Included(long number, int index, List<ProgramEvent> events) implements Outcome {}
+
+  private record Forgotten(long number) implements Outcome {}
+
+  private record NotTaken(String why) implements Outcome {}
+
+  private record Unknown(String why) implements Outcome {}
+
+  private final RunningNode node;
+  private final Transaction transaction;
+
+  /** The last finalized block that is known not to hold it. */
+  private long searched;
+
+  private boolean mayBeOut;
+  private boolean isAccepted;
+
+  /**
+   * The node's head when it first called the transaction invalid, which a block up to it may hold.
+   */
+  private long invalidAtNumber = Long.MAX_VALUE;
+
+  private String trouble = "it is not finalized yet";
+
+  Submission(RunningNode node, Transaction transaction) {
+    this.node = node;
+    this.transaction = transaction;
   }
 
-  private static void report(RemoteBlock block, int index) throws InterruptedException {
-    byte[] events = block.read(StorageItem.EVENTS.key()).orElseThrow();
-    for (ProgramEvent event : ProgramEvent.decodeAll(events)) {
-      if (event.transaction() == index && event.kind() == ProgramEvent.Kind.EXTRINSIC_FAILED) {
-        throw new OperatorError(
-            "it failed in block %d: %s"
-                .formatted(block.number(), CallError.of(event).explanation()));
+  /** For one that has just been signed. It is kept in a file for as long as its fate is unknown. */
+  void sendNew() throws InterruptedException {
+    searched = RemoteBlock.lastFinalized(node).number();
+    Path file = saveCopy();
+    System.out.println("Signed. If this is cut short, finish it with: " + commandFor(file));
+    Outcome outcome = await();
+    if (!(outcome instanceof Unknown)) {
+      file.toFile().deleteOnExit();
+    }
+    report(outcome, file);
+  }
+
+  /** For one that may have been sent before, and even finalized. */
+  void sendSigned(Path file) throws InterruptedException {
+    mayBeOut = true;
+    JsonNode search =
+        node.reply("tessera_findTransaction", transaction.hash().toString()).path("result");
+    if (search.hasNonNull("found")) {
+      searched = search.at("/found/number").asLong() - 1;
+    } else if (search.isObject()) {
+      searched = search.get("searchedTo").asLong();
+    } else {
+      searched = Math.max(0, RemoteBlock.lastFinalized(node).number() - BLOCKS_SEARCHED_BACK);
+    }
+    report(await(), file);
+  }
+
+  private Outcome await() throws InterruptedException {
+    long end = System.nanoTime() + PATIENCE.toNanos();
+    for (; System.nanoTime() - end < 0; Thread.sleep(POLL)) {
+      try {
+        if (poll() instanceof Outcome outcome) {
+          return outcome;
+        }
+      } catch (OperatorError noAnswer) {
+        // The node may be paused or restarting, and may come back without what it had accepted.
+        isAccepted = false;
+        trouble = String.valueOf(noAnswer.getMessage());
       }
     }
-    System.out.println("Done, in block " + block.number() + ".");
+    return new Unknown(trouble);
+  }
+
+  private @Nullable Outcome poll() throws InterruptedException {
+    if (!isAccepted && submit() instanceof Outcome refusal) {
+      return refusal;
+    }
+    if (search() instanceof Outcome found) {
+      return found;
+    }
+    return searched >= invalidAtNumber ? new Unknown(trouble) : null;
+  }
+
+  private @Nullable Outcome submit() throws InterruptedException {
+    boolean isFirst = !mayBeOut;
+    mayBeOut = true;
+    JsonNode reply = node.reply("author_submitExtrinsic", Hex.encode(transaction.encode()));
+    if (reply.has("result")) {
+      isAccepted = true;
+      invalidAtNumber = Long.MAX_VALUE;
+      trouble = "it is not finalized yet";
+      System.out.println("Sent " + transaction.hash() + ". Waiting for it to be finalized...");
+      return null;
+    }
+    trouble = "the node refuses it: " + reply.path("error");
+    int code = reply.at("/error/code").asInt(0);
+    if (isFirst && REFUSALS.contains(code)) {
+      return new NotTaken(trouble);
+    }
+    if (code == INVALID) {
+      long head = Long.decode(node.ask("chain_getHeader").required("number").asString());
+      invalidAtNumber = Math.min(invalidAtNumber, head);
+    }
+    return null;
+  }
+
+  private @Nullable Outcome search() throws InterruptedException {
+    for (long last = RemoteBlock.lastFinalized(node).number(); searched < last; searched++) {
+      RemoteBlock block = RemoteBlock.numbered(node, searched + 1);
+      int index = block.indexOf(transaction);
+      if (index >= 0) {
+        return block.isPruned()
+            ? new Forgotten(block.number())
+            : new Included(block.number(), index, block.events());
+      }
+    }
+    return null;
+  }
+
+  private static void report(Outcome outcome, Path file) {
+    switch (outcome) {
+      case Included(long number, int index, List<ProgramEvent> events) -> {
+        for (ProgramEvent event : events) {
+          if (event.transaction() == index && event.kind() == ProgramEvent.Kind.EXTRINSIC_FAILED) {
+            throw new OperatorError(
+                "it failed in block %d: %s".formatted(number, CallError.of(event).explanation()));
+          }
+        }
+        System.out.println("Done, in block " + number + ".");
+      }
+      case Forgotten(long number) ->
+          throw new OperatorError(
+              ("it was finalized in block %d, and may well have succeeded, but this node no longer"
+                      + " has that block's events. Ask an archive before you sign it again.")
+                  .formatted(number));
+      case NotTaken(String why) -> throw new OperatorError("nothing was sent, since " + why);
+      case Unknown(String why) ->
+          throw new OperatorError(
+              why
+                  + "\nIt may still be finalized, or have been already, so signing it again could"
+                  + " pay twice. This is safe to repeat, through any node: "
+                  + commandFor(file));
+    }
+  }
+
+  private Path saveCopy() {
+    try {
+      Path file = Files.createTempFile("kestrel-transaction-", ".txt");
+      return Files.writeString(file, Hex.encode(transaction.encode()) + "\n");
+    } catch (IOException e) {
+      throw new OperatorError("nothing was sent, since no copy of it could be saved: " + e, e);
+    }
+  }
+
+  private static String commandFor(Path file) {
+    return "kestrel validator submit " + file;
   }
 }

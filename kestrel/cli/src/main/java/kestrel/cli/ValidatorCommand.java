@@ -114,7 +114,7 @@ public final class ValidatorCommand {
   void submit(@Parameters(paramLabel = "FILE") Path file, @Mixin RunningNode node)
       throws IOException, InterruptedException {
     Transaction signed = decode(Files.readString(file).strip(), "a transaction", Transaction::read);
-    new Submission(node, signed).complete();
+    new Submission(node, signed).sendSigned(file);
   }
 
   @Command(name = "status", description = "Says where an account stands, and what comes next.")

@@ -1,0 +1,174 @@
+package kestrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import kestrel.crypto.Hex;
+import kestrel.protocol.scale.ScaleWriter;
+import kestrel.store.disk.DurableFiles;
+import kestrel.wallet.Amounts;
+import kestrel.wallet.StorageItem;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A command must not call a payment failed that went through, or its user will pay twice. */
+class SubmissionTest {
+  private static final String SUBMIT = "author_submitExtrinsic";
+  private static final String TRANSACTION = "0x0401";
+
+  /** Each block after genesis holds one transaction, and is final at once. */
+  private final List<String> blocks = new CopyOnWriteArrayList<>();
+
+  private final Map<String, String> storage = new ConcurrentHashMap<>();
+
+  /** The node acts on these requests, in turn, but goes away before it answers. */
+  private final List<String> unanswered = new CopyOnWriteArrayList<>();
+
+  private volatile boolean isFull;
+  private volatile int nextNonce;
+  private HttpServer node;
+  private Path folder;
+
+  @BeforeEach
+  void start(@TempDir Path temporary) throws IOException {
+    folder = temporary;
+    Files.writeString(folder.resolve("signed"), TRANSACTION);
+    DurableFiles.writePrivate(folder.resolve("key"), "0x" + "01".repeat(32));
+    store(StorageItem.EVENTS.key(), new ScaleWriter().compact(0));
+    node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext("/", this::serve);
+    node.start();
+  }
+
+  @AfterEach
+  void stop() {
+    node.stop(0);
+  }
+
+  @Test
+  void aPaymentWhoseAnswerIsLostSucceedsOnce() throws Exception {
+    unanswered.add(SUBMIT);
+    bond();
+    assertThat(blocks).hasSize(1);
+  }
+
+  @Test
+  void aRestartOfTheNodeDoesNotEndTheWait() throws Exception {
+    unanswered.addAll(List.of("chain_getBlock", "chain_getFinalizedHead"));
+    bond();
+    assertThat(blocks).hasSize(1);
+  }
+
+  @Test
+  void submittingWhatIsFinalAlreadySucceeds() throws Exception {
+    blocks.addAll(List.of(TRANSACTION, "0x0402"));
+    run("submit", folder.resolve("signed").toString());
+  }
+
+  @Test
+  void aRefusalOfTheFirstAttemptSaysThatNothingWasSent() {
+    isFull = true;
+    assertThatThrownBy(this::bond).hasMessageContaining("nothing was sent");
+  }
+
+  @Test
+  void nothingIsSignedWhileAnEarlierTransactionIsPendingUnlessAFlagSaysSo() throws Exception {
+    nextNonce = 1;
+    assertThatThrownBy(this::bond).hasMessageContaining("--after-pending");
+    assertThat(blocks).isEmpty();
+    run("bond", "1", "--account", folder.resolve("key").toString(), "--after-pending");
+    assertThat(blocks).hasSize(1);
+  }
+
+  @Test
+  void aFailureIsFoundOnALaterPageOfEvents() {
+    ScaleWriter abortOfTheFirst = new ScaleWriter().compact(1).u8(0).u32(0).u8(0).u8(1).u8(0);
+    store(StorageItem.moreEvents(1), abortOfTheFirst.compact(0).raw(new byte[3 + 16 + 1]));
+    store(StorageItem.EVENT_PAGES.key(), new ScaleWriter().u32(1));
+    assertThatThrownBy(this::bond).hasMessageContaining("it failed in block 1");
+  }
+
+  private void bond() {
+    run("bond", "1", "--account", folder.resolve("key").toString());
+  }
+
+  private void run(String... words) {
+    List<String> line = new CopyOnWriteArrayList<>(words);
+    line.add("--rpc=127.0.0.1:" + node.getAddress().getPort());
+    CommandLine command =
+        new CommandLine(new ValidatorCommand()).registerConverter(BigInteger.class, Amounts::parse);
+    new CommandLine.RunLast().execute(command.parseArgs(line.toArray(String[]::new)));
+  }
+
+  private void store(byte[] key, ScaleWriter value) {
+    storage.put(Hex.encode(key), Hex.encode(value.toBytes()));
+  }
+
+  private void serve(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      JsonNode request = JsonMapper.shared().readTree(exchange.getRequestBody());
+      String method = request.get("method").asString();
+      byte[] reply = JsonMapper.shared().writeValueAsBytes(reply(method, request.at("/params/0")));
+      if (!unanswered.isEmpty() && unanswered.getFirst().equals(method)) {
+        unanswered.removeFirst();
+        return;
+      }
+      exchange.sendResponseHeaders(200, reply.length);
+      exchange.getResponseBody().write(reply);
+    }
+  }
+
+  private Object reply(String method, JsonNode first) {
+    return switch (method) {
+      case SUBMIT -> submit(first.asString());
+      case "system_accountNextIndex" -> result(nextNonce);
+      case "chain_getFinalizedHead" -> result(hashOf(blocks.size()));
+      case "chain_getBlockHash" -> result(hashOf(first.asInt()));
+      case "chain_getHeader" -> result(Map.of("number", "0x" + blocks.size()));
+      case "chain_getBlock" -> {
+        String transaction = blocks.get(Integer.decode(first.asString()) - 1);
+        yield result(Map.of("block", Map.of("extrinsics", List.of(transaction))));
+      }
+      case "state_getStorage" -> result(storage.get(first.asString()));
+      default -> error(-32601);
+    };
+  }
+
+  private Object submit(String transaction) {
+    if (isFull || blocks.contains(transaction)) {
+      return error(isFull ? 1016 : 1010);
+    }
+    blocks.add(transaction);
+    return result(hashOf(0));
+  }
+
+  private static String hashOf(int number) {
+    return "0x%064x".formatted(number);
+  }
+
+  private static Object result(@Nullable Object value) {
+    return JsonMapper.shared().createObjectNode().putPOJO("result", value);
+  }
+
+  private static Object error(int code) {
+    return Map.of("error", Map.of("code", code));
+  }
+}
