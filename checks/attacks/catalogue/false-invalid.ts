@@ -75,7 +75,7 @@ async function race(scene: Scene, sender: Signer, [here, there]: Session[]): Pro
 }
 
 async function unfinalizedTransactions(node: Node): Promise<Set<string>> {
-  const { head, finalized } = await node.ask("tessera_status");
+  const { head, finalized } = (await node.ask("tessera_status")).progress;
   const transactions = [];
   for (let [hash, number] = [head.hash, head.number]; number > finalized.number; number--) {
     const { block } = await node.ask("chain_getBlock", hash);

@@ -37,7 +37,8 @@ export const forgedHistory: Attack = {
       configure(settings);
       return kestrel("join", "--config", `${settings.home}/node.toml`, ...flags);
     };
-    const hasFinalized = async () => (await forger.ask("tessera_status"))?.finalized.number > 0;
+    const hasFinalized = async () =>
+      (await forger.ask("tessera_status"))?.progress.finalized.number > 0;
     scene.mustHappen(await waitFor(PATIENCE_MILLIS, hasFinalized), "the forger finalized nothing");
     // It names the first set, which both chains share, and by now the real one may have changed.
     const printed = await kestrel("checkpoint", "--rpc", new URL(forger.url).host);

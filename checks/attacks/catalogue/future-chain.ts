@@ -23,7 +23,7 @@ export const futureChain: Attack = {
     const peer = await scene.mustConnect({ onMessage: serveBlocks(held) });
     scene.stallFinality();
     await scene.sleepSlots(1);
-    let tip = (await target.ask("tessera_status"))?.head;
+    let tip = (await target.ask("tessera_status"))?.progress.head;
     scene.mustHappen(tip && peer.isOpen, "the target did not name its head");
 
     for (const slot of network.farSpareSlots(BLOCKS)) {

@@ -31,7 +31,7 @@ export const junkHeaders: Attack = {
 
 async function plant(scene: Scene, from: string): Promise<number> {
   const peer = await scene.connect({ from });
-  const finalized = (await scene.target.ask("tessera_status"))?.finalized;
+  const finalized = (await scene.target.ask("tessera_status"))?.progress.finalized;
   if (!peer?.isOpen || !finalized) return 0;
   const root = Buffer.alloc(32);
   for (let pair = 0; pair < PAIRS_PER_VISIT; pair++) {

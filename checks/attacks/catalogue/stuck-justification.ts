@@ -37,7 +37,7 @@ export const stuckJustification: Attack = {
     const passes = (node: Node) =>
       waitFor(
         PATIENCE_MILLIS,
-        async () => (await node.ask("tessera_status"))?.finalized.number > change.number,
+        async () => (await node.ask("tessera_status"))?.progress.finalized.number > change.number,
       );
     const [honestPassed, victimPassed] = [await passes(honest), await passes(victim)];
     await Promise.all([victim.kill(), honest.kill()]);

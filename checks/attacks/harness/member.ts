@@ -39,7 +39,7 @@ export async function awaitTurn(
   const slot = network.nextSpareSlot();
   // On a busy machine another author may still go first, so the head is taken before the slot.
   await sleepUntil(slotStart(clock, slot - (early ? 0.5 : 0.2)));
-  const head = (await target.ask("tessera_status"))?.head;
+  const head = (await target.ask("tessera_status"))?.progress.head;
   scene.mustHappen(head, "the target did not name its head");
   if (!early) await sleepUntil(slotStart(clock, slot) + MARGIN_MILLIS);
   voter.close();

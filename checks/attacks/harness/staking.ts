@@ -59,7 +59,8 @@ export class Finalized {
   static async latest(scene: Scene): Promise<Finalized> {
     const status = await scene.target.ask("tessera_status");
     scene.mustHappen(status, "the target gave no status");
-    return new Finalized(scene, status.finalized.hash, status.finalized.number);
+    const { hash, number } = status.progress.finalized;
+    return new Finalized(scene, hash, number);
   }
 
   /** Each block in turn after the latest, up to this many. It is a breach if finality stops. */

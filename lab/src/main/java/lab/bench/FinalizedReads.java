@@ -73,7 +73,7 @@ final class FinalizedReads {
   /** Unlike {@code chain_getFinalizedHead}, this is answered while the node catches up (S9). */
   private CompletableFuture<Final> askFinalized() {
     return rpc.call("tessera_status")
-        .thenApply(status -> status.get("finalized"))
+        .thenApply(status -> status.at("/progress/finalized"))
         .thenApply(block ->
             new Final(
                 block.get("hash").asString(), Hash.fromHex(block.get("stateRoot").asString())));

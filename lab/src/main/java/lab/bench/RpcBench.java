@@ -143,7 +143,7 @@ final class RpcBench implements Callable<Integer> {
 
   /** Half are of busy accounts at one finalized block, and half of idle ones at the head. */
   private static List<Read> provenReads(RpcClient rpc) {
-    JsonNode finalized = rpc.call("tessera_status").join().get("finalized");
+    JsonNode finalized = rpc.call("tessera_status").join().at("/progress/finalized");
     List<Read> atBlock = prove(rpc, finalized, Accounts.users(SEED, USERS), false);
     List<Read> atHead = prove(rpc, finalized, new Accounts("guest", SEED, GUESTS), true);
     SkewedPicker picker = new SkewedPicker(USERS, 0.9, 200, new SplittableRandom(SEED));

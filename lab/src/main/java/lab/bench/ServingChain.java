@@ -58,7 +58,7 @@ final class ServingChain implements AutoCloseable {
   }
 
   static long finalizedNumber(JsonNode status) {
-    return status.at("/finalized/number").asLong();
+    return status.at("/progress/finalized/number").asLong();
   }
 
   /**

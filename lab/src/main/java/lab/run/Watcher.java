@@ -183,9 +183,16 @@ public final class Watcher {
   public JsonNode askStatus(RpcClient rpc) {
     long sent = System.currentTimeMillis();
     ObjectNode answer = (ObjectNode) rpc.call("tessera_status").join();
+    // The checker must see how far a node has got even while it is not caught up.
+    for (String block : List.of("head", "finalized")) {
+      if (!answer.hasNonNull(block)) {
+        answer.set(block, answer.path("progress").get(block));
+      }
+    }
     status = answer;
     record.write(
-        Recorder.answer("status", node, sent).set("status", answer.deepCopy().without("keys")));
+        Recorder.answer("status", node, sent)
+            .set("status", answer.deepCopy().without(List.of("keys", "progress"))));
     return answer;
   }
 

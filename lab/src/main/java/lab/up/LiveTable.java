@@ -46,9 +46,9 @@ final class LiveTable {
     return ROW.formatted(
         name,
         member.plan().client(),
-        status.at("/head/number").asLong(),
-        status.at("/finalized/number").asLong(),
-        status.at("/finalized/stateRoot").asString().substring(0, 12),
+        status.at("/progress/head/number").asLong(),
+        status.at("/progress/finalized/number").asLong(),
+        status.at("/progress/finalized/stateRoot").asString().substring(0, 12),
         status.path("peers").asInt(),
         remark(status));
   }

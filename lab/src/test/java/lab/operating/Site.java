@@ -156,11 +156,11 @@ final class Site implements AutoCloseable {
 
   /** Waits until a few more blocks are final. */
   void awaitFinality() throws InterruptedException {
-    long from = await("tessera_status", _ -> true).at("/finalized/number").asLong();
+    long from = await("tessera_status", _ -> true).at("/progress/finalized/number").asLong();
     await(
         "tessera_status",
         status ->
-            status.at("/finalized/number").asLong() > from + 3
+            status.at("/progress/finalized/number").asLong() > from + 3
                 && status.get("caughtUp").asBoolean());
   }
 

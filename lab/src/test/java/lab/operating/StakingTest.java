@@ -87,9 +87,11 @@ class StakingTest {
       List.of(network, trusted).forEach(Site::start);
       trusted.awaitFinality();
       String checkpoint = trusted.run("checkpoint").strip();
-      long number = trusted.await("tessera_status", _ -> true).at("/finalized/number").asLong();
+      long number =
+          trusted.await("tessera_status", _ -> true).at("/progress/finalized/number").asLong();
       trusted.await(
-          "tessera_status", status -> status.at("/finalized/number").asLong() >= number + 12);
+          "tessera_status",
+          status -> status.at("/progress/finalized/number").asLong() >= number + 12);
 
       assertThat(joiner.refusalOf("join", "--checkpoint", checkpoint)).contains("has expired");
       assertThat(joiner.run("join", "--checkpoint", checkpoint, "--allow-expired"))

@@ -194,7 +194,8 @@ class TroubleTest {
       kestrel.await(
           "tessera_status",
           status ->
-              status.at("/head/number").asLong() > status.at("/finalized/number").asLong() + 3);
+              status.at("/progress/head/number").asLong()
+                  > status.at("/progress/finalized/number").asLong() + 3);
       kestrel.stop();
       Folders.delete(kestrel.folder.resolve("data/chain"));
       Files.delete(kestrel.folder.resolve("data/highest-finalized"));
@@ -209,8 +210,8 @@ class TroubleTest {
           kestrel.await(
               "tessera_status",
               status ->
-                  status.at("/head/number").asLong()
-                      > status.at("/finalized/number").asLong() + 15);
+                  status.at("/progress/head/number").asLong()
+                      > status.at("/progress/finalized/number").asLong() + 15);
       assertThat(stalled.get("caughtUp").asBoolean()).isFalse();
 
       both.forEach(Site::stop);
