@@ -151,7 +151,7 @@ final class NodeWiring {
             chain.importer(),
             pool,
             transactions.journal(),
-            transactions::hasLatestBlocks,
+            transactions::isBehind,
             Version.NUMBER,
             operator::peers,
             config.rpc().limits());

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** The promises about disks, checked between every two tasks of the thread that writes. */
 class DurabilityTest {
@@ -172,6 +173,9 @@ class DurabilityTest {
     peer.start();
     assertThat(peer.chain().highest().loss()).isPresent();
     assertThat(peer.rpc().errorOf("chain_getFinalizedHead")).isEqualTo(4001);
+    var status = peer.rpc().call("tessera_status");
+    assertThat(List.of(status.get("head"), status.get("finalized"))).allMatch(JsonNode::isNull);
+    assertThat(status.requiredAt("/progress/finalized/number").asLong()).isZero();
     network.runUntil(() -> !peer.rpc().call("system_health").get("isSyncing").asBoolean());
     assertThat(peer.durable().number()).isGreaterThan(2);
   }

@@ -82,7 +82,7 @@ class NetworkedNodesTest {
   }
 
   @Test
-  void aRestartedNodeAcceptsOnceItHasTheLatestBlocksButRefusesOnlyWhenCaughtUp() {
+  void aRestartedNodeNeitherAcceptsNorRefusesUntilItIsCaughtUp() {
     String refused = Hex.encode(Scribe.REFUSED.encode());
     network.start(0, 1, 2, 3);
     TestNode full = network.start();
@@ -94,10 +94,34 @@ class NetworkedNodesTest {
 
     network.runUntil(() -> full.pool().head().number() == 4);
     assertThat(full.rpc().errorOf("author_submitExtrinsic", refused)).isEqualTo(4001);
+    assertThat(full.rpc().errorOf("author_submitExtrinsic", TRANSACTION)).isEqualTo(4001);
+
+    network.runUntil(() -> !full.rpc().call("system_health").get("isSyncing").asBoolean());
     var fates = full.rpc().subscribe("author_submitAndWatchExtrinsic", TRANSACTION);
     network.runUntil(() -> fates.get().getLast().has("finalized"));
     network.runSlots(2);
     assertThat(full.rpc().errorOf("author_submitExtrinsic", refused)).isEqualTo(1010);
+  }
+
+  @Test
+  void aNodeThatHasFallenBehindSaysSoInPlaceOfARefusal() {
+    network.start(0, 1, 2, 3);
+    TestNode full = network.start();
+    network.runUntil(() -> full.durable().number() == 2);
+    full.wires().cut();
+    network.runSlots(8);
+    String refused = Hex.encode(Scribe.REFUSED.encode());
+    assertThat(full.rpc().errorOf("author_submitExtrinsic", refused)).isEqualTo(4005);
+  }
+
+  @Test
+  void aPoolThatIsBehindFinalityCatchesUpBeforeItJudgesAClientsTransaction() {
+    network.start(0, 1, 2, 3);
+    TestNode full = network.start();
+    full.threads().stick(NodeThread.POOL_FOLLOW);
+    network.runUntil(() -> full.durable().number() == 2);
+    full.rpc().call("author_submitExtrinsic", TRANSACTION);
+    assertThat(full.pool().head()).isEqualTo(full.durable());
   }
 
   @Test

@@ -20,6 +20,7 @@ import tools.jackson.databind.JsonNode;
 /** An account of {@link NonceProgram}, whose owner never sends an accepted transaction again. */
 final class TestWallet {
   private static final int CATCHING_UP = 4001;
+  private static final int BEHIND = 4005;
   private static final int REFUSED = 1010;
   private static final int POOL_FULL = 1016;
   private static final long FLOOD_PRIORITY = 1_000;
@@ -108,7 +109,7 @@ final class TestWallet {
     JsonNode answer = node.rpc().send(method, Hex.encode(transaction.encode()));
     if (answer.has("error")) {
       int code = answer.at("/error/code").asInt();
-      boolean isTooLate = priority > 0 && code == REFUSED;
+      boolean isTooLate = priority > 0 && (code == REFUSED || code == BEHIND);
       assertThat(isTooLate || code == CATCHING_UP || code == POOL_FULL).as("%s", answer).isTrue();
     } else if (isWatched) {
       String hash = transaction.hash().toString();

@@ -18,7 +18,7 @@ public final class ChainApi {
       BlockImporter importer,
       TransactionPool pool,
       Journal journal,
-      BooleanSupplier hasLatestBlocks,
+      BooleanSupplier isBehind,
       String version,
       IntSupplier peers,
       RpcLimits limits) {
@@ -29,7 +29,7 @@ public final class ChainApi {
     state.addTo(methods);
     new ProgramMethods(view, importer).addTo(methods);
     new BlockMethods(view, results).addTo(methods);
-    new PoolMethods(view, importer, pool, journal, hasLatestBlocks).addTo(methods);
+    new PoolMethods(view, importer, pool, journal, isBehind).addTo(methods);
 
     methods.add("rpc_methods", _ -> Map.of("methods", methods.names()));
     methods.add("system_chain", _ -> "Tessera");

@@ -43,4 +43,9 @@ final class Errors {
   static RpcError diverged() {
     return new RpcError(4004, "diverged", "this node rejected a finalized block and has stopped");
   }
+
+  static RpcError behind(String reason) {
+    return new RpcError(
+        4005, "behind", "this node lacks the latest blocks, and by its own refuses it: " + reason);
+  }
 }

@@ -16,15 +16,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Submitting and watching transactions (R1, R2).
  *
- * <p>Accepting one says nothing about the chain, so a node need not be caught up for that, if it
- * has the latest blocks. A refusal does say something, and so waits (R3).
+ * @param isBehind whether the head is so old that a refusal says little (R3)
  */
 record PoolMethods(
     ChainView view,
     BlockImporter importer,
     TransactionPool pool,
     Journal journal,
-    BooleanSupplier hasLatestBlocks) {
+    BooleanSupplier isBehind) {
   void addTo(Methods methods) {
     methods.add("author_submitExtrinsic", arguments -> submit(arguments, null).hash().toString());
     methods.addFeed(
@@ -54,16 +53,14 @@ record PoolMethods(
     if (view.standing().diverged()) {
       throw Errors.diverged();
     }
-    boolean isCaughtUp = view.standing().caughtUp();
-    if (!isCaughtUp && !hasLatestBlocks.getAsBoolean()) {
-      throw Errors.catchingUp();
-    }
+    pool.reach(view.caughtUp().finalized());
     return switch (pool.accept(transaction, arguments.address(), watcher)) {
       case SubmitResult.Added _, SubmitResult.Known _ -> {
-        journal.take(transaction);
+        journal.save();
         yield transaction;
       }
-      case SubmitResult _ when !isCaughtUp -> throw Errors.catchingUp();
+      case SubmitResult.Refused(String reason) when isBehind.getAsBoolean() ->
+          throw Errors.behind(reason);
       case SubmitResult.Refused(String reason) -> throw Errors.refused(reason);
       case SubmitResult.Outbid(var needed) -> throw Errors.outbid(needed);
       case SubmitResult.Full(String reason) -> throw Errors.poolFull(reason);
@@ -74,6 +71,7 @@ record PoolMethods(
     var account = arguments.parsed(0, Ss58::account);
     // The pool follows the head from behind, and the client may have heard of a later block.
     long atHead = view.at(null, head -> importer.nonce(head, account).orElse(0));
+    pool.reach(view.standing().finalized());
     return pool.nextNonce(account, atHead);
   }
 }

@@ -53,6 +53,12 @@ final class AcceptedRoom {
       }
     }
 
+    /** Whether others may soon need it (R5). */
+    boolean isShort() {
+      return shares.isShort(address, weight)
+          || (isBehindGap && behindGaps.isShort(address, weight));
+    }
+
     /** Its transaction has been finalized. */
     void earnCredit() {
       int before = credits.remove(address) instanceof Integer credit ? credit : 0;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's transaction that this node has promised to keep (R5), and those who watch it. */
 final class AcceptedTransaction {
-  /** Why it cannot run at the head, and for how many finalized blocks it is kept nonetheless. */
+  /** Why it cannot run at the head, and for how many finalized blocks it is kept at least. */
   enum Obstacle {
     NONE(Integer.MAX_VALUE),
     GAP(256),
@@ -39,11 +39,20 @@ final class AcceptedTransaction {
   @Nullable Ending ending;
   Obstacle obstacle = Obstacle.NONE;
 
-  /** Unsigned. It is not saved, since watches do not outlive the process. */
+  /** Unsigned. */
   long lastBlock = Validity.Valid.NO_EXPIRY;
 
   /** If so, it only holds its room, or replacements would be a way to write without end (R4). */
   boolean isReplaced;
+
+  /** Whether it was submitted again after it was replaced, which is saved too, and so bounded. */
+  boolean isRevived;
+
+  /**
+   * It was restored, and its nonce has not been seen unused since. So it may be in a block from
+   * before the start, and nobody may watch it: a used nonce would be taken for a rival's.
+   */
+  boolean mayBeFinal;
 
   /** Whether it was new to this node. Anyone can send again what others have paid for. */
   boolean earnsCredit;
@@ -82,13 +91,18 @@ final class AcceptedTransaction {
 
   /** Counts one more finalized block, and says whether the promise has run out. */
   boolean age() {
-    return ++blocksKept > LIFETIME_BLOCKS || ++blocksAtObstacle > obstacle.patienceBlocks;
+    if (++blocksKept > LIFETIME_BLOCKS) {
+      return true;
+    }
+    // One with no claim may be final, which the program would never tell.
+    return ++blocksAtObstacle > obstacle.patienceBlocks
+        && (isReplaced || claim == null || place.isShort());
   }
 
   /** The watcher hears at once what the others were last told, if that still stands. */
   void watch(Consumer<TransactionStatus> watcher) {
     watchers.add(watcher);
-    if (told != null && !told.isLast()) {
+    if (told != null && !told.isLast() && !(told instanceof TransactionStatus.Retracted)) {
       watcher.accept(told);
     }
   }
@@ -118,6 +132,6 @@ final class AcceptedTransaction {
   }
 
   SavedTransaction saved() {
-    return new SavedTransaction(transaction, claim);
+    return new SavedTransaction(transaction, claim, lastBlock);
   }
 }

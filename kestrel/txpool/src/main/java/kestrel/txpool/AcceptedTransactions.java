@@ -3,8 +3,11 @@ package kestrel.txpool;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
 import kestrel.crypto.Hash;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Block;
@@ -26,7 +29,13 @@ import org.jspecify.annotations.Nullable;
 final class AcceptedTransactions {
   private final AcceptedRoom room;
   private final Map<Hash, AcceptedTransaction> byHash = new LinkedHashMap<>();
-  private final Map<Claim, AcceptedTransaction> byClaim = new HashMap<>();
+  private final Map<Claim, List<AcceptedTransaction>> byClaim = new HashMap<>();
+
+  /** Those with no claim, about which the program has not been asked since they began to wait. */
+  private final SequencedSet<AcceptedTransaction> unexamined = new LinkedHashSet<>();
+
+  /** Those that were kept or let go since the journal last asked. */
+  private final Set<Hash> unsaved = new LinkedHashSet<>();
 
   /** By the block of their ending, which is not yet final. */
   private final Map<Hash, List<AcceptedTransaction>> byBlock = new HashMap<>();
@@ -56,11 +65,40 @@ final class AcceptedTransactions {
     return finalizedNumber;
   }
 
-  /** Whether one that may yet run has this sender and nonce. */
-  boolean holds(Claim claim) {
-    return byClaim.get(claim) instanceof AcceptedTransaction entry
+  /** Of those with this claim that a child of the head might hold, the likeliest to run. */
+  @Nullable AcceptedTransaction claimant(Claim claim, Header head) {
+    return byClaim.getOrDefault(claim, List.of()).stream()
+        .filter(entry -> !entry.isReplaced && !entry.hasExpiredAt(head.number()))
+        .reduce((older, newer) -> older.obstacle == Obstacle.REFUSED ? newer : older)
+        .orElse(null);
+  }
+
+  @Nullable AcceptedTransaction firstUnexamined() {
+    return unexamined.isEmpty() ? null : unexamined.getFirst();
+  }
+
+  /** Whether sending it again is no error, whatever the pool and the program say of it now (R2). */
+  boolean isPromised(Hash transaction) {
+    return get(transaction) instanceof AcceptedTransaction entry
         && !entry.isReplaced
-        && entry.obstacle != Obstacle.REFUSED;
+        && !entry.mayBeFinal;
+  }
+
+  boolean hasUnsaved() {
+    return !unsaved.isEmpty();
+  }
+
+  UnsavedChanges takeUnsaved() {
+    UnsavedChanges changes = new UnsavedChanges(new ArrayList<>(), new ArrayList<>());
+    for (Hash hash : unsaved) {
+      if (get(hash) instanceof AcceptedTransaction entry && !entry.isReplaced) {
+        changes.kept().add(entry.saved());
+      } else {
+        changes.letGo().add(hash);
+      }
+    }
+    unsaved.clear();
+    return changes;
   }
 
   /**
@@ -74,7 +112,7 @@ final class AcceptedTransactions {
       String address,
       boolean isBehindGap) {
     if (get(transaction.hash()) instanceof AcceptedTransaction entry) {
-      return entry.place;
+      return entry.isReplaced && entry.isRevived ? null : entry.place;
     }
     // Replacements use no reserve, since one fee buys dozens of them.
     long depth =
@@ -87,19 +125,47 @@ final class AcceptedTransactions {
   AcceptedTransaction keep(Transaction transaction, AcceptedRoom.Place place) {
     AcceptedTransaction entry = byHash.get(transaction.hash());
     if (entry == null) {
-      entry = new AcceptedTransaction(transaction, place);
-      byHash.put(transaction.hash(), entry);
-      place.take();
-      bytes += transaction.encodedLength();
+      entry = add(transaction, place);
+      unsaved.add(transaction.hash());
+    } else if (entry.isReplaced) {
+      entry.isReplaced = false;
+      entry.isRevived = true;
+      entry.meet(Obstacle.NONE);
+      unsaved.add(transaction.hash());
     }
-    entry.isReplaced = false;
     return entry;
   }
 
   void restore(SavedTransaction saved) {
-    AcceptedTransaction entry = keep(saved.transaction(), room.forRestored(saved.transaction()));
+    AcceptedTransaction entry = add(saved.transaction(), room.forRestored(saved.transaction()));
+    entry.mayBeFinal = true;
+    entry.lastBlock = saved.lastBlock();
     if (saved.claim() instanceof Claim claim) {
       setClaim(entry, claim);
+    } else {
+      unexamined.add(entry);
+    }
+  }
+
+  /** The program has been asked about it at the head. */
+  void examined(AcceptedTransaction entry, Validity validity) {
+    unexamined.remove(entry);
+    if (validity instanceof Validity.Valid valid) {
+      identified(entry, valid);
+    } else if (isWaiting(entry)) {
+      entry.meet(Obstacle.REFUSED);
+    }
+  }
+
+  /** The program has called it valid, at a block from which the pool has seen all that followed. */
+  void identified(AcceptedTransaction entry, Validity.Valid valid) {
+    if (isKept(entry)) {
+      setClaim(entry, new Claim(valid.sender(), valid.nonce()));
+      entry.lastBlock = valid.lastBlock();
+      entry.mayBeFinal = false;
+      if (entry.obstacle == Obstacle.REFUSED) {
+        entry.meet(Obstacle.NONE);
+      }
     }
   }
 
@@ -108,6 +174,7 @@ final class AcceptedTransactions {
     if (get(pooled.transaction.hash()) instanceof AcceptedTransaction entry && isWaiting(entry)) {
       setClaim(entry, new Claim(pooled.sender, pooled.nonce));
       entry.lastBlock = pooled.lastBlock;
+      entry.mayBeFinal = false;
       entry.meet(pooled.ready ? Obstacle.NONE : Obstacle.GAP);
       entry.tell(pooled.ready ? new TransactionStatus.Ready() : new TransactionStatus.Future());
     }
@@ -117,6 +184,7 @@ final class AcceptedTransactions {
     if (get(transaction.hash()) instanceof AcceptedTransaction entry) {
       entry.isReplaced = true;
       entry.meet(Obstacle.REPLACED);
+      unsaved.add(transaction.hash());
       entry.tell(status);
     }
   }
@@ -130,6 +198,8 @@ final class AcceptedTransactions {
   }
 
   void included(AcceptedTransaction entry, Header block) {
+    entry.mayBeFinal = false;
+    unexamined.remove(entry);
     entry.tell(new TransactionStatus.InBlock(block.hash()));
     endWith(entry, block, new TransactionStatus.Finalized(block.hash()));
   }
@@ -151,6 +221,9 @@ final class AcceptedTransactions {
         entry.tell(new TransactionStatus.Retracted(block.hash()));
       }
       entry.ending = null;
+      if (entry.claim == null) {
+        unexamined.add(entry);
+      }
     }
   }
 
@@ -163,9 +236,17 @@ final class AcceptedTransactions {
     }
   }
 
-  void letGo(AcceptedTransaction entry, TransactionStatus fate) {
+  /** Lets go of one whose nonce is unused, which only the journal can keep from coming back. */
+  void giveUp(AcceptedTransaction entry, TransactionStatus fate) {
+    if (!entry.isReplaced) {
+      unsaved.add(entry.transaction.hash());
+    }
+    letGo(entry, fate);
+  }
+
+  private void letGo(AcceptedTransaction entry, TransactionStatus fate) {
     byHash.remove(entry.transaction.hash());
-    byClaim.remove(entry.claim, entry);
+    clearClaim(entry);
     entry.place.release();
     if (fate instanceof TransactionStatus.Finalized && entry.earnsCredit) {
       entry.place.earnCredit();
@@ -183,10 +264,30 @@ final class AcceptedTransactions {
     return get(entry.transaction.hash()) == entry;
   }
 
+  private AcceptedTransaction add(Transaction transaction, AcceptedRoom.Place place) {
+    AcceptedTransaction entry = new AcceptedTransaction(transaction, place);
+    byHash.put(transaction.hash(), entry);
+    place.take();
+    bytes += transaction.encodedLength();
+    return entry;
+  }
+
   private void setClaim(AcceptedTransaction entry, Claim claim) {
-    byClaim.remove(entry.claim, entry);
-    entry.claim = claim;
-    byClaim.put(claim, entry);
+    if (!claim.equals(entry.claim)) {
+      clearClaim(entry);
+      entry.claim = claim;
+      byClaim.computeIfAbsent(claim, _ -> new ArrayList<>(1)).add(entry);
+    }
+  }
+
+  private void clearClaim(AcceptedTransaction entry) {
+    unexamined.remove(entry);
+    if (byClaim.get(entry.claim) instanceof List<AcceptedTransaction> rivals) {
+      rivals.remove(entry);
+      if (rivals.isEmpty()) {
+        byClaim.remove(entry.claim);
+      }
+    }
   }
 
   private void endWith(AcceptedTransaction entry, Header block, TransactionStatus fate) {

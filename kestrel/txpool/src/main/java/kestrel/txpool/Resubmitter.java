@@ -41,22 +41,24 @@ public final class Resubmitter {
   /** Lets go of nothing for its age, and so is safe at any head. */
   public void offerAll() {
     Map<Key, List<AcceptedTransaction>> bySender = new LinkedHashMap<>();
-    List<AcceptedTransaction> unclaimed = new ArrayList<>();
+    unclaimed().forEach(pool::examine);
     synchronized (pool) {
       for (AcceptedTransaction entry : accepted.entries()) {
-        if (!accepted.isWaiting(entry) || isReady(entry)) {
-          continue;
-        }
-        if (entry.claim instanceof Claim claim) {
+        if (accepted.isWaiting(entry) && !isReady(entry) && entry.claim instanceof Claim claim) {
           bySender.computeIfAbsent(claim.sender(), _ -> new ArrayList<>()).add(entry);
-        } else {
-          unclaimed.add(entry);
         }
       }
       bySender.values().forEach(run -> run.sort(Comparator.comparingLong(Resubmitter::nonceOf)));
     }
-    unclaimed.forEach(this::offer);
     bySender.forEach(this::resubmit);
+  }
+
+  private List<AcceptedTransaction> unclaimed() {
+    synchronized (pool) {
+      return accepted.entries().stream()
+          .filter(entry -> entry.claim == null && accepted.isWaiting(entry))
+          .toList();
+    }
   }
 
   /** Finality that leaps counts as one block, since the blocks between gave no chance to run. */
@@ -67,9 +69,9 @@ public final class Resubmitter {
     agedAtNumber = accepted.finalizedNumber();
     for (AcceptedTransaction entry : accepted.entries()) {
       if (entry.ending == null && entry.hasExpiredAt(agedAtNumber)) {
-        accepted.letGo(entry, new TransactionStatus.Invalid());
+        accepted.giveUp(entry, new TransactionStatus.Invalid());
       } else if (entry.ending == null && entry.age()) {
-        accepted.letGo(entry, new TransactionStatus.Dropped());
+        accepted.giveUp(entry, new TransactionStatus.Dropped());
       }
     }
   }
@@ -103,9 +105,13 @@ public final class Resubmitter {
   }
 
   private long endThoseBelow(long accountNonce, List<AcceptedTransaction> run) {
-    run.stream()
-        .takeWhile(entry -> nonceOf(entry) < accountNonce)
-        .forEach(entry -> accepted.overtaken(entry.transaction, pool.head()));
+    for (AcceptedTransaction entry : run) {
+      if (nonceOf(entry) < accountNonce) {
+        accepted.overtaken(entry.transaction, pool.head());
+      } else {
+        entry.mayBeFinal = false;
+      }
+    }
     return accountNonce;
   }
 

@@ -1,6 +1,7 @@
 package kestrel.txpool;
 
 import kestrel.crypto.Key;
+import kestrel.execution.Validity;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
@@ -10,18 +11,34 @@ import org.jspecify.annotations.Nullable;
  * What a restart needs of an accepted transaction. The claim is saved too, because the program will
  * not name the sender of a transaction whose nonce has been used.
  *
- * @param claim null if the node has only seen the transaction in a block
+ * @param claim null if the program has never called the transaction valid on this node
+ * @param lastBlock unsigned
  */
-public record SavedTransaction(Transaction transaction, @Nullable Claim claim) {
+public record SavedTransaction(Transaction transaction, @Nullable Claim claim, long lastBlock) {
   /** What a transaction would use up. */
   public record Claim(Key sender, long nonce) {}
 
+  /** For one that another client had accepted. */
+  public static SavedTransaction unclaimed(Transaction transaction) {
+    return new SavedTransaction(transaction, null, Validity.Valid.NO_EXPIRY);
+  }
+
   public static SavedTransaction read(ScaleReader in) {
-    return new SavedTransaction(
-        Transaction.read(in), in.option(claim -> new Claim(claim.key(), claim.u64())));
+    return new SavedTransaction(Transaction.read(in), readClaim(in), in.u64());
+  }
+
+  /** As earlier versions wrote it. */
+  public static SavedTransaction readWithoutExpiry(ScaleReader in) {
+    return new SavedTransaction(Transaction.read(in), readClaim(in), Validity.Valid.NO_EXPIRY);
   }
 
   public void writeTo(ScaleWriter out) {
-    out.put(transaction).option(claim, (to, each) -> to.key(each.sender).u64(each.nonce));
+    out.put(transaction)
+        .option(claim, (to, each) -> to.key(each.sender).u64(each.nonce))
+        .u64(lastBlock);
+  }
+
+  private static @Nullable Claim readClaim(ScaleReader in) {
+    return in.option(claim -> new Claim(claim.key(), claim.u64()));
   }
 }

@@ -6,7 +6,7 @@ import java.math.BigInteger;
 public sealed interface SubmitResult {
   record Added() implements SubmitResult {}
 
-  /** It is in the pool already, or in a recent block of the head's chain. */
+  /** It is pooled or kept already, or in a recent block of the head's chain. */
   record Known() implements SubmitResult {}
 
   /** The program refused it, for the reason given. */

@@ -14,6 +14,7 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.execution.Validity;
 import kestrel.execution.speculation.Candidates;
+import kestrel.protocol.Setback;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.RankedTransaction;
@@ -39,7 +40,7 @@ public final class TransactionPool {
     /** Called outside the lock, with any answer but added or known. */
     void refused(SubmitResult result);
 
-    /** Called outside the lock when finality has discarded the head's state: move the head on. */
+    /** Called outside the lock when finality has left the head behind: move the head on. */
     void headLost();
   }
 
@@ -55,6 +56,7 @@ public final class TransactionPool {
   private final AcceptedTransactions accepted;
   private final IncludedTransactions recent;
   private final Doubts doubts;
+  private final NextNonce nextNonce;
 
   private Header head;
   private boolean areWatchersDismissed;
@@ -74,6 +76,7 @@ public final class TransactionPool {
     this.recent = new IncludedTransactions(limits);
     this.doubts = new Doubts(limits);
     this.accepted = new AcceptedTransactions(limits, finalized);
+    this.nextNonce = new NextNonce(this, accepted, queues);
   }
 
   /** Takes a transaction from a peer. */
@@ -92,8 +95,19 @@ public final class TransactionPool {
    */
   public SubmitResult accept(
       Transaction transaction, String address, @Nullable Consumer<TransactionStatus> watcher) {
-    return reported(
-        admit(transaction, validity -> accept(transaction, validity, address, watcher)));
+    SubmitResult result =
+        admit(transaction, validity -> accept(transaction, validity, address, watcher));
+    if (result instanceof SubmitResult.Known) {
+      identifyBeforeItsBlock(transaction);
+    }
+    return reported(result);
+  }
+
+  /** The pool follows from behind, and must not judge for a client by a state older than this. */
+  public void reach(Header finalized) {
+    if (head().number() < finalized.number()) {
+      listener.headLost();
+    }
   }
 
   public synchronized void unwatch(Hash transaction, Consumer<TransactionStatus> watcher) {
@@ -115,9 +129,13 @@ public final class TransactionPool {
         .toList();
   }
 
-  /** Null if it is not kept, as when it is final already. */
-  public synchronized @Nullable SavedTransaction toSave(Hash transaction) {
-    return accepted.get(transaction) instanceof AcceptedTransaction entry ? entry.saved() : null;
+  public synchronized boolean hasUnsaved() {
+    return accepted.hasUnsaved();
+  }
+
+  /** What has changed in {@link #toSave} since the last call, other than by a used nonce. */
+  public synchronized UnsavedChanges takeUnsaved() {
+    return accepted.takeUnsaved();
   }
 
   public synchronized long acceptedBytes() {
@@ -170,16 +188,15 @@ public final class TransactionPool {
 
   /** The same, for one who knows that the nonces below {@code least} are used. */
   public long nextNonce(Key account, long least) {
-    return atHead(
-        at -> nonceAt(at, account), nonce -> firstFreeNonce(account, Math.max(least, nonce)));
+    return nextNonce.of(account, least);
   }
 
   /** Moves the head to its child. */
   public synchronized void enact(Block block) {
     require(block.header().parentHash().equals(head.hash()), block, "a child of the head");
+    recent.push(block, head);
     head = block.header();
     now++;
-    recent.push(block);
     accepted.enact(block);
     for (Transaction transaction : block.body().transactions()) {
       doubts.remove(transaction);
@@ -188,6 +205,19 @@ public final class TransactionPool {
         queues.include(entry);
       }
       listener.gone(transaction);
+    }
+    removeExpired();
+  }
+
+  /** What no child of the head can hold must not hold its nonce (R1.1). */
+  private void removeExpired() {
+    List<PooledTransaction> expired =
+        queues.entries().stream()
+            .filter(entry -> Long.compareUnsigned(head.number(), entry.lastBlock) >= 0)
+            .toList();
+    for (PooledTransaction entry : expired) {
+      queues.remove(entry);
+      listener.gone(entry.transaction);
     }
   }
 
@@ -245,12 +275,36 @@ public final class TransactionPool {
     return queues;
   }
 
-  private long firstFreeNonce(Key account, long accountNonce) {
-    long next = queues.nextNonce(account, accountNonce);
-    while (accepted.holds(new SavedTransaction.Claim(account, next))) {
-      next = queues.nextNonce(account, next + 1);
+  /** Asks the program about a kept transaction, and says whether it is valid at the head. */
+  boolean examine(AcceptedTransaction entry) {
+    return atHead(
+        at -> validator.validate(at, entry.transaction),
+        validity -> {
+          accepted.examined(entry, validity);
+          return validity instanceof Validity.Valid;
+        });
+  }
+
+  /** Should its block lose, only its nonce and expiry can tell how its watch must end (R2). */
+  private void identifyBeforeItsBlock(Transaction transaction) {
+    AcceptedTransaction entry;
+    IncludedTransactions.Holder holder;
+    synchronized (this) {
+      entry = accepted.get(transaction.hash());
+      holder = recent.holderOf(transaction.hash());
+      if (entry == null || entry.claim != null || holder == null) {
+        return;
+      }
     }
-    return next;
+    try {
+      if (validator.validate(holder.parent(), transaction) instanceof Validity.Valid valid) {
+        synchronized (this) {
+          accepted.identified(entry, valid);
+        }
+      }
+    } catch (StateGone gone) {
+      Setback.STATE_GONE.note(gone);
+    }
   }
 
   long nonceAt(Header at, Key account) {
@@ -316,6 +370,20 @@ public final class TransactionPool {
       @Nullable Validity validity,
       String address,
       @Nullable Consumer<TransactionStatus> watcher) {
+    if (validity != null && accepted.get(transaction.hash()) instanceof AcceptedTransaction kept) {
+      accepted.examined(kept, validity);
+    }
+    SubmitResult result = takeFromClient(transaction, validity, address);
+    boolean isTaken = result instanceof SubmitResult.Added || result instanceof SubmitResult.Known;
+    if (!isTaken && !accepted.isPromised(transaction.hash())) {
+      return result;
+    }
+    watch(requireNonNull(accepted.get(transaction.hash())), watcher);
+    return isTaken ? result : new SubmitResult.Known();
+  }
+
+  private SubmitResult takeFromClient(
+      Transaction transaction, @Nullable Validity validity, String address) {
     if (validity instanceof Validity.Refused(String reason)) {
       return new SubmitResult.Refused(reason);
     }
@@ -335,13 +403,12 @@ public final class TransactionPool {
     if (result instanceof SubmitResult.Added || result instanceof SubmitResult.Known) {
       AcceptedTransaction entry = accepted.keep(transaction, place);
       entry.earnsCredit |= result instanceof SubmitResult.Added;
-      keep(entry, watcher);
     }
     return result;
   }
 
-  /** The transaction is in the pool, or in a block of the head's chain. */
-  private void keep(AcceptedTransaction entry, @Nullable Consumer<TransactionStatus> watcher) {
+  /** Adds the watcher, and says where the transaction is, if in the pool or in a block. */
+  private void watch(AcceptedTransaction entry, @Nullable Consumer<TransactionStatus> watcher) {
     Hash hash = entry.transaction.hash();
     if (watcher != null && areWatchersDismissed) {
       watcher.accept(new TransactionStatus.Dropped());
@@ -350,8 +417,9 @@ public final class TransactionPool {
     }
     if (queues.get(hash) instanceof PooledTransaction pooled) {
       accepted.pooled(pooled);
-    } else if (entry.holder() == null && recent.holderOf(hash) instanceof Header holder) {
-      accepted.included(entry, holder);
+    } else if (entry.holder() == null
+        && recent.holderOf(hash) instanceof IncludedTransactions.Holder holder) {
+      accepted.included(entry, holder.block());
     }
   }
 

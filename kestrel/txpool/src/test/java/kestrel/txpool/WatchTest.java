@@ -158,7 +158,10 @@ class WatchTest extends PoolFixture {
   @Test
   void aWatchBegunInALostBlockEndsWithoutClaimingMoreThanIsKnown() {
     Block lost = extend(own);
+    // As when the block that holds it also funds it.
+    chain.broke.add(1);
     List<TransactionStatus> fates = watch(own);
+    chain.broke.clear();
     pool.retract(lost, chain.genesis);
     extend(rival);
     IntStream.range(0, 9).forEach(_ -> extend());
@@ -169,8 +172,19 @@ class WatchTest extends PoolFixture {
   }
 
   @Test
-  void whatCannotPayIsDroppedAndNotInvalid() {
+  void aWatchBegunInALostBlockSaysInvalidOnceTheTransactionHasExpired() {
+    chain.lastBlock = 1;
+    Block lost = extend(own);
     List<TransactionStatus> fates = watch(own);
+    pool.retract(lost, chain.genesis);
+    finalizeEmptyBlocks(1);
+    assertThat(fates).endsWith(new TransactionStatus.Invalid());
+  }
+
+  @Test
+  void whatCannotPayIsDroppedAndNotInvalidOnceRoomIsShort() {
+    List<TransactionStatus> fates = watch(own);
+    IntStream.range(2, 9).forEach(sender -> watch(sentBy(sender, 0, 0)));
     chain.broke.add(1);
     finalizeEmptyBlocks(64);
     assertThat(fates).containsExactly(new TransactionStatus.Ready());
@@ -182,6 +196,7 @@ class WatchTest extends PoolFixture {
   @Test
   void whatNoBlockTakesIsDroppedInTheEnd() {
     List<TransactionStatus> ready = watch(own);
+    // In so small a pool, it alone makes the room behind gaps short.
     List<TransactionStatus> future = watch(sentBy(1, 5, 0));
     finalizeEmptyBlocks(255);
     assertThat(future).containsExactly(new TransactionStatus.Future());

@@ -43,8 +43,9 @@ public record OperatorMethods(
       Participation.Report participation,
       boolean caughtUp,
       boolean expired,
-      Summary head,
-      Summary finalized,
+      @Nullable Summary head,
+      @Nullable Summary finalized,
+      Progress progress,
       long set,
       long round,
       int peers,
@@ -74,6 +75,9 @@ public record OperatorMethods(
       this(header.hash().toString(), header.number(), header.stateRoot().toString());
     }
   }
+
+  /** How far the node has got, which after a start on an old disk is less than it has said. */
+  record Progress(Summary head, Summary finalized) {}
 
   record OwnKey(String key, boolean voting, boolean trusted, boolean contested) {}
 
@@ -160,15 +164,19 @@ public record OperatorMethods(
 
   private Status statusAt(Moment moment, String checkpoint) {
     ConsensusStatus now = moment.consensus();
+    boolean isCaughtUp = chain.isCaughtUp(now);
+    Progress progress =
+        new Progress(new Summary(now.head()), new Summary(now.finalized().header()));
     return new Status(
         "kestrel",
         moment.condition(),
         moment.condition().advice(),
         moment.participation(),
-        chain.isCaughtUp(now),
+        isCaughtUp,
         now.expired(),
-        new Summary(now.head()),
-        new Summary(now.finalized().header()),
+        isCaughtUp ? progress.head() : null,
+        isCaughtUp ? progress.finalized() : null,
+        progress,
         now.position().setId(),
         now.position().round(),
         moment.peers(),

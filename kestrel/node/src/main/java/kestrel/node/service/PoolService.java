@@ -31,6 +31,7 @@ import kestrel.txpool.TransactionValidator;
 
 /** Joins the pool to gossip: peers' transactions go in, and what enters or leaves is reported. */
 public final class PoolService implements TransactionPool.Listener {
+  private static final int SLOTS_BEHIND = 8;
 
   private enum Change {
     SUBMITTED,
@@ -96,8 +97,13 @@ public final class PoolService implements TransactionPool.Listener {
     checkSoon.run();
   }
 
+  /** Whether the program may refuse at the pool's head what it would take at the network's (R3). */
+  public boolean isBehind() {
+    return pool.head().slot() <= wallSlot.getAsLong() - SLOTS_BEHIND;
+  }
+
   /** Whether the pool has moved, since the start, to a block of this slot or the last. */
-  public boolean hasLatestBlocks() {
+  private boolean hasLatestBlocks() {
     Header head = pool.head();
     return !head.equals(firstHead) && head.slot() >= wallSlot.getAsLong() - 1;
   }
@@ -116,6 +122,7 @@ public final class PoolService implements TransactionPool.Listener {
       transactions.forEach(pool::offer);
       batchesRunning.decrementAndGet();
       report();
+      saveWhatWasLetGo();
       events.accept(new Event.Admitted(transactions.size()));
     });
   }
@@ -150,6 +157,13 @@ public final class PoolService implements TransactionPool.Listener {
       resubmitter.run();
     } else if (hasSeemedCurrent) {
       resubmitter.offerAll();
+    }
+    saveWhatWasLetGo();
+  }
+
+  private void saveWhatWasLetGo() {
+    if (pool.hasUnsaved()) {
+      journal.save();
     }
   }
 

@@ -1,22 +1,19 @@
 package kestrel.node.service;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
 import kestrel.protocol.LocalFault;
-import kestrel.protocol.block.Transaction;
 import kestrel.rpc.Journal;
 import kestrel.signer.Disk;
 import kestrel.txpool.SavedTransaction;
 import kestrel.txpool.TransactionPool;
+import kestrel.txpool.UnsavedChanges;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps on disk the transactions that this node has accepted (R5), and gives them back after a
@@ -31,27 +28,20 @@ public final class TransactionJournal implements Journal {
   /** Votes are synced to the same disk, so it rests for twice as long as it has just worked. */
   private static final int REST_FACTOR = 2;
 
-  /** Transactions that share one sync. */
-  private record Batch(List<Transaction> transactions, CompletableFuture<Boolean> synced) {
-    Batch() {
-      this(new ArrayList<>(), new CompletableFuture<>());
-    }
-  }
-
   private final JournalFile file;
   private final TransactionPool pool;
   private final Threads threads;
   private final Clock clock;
 
-  // Guarded by this.
-  private Batch open = new Batch();
+  // Guarded by this. All who ask while one sync runs share the next.
+  private @Nullable CompletableFuture<Boolean> nextSynced;
   private CompletableFuture<Boolean> lastSynced = CompletableFuture.completedFuture(true);
   private boolean isBusy;
 
-  // The rest belongs to the journal's thread.
-  private final Set<Hash> written = new HashSet<>();
-
-  /** Of the file's transactions. At first it is too long, since it may end in a torn record. */
+  /**
+   * Of the file's transactions and hashes, for the journal's thread. At first it is too long, since
+   * the file may be damaged, or of an older format.
+   */
   private long writtenBytes = Long.MAX_VALUE / 2;
 
   /** Gives the pool what the file holds. Much of that is final by now, as the pool will find. */
@@ -64,9 +54,11 @@ public final class TransactionJournal implements Journal {
   }
 
   @Override
-  public synchronized void take(Transaction transaction) {
-    open.transactions().add(transaction);
-    lastSynced = open.synced();
+  public synchronized void save() {
+    if (nextSynced == null) {
+      lastSynced = new CompletableFuture<>();
+      nextSynced = lastSynced;
+    }
     if (!isBusy) {
       isBusy = true;
       threads.after(NodeThread.JOURNAL, 0, this::saveBatch);
@@ -79,50 +71,40 @@ public final class TransactionJournal implements Journal {
   }
 
   private void saveBatch() {
-    Batch batch = closeBatch();
-    if (batch.transactions().isEmpty()) {
+    CompletableFuture<Boolean> synced = closeBatch();
+    if (synced == null) {
       return;
     }
     long beganMillis = clock.timerMillis();
     try {
-      save(batch.transactions());
+      write(pool.takeUnsaved());
     } catch (IOException e) {
       throw new LocalFault("cannot save clients' transactions in " + file.disk() + ": " + e, e);
     }
     long restMillis = REST_FACTOR * (clock.timerMillis() - beganMillis);
     threads.after(NodeThread.JOURNAL, restMillis, this::saveBatch);
-    batch.synced().complete(true);
+    synced.complete(true);
   }
 
-  private synchronized Batch closeBatch() {
-    Batch batch = open;
-    open = new Batch();
-    isBusy = !batch.transactions().isEmpty();
-    return batch;
+  private synchronized @Nullable CompletableFuture<Boolean> closeBatch() {
+    CompletableFuture<Boolean> synced = nextSynced;
+    nextSynced = null;
+    isBusy = synced != null;
+    return synced;
   }
 
-  private void save(List<Transaction> transactions) throws IOException {
+  private void write(UnsavedChanges changes) throws IOException {
     if (writtenBytes > 2 * pool.acceptedBytes() + SLACK_BYTES) {
-      written.clear();
-      writtenBytes = 0;
-      file.replace(noteUnwritten(pool.toSave()));
+      List<SavedTransaction> all = pool.toSave();
+      file.replace(all);
+      writtenBytes = bytesOf(all);
     } else {
-      file.append(
-          noteUnwritten(
-              transactions.stream()
-                  .flatMap(each -> Stream.ofNullable(pool.toSave(each.hash())))
-                  .toList()));
+      file.append(changes);
+      writtenBytes += bytesOf(changes.kept()) + (long) Hash.BYTES * changes.letGo().size();
     }
   }
 
-  private List<SavedTransaction> noteUnwritten(List<SavedTransaction> transactions) {
-    List<SavedTransaction> unwritten = new ArrayList<>();
-    for (SavedTransaction saved : transactions) {
-      if (written.add(saved.transaction().hash())) {
-        writtenBytes += saved.transaction().encodedLength();
-        unwritten.add(saved);
-      }
-    }
-    return unwritten;
+  private static long bytesOf(List<SavedTransaction> transactions) {
+    return transactions.stream().mapToLong(saved -> saved.transaction().encodedLength()).sum();
   }
 }

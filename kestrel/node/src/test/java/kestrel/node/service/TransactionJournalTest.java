@@ -1,5 +1,6 @@
 package kestrel.node.service;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +31,7 @@ import kestrel.protocol.scale.ScaleWriter;
 import kestrel.signer.MemoryDisk;
 import kestrel.txpool.PoolLimits;
 import kestrel.txpool.Resubmitter;
+import kestrel.txpool.SavedTransaction;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.TransactionPool;
 import kestrel.txpool.TransactionValidator;
@@ -43,6 +45,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
 
   private final MemoryDisk disk = new MemoryDisk();
   private final Set<Transaction> pooled = new HashSet<>();
+  private long lastBlock = Validity.Valid.NO_EXPIRY;
   private SteppedThreads threads;
   private TransactionPool pool;
   private TransactionJournal journal;
@@ -113,9 +116,79 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     assertThat(List.of(large(1), large(3), large(4))).allMatch(this::isPooled);
   }
 
+  @Test
+  void aRestartDoesNotBringBackWhatWasReplaced() {
+    save(small(1, 1));
+    save(small(1, 2));
+    restartAfterAPowerCut();
+    assertThat(new JournalFile(disk).transactions()).containsExactly(small(1, 2));
+    assertThat(pooled).containsExactly(small(1, 2));
+  }
+
+  @Test
+  void aRestartDoesNotBringBackWhatHasExpired() {
+    lastBlock = 1;
+    save(small(1, 1));
+    pool.finalized(enact(large(1)));
+    new Resubmitter(pool).run();
+    journal.save();
+    threads.runAll();
+    assertThat(new JournalFile(disk).transactions()).isEmpty();
+  }
+
+  @Test
+  void whatWasReplacedAndIsAcceptedAgainIsSavedAgain() {
+    save(small(1, 1));
+    lastBlock = 1;
+    save(small(1, 2));
+    lastBlock = Validity.Valid.NO_EXPIRY;
+    enact(large(1));
+    save(small(1, 1));
+    assertThat(new JournalFile(disk).transactions()).contains(small(1, 1));
+  }
+
+  @Test
+  void aFlippedBitCostsAtMostItsOwnRecordAndNeverGoesUnnoticed() throws IOException {
+    IntStream.rangeClosed(1, 4).forEach(sender -> save(small(sender, 1)));
+    List<SavedTransaction> saved = pool.toSave();
+    byte[] intact = requireNonNull(disk.read("journal"));
+    for (int bit = 0; bit < Byte.SIZE * intact.length; bit++) {
+      byte[] damaged = intact.clone();
+      damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      JournalFormat.Contents read = JournalFormat.decode(damaged);
+      assertThat(read.kept()).isSubsetOf(saved).hasSizeGreaterThanOrEqualTo(3);
+      assertThat(read.kept().equals(saved) || read.damage() != JournalFormat.Damage.NONE).isTrue();
+    }
+  }
+
+  @Test
+  void aDamagedFileIsCopiedBeforeItIsWrittenAnew() throws IOException {
+    IntStream.rangeClosed(1, 3).forEach(sender -> save(small(sender, 1)));
+    byte[] damaged = requireNonNull(disk.read("journal"));
+    Arrays.fill(damaged, 0, 16, (byte) 0);
+    disk.write("journal", damaged);
+    start();
+    save(small(4, 1));
+    assertThat(disk.read("journal.damaged")).isEqualTo(damaged);
+    assertThat(new JournalFile(disk).transactions())
+        .containsExactly(small(2, 1), small(3, 1), small(4, 1));
+  }
+
+  @Test
+  void aFileOfTheFirstFormatIsStillRead() throws IOException {
+    ScaleWriter old = new ScaleWriter().put(large(1)).u8(1).key(senderOf(large(1))).u64(0);
+    disk.write("journal", old.put(large(2)).u8(0).toBytes());
+    start();
+    save(large(3));
+    assertThat(new JournalFile(disk).transactions()).containsExactly(large(1), large(2), large(3));
+  }
+
   @Override
   public Validity validate(Header at, Transaction transaction) {
-    return new Validity.Valid(senderOf(transaction), 0, 0, 1, Validity.Valid.NO_EXPIRY);
+    byte[] bytes = transaction.encode();
+    return transaction.isSmall()
+        ? new Validity.Valid(senderOf(large(bytes[1])), 0, 0, bytes[2], lastBlock)
+        : new Validity.Valid(senderOf(transaction), 0, 0, 1, lastBlock);
   }
 
   @Override
@@ -152,7 +225,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
 
   private void submit(Transaction transaction) {
     pool.accept(transaction, "client", null);
-    journal.take(transaction);
+    journal.save();
   }
 
   private void save(Transaction transaction) {
@@ -170,6 +243,10 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
             .seal(Signature.fromBytes(new byte[Signature.BYTES]));
     pool.enact(new Block(header, body));
     return header;
+  }
+
+  private static Transaction small(int sender, int priority) {
+    return Transaction.ofContent(new byte[] {(byte) sender, (byte) priority});
   }
 
   /** A few of these fill the file's slack. */

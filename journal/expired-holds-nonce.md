@@ -1,0 +1,11 @@
+# `expired-holds-nonce`: a payment that was signed again after `invalid` was stranded or refused
+
+**How it showed.** Of 12 wallets that signed again as soon as they heard `invalid`, 2 were finalized. The others were given a nonce beyond a gap, or got 1014.
+
+**Cause.** The watch ended by the transaction's last block, but the pool never read that. It noticed an expiry only by validating a sender's first transaction, every third head.
+
+**Fix.** The pool removes what has expired as it moves to each head, and the next nonce does not count it (R1.1).
+
+**Cost.** One more scan of the pool for each block.
+
+**Test.** `KeptTest.whatHasExpiredHoldsNoNonce`.

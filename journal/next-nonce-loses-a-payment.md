@@ -1,0 +1,14 @@
+# `next-nonce-loses-a-payment`: the next nonce was one that the node had accepted
+
+**How it showed.** After `accepted import`, a wallet with three accepted payments was given nonce 0. Its fourth payment was accepted too, and only three were finalized.
+
+**Cause.** R1 said "counting the pool", but kept transactions are often outside it. Kestrel counted those whose sender it knew, and it learned the sender of an imported one only when the pool took it.
+Reading found three more ways: one accepted while a block held it, once that block lost; one that could pay again since the last head; and one whose rival of the same nonce had been let go.
+
+**Fix.** The spec's new R1.1 counts all that is kept. Before it answers, `NextNonce` asks the program about every kept transaction whose sender is unknown, and again about a refused one that has the nonce it is about to give.
+The answer waits for that, and is not 4001, so a node that has caught up never says again that it has not.
+
+**Cost.** The first answer after an import waits for one validation of each imported transaction.
+The nonce of one that the program refuses now is still given out, since a payment behind it could not run.
+
+**Test.** The four `KeptTest.theNextNonceCounts…`.

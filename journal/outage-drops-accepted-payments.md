@@ -1,0 +1,12 @@
+# `outage-drops-accepted-payments`: one node's outage made others drop payments that they had accepted
+
+**How it showed.** A sender gave its first payment to a node that then went down for 256 blocks. Other nodes dropped its later ones, though they were nearly empty.
+
+**Cause.** R5 let a transaction go after 256 blocks behind a gap, or 64 of refusal, whether or not the room was needed.
+
+**Fix.** Both cases now apply only while room is short: a quarter of it is in use, or the address could add no more. No address is refused before then, so those who fill the table gain at most that quarter.
+
+**Cost.** Transactions that never run can hold a quarter of the room for 8,192 blocks, and each sender's first is validated at every head.
+A payment is still let go after 8,192 blocks, or after 256 in a flood. Only refusing all that is behind a gap would close that, and wallets' payments do arrive out of order.
+
+**Test.** `KeptTest.whatWaitsForAnotherNodesTransactionIsKeptWhileThereIsRoom` and `whatCannotPayIsKeptWhileThereIsRoom`.

@@ -1,0 +1,12 @@
+# `status-goes-back`: a node on an old disk showed a lower finalized block
+
+**How it showed.** `tessera_status` gave #0 after #125, with `caughtUp` false. And a node that was cut off refused valid payments with 1010, since it lacked the blocks in which their eras began.
+
+**Cause.** R1 gave a node's progress under the same names as its answers. R3 had one error for all that the program refuses.
+
+**Fix.** `head` and `finalized` are null until the node is caught up, and `progress` always has both. A node whose head is 8 slots old answers 4005, "behind", in place of 1010.
+
+**Cost.** Scripts that read those fields before a node has caught up must read `progress`. The operator's own views (`/status.json`, `tessera_finality`, the metrics) still show progress, beside the condition `catching_up`.
+A node that lags by fewer slots, or is on a fork, can still answer 1010 for what another would take. It has then not taken the payment, and it cannot tell an unknown block from a bad signature.
+
+**Test.** `DurabilityTest.aNodeWhoseChainFolderWasLostAnswersNothingUntilItHasCaughtUp` and `NetworkedNodesTest.aNodeThatHasFallenBehindSaysSoInPlaceOfARefusal`.

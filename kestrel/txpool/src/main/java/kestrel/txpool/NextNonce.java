@@ -1,0 +1,64 @@
+package kestrel.txpool;
+
+import kestrel.crypto.Key;
+import kestrel.txpool.AcceptedTransaction.Obstacle;
+import kestrel.txpool.SavedTransaction.Claim;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the nonce for an account's next transaction (R1.1). It must be none that an accepted
+ * transaction has, or one of the two would be lost; and skip none, or the new one could never run.
+ */
+final class NextNonce {
+  /** A nonce that is free, unless the program has stopped refusing this kept transaction. */
+  private record Candidate(long nonce, @Nullable AcceptedTransaction refused) {}
+
+  private final TransactionPool pool;
+  private final AcceptedTransactions accepted;
+  private final SenderQueues queues;
+
+  NextNonce(TransactionPool pool, AcceptedTransactions accepted, SenderQueues queues) {
+    this.pool = pool;
+    this.accepted = accepted;
+    this.queues = queues;
+  }
+
+  long of(Key account, long least) {
+    examineUnclaimed();
+    Candidate candidate = firstFrom(least, account);
+    while (candidate.refused != null && pool.examine(candidate.refused)) {
+      candidate = firstFrom(candidate.nonce + 1, account);
+    }
+    return candidate.nonce;
+  }
+
+  /** Any of them may be the account's. One caller does the work, and the others wait for it. */
+  private synchronized void examineUnclaimed() {
+    while (firstUnexamined() instanceof AcceptedTransaction entry) {
+      pool.examine(entry);
+    }
+  }
+
+  private @Nullable AcceptedTransaction firstUnexamined() {
+    synchronized (pool) {
+      return accepted.firstUnexamined();
+    }
+  }
+
+  private Candidate firstFrom(long least, Key account) {
+    return pool.atHead(
+        at -> pool.nonceAt(at, account), nonce -> stepOverKept(Math.max(least, nonce), account));
+  }
+
+  private Candidate stepOverKept(long least, Key account) {
+    long next = least;
+    while (true) {
+      next = queues.nextNonce(account, next);
+      AcceptedTransaction kept = accepted.claimant(new Claim(account, next), pool.head());
+      if (kept == null || kept.obstacle == Obstacle.REFUSED) {
+        return new Candidate(next, kept);
+      }
+      next++;
+    }
+  }
+}

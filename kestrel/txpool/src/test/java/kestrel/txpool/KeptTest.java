@@ -1,0 +1,144 @@
+package kestrel.txpool;
+
+import static kestrel.txpool.ToyChain.sentBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import kestrel.execution.Validity;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Transaction;
+import kestrel.txpool.SavedTransaction.Claim;
+import org.junit.jupiter.api.Test;
+
+/** R1.1, R2 and R5: what a wallet is told while its transactions are kept outside the pool. */
+class KeptTest extends PoolFixture {
+  private static final int PLACES = 32;
+
+  private final Transaction first = sentBy(1, 0, 0);
+  private final Transaction second = sentBy(1, 1, 0);
+
+  KeptTest() {
+    super(new PoolLimits(PLACES, 1 << 20, 4));
+  }
+
+  @Test
+  void theNextNonceCountsWhatWasImportedBeforeItIsOffered() {
+    pool.restore(SavedTransaction.unclaimed(second));
+    pool.restore(SavedTransaction.unclaimed(first));
+    assertThat(nextNonce()).isEqualTo(2);
+  }
+
+  @Test
+  void theNextNonceCountsWhatWasAcceptedInABlockThatHasJustLost() {
+    Block lost = extend(first);
+    chain.broke.add(1);
+    watch(first);
+    chain.broke.clear();
+    pool.retract(lost, chain.genesis);
+    assertThat(nextNonce()).isOne();
+  }
+
+  @Test
+  void theNextNonceCountsARefusedTransactionAsSoonAsItCanPay() {
+    watch(first);
+    chain.broke.add(1);
+    finalizeEmptyBlocks(4);
+    assertThat(nextNonce()).isZero();
+    chain.broke.clear();
+    assertThat(nextNonce()).isOne();
+  }
+
+  @Test
+  void theNextNonceCountsAKeptTransactionWhoseRivalHasExpired() {
+    pool.restore(new SavedTransaction(first, claimOf(0), Validity.Valid.NO_EXPIRY));
+    pool.restore(new SavedTransaction(sentBy(1, 0, 5), claimOf(0), 1));
+    fillThePool();
+    finalizeEmptyBlocks(1);
+    assertThat(nextNonce()).isOne();
+  }
+
+  @Test
+  void whatHasExpiredHoldsNoNonce() {
+    chain.lastBlock = 1;
+    List<TransactionStatus> fates = watch(first);
+    watch(second);
+    finalizeEmptyBlocks(1);
+    assertThat(fates).endsWith(new TransactionStatus.Invalid());
+
+    chain.lastBlock = 9;
+    assertThat(nextNonce()).isZero();
+    assertThat(watch(sentBy(1, 0, 0, 4))).containsExactly(new TransactionStatus.Ready());
+    assertThat(nextNonce()).isOne();
+  }
+
+  @Test
+  void sendingAgainIsNoErrorWhileThePoolHasNoRoom() {
+    watch(first);
+    fillThePool();
+    assertThat(candidates()).doesNotContain(first);
+    assertThat(watch(first)).containsExactly(new TransactionStatus.Ready());
+    assertThat(refusals).isEmpty();
+  }
+
+  @Test
+  void sendingAgainIsNoErrorWhileTheProgramRefusesIt() {
+    watch(first);
+    chain.broke.add(1);
+    finalizeEmptyBlocks(4);
+    assertThat(pool.accept(first, "client", null)).isEqualTo(new SubmitResult.Known());
+  }
+
+  @Test
+  void whatMayHaveBeenFinalizedBeforeARestartIsNeverCalledInvalid() {
+    // The pool has not seen which transaction used the nonce.
+    pool.finalized(extend(sentBy(1, 0, 0, 4)).header());
+    pool.restore(new SavedTransaction(first, claimOf(0), Validity.Valid.NO_EXPIRY));
+    List<TransactionStatus> fates = watch(first);
+    finalizeEmptyBlocks(1);
+    assertThat(fates).isEmpty();
+  }
+
+  @Test
+  void whatWaitsForAnotherNodesTransactionIsKeptWhileThereIsRoom() {
+    List<TransactionStatus> fates = watch(second);
+    finalizeEmptyBlocks(1_000);
+    extend(first);
+    assertThat(fates)
+        .containsExactly(new TransactionStatus.Future(), new TransactionStatus.Ready());
+  }
+
+  @Test
+  void whatCannotPayIsKeptWhileThereIsRoom() {
+    watch(first);
+    chain.broke.add(1);
+    finalizeEmptyBlocks(1_000);
+    chain.broke.clear();
+    extend();
+    assertThat(candidates()).containsExactly(first);
+  }
+
+  @Test
+  void aClientCannotHaveOneTransactionSavedOverAndOver() {
+    for (int round = 1; round <= 2; round++) {
+      assertThat(pool.accept(first, "client", null)).isEqualTo(new SubmitResult.Added());
+      chain.lastBlock = round;
+      offer(sentBy(1, 0, round));
+      chain.lastBlock = Validity.Valid.NO_EXPIRY;
+      extend();
+    }
+    assertThat(pool.accept(first, "client", null)).isInstanceOf(SubmitResult.Full.class);
+  }
+
+  private void fillThePool() {
+    IntStream.range(2, 2 + PLACES).forEach(sender -> offer(sentBy(sender, 0, 9)));
+  }
+
+  private long nextNonce() {
+    return pool.nextNonce(ToyChain.account(1));
+  }
+
+  private static Claim claimOf(long nonce) {
+    return new Claim(ToyChain.account(1), nonce);
+  }
+}
