@@ -21,6 +21,8 @@ A machine that is lost for good within those 400 ms still takes the transaction 
 
 ## Accepting sooner after a restart
 
+*Taken back: [it accepted payments against an old state](lost-chain-signs-and-accepts.md).*
+
 We traced a restart of the only nodes that wallets use. The process listened 1.9 s after its start, and had the latest block 1.3 s later. It then refused transactions
 for another 2.9 s, until a block that echoed its challenge was final (S9). That wait can be over a slot, and it always spans the start of one, whose block then goes out empty.
 
