@@ -13,7 +13,7 @@ export type Client = (typeof CLIENTS)[number];
 
 export const ROOT = fileURLToPath(new URL("../../..", import.meta.url));
 
-export function launcher(command: Client | "check-history"): string {
+export function launcher(command: Client | "lab" | "check-history"): string {
   return `${ROOT}bin/${command}`;
 }
 

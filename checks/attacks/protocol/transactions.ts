@@ -16,7 +16,7 @@ const PKCS8_PREFIX = "0x302e020100300506032b657004220420";
 const IMMORTAL = "0x00";
 const MAX_UNHASHED_BYTES = 256;
 
-function amount(value: number | bigint): Buffer {
+export function amount(value: number | bigint): Buffer {
   return Buffer.from(compactToU8a(value));
 }
 

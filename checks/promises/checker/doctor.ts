@@ -1,0 +1,230 @@
+// Tells one lie at a time in a true record, to show that each check can fail.
+
+import { hex } from "../../history/scale.js";
+import { Code } from "../common/answers.js";
+import { encodeHeader } from "../common/headers.js";
+import { EVENTS_KEY, hashOf } from "../common/program.js";
+import type { Line } from "../common/record.js";
+import { check } from "./check.js";
+import { Runs } from "./runs.js";
+
+interface Lie {
+  promise: number;
+  name: string;
+  /** It is told in the last line that fits. */
+  fits(line: Line): unknown;
+  /** The lines that take its place. */
+  tell(line: Line): Line[];
+}
+
+/** Says whether every lie was caught. One that fits no line is named, and passed over. */
+export function doctor(lines: Line[]): boolean {
+  const brokenIn = (record: Line[]) => check(record).tally;
+  const honest = brokenIn(lines);
+  const runs = new Runs(lines);
+  let missed = 0;
+  for (const { promise, name, fits, tell } of [...chainLies(runs), ...otherLies(runs)]) {
+    const at = lines.findLastIndex(fits);
+    if (at < 0) {
+      console.log(`no such line  P${promise}: ${name}`);
+      continue;
+    }
+    const doctored = brokenIn(lines.toSpliced(at, 1, ...tell(lines[at])));
+    const isCaught = (doctored.get(promise)?.broken ?? 0) > (honest.get(promise)?.broken ?? 0);
+    console.log(`${isCaught ? "caught" : "MISSED"}        P${promise}: ${name}`);
+    if (!isCaught) missed++;
+  }
+  return missed === 0;
+}
+
+function flipped(digits: string): string {
+  return `${digits.slice(0, 40)}${digits[40] === "0" ? "1" : "0"}${digits.slice(41)}`;
+}
+
+function answerTo(method: string, fits: Lie["fits"] = () => true): Lie["fits"] {
+  return (line) => line.type === "ask" && line.method === method && line.result && fits(line);
+}
+
+function saying(change: (result: any) => unknown): Lie["tell"] {
+  return (line) => [{ ...line, result: change(line.result) }];
+}
+
+function alsoSaying(change: (result: any) => unknown): Lie["tell"] {
+  return (line) => [line, ...saying(change)(line)];
+}
+
+/** Lies about blocks and their states. */
+function chainLies(runs: Runs): Lie[] {
+  const finals = runs.lines.filter(({ method }) => method === "chain_finalizedHead");
+  const hashIn = ({ result }: Line) => hashOf(hex(encodeHeader(result)));
+  const finalHashes = new Set(finals.map(hashIn));
+  const old = hashIn(finals[0]);
+  const isAccount = ({ params, result }: Line) => params[0].length > 150 && result.length === 162;
+  const isIntact = (line: Line) => runs.of(line).lost.length === 0;
+  const [join] = runs.linesOf("joined");
+  const joined = finals.find(({ result }) => Number(result.number) === join?.number);
+  const isLongAfterJoin = (line: Line) =>
+    joined && line.node === join.node && (runs.before(line)?.time ?? 0) > join.time;
+  return [
+    {
+      promise: 1,
+      name: "a finalized header with another root",
+      fits: ({ method }) => method === "chain_finalizedHead",
+      tell: saying((header) => ({ ...header, stateRoot: flipped(header.stateRoot) })),
+    },
+    {
+      promise: 3,
+      name: "a justification for another round",
+      fits: answerTo("tessera_justification"),
+      tell: saying((justification) => `0xffff${justification.slice(6)}`),
+    },
+    {
+      promise: 7,
+      name: "the other program's version",
+      fits: answerTo("state_getRuntimeVersion", ({ params }) => params[0]),
+      tell: saying((version) => ({ ...version, specVersion: 3 - version.specVersion })),
+    },
+    {
+      promise: 16,
+      name: "an old finalized head",
+      fits: answerTo("chain_getFinalizedHead"),
+      tell: saying(() => old),
+    },
+    {
+      promise: 17,
+      name: "catching up, for a finalized block that a joined node holds",
+      fits: answerTo("state_getStorage", (line) => isLongAfterJoin(line) && isIntact(line)),
+      tell: (line) => {
+        const params = [line.params[0], hashIn(joined!)];
+        return [{ ...line, params, result: undefined, error: { code: Code.CatchingUp } }];
+      },
+    },
+    {
+      promise: 18,
+      name: "genesis as the head, on an empty disk",
+      fits: (line) =>
+        line.method === "chain_getBlockHash" &&
+        line.params.length === 0 &&
+        line.error?.code === Code.CatchingUp &&
+        !isIntact(line),
+      tell: (line) => [{ ...line, error: undefined, result: hashOf(runs.setup.header) }],
+    },
+    {
+      promise: 24,
+      name: "other events for a finalized block",
+      fits: answerTo(
+        "state_getStorage",
+        ({ params }) => params[0] === EVENTS_KEY && finalHashes.has(params[1]),
+      ),
+      tell: alsoSaying((events) => `${events}00`),
+    },
+    {
+      promise: 25,
+      name: "another balance at a finalized block",
+      fits: answerTo("state_getStorage", (line) => line.params[1] === old && isAccount(line)),
+      tell: saying(flipped),
+    },
+    {
+      promise: 26,
+      name: "a balance that no head had",
+      fits: answerTo("state_getStorage", (line) => !line.params[1] && isAccount(line)),
+      tell: saying(flipped),
+    },
+    {
+      promise: 27,
+      name: "null for a finalized header",
+      fits: answerTo("chain_getHeader", ({ params }) => params[0] === old),
+      tell: saying(() => null),
+    },
+    {
+      promise: 30,
+      name: "a proof that lacks a node",
+      fits: answerTo("state_getReadProof", ({ params }) => params[1] === old),
+      tell: saying(({ at, proof }) => ({ at, proof: proof.slice(1) })),
+    },
+    {
+      promise: 31,
+      name: "a skipped finalized notice",
+      fits: (line) =>
+        line.method === "chain_finalizedHead" &&
+        finals
+          .filter(({ feed }) => feed === line.feed)
+          .slice(1, -1)
+          .includes(line),
+      tell: () => [],
+    },
+    {
+      promise: 36,
+      name: "a receipt for another block",
+      fits: isReceipt,
+      tell: saying(() => ({ finalized: old })),
+    },
+  ];
+}
+
+function isReceipt({ type, result }: Line): boolean {
+  return type === "update" && !!result.finalized;
+}
+
+/** Lies about signing, transactions and a node's health. */
+function otherLies(runs: Runs): Lie[] {
+  const isLogWithVotes = answerTo(
+    "tessera_signingHistory",
+    ({ node, result: { logs } }) =>
+      !runs.node(node)!.isPaired && logs[0]?.trusted && logs[0].votes.length > 0,
+  );
+  const withLog = (change: (log: any) => object) => (history: any) => ({
+    logs: history.logs.map((log: any) => ({ ...log, ...change(log) })),
+  });
+  const forOtherTarget = (vote: any) => ({ ...vote, hash: flipped(vote.hash) });
+  return [
+    {
+      promise: 10,
+      name: "a second target in a signing history",
+      fits: isLogWithVotes,
+      tell: alsoSaying(withLog(({ votes }) => ({ votes: votes.map(forOtherTarget) }))),
+    },
+    {
+      promise: 11,
+      name: "a trusted log that forgot its votes",
+      fits: isLogWithVotes,
+      tell: saying(withLog(() => ({ votes: [], floor: { set: 0, round: 0 } }))),
+    },
+    {
+      promise: 22,
+      name: "a crash",
+      fits: ({ type }) => type === "exit",
+      tell: (line) => [{ ...line, isPlanned: false }],
+    },
+    {
+      promise: 33,
+      name: "a used nonce",
+      fits: answerTo("system_accountNextIndex", ({ result }) => result > 50),
+      tell: saying(() => 0),
+    },
+    {
+      promise: 34,
+      name: "an accepted transaction that vanished",
+      fits: ({ type, error, lastBlock }) => type === "submit" && !error && !lastBlock,
+      tell: (line) => [line, { ...line, hash: flipped(line.hash), nonce: 1e6 }],
+    },
+    {
+      promise: 37,
+      name: "invalid, for one that was finalized",
+      fits: isReceipt,
+      tell: saying(() => "invalid"),
+    },
+    {
+      promise: 42,
+      name: "an alarm",
+      fits: answerTo("tessera_status"),
+      tell: saying((status) => ({ ...status, alarm: true })),
+    },
+    {
+      promise: 59,
+      name: "outbid, for a transaction that the node keeps",
+      fits: ({ type, error }) => type === "resend" && !error,
+      tell: (line) => [{ ...line, error: { code: Code.Outbid } }],
+    },
+  ];
+}

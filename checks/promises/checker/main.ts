@@ -1,0 +1,15 @@
+// `bin/promises check RECORD` and `bin/promises doctor RECORD`.
+
+import { loadRecord } from "../common/record.js";
+import { check } from "./check.js";
+import { doctor } from "./doctor.js";
+
+const [task, file] = process.argv.slice(2);
+const lines = await loadRecord(file);
+if (task === "doctor") {
+  process.exitCode = doctor(lines) ? 0 : 1;
+} else {
+  const verdicts = check(lines);
+  verdicts.print();
+  process.exitCode = verdicts.outcome;
+}

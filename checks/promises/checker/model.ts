@@ -1,0 +1,103 @@
+// A model of the program: the users' accounts and items, every nonce, and the program's version.
+// The load is light, so the price stays at its base.
+
+import { accountKey } from "../../attacks/protocol/transactions.js";
+import { concat, hex, type Hex, toUint, uint, unhex } from "../../history/scale.js";
+import { Call, NUMBER_KEY, type Transaction } from "../common/program.js";
+
+const LEAST_BALANCE = 10n ** 9n;
+const DEPOSIT_PER_BYTE = 10n ** 6n;
+const PRICES: Record<number, { base: number; perByte: number; perFuel: number }> = {
+  1: { base: 1e8, perByte: 1e5, perFuel: 100 },
+  2: { base: 1.5e8, perByte: 2e5, perFuel: 120 },
+};
+
+interface Account {
+  free: bigint;
+  reserved: bigint;
+}
+
+export class State {
+  version = 1;
+  nonces = new Map<Hex, number>();
+  private approvals = new Map<Hex, Hex>();
+  private upgrade?: { at: number; version: number };
+
+  /** `versions` gives each program's version by its hash. */
+  constructor(
+    readonly values: Map<Hex, Hex>,
+    private readonly versions: Record<Hex, number>,
+  ) {}
+
+  /** The state after a child block. */
+  execute(number: number, body: Transaction[], onWrongNonce: (why: string) => void): State {
+    const next = new State(new Map(this.values), this.versions);
+    next.version = this.version;
+    next.nonces = new Map(this.nonces);
+    next.approvals = new Map(this.approvals);
+    next.upgrade = this.upgrade;
+    next.values.set(NUMBER_KEY, hex(uint(4, number)));
+    for (const transaction of body) {
+      const { sender, nonce } = transaction;
+      if (!sender) continue;
+      if (nonce !== next.nonceOf(sender)) {
+        onWrongNonce(`#${number} holds nonce ${nonce} of ${sender} out of turn`);
+      }
+      next.nonces.set(sender, nonce! + 1);
+      next.govern(sender, transaction, number);
+      if (transaction.weight) next.spend(sender, transaction);
+    }
+    if (next.upgrade?.at === number) next.version = next.upgrade.version;
+    return next;
+  }
+
+  nonceOf(id: Hex): number {
+    return this.nonces.get(id) ?? 0;
+  }
+
+  private govern(sender: Hex, { call, proposal, enactedAt }: Transaction, number: number): void {
+    if (call === Call.Approve) this.approvals.set(sender, proposal!);
+    if (call !== Call.Schedule || enactedAt! < number + 2) return;
+    if (![...this.approvals].some(([id, it]) => id !== sender && it === proposal)) return;
+    this.upgrade = { at: enactedAt!, version: this.versions[proposal!] };
+    this.approvals.clear();
+  }
+
+  private spend(sender: Hex, { length, weight, tip, key, item, to, value }: Transaction): void {
+    const payer = this.account(sender)!;
+    const { base, perByte, perFuel } = PRICES[this.version];
+    payer.free -= BigInt(base + perByte * length + perFuel * weight!) + tip!;
+    if (key) this.store(payer, key, item);
+    else if (to !== sender) this.transfer(payer, to!, value!);
+    this.save(sender, payer);
+  }
+
+  private store(owner: Account, key: Hex, item?: Hex): void {
+    const depositFor = (it?: Hex) => (it ? BigInt(concat(key, it).length) * DEPOSIT_PER_BYTE : 0n);
+    const change = depositFor(item) - depositFor(this.values.get(key));
+    owner.free -= change;
+    owner.reserved += change;
+    if (item) this.values.set(key, item);
+    else this.values.delete(key);
+  }
+
+  private transfer(payer: Account, to: Hex, value: bigint): void {
+    const payee = this.account(to);
+    if (value + LEAST_BALANCE > payer.free || (!payee && value < LEAST_BALANCE)) return;
+    this.save(to, { free: (payee?.free ?? 0n) + value, reserved: payee?.reserved ?? 0n });
+    payer.free -= value;
+  }
+
+  private account(id: Hex): Account | undefined {
+    const stored = this.values.get(accountKey(id));
+    if (!stored) return undefined;
+    const field = (at: number) => toUint(unhex(stored).subarray(at, at + 16));
+    return { free: field(16), reserved: field(32) };
+  }
+
+  private save(id: Hex, { free, reserved }: Account): void {
+    const counts = concat(uint(4, this.nonceOf(id)), uint(4, 0), uint(8, 1));
+    const balances = concat(uint(16, free), uint(16, reserved), uint(32, 0));
+    this.values.set(accountKey(id), hex(concat(counts, balances)));
+  }
+}

@@ -1,0 +1,198 @@
+import { isSigned } from "../../history/crypto.js";
+import { Cursor, type Hex, unhex } from "../../history/scale.js";
+import { isBarredByLog, isInLog, progressOf } from "../common/answers.js";
+import { PRECOMMIT, readHeader, type Vote, voteMessage } from "../common/headers.js";
+import { append, getOrAdd } from "../common/maps.js";
+import type { Line } from "../common/record.js";
+import type { Block } from "./blocks.js";
+import type { Evidence } from "./evidence.js";
+import type { Run } from "./runs.js";
+
+const MAX_TRANSACTIONS = 2000;
+/** A log is held to the signatures of this long before it was read. */
+const AUDITED_MILLIS = 60_000;
+/** What is heard this soon after a start may have been signed before it. */
+const IN_FLIGHT_MILLIS = 500;
+
+/** A seal, which has a slot, or else a vote. */
+export interface Heard extends Partial<Vote> {
+  target: Hex;
+  slot?: number;
+  time: number;
+}
+
+/** Every seal and vote of a record. It judges P3, P6, P9 to P12, P14 and P45. */
+export class Signatures {
+  private readonly firstInPlace = new Map<string, { target: Hex; time: number }>();
+  private readonly heard = new Map<Hex, Heard[]>();
+
+  constructor(private readonly evidence: Evidence) {}
+
+  check(): void {
+    const { runs, blocks } = this.evidence;
+    blocks.all.forEach((block) => this.checkSeal(block));
+    this.checkRelayedVotes();
+    this.checkJustifications();
+    for (const line of runs.linesOf("ask")) {
+      if (line.method !== "tessera_signingHistory" || runs.node(line.node)!.isPaired) continue;
+      for (const log of line.result?.logs ?? []) this.checkLog(log, line);
+    }
+    for (const run of runs.all) {
+      if (run.lostNow.length > 0) this.checkReturn(run);
+    }
+  }
+
+  heardFrom(key: Hex): Heard[] {
+    return this.heard.get(key) ?? [];
+  }
+
+  /** Says whether the signature is news. */
+  private enter(promise: number, key: Hex, place: string, target: Hex, time: number): boolean {
+    const { runs, verdicts } = this.evidence;
+    const first = this.firstInPlace.get(`${key} ${place}`);
+    if (first?.target === target) return false;
+    const node = runs.nodes.find((it) => it.key === key);
+    const hasLost = (part: RegExp) => runs.hasLost(node?.name, part, first?.time ?? 0, time);
+    const promises = [promise];
+    if (node?.isPaired) promises.push(45);
+    if (hasLost(/switched/)) promises.push(14);
+    const kind = hasLost(/old-mirror/) ? "signed-twice-with-an-old-mirror" : "signed-twice";
+    const detail = () => `${key} ${place}: ${first!.target} and ${target}`;
+    verdicts.hold(promises, !first, kind, { node: node?.name, time }, detail);
+    if (!first) this.firstInPlace.set(`${key} ${place}`, { target, time });
+    return true;
+  }
+
+  private enterVote(key: Hex, { set, round, kind, target }: Vote, time: number): boolean {
+    return this.enter(10, key, `set ${set} round ${round} kind ${kind}`, target, time);
+  }
+
+  private hearVote(key: Hex, vote: Vote, time: number): void {
+    if (this.enterVote(key, vote, time)) append(this.heard, key, { ...vote, time });
+  }
+
+  private checkSeal(block: Block): void {
+    const { runs, blocks, finality, verdicts } = this.evidence;
+    const { seal, sealed, slot, hash, seen, members, body } = block;
+    if (!seal) return;
+    const author = runs.setup.keys.find((key: Hex) => isSigned(key, sealed, seal));
+    if (author && this.enter(9, author, `slot ${slot}`, hash, seen)) {
+      append(this.heard, author, { slot, target: hash, time: seen });
+    }
+    if (!finality.isFinal(block)) return;
+    const isWellFormed =
+      !!members?.includes(author) &&
+      slot > blocks.get(block.parent)!.slot &&
+      !!body &&
+      body.length <= MAX_TRANSACTIONS;
+    verdicts.hold(6, isWellFormed, "bad-finalized-block", undefined, () => `#${block.number}`);
+  }
+
+  private checkRelayedVotes(): void {
+    const { runs, finality, verdicts } = this.evidence;
+    const changes = finality.chain.filter(({ set }) => set);
+    const sets = new Map(changes.map(({ setId, set }) => [setId! + 1, set!]));
+    for (const line of runs.linesOf("vote")) {
+      const { set, round, kind, target, number, member, signature } = line;
+      const vote = { set, round, kind, target, number };
+      const key = sets.get(set)?.[member];
+      if (!key) continue;
+      const isGenuine = isSigned(key, voteMessage(vote), unhex(signature));
+      verdicts.hold(10, isGenuine, "relayed-a-forged-vote", line);
+      if (isGenuine) this.hearVote(key, vote, line.time);
+    }
+  }
+
+  private checkJustifications(): void {
+    const { runs, finality, verdicts } = this.evidence;
+    const targets = new Map<string, Block | undefined>();
+    for (const line of runs.lines) {
+      const { method, params, result } = line;
+      if (!/justification/.test(method) || typeof result !== "string") continue;
+      const target = getOrAdd(targets, result, () => this.justifiedBlock(line));
+      const isValid = !!target && (!params || params[0] === target.hash);
+      verdicts.hold(3, isValid, "invalid-justification", line);
+      if (target) verdicts.hold(2, finality.isFinal(target), "two-finalized-chains", line);
+    }
+  }
+
+  /** The target of this justification, if a quorum has signed it (spec F8). */
+  private justifiedBlock({ result, time }: Line): Block | undefined {
+    const { blocks } = this.evidence;
+    const cursor = new Cursor(unhex(result));
+    const [round, target, _number] = [cursor.number(8), blocks.get(cursor.hash()), cursor.take(4)];
+    const precommits = cursor.vec(() => ({
+      choice: { target: cursor.hash(), number: cursor.number(4) },
+      signature: cursor.take(64),
+      key: cursor.hash(),
+    }));
+    cursor.vec(() => blocks.learn(readHeader(cursor).encoded, time));
+    if (!target?.members) return undefined;
+
+    const voters = new Set<Hex>();
+    for (const { choice, signature, key } of precommits) {
+      const vote = { ...choice, kind: PRECOMMIT, round, set: target.setId! };
+      const counts =
+        target.members.includes(key) &&
+        blocks.ancestor(blocks.get(vote.target), target.number) === target &&
+        isSigned(key, voteMessage(vote), signature);
+      if (!counts) continue;
+      voters.add(key);
+      this.hearVote(key, vote, time);
+    }
+    return 3 * voters.size > 2 * target.members.length ? target : undefined;
+  }
+
+  /** A log may lack what its key signed only if it says that it is untrusted. */
+  private checkLog(log: any, line: Line): void {
+    const { runs, verdicts } = this.evidence;
+    for (const vote of log.votes) {
+      this.enterVote(log.key, { ...vote, target: vote.hash }, line.time);
+    }
+    if (!log.trusted) return;
+    for (const signed of this.heardFrom(log.key)) {
+      const { slot, round, kind, time } = signed;
+      if (time >= line.sent || time <= line.sent - AUDITED_MILLIS) continue;
+      const isHeld = isInLog(log, signed) || isBarredByLog(log, signed);
+      const wasRestored = !isHeld && runs.hasLost(line.node, /old-mirror/, time, line.time);
+      const violation = wasRestored ? "forgot-with-its-mirror" : "signature-not-in-the-log";
+      const detail = () =>
+        `${slot ? `slot ${slot}` : `round ${round}, kind ${kind}`} is not in a trusted log ` +
+        `with floors ${log.last_slot} and ${log.floor.round}`;
+      verdicts.hold(11, isHeld, violation, line, detail);
+    }
+  }
+
+  /** What a validator signs after it comes back with an old or empty disk. */
+  private checkReturn(run: Run): void {
+    const { runs, blocks, finality, verdicts } = this.evidence;
+    const node = runs.node(run.node);
+    if (!node?.key || node.isPaired) return;
+    const least = finality.heightOf(run.node, run.time);
+    const statuses = this.evidence.statusesOf(run);
+    const behind = statuses.findLast(({ result }) => progressOf(result).head.number < least);
+    const end = runs.after(run)?.time ?? Infinity;
+    const signatures = this.heardFrom(node.key).filter(
+      ({ time }) => time > run.time + IN_FLIGHT_MILLIS && time <= end,
+    );
+    const where = (signed?: Heard) => signed && { node: run.node, time: signed.time };
+
+    const wasMadeWhileBehind = ({ time, target }: Heard) =>
+      time < behind?.sent && (blocks.get(target)?.seen ?? 0) > run.time;
+    const early = signatures.find(
+      (it) => it.round && (wasMadeWhileBehind(it) || it.number! < least),
+    );
+    const showVote = () =>
+      `for #${early!.number} in round ${early!.round}, having finalized #${least}; ` +
+      `its head was last lower at ${behind?.sent}`;
+    verdicts.hold(12, !early, "voted-before-caught-up", where(early), showVote);
+
+    const numberOf = ({ target }: Heard) => blocks.get(target)!.number;
+    const stale = signatures.find(
+      (it) => it.slot && numberOf(it) <= least && it.slot > finality.chain[least].slot + 2,
+    );
+    const showSeal = () =>
+      `#${numberOf(stale!)} in slot ${stale!.slot}, having finalized #${least}`;
+    verdicts.hold(12, !stale, "sealed-below-its-finalized-height", where(stale), showSeal);
+  }
+}

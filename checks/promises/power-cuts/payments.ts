@@ -1,0 +1,109 @@
+// Every accepted transaction is finalized, though none is sent twice (spec R5).
+
+import { setTimeout as sleep } from "node:timers/promises";
+import { call, Signer } from "../../attacks/protocol/transactions.js";
+import type { Hex } from "../../history/scale.js";
+import { Code, progressOf } from "../common/answers.js";
+import { decodeHeader, encodeHeader } from "../common/headers.js";
+import { hashOf, readTransaction, type Transaction } from "../common/program.js";
+import { until } from "../common/time.js";
+import { finals, tell } from "./finality.js";
+import type { Machine } from "./machine.js";
+import { nodes } from "./network.js";
+import { count, fail, genesis, luck, SLOT_MILLIS, stage } from "./run.js";
+
+const LEAST_PAYMENT = 10n ** 9n;
+const SETTLING_SLOTS = 60;
+
+/** Each uses one node. */
+interface Wallet {
+  key: Signer;
+  node: Machine;
+  nonce: number;
+  /** The next that no finalized block has used. */
+  finalNonce: number;
+}
+
+/** An accepted transaction that is not final yet. */
+interface Debt {
+  hash: Hex;
+  node: Machine;
+  /** Earlier ones with its nonce that got no answer, and so may win. */
+  rivals: Hex[];
+  acceptedAt: string;
+}
+
+export const wallets: Wallet[] = genesis.accounts.map(({ seed }: { seed: Hex }, at: number) => {
+  return { key: new Signer(seed), node: nodes[at % nodes.length], nonce: 0, finalNonce: 0 };
+});
+/** By sender and nonce. */
+export const debts = new Map<string, Debt>();
+/** The last finalized block whose body has been read. */
+export let followed = 0;
+let serial = 0n;
+
+/** Where it is refused or gets no answer, it signs a different payment with that nonce. */
+export async function keepPaying(wallet: Wallet): Promise<void> {
+  const { key, node } = wallet;
+  let rivals: Hex[] = [];
+  for (; stage.isLoaded; await sleep(luck.between(0, 1500))) {
+    const { nonce, finalNonce } = wallet;
+    if (finalNonce > nonce) [wallet.nonce, rivals] = [finalNonce, []];
+    if (finalNonce > nonce || !node.link) continue;
+
+    const action = call.transfer(luck.pick(wallets).key.id, LEAST_PAYMENT + serial++);
+    const payment = key.transaction(genesis.hash, nonce, action);
+    const { error } = await node.link.call("author_submitExtrinsic", [payment]);
+    if (error?.code === Code.NoAnswer) rivals.push(hashOf(payment));
+    if (error) continue;
+
+    count("transactions accepted");
+    if (node.isCutOff) count("transactions accepted while cut off");
+    const debt = { hash: hashOf(payment), node, rivals, acceptedAt: new Date().toISOString() };
+    if (wallet.finalNonce <= nonce) debts.set(`${key.id} ${nonce}`, debt);
+    [wallet.nonce, rivals] = [nonce + 1, []];
+    node.hasLetOut("accept");
+  }
+}
+
+/** Reads the finalized chain, block by block. */
+export async function followChain(): Promise<void> {
+  const isAhead = ({ status }: Machine) => status && progressOf(status).finalized.number > followed;
+  for (; ; await sleep(20)) {
+    const node = luck.pick(nodes.filter(isAhead));
+    const link = node?.link;
+    const hash = link && (await link.call("chain_getBlockHash", [followed + 1])).result;
+    const block = hash && (await link!.call("chain_getBlock", [hash])).result?.block;
+    if (!block) continue;
+    if (block.header.parentHash !== finals.get(followed)!.hash) {
+      fail("two finalized chains", node.name, `#${followed + 1} has another parent`);
+    }
+    tell(node, decodeHeader(encodeHeader(block.header)));
+    followed++;
+    block.extrinsics.map(readTransaction).forEach(credit);
+  }
+}
+
+function credit({ hash, sender, nonce }: Transaction): void {
+  const wallet = wallets.find(({ key }) => key.id === sender);
+  if (!wallet) return;
+  if (nonce !== wallet.finalNonce++) fail("a nonce out of turn", "chain", `#${followed}`);
+  const debt = debts.get(`${sender} ${nonce}`);
+  if (!debt) return;
+  debts.delete(`${sender} ${nonce}`);
+  if (debt.hash === hash) count("accepted transactions finalized");
+  else if (debt.rivals.includes(hash)) count("accepted transactions beaten by an unanswered rival");
+  else fail("an accepted transaction was replaced", debt.node.name, debt.hash);
+}
+
+/** Says whether these debts were all paid in time. */
+export async function settle(names: string[]): Promise<boolean> {
+  const isPaid = () => !names.some((name) => debts.has(name));
+  if (await until(isPaid, SETTLING_SLOTS * SLOT_MILLIS)) return true;
+  for (const name of names.filter((it) => debts.has(it))) {
+    const { node, hash, acceptedAt } = debts.get(name)!;
+    const detail = `${hash}, sender and nonce ${name}, accepted at ${acceptedAt}`;
+    fail("an accepted transaction was not finalized", node.name, detail);
+  }
+  return false;
+}

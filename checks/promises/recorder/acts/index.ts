@@ -1,0 +1,34 @@
+// An act may leave machines down: all are started when it ends.
+
+import { type Act, withQuorum } from "../faults.js";
+import { plan, slots } from "../run.js";
+import { CHANGES } from "./changes.js";
+import { chaos } from "./chaos.js";
+import { LOST_DISKS, OPEN_BUGS } from "./disks.js";
+import { LONG_OUTAGES, OUTAGES } from "./outages.js";
+
+const USUAL: Record<string, Act> = { ...OUTAGES, ...LOST_DISKS, ...CHANGES, chaos };
+const SHORT = [
+  "calm",
+  "kill-one",
+  "pause-long",
+  "cut-one-way",
+  "accept-and-die",
+  "empty-chain",
+  "old-data",
+  "kill-all",
+  "upgrade",
+];
+
+export const ACTS: Record<string, Act> = {
+  calm: withQuorum(() => slots(8)),
+  ...USUAL,
+  ...LONG_OUTAGES,
+  ...OPEN_BUGS,
+};
+
+/** Those of a list with commas, or else the usual ones in an order that the seed decides. */
+export function actsNamed(list: string): string[] {
+  if (!list) return ["calm", ...plan.shuffle(Object.keys(USUAL))];
+  return list.split(",").flatMap((name) => (name === "short" ? SHORT : [name]));
+}

@@ -1,0 +1,96 @@
+// The chain, and the people who use it.
+
+import { readFileSync } from "node:fs";
+import { accountKey, Signer } from "../../attacks/protocol/transactions.js";
+import { launcher, program } from "../../clients/repository.js";
+import { blake256 } from "../../history/crypto.js";
+import { Cursor, hex, type Hex, unhex } from "../../history/scale.js";
+import { command, LOCK_SLOTS } from "../common/layout.js";
+import { hashOf } from "../common/program.js";
+import { folder, options, SLOT_MILLIS } from "./run.js";
+
+export const EPOCH_BLOCKS = 24;
+const LEAD_MILLIS = 35_000;
+const NODES = 11;
+const NEWCOMERS = 300;
+
+export interface Attempt {
+  hash: Hex;
+  call: Buffer;
+  lastBlock?: number;
+  sentAt: number;
+  state: "sent" | "accepted" | "refused" | "lost";
+}
+
+export class User extends Signer {
+  /** The next that it has not signed with. */
+  nonce = 0;
+  /** The next that no finalized block has used. */
+  finalNonce = 0;
+  /** When that last rose. */
+  movedAt = 0;
+  /** By nonce, for those that are not final. */
+  readonly attempts = new Map<number, Attempt[]>();
+}
+
+export const genesisMillis = Date.now() + LEAD_MILLIS;
+await command(
+  launcher("lab"),
+  "genesis",
+  `--seed=${options.seed}`,
+  "--validators=7",
+  "--seats=8",
+  `--epoch-blocks=${EPOCH_BLOCKS}`,
+  `--lock-slots=${LOCK_SLOTS}`,
+  "--accounts=48",
+  `--slot-millis=${SLOT_MILLIS}`,
+  `--genesis-millis=${genesisMillis}`,
+  `--report=${folder}/genesis.json`,
+  `${folder}/genesis.bin`,
+);
+export const genesis = JSON.parse(readFileSync(`${folder}/genesis.json`, "utf8"));
+
+function madeUp(name: string): Hex {
+  return hex(blake256(Buffer.from(`${options.seed} ${name}`)));
+}
+
+function usersOf(list: { seed: Hex }[]): User[] {
+  return list.map(({ seed }) => new User(seed));
+}
+
+/** Takes the seat of the validator that `leaver` owns. */
+export const candidate = new Signer(madeUp("candidate"));
+export const leaver = new User(genesis.validators[5].account_seed);
+export const validatorKeys: Signer[] = [...usersOf(genesis.validators), candidate];
+export const council = usersOf(genesis.council);
+
+/** These send through any node. */
+export const users = usersOf(genesis.accounts);
+/** `hasty` signs for eight blocks only, and `fickle` sends rivals to two nodes. */
+export const [staker, hasty, fickle] = users.splice(0, 3);
+/** Each of these uses one node alone. */
+export const wallets = users.splice(0, NODES);
+export const senders = [...users, ...wallets, hasty, fickle];
+export const everyone = [...senders, staker, leaver, ...council];
+export const newcomers = Array.from({ length: NEWCOMERS }, (_, at) => madeUp(`account ${at}`));
+export const unknownBlocks = [madeUp("no block")];
+
+/** By version. */
+export const programs: Record<number, Buffer> = { 1: unhex(program(1)), 2: unhex(program(2)) };
+
+/** What the checker's model starts from. */
+export function describeGenesis() {
+  const modelled = [...senders.map(({ id }) => id), ...newcomers].map(accountKey);
+  const cursor = new Cursor(readFileSync(`${folder}/genesis.bin`));
+  const [_magic, _header] = [cursor.take(4), cursor.bytes()];
+  const pairs = [];
+  while (!cursor.isAtEnd()) pairs.push([hex(cursor.bytes()), hex(cursor.bytes())]);
+  return {
+    header: genesis.header,
+    modelled,
+    values: pairs.filter(([key]) => modelled.includes(key)),
+    unknown: unknownBlocks,
+    keys: validatorKeys.map(({ id }) => id),
+    programs: { [hashOf(program(1))]: 1, [hashOf(program(2))]: 2 },
+  };
+}

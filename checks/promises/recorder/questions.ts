@@ -1,0 +1,72 @@
+// The reads that clients make.
+
+import { accountKey, itemKey } from "../../attacks/protocol/transactions.js";
+import type { Hex } from "../../history/scale.js";
+import { EVENTS_KEY, itemPrefix, NUMBER_KEY } from "../common/program.js";
+import { view } from "./chain-view.js";
+import { unknownBlocks, users } from "./genesis.js";
+import type { Machine } from "./machine.js";
+import { ask } from "./requests.js";
+import { luck } from "./run.js";
+import { busyUser, someItem, someone } from "./traffic.js";
+
+const FAR_NUMBER = 1_000_000;
+
+/** A method and its parameters, for this block or else for the head. */
+type Question = (at?: Hex) => [string, ...unknown[]];
+
+const QUESTIONS: Question[] = [
+  (at) => ["chain_getHeader", at],
+  (at) => ["state_getStorage", someKey(), at],
+  (at) => ["state_getStorage", accountKey(users[0].id), at],
+  (at) => ["state_getStorage", EVENTS_KEY, at],
+  (at) => ["state_queryStorageAt", [NUMBER_KEY, someKey(), someKey()], at],
+  (at) => ["state_getReadProof", [someKey()], at],
+  (at) => ["state_getKeysPaged", itemPrefix(busyUser().id), 5, null, at],
+  (at) => ["state_getRuntimeVersion", at],
+  (at) => ["chain_getBlockHash", at && (view.blocks.get(at)?.number ?? FAR_NUMBER)],
+  (at) => [luck.chance(0.3) ? "chain_getBlock" : "chain_getHeader", at],
+  (at) => (at ? ["tessera_justification", at] : ["system_accountNextIndex", busyUser().id]),
+  (at) => [luck.chance(0.05) ? "state_getMetadata" : "state_getRuntimeVersion", at],
+];
+
+function someKey(): Hex {
+  return luck.pick([
+    () => accountKey(someone()),
+    () => accountKey(busyUser().id),
+    () => itemKey(busyUser().id, someItem()),
+    () => NUMBER_KEY,
+  ])();
+}
+
+function someFinalBlock({ finalized }: Machine): Hex {
+  const { chain, height } = view;
+  const recent = [finalized, finalized - 1, height, height - luck.below(12)];
+  const old = [height - luck.below(250), luck.below(height), 1, 2];
+  return chain[Math.max(0, luck.pick([...recent, ...old]))] ?? chain[1] ?? chain[0];
+}
+
+function someBlock(node: Machine): Hex | undefined {
+  if (luck.chance(1 / 3)) return undefined;
+  if (luck.chance(1 / 2)) return someFinalBlock(node);
+  if (luck.chance(1 / 2)) return view.seen.at(-1 - luck.below(8));
+  return luck.pick([...unknownBlocks, luck.pick(view.seen)]);
+}
+
+function put(node: Machine, question: Question, at?: Hex): Promise<unknown> {
+  const [method, ...params] = question(at);
+  while (params.length > 0 && params.at(-1) == null) params.pop();
+  return ask(node, method, ...params);
+}
+
+export function askSomething(node: Machine): Promise<unknown> {
+  return put(node, luck.pick(QUESTIONS), someBlock(node));
+}
+
+/** Each question, for the head and for the last block that the node had finalized. */
+export function askEverything(node: Machine): void {
+  for (const question of QUESTIONS) {
+    put(node, question);
+    put(node, question, view.chain[node.finalized] ?? view.chain.at(-1));
+  }
+}
