@@ -1,0 +1,53 @@
+// Of seven keys, an Ordo with a bug has four and a Kestrel two. The seventh prevotes once as the Ordo
+// does, and dies. So a quorum has prevoted a bad block, and nobody has finalized it. The Ordo is then
+// mended. Six of seven now agree, but nobody may precommit while the ghost is invalid (spec F9).
+
+import assert from "node:assert/strict";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Peer } from "../../attacks/harness/peer.js";
+import { PREVOTE, readVotes, Tag, voteAlike } from "../../attacks/protocol/wire.js";
+import type { Case } from "../harness/case.js";
+import { Site } from "../harness/site.js";
+import { staged, within } from "../harness/staging.js";
+
+const MEMBERS = 7;
+const ORDO_KEYS = 4;
+const SEVENTH = MEMBERS - 1;
+const SECONDS_TO_WAIT = 45;
+
+export const badGhost: Case = {
+  bug: "bad-ghost-outlasts-the-patch",
+  title: "finality comes back once the faulty client is mended",
+  clients: ["kestrel"],
+  async play(client) {
+    const site = await Site.open({ validators: MEMBERS, slotMillis: 700 });
+    const settings = { "test.plant": "wrong-root@12" };
+    const faulty = site.add("ordo", { keys: site.keys.slice(0, ORDO_KEYS), settings }).start();
+    const keys = site.keys.slice(ORDO_KEYS, SEVENTH);
+    const sound = site.add(client, { keys, peers: [faulty] }).start();
+    await staged("the clients disagree", async () => (await sound.status())?.alarm);
+
+    const { round } = await sound.status();
+    let hasVoted = false;
+    const onMessage = (message: Buffer, peer: Peer) => {
+      if (hasVoted || message[0] !== Tag.Votes) return;
+      hasVoted = readVotes(message).some(
+        ({ kind, member, position }) =>
+          kind === PREVOTE && member < ORDO_KEYS && position.endsWith(`/${round + 3}`),
+      );
+      if (hasVoted) peer.send(voteAlike(message, site.keys[SEVENTH], SEVENTH, MEMBERS));
+    };
+    await Peer.open(faulty.endpoint, site.genesis, { from: site.strangerAt(0), onMessage });
+    await staged("the seventh key prevotes", () => hasVoted);
+    await sleep(3000);
+
+    await faulty.stop("SIGTERM");
+    faulty.configure({ "test.plant": undefined });
+    faulty.start();
+    const stalledAt = await sound.finalized();
+    const isVoting = async () => (await faulty.status())?.keys.every((key: any) => key.voting);
+    await staged("the mended node votes", isVoting);
+    const isBack = await within(SECONDS_TO_WAIT, () => sound.hasCaughtUpTo(stalledAt + 5));
+    assert.ok(isBack, `six keys of seven vote, and finality stays at #${await sound.finalized()}`);
+  },
+};

@@ -1,0 +1,19 @@
+import type { Case } from "../harness/case.js";
+import { badGhost } from "./bad-ghost-outlasts-the-patch.js";
+import { oneCopy } from "./one-copy.js";
+import { prunedPeers } from "./pruned-peers.js";
+import { subsquidDates } from "./subsquid-dates-1970.js";
+import { surrounded } from "./surrounded.js";
+import { tableSquat } from "./table-squat.js";
+import { unseenRollback } from "./unseen-rollback.js";
+
+/** The longest come first. */
+export const CASES: Case[] = [
+  surrounded,
+  badGhost,
+  prunedPeers,
+  tableSquat,
+  unseenRollback,
+  oneCopy,
+  subsquidDates,
+];

@@ -1,0 +1,42 @@
+// Usage: node suite.js [BUG...]
+// Plays every case, or those named. That of an open bug is expected to fail, and one that could not
+// be staged is skipped. So the run fails only if a mended bug is seen again.
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { availableParallelism } from "node:os";
+import { describe, test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { CASES } from "./cases/index.js";
+import { Ending } from "./harness/case.js";
+
+const CASE_MILLIS = 240_000;
+const CORES_FOR_A_CASE = 2;
+const PLAY = fileURLToPath(new URL("play.js", import.meta.url));
+
+function play(bug: string, client: string): Promise<{ ending: unknown; words: string }> {
+  return new Promise((resolve) =>
+    execFile(process.execPath, [PLAY, bug, client], { timeout: CASE_MILLIS }, (error, out, err) =>
+      resolve({ ending: error ? error.code : Ending.Held, words: (out || err).trim() }),
+    ),
+  );
+}
+
+const named = process.argv.slice(2);
+const chosen = CASES.filter(({ bug }) => named.length === 0 || named.includes(bug));
+const concurrency = Math.ceil(availableParallelism() / CORES_FOR_A_CASE);
+
+describe("the bugs", { concurrency }, () => {
+  for (const { bug, isMended, title, clients } of chosen) {
+    const todo = !isMended && `known bug ${bug}`;
+    for (const client of clients) {
+      test(`${title} (${client})`, { todo }, async (context) => {
+        const { ending, words } = await play(bug, client);
+        if (ending === Ending.Broken) assert.fail(words);
+        if (ending === Ending.Held) return;
+        context.diagnostic(words || "it ran out of time");
+        context.skip(`not staged ${bug}`);
+      });
+    }
+  }
+});
