@@ -18,6 +18,7 @@ import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.pair.SignerMessage.Answer;
 import kestrel.protocol.pair.SignerMessage.Pair;
+import kestrel.protocol.pair.SignerMessage.Progress;
 import kestrel.protocol.pair.SignerMessage.Rejoined;
 import kestrel.protocol.pair.SignerMessage.Sealed;
 import kestrel.protocol.pair.SignerMessage.Signed;
@@ -34,6 +35,8 @@ import lab.sim.PairPlan.Shape;
 
 /** Watches one signer, and throws a {@link Violation} when it breaks a promise of a pair's. */
 final class PairPromises {
+  private static final int UNHEARD_RISES = 16;
+
   private final World world;
   private final SimulatedSigner signer;
 
@@ -59,6 +62,14 @@ final class PairPromises {
 
   /** By seat, the furthest position that each node had saved when it sent Rejoined. */
   private final Position[] rejoinedAt = {Position.ZERO, Position.ZERO};
+
+  /** By seat, the furthest position that each node had reached while nobody heard it (G8.6). */
+  private final Position[] followedTo = {Position.ZERO, Position.ZERO};
+
+  /** By seat, each node's last F's slot, and how often that has risen since it sent Rejoined. */
+  private final long[] finalizedSlots = new long[2];
+
+  private final int[] risesUnheard = new int[2];
 
   /** As they were before the signer's step. */
   private final Map<Key, SigningLog> logs = new HashMap<>();
@@ -140,11 +151,23 @@ final class PairPromises {
       case Answer(_, Reply.Refusal(Hash block, _)) ->
           rejected.computeIfAbsent(requireNonNull(node.process), _ -> new HashSet<>()).add(block);
       case Rejoined _ -> {
-        Position saved = requireNonNull(node.rounds().rounds()).position();
-        rejoinedAt[seat] = saved.isAfter(rejoinedAt[seat]) ? saved : rejoinedAt[seat];
+        risesUnheard[seat] = 0;
+        rejoinedAt[seat] =
+            later(rejoinedAt[seat], requireNonNull(node.rounds().rounds()).position());
+      }
+      case Progress progress -> {
+        risesUnheard[seat] += progress.finalizedSlot() > finalizedSlots[seat] ? 1 : 0;
+        finalizedSlots[seat] = progress.finalizedSlot();
+        if (risesUnheard[seat] >= UNHEARD_RISES) {
+          followedTo[seat] = later(followedTo[seat], progress.position());
+        }
       }
       default -> {}
     }
+  }
+
+  private static Position later(Position one, Position other) {
+    return one.isAfter(other) ? one : other;
   }
 
   /** G3.1 and G4. The signer knows no ancestry, so a refusal reaches further only by the nodes. */
@@ -257,8 +280,13 @@ final class PairPromises {
             && now.votes().stream()
                 .noneMatch(vote -> SigningLog.floorUnder(vote.position()).equals(floor));
     for (int seat = 0; isByRejoining && seat < status.nodes().size(); seat++) {
+      boolean hasPartnerSaved = rejoinedAt[1 - seat].isAfter(floor) || isLiar(1 - seat);
+      boolean leavesItToPartner = signer.shape == Shape.FAILOVER || followedTo[seat].isAfter(floor);
       Promises.require(
-          rejoinedAt[seat].isAfter(floor) || !status.nodes().get(seat).present() || isLiar(seat),
+          rejoinedAt[seat].isAfter(floor)
+              || (leavesItToPartner && hasPartnerSaved)
+              || !status.nodes().get(seat).present()
+              || isLiar(seat),
           "a key is barred only from rounds that are over",
           signer.nodes.get(seat),
           now);

@@ -252,7 +252,7 @@ final class Scheduler {
           seat.heldUpMillis.remove(open.wish.kind());
         }
         switch (answer.reply()) {
-          case Reply.Wait wait -> open.wait = wait;
+          case Reply.Wait wait -> stalls.noteWait(open, wait, nowMillis);
           case Reply.Consent _ -> {
             wisher.open.remove(open.wish.kind());
             approvedByBoth += open.isApproved ? 0 : approve(wisher, open.wish);

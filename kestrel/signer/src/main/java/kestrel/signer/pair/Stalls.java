@@ -19,6 +19,16 @@ final class Stalls {
     this.dispute = dispute;
   }
 
+  /** A sound node may say "time" to a short draft for T, before it sets to work on it (G3.3). */
+  void noteWait(Seat.Open open, Reply.Wait wait, long nowMillis) {
+    if (open.wait == Reply.Wait.TIME
+        && wait == Reply.Wait.WORK
+        && nowMillis - open.sinceMillis <= 2 * params.gossipMillis()) {
+      open.objectedMillis = 0;
+    }
+    open.wait = wait;
+  }
+
   /** Two nodes that each run, and each wait for the other, disagree on the rules of consensus. */
   void noticeWaiting(Seat seat, long millis, long nowMillis) {
     Seat partner = attendance.partnerOf(seat);

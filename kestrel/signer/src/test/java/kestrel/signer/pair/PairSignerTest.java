@@ -8,6 +8,7 @@ import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.crypto.KnownBug;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
@@ -677,6 +678,40 @@ class PairSignerTest {
     pass(300);
 
     assertThat(last(A, Pair.class).isInDispute()).isEqualTo(wait != Reply.Wait.WORK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1100, 2500})
+  void aPartnerMayWaitForTWithAShortDraftAndThenLoseTheSlotToItsWork(int waitMillis)
+      throws SignerException {
+    Wish wish = draft(11, 1);
+    say(A, wish);
+    say(B, new Answer(wish.id(), Reply.Wait.TIME));
+    pass(waitMillis, A, B);
+    say(B, new Answer(wish.id(), Reply.Wait.WORK));
+
+    say(B, at(6, 11));
+    say(A, at(6, 11));
+    pass(300);
+
+    assertThat(last(A, Pair.class).isInDispute()).isEqualTo(waitMillis > 2000);
+  }
+
+  @Test
+  @KnownBug("liar-locks-the-key")
+  void aNodeThatIsAloneCannotHaveAVoteSignedThatBarsEveryRealRound() throws SignerException {
+    signer.disconnected(B);
+    say(A, at(1L << 40, 10));
+    say(A, prevote(1L << 40, 1));
+
+    connect(B);
+    signer.disconnected(A);
+    heard.get(B).clear();
+    say(B, prevote(5, 2));
+
+    assertThat(heard(B, Voted.class))
+        .map(voted -> voted.vote().ballot())
+        .contains(prevote(5, 2).ballot());
   }
 
   @Test
