@@ -79,12 +79,10 @@ async function stalled(context: TestContext) {
   return { genesis, node, childOf, caller: await dialler(genesis)(node) };
 }
 
-/** Serves the chain as final, until the node diverges. Each block has that body. */
-async function divergence(
-  { genesis, node, caller }: Awaited<ReturnType<typeof stalled>>,
-  chain: Header[],
-  body: Body,
-) {
+type Stall = Awaited<ReturnType<typeof stalled>>;
+
+/** Says that the chain is final, and proves it. What it returns answers the requests so far. */
+function finalChain({ genesis, caller }: Stall, chain: Header[], served: Header[], body: Body) {
   const header = chain.at(-1)!;
   const { hash, number } = header;
   const target = { round: 1, targetHash: hash, targetNumber: number };
@@ -98,7 +96,7 @@ async function divergence(
   });
   const justified = [{ header, justification: { ...target, precommits, ancestry: [] } }];
   const top = { head: hash, headNumber: number, finalized: hash, finalizedNumber: number };
-  const status = await node.reaches("it diverges", (status) => {
+  return () => {
     caller.peer.send({ ...caller.status, ...top });
     for (const request of caller.heard.splice(0)) {
       if (request.type === "getJustifications") {
@@ -106,13 +104,22 @@ async function divergence(
       }
       if (request.type !== "getBlocks") continue;
       const { id, from, count, bodies } = request;
-      const below = () => chain.slice(0, chain.findIndex((it) => it.hash === from) + 1).reverse();
-      const blocks = (typeof from === "number" ? chain.slice(from - 1) : below())
+      const below = () => served.slice(0, served.findIndex((it) => it.hash === from) + 1).reverse();
+      const blocks = (typeof from === "number" ? served.slice(from - 1) : below())
         .slice(0, count)
         .map((header) => ({ header, body: bodies ? body : null, justification: null }));
       caller.peer.send({ type: "blocks", id, blocks });
     }
-    return !!status.divergence;
+  };
+}
+
+/** Serves the chain, each block with that body, until the node diverges. */
+async function divergence(stall: Stall, chain: Header[], body: Body) {
+  const { node } = stall;
+  const answer = finalChain(stall, chain, chain, body);
+  const status = await node.reaches("it diverges", ({ divergence }) => {
+    answer();
+    return !!divergence;
   });
   await node.stop();
   const again = await node.start().reaches("it answers", () => true);
@@ -135,6 +142,15 @@ for (const length of [1, 600]) {
     assert.deepEqual(await divergence(stall, chain, []), ["header", chain[0].hash]);
   });
 }
+
+test("one peer that proves finality, and has no block, shows that the node is stuck", async (context) => {
+  const stall = await stalled(context);
+  const answer = finalChain(stall, [stall.childOf(stall.genesis, 1)], [], []);
+  await until("it says so", () => {
+    answer();
+    return /stuck at #0 .* pruned/.test(stall.node.output);
+  });
+});
 
 test("headers with no bodies have a budget, and keep no block out", async (context) => {
   const { genesis, childOf, caller } = await stalled(context);
