@@ -9,3 +9,7 @@
 **The cost.** Buffers can take 128 MiB where they took 64. Strangers in very many subnets can still have another stranger closed that holds more than any of them. They cannot touch a vetted peer.
 
 **The tests.** `BuffersTest`, `TransportTest.strangersThatFillTheirBuffersTakeNothingFromAVettedPeer`, and `bin/attack buffer-squat`.
+
+## In Ordo
+
+Ordo already had separate budgets for strangers and vetted peers, and withstood this: it caught up in 0.9 s.

@@ -15,3 +15,8 @@
 **The cost.** One more thread. A peer that offers neither group cannot connect; both clients offer X25519.
 
 **The tests.** `InflowTest.subnetsTakeTurnsAtHandshakesAndThoseOfClosedConnectionsAreSkipped` and `nothingIsReadDuringAStepOfTheHandshake`; `TransportTest.aCallerCannotChooseACostlyKeyExchange`; and `bin/attack costly-hellos`.
+
+## In Ordo
+
+After 14,608 such hellos an Ordo first greeted a newcomer 5.5 s later, on a busy machine. It charged only for handshakes that ended. It now takes only X25519 from callers, charges half of each handshake in advance, and gives handshakes their turns by subnet. The wait was then 0.1 s.
+The test is in `ordo/test/tls.test.ts`. So is that of a twin: each stranger that was dropped cost a line of the log, with an address of its choosing. Now 100 a minute are logged, and only well-formed addresses.

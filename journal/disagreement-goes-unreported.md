@@ -13,3 +13,8 @@ The headers above such a one never connect, so once any has failed the node also
 **Not covered.** A finalized block that does not decode, or fits in no message, is never seen, so the node only falls behind. Votes short of a quorum for a header that fails B3 raise no alarm.
 
 **Tests.** `CatchingUpTest.aBodyOverTheLimitsIsExecutedOnlyIfAQuorumHasFinalizedIt` and `aFinalizedHeaderThatDoesNotPassIsADivergenceHoweverDeepItLies`; `TrustTest.aDivergenceOnAHeaderIsReportedAndOutlastsARestart`.
+
+## In Ordo
+
+Ordo had both faults. It now takes a backed body that breaks the limits, and rejects it. Once some header has failed B3 while a valid justification's target is not live, it follows the headers down from that target, keeping none, and diverges if the one on a live parent does not pass.
+A stranger can thus make a node that is catching up fetch headers twice. `ordo/test/trust.test.ts` has both rules, the second also 600 blocks below the target.

@@ -10,3 +10,7 @@ Every response that needs no worker could overtake as well: that to `OPTIONS`, a
 **The cost.** A connection's pipelined payments now wait for one sync each. A batch, a WebSocket or more connections still share syncs.
 
 **The tests.** `HttpTurnsTest`, and `bin/attack pipelined-posts`.
+
+## In Ordo
+
+Ordo did not have this bug, since Node binds each response to its request. "pipelined requests are answered in their order" in `ordo/test/rpc.test.ts` now holds it to that.

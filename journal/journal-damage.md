@@ -10,3 +10,13 @@ Damage is logged with the folder and what to do, and the file is copied to `jour
 **Cost.** The file is about half as large again. The record that is itself damaged is still lost, as is whatever a cut of the file removes, and a cut between two records goes unnoticed. Only a second copy can cure that (`one-copy`).
 
 **Test.** `TransactionJournalTest.aFlippedBitCostsAtMostItsOwnRecordAndNeverGoesUnnoticed` flips every bit of a file in turn. See also `aDamagedFileIsCopiedBeforeItIsWrittenAnew`.
+
+## In Ordo
+
+Ordo kept them in LevelDB, which drops the rest of a 32 KiB block of its log after a bad record. With one bit flipped in each file of the folder, Ordo would not start, and its advice was to delete them all.
+
+They are now in `data/accepted/journal`: one checksummed record a line, in hex, so that the next record is always found and no transaction can pass for one. A deletion is written twice, so that damage revives nothing.
+The first page holds the saved length, so that a cut at the end of a line is noticed too. Any damage is logged with the file's name. The old database is taken over at the first start.
+
+That costs twice the bytes, a second sync when deletions wait, and a pause in answers to submissions while the file is written anew. A cut can still take a deletion with it; of two kept rivals the better is then offered first.
+`ordo/test/journal.test.ts` flips bits and cuts the file.

@@ -11,3 +11,7 @@ A folder of keys that cannot be examined is now an error, and no longer taken fo
 **Cost.** An identity's folder must allow hard links. A crash in `new-account` can leave an empty file, whose address was never printed.
 
 **Tests.** `AccountFileTest` and `IdentityTest`. No test in the project sees the sync of the identity's folder.
+
+## In Ordo
+
+Two commands that made Ordo's identity at once could each print another, and only the later was kept. The file is now linked into place, which fails if there is one, and read back. The last test in `ordo/test/disk.test.ts` shows it.

@@ -11,3 +11,10 @@ It closes a caller at 512 of them, and a listener, which may send tickets, at 8,
 A record is judged once it has been opened, so each connection can have one record's updates worked through, at its subnet's expense.
 
 **The tests.** `TransportTest.aKeyUpdateIsTakenButARunOfThemEndsTheConnection`, and `bin/attack key-updates`.
+
+## In Ordo
+
+The same 30 MiB stopped an Ordo's finality for 6.2 s on a busy machine. It now closes a connection after 64 key updates or tickets, and one more a second, and with it the other callers of that subnet that have no place yet. Finality then stood still for 0.8 s, which is under a slot.
+The test is in `ordo/test/tls.test.ts`.
+
+This is not the whole kind. Node's TLS works through all that one read gives it, which we reckon at 40 ms, and outside every share. So attackers in hundreds of subnets could still take some seconds at once, and then each address is barred for a minute. Padding and records of one byte are not charged for either.

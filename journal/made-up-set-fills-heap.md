@@ -13,3 +13,9 @@ Each author keeps an equal share, nearest to execution first, so that a member d
 **Not covered.** Blocks whose bodies did come are on disk until F passes them, and a restart holds all their headers again.
 
 **Tests.** `LongStallTest.aMembersBareHeadersStayWithinTheBudgetAndDisplaceNobodyElses` and `aLongChainOfBareHeadersLosesItsTopAndKeepsWhatIsExecutedNext`.
+
+## In Ordo
+
+Ordo grew from 130 to 520 MB. Its live headers with no body, or at or above a rejected block, now have a budget of 16 MiB (`consensus/surplus.ts`). Past it, those of unproven authors go first, and then those of the authors that hold most, from memory and from disk.
+A large header that is dropped still counts among its author's rivals, so the same ones cannot go round for ever. A node that catches up through large headers may have to fetch some twice.
+The test is "headers with no bodies have a budget, and keep no block out" in `ordo/test/trust.test.ts`.

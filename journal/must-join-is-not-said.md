@@ -9,3 +9,8 @@
 **Cost.** A node whose only peers withhold that chain for 30 s says `must_join` too, until they give it.
 
 **Tests.** `HistoryGapTest.blocksThatTheNodeSealsItselfAreNoProgress` and `onePeerAndAShortGapAreEnoughIfAJustificationBearsThemOut`.
+
+## In Ordo
+
+Ordo warned only on the word of over half its vetted peers, so one peer that was stranded like itself kept it silent. Any peer's valid justification is now enough, if no peer that is ahead gives the next block.
+The test is "one peer that proves finality, and has no block, shows that the node is stuck" in `ordo/test/trust.test.ts`.

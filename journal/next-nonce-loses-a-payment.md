@@ -12,3 +12,8 @@ The answer waits for that, and is not 4001, so a node that has caught up never s
 The nonce of one that the program refuses now is still given out, since a payment behind it could not run.
 
 **Test.** The four `KeptTest.theNextNonceCounts…`.
+
+## In Ordo
+
+Ordo asked only its pool, which lacks kept transactions after a restart, a reorg, a flood or an import. It now steps over those too, as R1.1 says, and first learns the senders of imported ones, which it keeps whatever room there is.
+That costs one validation at each head for each of the sender's that the pool lacks, in the asking client's time. The tests are those of the next nonce in `ordo/test/accepted.test.ts`.

@@ -5,7 +5,7 @@
 R5 says that an accepted transaction is kept until it is final. Ordo's pool forgot everything at a restart, and told a watcher "dropped" whenever it was full.
 
 The pool could have been made durable, with its own clients' transactions exempt from eviction. But then clients could fill it, and R5's example needs
-80,000 kept where the pool holds 32,768. So the two are apart. The pool stays free to drop anything. `Accepted` writes each transaction to a database of its own,
+80,000 kept where the pool holds 32,768. So the two are apart. The pool stays free to drop anything. `Accepted` writes each transaction to [a file of its own](journal-damage.md#in-ordo),
 and after each new head offers the pool those that could run and that it lacks. It also decides all that a watch is told, so a watch ends exactly when the node lets go.
 
 A client's answers wait, in order, for the write. Other clients' do not, and writes that arrive together share one sync.

@@ -10,3 +10,8 @@
 A payment is still let go after 8,192 blocks, or after 256 in a flood. Only refusing all that is behind a gap would close that, and wallets' payments do arrive out of order.
 
 **Test.** `KeptTest.whatWaitsForAnotherNodesTransactionIsKeptWhileThereIsRoom` and `whatCannotPayIsKeptWhileThereIsRoom`.
+
+## In Ordo
+
+Ordo let one go after 256 blocks behind a gap, or 64 of refusals, however much room it had. It now does so only when room is short (R5). That costs a look at each such transaction at each head, for up to 8,192 blocks.
+The test is "while there is room, one behind a gap outlasts another node's outage" in `ordo/test/accepted.test.ts`. The two older tests of those counts now run with a quarter of the room in use.

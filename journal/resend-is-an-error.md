@@ -10,3 +10,9 @@ Kestrel makes one exception, for a restored transaction whose nonce is used. It 
 **Cost.** None. The guide for applications says what `stale` means after a lost answer.
 
 **Test.** The two `KeptTest.sendingAgainIsNoError…`, and `whatMayHaveBeenFinalizedBeforeARestartIsNeverCalledInvalid`.
+
+## In Ordo
+
+Sending an accepted payment again got 1014 while it was pooled, and 1010 once a block held it, although it was then finalized. Ordo gave every submission to its pool, which knows neither what is kept nor what is in a block.
+It now answers with the hash for one that is kept or pooled, or is among the last 65,536 of the head's chain. After a start it knows those of 32 blocks below the head, and 32 below F. A new watch begins with where the transaction stands.
+That costs up to about 20 MB. Of an older one the node still says 1010, "stale" (spec R2). The test is "sending again is no error, wherever the transaction stands" in `ordo/test/accepted.test.ts`.

@@ -10,3 +10,8 @@
 **Cost.** A record of 54 bytes for each, and a sync after a block at which some expire. A replaced transaction can be accepted again only once in ten blocks, or a client could have it written without end.
 
 **Test.** `TransactionJournalTest.aRestartDoesNotBringBackWhatWasReplaced` and `aRestartDoesNotBringBackWhatHasExpired`.
+
+## In Ordo
+
+Ordo did save what it let go. But it noticed a replacement only in its pool, so a kept payment that the pool lacked, as after a restart, outlived its replacement and could be finalized instead.
+A client's transaction is now held to X11 against kept rivals too, and their end is saved before it is answered. The test is "a kept one that the pool lacks is replaced only by a better, and then for good" in `ordo/test/accepted.test.ts`.

@@ -9,3 +9,7 @@
 **Cost.** After 100 minutes of stall nothing more is included. Nodes keep what they have accepted, but a transaction with an expiry may expire. The rule binds only honest authors.
 
 **Test.** `LongStallTest.anAuthorFillsNoBlockThatIsMoreThan1024AboveF`.
+
+## In Ordo
+
+Ordo's authors follow the same rule of B7. The test is "an author more than 1,024 blocks above F takes no transactions" in `ordo/test/trust.test.ts`. Empty blocks, and faulty authors' blocks, still add to the disk.

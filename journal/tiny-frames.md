@@ -20,3 +20,7 @@ A debt never closes a connection, since a slow machine or a pause of the JVM wou
 A member that calls from an attacker's subnet waits with that subnet until its Hello has been read.
 
 **The tests.** `InflowTest`, on a clock that only the test moves; `PricesTest.theTransportIsToldOfACallerThatProvesAMembersKeyAndOfNoOther`; and `bin/attack tiny-frames`.
+
+## In Ordo
+
+Ordo already read frames in its strangers' share, and withstood this: finality stood still for 0.8 s, with slots of 1 s.

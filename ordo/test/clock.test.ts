@@ -130,7 +130,7 @@ test("a led node that restarts in a stall goes on from its highest head", async 
   await node.finalizesMore();
   await other.stop();
   await node.reaches("it is stalled", ({ head, finalized }) => head.number > finalized.number + 20);
-  const { head } = await node.call("tessera_status");
+  const { head } = (await node.call("tessera_status")).progress;
   await node.stop("SIGTERM");
   const again = await node
     .setClock(0)

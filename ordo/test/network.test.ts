@@ -47,7 +47,10 @@ async function transfer(net: Testnet, from: TestNode, to: TestNode): Promise<voi
   );
   let number = 0;
   await until("the transfer is final", async () => {
-    for (const { finalized } = await to.call("tessera_status"); number < finalized.number;) {
+    for (
+      const { finalized } = (await to.call("tessera_status")).progress;
+      number < finalized.number;
+    ) {
       const hash = await to.call("chain_getBlockHash", ++number);
       if ((await to.call("chain_getBlock", hash)).block.extrinsics.includes(transaction))
         return true;
@@ -77,7 +80,7 @@ describe("a network of four", { concurrency }, () => {
     await Promise.all(net.nodes.map((node) => node.stop()));
     for (const [index, node] of net.nodes.entries()) {
       const { finalized } = await node.start().reaches("it answers", () => true);
-      assert.ok(finalized.number >= before[index].finalized.number);
+      assert.ok(finalized.number >= before[index].progress.finalized.number);
       if (index === 0) assert.equal((await node.answer("chain_getFinalizedHead")).error.code, 4001);
     }
     await assertAgreement(net.nodes);

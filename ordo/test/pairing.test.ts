@@ -411,7 +411,7 @@ test("a node out of the set wishes for each head with no keys, and answers such 
   await net.nodes[1].stop();
   const wishes = signer.heard.flatMap((it) => (it.type === "wishVote" ? it.ballot : []));
   assert.equal(new Set(wishes.map(({ targetHash }) => targetHash)).size, wishes.length);
-  const { finalized } = await node.call("tessera_status");
+  const { finalized } = (await node.call("tessera_status")).progress;
   const unknown = { ...wishes[0], targetHash: ZERO_HASH, targetNumber: finalized.number + 9 };
   await signer.answers(signer.wishVote(unknown, []), waitFor("block"));
   await signer.hears("ask", ({ lack }) => lack.type === "block" && lack.hash === ZERO_HASH);
@@ -466,7 +466,7 @@ test("a key that has wished answers a stranger's heartbeat, and goes on", async 
   const { net, signer, node } = await start(context, 1000);
   signer.isGranting = true;
   await node.start().finalizesMore(4);
-  const { finalized } = await node.call("tessera_status");
+  const { finalized } = (await node.call("tessera_status")).progress;
   const heard = await beatElsewhere(net, node, signer, finalized.hash);
   signer.heard = [];
   signer.send(heard);

@@ -313,3 +313,14 @@ test("a node that lags refuses nothing for good, and denies no justification tha
     return (await late.answer("author_submitExtrinsic", unfunded)).error.code === 4005;
   });
 });
+
+test("until a node is caught up, its status gives blocks only as progress", async () => {
+  const hermit = net.add([], { boot_nodes: [] }).start();
+  const { head, finalized, progress } = await until("it answers", () =>
+    hermit.call("tessera_status"),
+  );
+  assert.deepEqual([head, finalized, progress.finalized.number], [null, null, 0]);
+  const status = await node.call("tessera_status");
+  assert.deepEqual({ head: status.head, finalized: status.finalized }, status.progress);
+  await hermit.stop();
+});

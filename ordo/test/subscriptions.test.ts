@@ -55,6 +55,6 @@ test("subscriptions begin when the node has caught up, and one that lags delays 
   await until("it has heard of ten", () => modest.notices.length >= 10);
   const numbers = modest.notices.map(({ number }) => Number(number));
   assert.ok(numbers.every((number, index) => number === numbers[0] + index));
-  const { finalized } = await node.call("tessera_status");
+  const { finalized } = (await node.call("tessera_status")).progress;
   await until("it is up to date", () => Number(modest.notices.at(-1)!.number) > finalized.number);
 });

@@ -105,11 +105,13 @@ export class TestNode {
     return result;
   }
 
+  /** `head` and `finalized` are those of its progress, so they are there before it is caught up. */
   reaches(what: string, accepts: (status: Json) => boolean): Promise<Json> {
     return until(what, async () => {
       const end = this.child?.exitCode ?? this.child?.signalCode ?? null;
       if (end !== null) throw new Hopeless(`the node ended with ${end} before ${what}`);
-      const status = await this.call("tessera_status");
+      const answer = await this.call("tessera_status");
+      const status = { ...answer, ...answer.progress };
       return accepts(status) && status;
     }).catch((error) => {
       throw new Error(`${error.message}; the log ends:\n${this.output.slice(-3000)}`);

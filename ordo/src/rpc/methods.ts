@@ -217,12 +217,12 @@ function status({ consensus, tree, signing, pairing, peers, divergence, records,
   const { expiry, set } = consensus;
   const change = store.lastChange(tree.finalized.header.hash);
   const summary = ({ hash, number, stateRoot }: Header) => ({ hash, number, stateRoot });
+  const progress = { head: summary(tree.head.header), finalized: summary(tree.finalized.header) };
   return {
     client: CLIENT.name,
     caughtUp: consensus.answersClients,
-    head: summary(tree.head.header),
-    finalized: summary(tree.finalized.header),
-    progress: { head: summary(tree.head.header), finalized: summary(tree.finalized.header) },
+    ...(consensus.answersClients ? progress : { head: null, finalized: null }),
+    progress,
     expired: expiry.hasExpired,
     checkpoint: `${set.id}:${change.hash}:${expiry.slotText}`,
     set: set.id,

@@ -81,7 +81,9 @@ export class RpcServer {
     for (const [name, topic] of Object.entries(topics(node))) {
       const unsubscribe = topic.unsubscribe ?? name.replace("subscribe", "unsubscribe");
       this.handlers.set(name, (params, { session }) => needs(session).subscribe(topic, params));
-      this.handlers.set(unsubscribe, ([id], { session }) => needs(session).unsubscribe(String(id)));
+      this.handlers.set(unsubscribe, ([id], { session }) =>
+        needs(session).unsubscribe(isId(id) ? String(id) : ""),
+      );
     }
     // The server reads each connection through its intake, and not as fast as the bytes come.
     const [serve] = this.http.listeners("connection");

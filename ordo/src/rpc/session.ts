@@ -46,7 +46,10 @@ export class Session {
     // Nobody would stop a subscription that began after the close.
     if (this.socket.readyState !== this.socket.OPEN) throw new RpcError("internal", "closed");
     const { client } = this;
-    const keys = params.filter(Array.isArray).flat().map(String);
+    const keys = params
+      .filter(Array.isArray)
+      .flat()
+      .filter((key) => typeof key === "string");
     const bytes = SUBSCRIPTION_BYTES + KEY_BYTES * keys.length + byteLength(keys);
     if (!client.clients.subscriptions.fits(client.origin, bytes)) {
       throw new RpcError("full", "this address has too many subscriptions");

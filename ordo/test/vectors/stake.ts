@@ -218,7 +218,10 @@ function elections(): Vector[] {
   ledger.holds(
     "two of five lose 16/25",
     [stakerOf(2), slashed(16n, SERVING, true)],
-    [item("Staking.Incidents", uint(1, 4)), join(uint(33, 8), uint(2, 4), uint(5, 4))],
+    [
+      item("Staking.Incidents", uint(1, 4)),
+      join(uint(33, 8), uint(2, 4), uint(5, 4), uint(2n * STAKE, 16)),
+    ],
   );
   report(34, 2, 3, 4, 5);
   report(42, 2, 3, 4, 5);
