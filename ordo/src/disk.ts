@@ -60,9 +60,9 @@ export async function makeFolder(path: string): Promise<void> {
 }
 
 /** A crash leaves either the old contents or the new. */
-export async function replaceFile(path: string, contents: string | Buffer): Promise<void> {
-  await sync(`${path}.new`, "w", contents);
-  await renameFile(`${path}.new`, path);
+export async function replaceFile(path: string, contents: string | Buffer, suffix = ".new") {
+  await sync(path + suffix, "w", contents);
+  await renameFile(path + suffix, path);
 }
 
 export async function renameFile(from: string, path: string): Promise<void> {
@@ -96,9 +96,4 @@ export async function createFile(path: string): Promise<void> {
 export async function removeFile(path: string): Promise<void> {
   await rm(path, { force: true });
   await sync(dirname(path), "r");
-}
-
-/** One sync instead of two, for a file that exists and keeps its length. A crash may tear it. */
-export function overwriteFile(path: string, contents: Buffer): Promise<void> {
-  return sync(path, "r+", contents);
 }

@@ -68,7 +68,7 @@ async function main(): Promise<void> {
     case "history import":
       return withLogs(config(), (logs) => logs.importFrom(required("file")));
     case "history trust":
-      return withLogs(config(), (logs) => logs.trust());
+      return withLogs(config(), (logs) => logs.setTrust(true));
     case "history skip":
       return skipRounds(config(), required("round"));
     case "accepted export":

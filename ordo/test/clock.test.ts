@@ -6,6 +6,8 @@ import { cpSync, existsSync, mkdirSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { ZERO_CHALLENGE } from "../src/codec/block.js";
 import { parseAddress } from "../src/network/addresses.js";
 import { dialler } from "./stranger.js";
 import { Testnet, until, type TestNode } from "./testnet.js";
@@ -196,6 +198,23 @@ test("a second process with a key gives way, loudly", async (context) => {
   await first.votes();
 });
 
+test("a key whose process was frozen shows itself again", async (context) => {
+  const net = testnet(context, 1);
+  const node = net.addTrusted([0]).start();
+  const { head } = await node.finalizesMore(4);
+  const { all, isRead } = await dialler(net.genesis)(node);
+  await isRead();
+  process.kill(node.pid, "SIGSTOP");
+  // At least `STALL`, and longer does no harm.
+  await sleep(4 * net.genesis.params!.slotMillis);
+  process.kill(node.pid, "SIGCONT");
+  await until("it sends its challenge", () => {
+    const beats = all("heartbeats").flatMap(({ heartbeats }) => heartbeats);
+    return beats.some(({ slot, challenge }) => slot > head.slot && challenge !== ZERO_CHALLENGE);
+  });
+  await node.finalizesMore();
+});
+
 test("an old log that lacks only a seal is untrusted, and learns of that slot", async (context) => {
   const net = testnet(context, 4);
   const node = net.addTrusted([0, 1]);
@@ -208,7 +227,7 @@ test("an old log that lacks only a seal is untrusted, and learns of that slot", 
   cpSync(backup, data, { recursive: true });
   await node.start().reaches("it answers", () => true);
   const { logs } = await node.call("tessera_signingHistory");
-  const restored = logs.filter(({ slots }: { slots: number[] }) => slots.length === 1);
+  const restored = logs.filter(({ slots }: { slots: number[] }) => slots.length > 0);
   assert.ok(restored.length > 0);
   for (const { trusted, votes } of restored) assert.deepEqual([trusted, votes], [false, []]);
 });

@@ -43,10 +43,10 @@ async function machine(context: TestContext) {
       await logs.save();
     });
   const copy = (from: string, to: string) => cpSync(join(from, "logs"), join(to, "logs"));
-  await run((logs) => logs.trust());
+  await run((logs) => logs.setTrust(true));
   await change((log) => log.record(ballot(PREVOTE, 7)));
   copy(folder, backup);
-  return { run, change, mirror, file, restore: () => copy(backup, folder) };
+  return { run, change, folder, mirror, file, restore: () => copy(backup, folder) };
 }
 
 test("a log stays trusted, unless its mirror is gone or auto_resume is off", async (context) => {
@@ -70,6 +70,40 @@ test("a backup that lacks any one signature is untrusted, however often it is re
       assert.equal((await run()).trusted, false);
     }
   }
+});
+
+test("an old or lost log takes up all that its mirror shows, even if it is then trusted", async (context) => {
+  for (const isLost of [false, true]) {
+    const { run, change, restore, folder } = await machine(context);
+    const latest = await change((log) => {
+      log.record(ballot(PRECOMMIT, 9));
+      log.recordSlots([12, 14], 10);
+    });
+    if (isLost) rmSync(folder, { recursive: true });
+    else restore();
+    await run((logs) => logs.setTrust(true));
+    assert.deepEqual((await run()).toJSON(), latest.toJSON());
+  }
+});
+
+test("a backup does not bring back a log that was since doubted or retired", async (context) => {
+  const [doubted, exported] = [await machine(context), await machine(context)];
+  await doubted.change((log) => (log.trusted = false));
+  await exported.run((logs) => logs.exportTo(exported.file));
+  for (const { restore } of [doubted, exported]) restore();
+  assert.deepEqual([(await doubted.run()).trusted, (await exported.run()).retired], [false, true]);
+});
+
+test("a second data folder that shares the mirror does not lower it", async (context) => {
+  const { run, change, restore, folder } = await machine(context);
+  async function lagBehind(logs: SigningFolder) {
+    await change((log) => log.record(ballot(PREVOTE, 20)));
+    logs.log(key).recordSlots([9]);
+    await logs.save();
+  }
+  await run(lagBehind, { folder: `${folder}-twin` });
+  restore();
+  assert.equal((await run()).allows(ballot(PREVOTE, 20)), false);
 });
 
 test("an export retires the log for good, and an import keeps all that it bars", async (context) => {

@@ -1,7 +1,7 @@
 /** A first start that is raced by the first final block, or cut short (S2). */
 
 import assert from "node:assert/strict";
-import { mkdirSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { mkdirSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { Testnet, until } from "./testnet.js";
@@ -26,20 +26,18 @@ async function heldAt(context: TestContext, pattern: string) {
 }
 
 test("a start that finds the launch gone goes on as no launch", async (context) => {
-  const { node, statement, started, release } = await heldAt(context, "identity");
+  const { statement, started, release } = await heldAt(context, "identity");
   rmSync(statement, { recursive: true });
   release();
   const { caughtUp, keys } = await started();
   assert.deepEqual([caughtUp, keys[0].trusted, keys[0].voting], [false, false, false]);
-  assert.deepEqual(readdirSync(join(node.folder, "mirror")), []);
 });
 
 test("trust that was saved for a launch that has gone is taken back", async (context) => {
-  const { node, statement, started, release } = await heldAt(context, "mirror/");
+  const { node, statement, started, release } = await heldAt(context, "launch/data-");
   rmSync(statement, { recursive: true });
   release();
   assert.equal((await started()).keys[0].trusted, false);
-  assert.deepEqual(readdirSync(join(node.folder, "mirror")), []);
   await node.stop();
   assert.equal((await node.start().reaches("it answers", () => true)).keys[0].trusted, false);
 });
@@ -49,6 +47,25 @@ test("a start that is cut as it claims the launch has saved its trust", async (c
   await node.stop();
   release();
   assert.equal((await node.start().reaches("it answers", () => true)).keys[0].trusted, true);
+});
+
+test("a launch does not count against a mirror that shows a signature", async (context) => {
+  const net = new Testnet(2);
+  context.after(() => net.close());
+  const [node, other] = [0, 1].map((index) => net.addTrusted([index]).start());
+  await node.finalizesMore();
+  await Promise.all([node.stop(), other.stop()]);
+  rmSync(join(node.folder, "data"), { recursive: true });
+  mkdirSync(join(node.folder, "../genesis.bin.launch"));
+  assert.equal((await node.start().reaches("it answers", () => true)).keys[0].trusted, false);
+});
+
+test("a launch does not count ten minutes after slot 0", async (context) => {
+  const net = new Testnet(2, { ageMillis: 600_000 });
+  context.after(() => net.close());
+  const node = net.add([0]);
+  mkdirSync(join(node.folder, "../genesis.bin.launch"));
+  assert.equal((await node.start().reaches("it answers", () => true)).keys[0].trusted, false);
 });
 
 test("a database whose first manifest never reached the disk is made again", async (context) => {

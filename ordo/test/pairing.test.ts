@@ -7,7 +7,6 @@ import { writeFileSync } from "node:fs";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { createServer } from "node:tls";
 import { isDeepStrictEqual } from "node:util";
 import { authors } from "../src/chain/schedule.js";
@@ -152,12 +151,17 @@ test("a signer with another identity is told nothing", async (context) => {
 /** A node in a slot that does not end, with its own empty draft, which is a right one. */
 async function inOneSlot(context: TestContext) {
   const { net, signer, node } = await start(context, 600_000);
+  const preload = new URL("./fast-timer.js", import.meta.url);
+  node.environment = { SKIP_MILLIS: "201000", NODE_OPTIONS: `--import ${preload}` };
   await node.start().reaches("it answers", () => true);
-  // S4: it seals no slot that began under a second after its start.
-  await sleep(1100);
-  node.setClock(net.genesis.params!.genesisMillis + 2 * 600_000 - Date.now());
-  const { header: empty } = (await signer.hears("wishSeal")).draft;
   const { setId } = await signer.hears("progress");
+  // S4: it seals nothing until 2T after it holds its heartbeat.
+  await signer.hears("sign", ({ message }) => message.includes("tessera/beat"));
+  const target = { targetHash: net.genesis.hash, targetNumber: 0 };
+  await signer.answers(signer.wishVote({ kind: PROPOSAL, round: 1, setId, ...target }), CONSENT);
+  await node.call("tessera_status");
+  process.kill(node.pid, "SIGUSR2");
+  const { header: empty } = (await signer.hears("wishSeal")).draft;
   const ballotFor = ({ hash: targetHash, number: targetNumber }: Header, kind = PREVOTE) => {
     return { kind, targetHash, targetNumber, round: 1, setId };
   };
@@ -343,6 +347,24 @@ test("a node drafts if the drafter is late, or leaves out what is pooled", async
   await signer.answers(short, waitFor("better"));
 });
 
+test("a node that is far behind says work for what it lacks, unless it was there as the stall began", async (context) => {
+  const { net, signer, node, ballotFor } = await inOneSlot(context);
+  const wishFor = (label: string) =>
+    signer.wishVote({
+      ...ballotFor(net.genesis),
+      targetHash: hashOf(Buffer.from(label)),
+      targetNumber: 9,
+    });
+  const hasMoved = ({ message }: SignerMessage<"sign">) =>
+    message.includes("tessera/beat") && message.readUInt32LE(60) === 40;
+  node.setClock(net.genesis.params!.genesisMillis + 40 * 600_000 + 300_000 - Date.now());
+  await signer.hears("sign", hasMoved);
+  await signer.answers(wishFor("present"), waitFor("block"));
+  signer.tell({ presence: "absent" });
+  const id = wishFor("absent");
+  await signer.answers(id, { type: "wait", what: "work" });
+});
+
 test("a held vote that the signer has not told of is shown to it", async (context) => {
   const { net, signer, node } = await inOneSlot(context);
   const { setId } = await signer.hears("progress");
@@ -475,4 +497,16 @@ test("a key that has wished answers a stranger's heartbeat, and goes on", async 
   });
   await node.finalizesMore();
   assert.doesNotMatch(node.output, /CONTESTED/);
+});
+
+test("a key that was cut off from its signer shows itself again", async (context) => {
+  const { signer, node } = await start(context, 300);
+  signer.isGranting = true;
+  await node.start().finalizesMore(4);
+  signer.link.close("to reconnect");
+  signer.heard = [];
+  await signer.hears("sign", ({ message }) => {
+    return message.includes("tessera/beat") && message.subarray(-17, -1).some(Boolean);
+  });
+  await node.finalizesMore();
 });

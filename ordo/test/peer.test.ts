@@ -75,6 +75,16 @@ test("a private address is learnt only from a peer at one", () => {
   assert.equal(originOf("2001:db8:1:2::7"), originOf("2001:db8:1:2:3:4:5:6"));
 });
 
+test("a peer at a private address is told no outsider's hearsay that has not been reached", () => {
+  const book = new AddressBook();
+  for (const name of ["signer:1", "real:1"]) book.hear(name, null, { host: "9.9.9.9" });
+  book.hear("inside:1", null, { host: "10.0.0.1" });
+  book.contacts.get("real:1")!.reach(undefined);
+  const told = (host: string) => book.sharedWith({ host }).map(({ address }) => address);
+  assert.deepEqual(told("10.0.0.2"), ["real:1", "inside:1"]);
+  assert.deepEqual(told("8.8.8.8"), ["signer:1", "real:1", "inside:1"]);
+});
+
 test("origins get equal time, however much one has queued and however long its jobs", (context) => {
   let millis = 0;
   context.mock.method(performance, "now", () => millis);

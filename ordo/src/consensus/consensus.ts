@@ -8,7 +8,7 @@ import { heartbeatMessage, voteMessage } from "../codec/votes.js";
 import type { Heartbeat, Justification, Vote } from "../codec/votes.js";
 import { verify } from "../crypto.js";
 import type { Signer } from "../signing/signer.js";
-import { Clock } from "./clock.js";
+import { Clock, STALL_AGE } from "./clock.js";
 import { Expiry, type Trust } from "./expiry.js";
 import { Heartbeats } from "./heartbeats.js";
 import { isValidJustification } from "./justification.js";
@@ -264,6 +264,11 @@ export class Consensus {
     if (this.signer(vote.key)?.notice(vote)) this.logsChanged = true;
   }
 
+  /** S6.2: the node has been away. */
+  listenAgain(): void {
+    for (const signer of this.signers) signer.listenAgain();
+  }
+
   /** F6 */
   enterRound(round: number): void {
     this.rounds.enter(round);
@@ -277,11 +282,22 @@ export class Consensus {
     const { announcement } = block.header;
     const justification = this.tree.marks.get(block)!;
     const mark = { setId: this.set.id, round: justification.round };
+    if (announcement) this.listenIfMissed(block.header);
     this.tree.finalize(block);
     this.caughtUp ||= block.isFresh;
     for (const signer of block.isFresh ? this.returning : []) signer.anchor ??= mark;
     this.justifications = [announcement ? justification : this.justifications[0], justification];
     if (announcement) this.changeSet(new ValidatorSet(mark.setId + 1, announcement));
+  }
+
+  /** S6.2: a change block that ends a stall, with no vote of the key's, may end a cut. */
+  private listenIfMissed(change: Header): void {
+    const age = Math.min(this.clock.finalityAge, this.slot - this.tree.finalized.header.slot);
+    if (age < STALL_AGE) return;
+    for (const signer of this.signers) {
+      const hasVoted = signer.log.votes.some(({ targetHash }) => targetHash === change.hash);
+      if (!hasVoted) signer.listenAgain();
+    }
   }
 
   private changeSet(next: ValidatorSet): void {

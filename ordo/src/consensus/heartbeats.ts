@@ -16,6 +16,8 @@ type Held = Heartbeat & { atTimer: number };
 
 export class Heartbeats {
   readonly byMember = new Map<Key, Held[]>();
+  /** Since when t members have agreed on the time, while they do (S4). */
+  agreedAtTimer?: number;
 
   constructor(
     private readonly clock: Clock,
@@ -84,11 +86,12 @@ export class Heartbeats {
 
   /** B1.3: t members bear out the current slot. */
   get quorumAgrees(): boolean {
-    if (this.byMember.size < this.set.t) return false;
-    const agreeing = [...this.byMember.values()].filter((held) =>
-      held.some((it) => this.agrees(it)),
-    );
-    return agreeing.length >= this.set.t;
+    return this.byMember.size >= this.set.t && this.members((it) => this.agrees(it)) >= this.set.t;
+  }
+
+  /** How many members have such a heartbeat held. */
+  members(accepts: (beat: Heartbeat) => boolean): number {
+    return [...this.byMember.values()].filter((held) => held.some(accepts)).length;
   }
 
   agrees(beat: Heartbeat): boolean {

@@ -8,8 +8,10 @@ import type { Consensus } from "./consensus.js";
 import type { Firing } from "./rules.js";
 import { comparePositions } from "./set.js";
 
-/** How far past F a key that has lost its log seals nothing. */
+/** How far past the confirmed clock a key that has lost its log seals nothing. */
 const LOST_LOG_SLOTS = 32;
+/** How far past F every key beats, which lets the others go on sealing (S4). */
+const RENEW_SLOTS = 12;
 
 /** S6.3 */
 export function contest(node: Consensus): Firing | undefined {
@@ -18,11 +20,15 @@ export function contest(node: Consensus): Firing | undefined {
     signer.unknownVotes = signer.unknownVotes.filter(({ setId, round }) => {
       return setId === position.setId && round >= position.round - 1;
     });
-    signer.listenAgainIfDue(heartbeats.of(signer.key).filter((it) => heartbeats.agrees(it)));
+    signer.showAgainIfDue(heartbeats.of(signer.key).filter((it) => heartbeats.agrees(it)));
+    const foreign = heartbeats.of(signer.key).filter((beat) => signer.isForeign(beat));
+    if (foreign.length > 0) signer.foreignAtTimer = node.clock.timer;
+    const isOfThisTime = ({ head, slot }: Heartbeat) =>
+      tree.isFresh(head) || (slot === 0 && signer.isShownByLaunch);
     const isElsewhere =
       signer.unknownVotes.some(({ targetHash }) => tree.isFresh(targetHash)) ||
       (!!signer.pair && tree.freshAuthors.has(signer.key)) ||
-      heartbeats.of(signer.key).some((beat) => tree.isFresh(beat.head) && signer.isForeign(beat));
+      foreign.some(isOfThisTime);
     return isElsewhere && !signer.contested;
   });
   tree.freshAuthors.clear();
@@ -40,7 +46,7 @@ export function rejoin(node: Consensus): Firing | undefined {
     for (const signer of node.signers.filter(isDue)) {
       const { log } = signer;
       log.raiseFloor(signer.anchor!);
-      if (!log.trusted) log.recordSlots([], node.tree.finalized.header.slot + LOST_LOG_SLOTS);
+      if (!log.trusted) log.recordSlots([], node.slots.at(node.clock.confirmed) + LOST_LOG_SLOTS);
       signer.startVoting();
     }
     node.logsChanged = true;
@@ -67,11 +73,13 @@ function challengeToSend(node: Consensus, signer: Signer): Challenge | undefined
   if (signer.joined && clock.timer < signer.joined.atTimer + slots.T) return undefined;
   // One that came at the end of every slot would never be echoed.
   if (signer.fold && slots.millis - clock.millisIntoSlot > slots.T) return signer.fold;
+  if (slot === 0 && signer.isShownByLaunch) return node.challenge;
   if (heartbeats.of(signer.key).some((held) => signer.isOthers(held))) return node.challenge;
   const mayNameBlock = tree.head.header.slot === slot || clock.millisIntoSlot >= slots.half;
   if (signer.lastBeatSlot !== undefined && !mayNameBlock) return undefined;
   if (!signer.voting || signer.shownAtTimer === undefined || node.needsEcho) return node.challenge;
   if (clock.isAheadOfConfirmed) return ZERO_CHALLENGE;
+  if (slot >= tree.finalized.header.slot + RENEW_SLOTS) return ZERO_CHALLENGE;
   if (clock.finalityAge < STALL_AGE) return undefined;
   const isWanted =
     clock.isLed ||
@@ -108,8 +116,7 @@ export function resume(node: Consensus): Firing | undefined {
   if (due.length === 0 || clock.millisIntoSlot < 2 * clock.slots.T) return undefined;
   const reassures = (beat: Heartbeat) =>
     beat.standing !== UNTRUSTED && tree.isFresh(beat.head) && comparePositions(beat, position) <= 0;
-  const members = [...node.heartbeats.byMember.values()].filter((held) => held.some(reassures));
-  if (members.length < node.set.t) return undefined;
+  if (node.heartbeats.members(reassures) < node.set.t) return undefined;
   for (const signer of due) signer.startVoting();
   return [];
 }

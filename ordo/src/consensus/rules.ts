@@ -13,6 +13,7 @@ import { CLOCK_SPREAD_MILLIS, STALL_AGE } from "./clock.js";
 import type { Consensus, Duty } from "./consensus.js";
 import { justify } from "./justification.js";
 import { beat, contest, rejoin, resume, tellRejoined } from "./returning.js";
+import { comparePositions } from "./set.js";
 import type { TreeBlock } from "./tree.js";
 
 export type Effect =
@@ -38,7 +39,8 @@ export type Effect =
 export type Firing = Iterable<Effect>;
 type Rule = (node: Consensus) => Firing | undefined;
 
-/** S4's `LED_ALONE`. */
+/** S4's `LEASE` and `LED_ALONE`. */
+const LEASE_SLOTS = 16;
 const LED_ALONE_SLOTS = 16;
 
 /** E4 */
@@ -95,7 +97,9 @@ function adopt({ clock, tree, turns, heartbeats, caughtUp }: Consensus): void {
 
 /** B1.3. It is the end of the first rule, and does not start the rules again. */
 function confirm({ clock, heartbeats }: Consensus): undefined {
-  if (heartbeats.quorumAgrees) clock.confirm(clock.now);
+  const isAgreed = heartbeats.quorumAgrees;
+  heartbeats.agreedAtTimer = isAgreed ? (heartbeats.agreedAtTimer ?? clock.timer) : undefined;
+  if (isAgreed) clock.confirm(clock.now);
 }
 
 function mark(node: Consensus): Firing | undefined {
@@ -143,6 +147,7 @@ function jump(node: Consensus): Firing | undefined {
   const round = highest === undefined ? node.dueSavedRound : highest + 1;
   if (round <= rounds.current) return undefined;
   node.enterRound(round);
+  if (highest !== undefined) node.listenAgain();
   return FIRED;
 }
 
@@ -191,19 +196,24 @@ function isTurnOf({ tree, clock, slots }: Consensus, { signer, parent, slot }: D
 }
 
 /** S4 */
-function maySeal(
-  { clock, heartbeats, tree, caughtUp }: Consensus,
-  { signer, slot }: Duty,
-): boolean {
+function maySeal(node: Consensus, { signer, slot }: Duty): boolean {
+  const { clock, heartbeats, tree, caughtUp, set, slots } = node;
   const hasListened = signer.hasListened(clock);
   if (slot !== clock.slot || !signer.log.allowsSlot(slot)) return false;
   // An earlier run may have sealed any slot that had begun, and a rolled-back log would not know.
   if (clock.timer < CLOCK_SPREAD_MILLIS + clock.millisIntoSlot) return false;
   if (!signer.log.trusted || signer.contested) return false;
-  if (!hasListened && heartbeats.of(signer.key).some((it) => signer.isForeign(it))) return false;
+  if (signer.log.isAheadOf(node.position)) return false;
+  if (!hasListened && clock.timer < signer.foreignAtTimer + 2 * slots.T) return false;
   if (!hasListened && caughtUp && clock.finalityAge < STALL_AGE) return false;
+  // No head can be fresh before somebody seals, so a twin gets this time to answer instead.
+  const { agreedAtTimer = Infinity } = heartbeats;
+  if (!hasListened && clock.timer < agreedAtTimer + 2 * slots.T) return false;
   if (heartbeats.quorumAgrees) return true;
   if (!signer.voting || !hasListened) return false;
+  // A node that is cut off must stop before a standby can seal with its key.
+  const isPastLease = slot >= tree.finalized.header.slot + LEASE_SLOTS;
+  if (isPastLease && heartbeats.members((it) => heartbeats.agrees(it)) <= set.f) return false;
   if (clock.isLed && clock.finalityAge >= LED_ALONE_SLOTS) return false;
   if (tree.finalized.header.number === 0 && slot > LED_ALONE_SLOTS) return false;
   return !clock.isAheadOfConfirmed;
@@ -286,13 +296,21 @@ function leave(node: Consensus): Firing | undefined {
   return FIRED;
 }
 
-function voters({ signers, set, position, slot, clock }: Consensus, kind: number): Signer[] {
+function voters(node: Consensus, kind: number): Signer[] {
+  const { set, position, slot, clock } = node;
   if (slot < 0) return [];
   const next = { ...position, kind };
-  return signers.filter((signer) => {
+  const able = node.signers.filter((signer) => {
     const { key, voting, log } = signer;
     return voting && set.has(key) && signer.hasListened(clock) && log.allows(next);
   });
+  return able.length > 0 && isOpen(node) ? able : [];
+}
+
+/** S12: no key votes past a round that has not ended, unless a quorum has given that round up. */
+function isOpen({ position, rounds, heartbeats, set }: Consensus): boolean {
+  if (position.round === 1 || rounds.isCompletable(position.round - 1)) return true;
+  return heartbeats.members((beat) => comparePositions(beat, position) === 0) >= set.t;
 }
 
 function hasPrevoted(node: Consensus, signer: Signer): boolean {
@@ -317,15 +335,16 @@ function vote(node: Consensus, signers: Signer[], kind: number, target: TreeBloc
   return keys.length > 0 ? firing : undefined;
 }
 
-/** S3.1, in its order. S6 may silence a key during either wait. */
+/** S3.1, in its order. During either wait, S6 may silence a key or have it listen again. */
 function* sign(node: Consensus, signers: Signer[], ballot: Ballot): Firing {
   yield { type: "saveRounds", ballot };
-  for (const signer of signers.filter(({ voting }) => voting)) {
+  const recorded = signers.filter((signer) => signer.voting && signer.hasListened(node.clock));
+  for (const signer of recorded) {
     signer.log.record(ballot);
     signer.noteSigning();
   }
   yield* saveLogs(node);
-  const votes = signers.filter(({ voting }) => voting).map((signer) => signer.sign(ballot));
+  const votes = recorded.filter(({ voting }) => voting).map((signer) => signer.sign(ballot));
   for (const signed of votes) {
     node.turns.hear(signed.key);
     node.hold(signed);

@@ -131,6 +131,14 @@ export class AddressBook {
     }
   }
 
+  /** A peer at a private address believes what it is told, and a name may resolve to anything. */
+  sharedWith(peer: { host: string }): Contact[] {
+    const isTrusting = isPrivate(peer.host);
+    return [...this.contacts.values()].filter(({ isShared, mayBePrivate, isReached }) => {
+      return isShared && (!isTrusting || mayBePrivate || isReached);
+    });
+  }
+
   /** From a Hello or from Peers. */
   hear(address: string, hint: Key | null | undefined, from: { host: string }): void {
     const mayBePrivate = isPrivate(from.host);

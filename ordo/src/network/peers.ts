@@ -508,7 +508,7 @@ export class Peers extends EventEmitter<Events> {
 
   private sendPeers(peer: Peer): void {
     const isMember = peer.greeting!.keys.length > 0;
-    const shared = [...this.book.contacts.values()].filter((contact) => contact.isShared);
+    const shared = this.book.sharedWith(peer.remote);
     const peers = fairSample(shared, MAX_ADDRESSES).map(({ address, validator }) => {
       return { address: Buffer.from(address), validator: isMember ? validator : null };
     });

@@ -14,6 +14,7 @@ import type { Answer, SignerMessage } from "./messages.js";
 import type { Showing } from "./showing.js";
 
 const EARLY_DRAFT_MILLIS = 500;
+const BEHIND_SLOTS = 16;
 
 type Wait = Extract<Answer, { type: "wait" }>;
 const CONSENT: Answer = { type: "consent" };
@@ -34,6 +35,8 @@ interface Wish {
 export class Judge {
   /** The partner's last of each kind, until it has consent or is refused. */
   private readonly wishes = new Map<number | "draft", Wish>();
+  /** G3's `away`. Its partner may no longer have what it lacks. */
+  isFarBehind = true;
 
   constructor(
     private readonly node: Node,
@@ -65,6 +68,8 @@ export class Judge {
 
   /** Whenever anything may have changed. */
   review(): void {
+    const { slot, tree } = this.node.consensus;
+    if (slot <= tree.finalized.header.slot + BEHIND_SLOTS) this.isFarBehind = false;
     for (const [kind, wish] of this.wishes) {
       const answer = this.judgeChain(wish);
       if (answer.type === "wait") {
@@ -87,7 +92,8 @@ export class Judge {
       if (what === "votes") this.showing.askForVotes();
       else this.showing.askForChain(wish.base.hash);
     }
-    const told = isLacking && this.node.isBusy ? "work" : what;
+    const isLate = (isLacking && this.node.isBusy) || (what === "block" && this.isFarBehind);
+    const told = isLate ? "work" : what;
     if (told !== wish.told) this.line.send({ type: "answer", id: wish.id, answer: wait(told) });
     wish.told = told;
   }

@@ -79,11 +79,14 @@ export class Pairing {
     await this.drafts.work;
   }
 
-  /** The target may have been banned while the disk was busy. */
+  /** While the disk was busy, the target may have been banned, or a key made to listen again. */
   wishVote(ballot: Ballot, keys: Key[]): void {
     const { consensus, tree } = this.node;
     if (tree.isBanned(tree.get(ballot.targetHash)!)) return;
-    for (const key of keys) consensus.signer(key)?.noteSigning();
+    const signers = keys.flatMap((key) => consensus.signer(key) ?? []);
+    const able = signers.filter((signer) => signer.voting && signer.hasListened(consensus.clock));
+    if (able.length < keys.length) return consensus.wishes.clear();
+    for (const signer of able) signer.noteSigning();
     this.line.send({ type: "wishVote", ballot, keys });
   }
 
@@ -145,6 +148,8 @@ export class Pairing {
     consensus.wishes.clear();
     this.rejoined.clear();
     if (!isFirst) return;
+    // While the signer was away, the keys could not answer a twin (G8.1).
+    for (const signer of consensus.signers) signer.forgetShowing();
     this.twins.reconnect();
     this.judge.forget();
     this.drafts.reconnect();
@@ -156,6 +161,7 @@ export class Pairing {
     const { consensus, tree } = this.node;
     const earlier = this.pair;
     this.pair = pair;
+    if (pair.presence === "absent") this.judge.isFarBehind = true;
     if (pair.presence !== earlier.presence) report(PRESENCE[pair.presence]);
     if (pair.dispute !== earlier.dispute) {
       report(

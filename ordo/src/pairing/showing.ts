@@ -5,6 +5,7 @@ import { authorIfPasses } from "../chain/schedule.js";
 import { bodyRoot, type Block, type Hash, type Header, type Key } from "../codec/block.js";
 import { byteLength } from "../codec/scale.js";
 import { PRECOMMIT, type Vote } from "../codec/votes.js";
+import { wantsBody } from "../consensus/rationing.js";
 import type { Node } from "../node/node.js";
 import { Recent } from "../recent.js";
 import type { SignerLine } from "./line.js";
@@ -38,7 +39,7 @@ export class Showing {
    * shown before their parent came are taken in now.
    */
   follow(hash: Hash): { chain: Header[]; below: Hash } {
-    const { blocks, tree } = this.node;
+    const { tree } = this.node;
     const shown = (hash: Hash) => this.shown.obtain(hash, () => undefined);
     const chain = [];
     while (hash !== tree.finalized.header.hash) {
@@ -48,10 +49,17 @@ export class Showing {
       hash = header.parentHash;
     }
     for (const header of chain.toReversed()) {
-      const block = tree.get(header.parentHash) && blocks.lacks(header) && shown(header.hash);
+      const block = tree.get(header.parentHash) && this.isOfUse(header) && shown(header.hash);
       if (block && !this.flawIn(header.hash)) this.take(block);
     }
     return { chain, below: hash };
+  }
+
+  /** A body above a change block must wait for that, and checking it at every event would starve it. */
+  private isOfUse(header: Header): boolean {
+    const { blocks, consensus, tree } = this.node;
+    const block = tree.live.get(header.hash);
+    return block?.isBacked ? wantsBody(consensus, block) : blocks.lacks(header);
   }
 
   /** For its lowest block whose header or body is lacking. */

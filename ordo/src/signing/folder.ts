@@ -4,16 +4,13 @@ import { ClassicLevel } from "classic-level";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { openLevel } from "../chain/database.js";
-import { Hash, type Key } from "../codec/block.js";
-import { encode, struct, tryDecode, u64, u8 } from "../codec/scale.js";
-import { ifIntact, makeFolder, overwriteFile, readIfPresent } from "../disk.js";
-import { removeFile, replaceFile, withChecksum } from "../disk.js";
+import type { Hash, Key } from "../codec/block.js";
+import { ifIntact, makeFolder, readIfPresent, replaceFile, withChecksum } from "../disk.js";
 import { report } from "../report.js";
-import { compareProgress, SigningLog, type LogJson, type Reach } from "./log.js";
+import { SigningLog, type LogJson } from "./log.js";
+import { Mirrors } from "./mirrors.js";
 
 const FORMAT = "tessera-history-1";
-const MirrorRecord = struct({ genesis: Hash, setId: u64, round: u64, stage: u8, slot: u64 });
-const MIRROR_BYTES = 57;
 
 export interface History {
   format: string;
@@ -36,6 +33,13 @@ function parseHistory(text: string, genesis: Hash, path: string): SigningLog[] {
   }
 }
 
+/** What a mirror says against trusting its log, if anything (S10). */
+function doubtOf(log: SigningLog, mirror: SigningLog | undefined): string | undefined {
+  if (!mirror) return "is missing or unreadable";
+  if (!mirror.trusted) return "is untrusted";
+  if (!log.accountsFor(mirror) || mirror.slotFloor > log.slotFloor) return "is ahead of it";
+}
+
 export interface FolderOptions {
   folder: string;
   mirror: string;
@@ -47,7 +51,7 @@ export interface FolderOptions {
 export class SigningFolder {
   /** Also those of keys that the node no longer has, which are kept as they are. */
   private readonly logs = new Map<Key, SigningLog>();
-  private readonly mirrored = new Map<Key, Reach>();
+  private readonly mirrors: Mirrors;
   private readonly file: string;
 
   private constructor(
@@ -55,6 +59,7 @@ export class SigningFolder {
     private readonly lock: ClassicLevel,
   ) {
     this.file = join(options.folder, "logs");
+    this.mirrors = new Mirrors(options);
   }
 
   /** Locks the folder, loads or creates each key's log, and applies S10. */
@@ -75,15 +80,16 @@ export class SigningFolder {
     const { keys, autoResume } = this.options;
     for (const log of await this.readLogs()) this.logs.set(log.key, log);
     for (const key of keys) {
+      const wasMissing = !this.logs.has(key);
       const log = this.log(key);
-      const mirror = await this.readMirror(key);
-      const isBehind = !mirror || log.isBehind(mirror);
-      if (isBehind && log.trusted) {
-        const why = mirror ? "ahead of it" : "missing or unreadable";
-        report(`the log of ${key} is now untrusted: ${this.mirrorFile(key)} is ${why}`);
+      const mirror = this.mirrors.read(key);
+      const doubt = doubtOf(log, mirror);
+      if (doubt && log.trusted) {
+        report(`the log of ${key} is now untrusted: ${this.mirrors.file(key)} ${doubt}`);
       }
-      if (mirror) log.recordSlots([mirror.slot]);
-      if (isBehind || !autoResume) log.trusted = false;
+      if (doubt || !autoResume) log.trusted = false;
+      if (mirror) log.absorb(mirror);
+      if (mirror?.retired && !wasMissing) log.retired = true;
     }
     await this.save();
   }
@@ -108,36 +114,10 @@ export class SigningFolder {
   /** Steps 2 and 3 of S3. All keys share one file, so twenty keys cost one write. */
   async save(): Promise<void> {
     const text = JSON.stringify(history(this.options.genesis, this.logs.values()));
-    // A mirror that was made for an untrusted log would vouch for a backup that is restored next.
-    const reached = this.own
-      .filter(({ key, trusted }) => trusted || this.mirrored.has(key))
-      .map(({ key, reach }) => ({ key, reach }));
+    // A log may change during the wait, and no mirror may be ahead of what was saved.
+    const copies = this.own.map((log) => log.toJSON());
     await replaceFile(this.file, withChecksum(FORMAT, Buffer.from(text)));
-    await Promise.all(reached.map(({ key, reach }) => this.raiseMirror(key, reach)));
-  }
-
-  private mirrorFile(key: Key): string {
-    return join(this.options.mirror, `${this.options.genesis.slice(2, 18)}-${key.slice(2)}`);
-  }
-
-  private async readMirror(key: Key): Promise<Reach | undefined> {
-    const file = await readFile(this.mirrorFile(key)).catch(() => Buffer.alloc(0));
-    const record = ifIntact("", file);
-    // An older mirror has no slot, which reads as 0.
-    const reach = record && tryDecode(MirrorRecord, Buffer.concat([record], MIRROR_BYTES));
-    if (reach) this.mirrored.set(key, reach);
-    return reach;
-  }
-
-  /** Overwrites in place. A torn write fails its checksum, which only makes the log untrusted. */
-  private async raiseMirror(key: Key, reach: Reach): Promise<void> {
-    const earlier = this.mirrored.get(key);
-    const progress = earlier && compareProgress(earlier, reach) >= 0 ? earlier : reach;
-    if (progress === earlier && earlier.slot >= reach.slot) return;
-    const raised = { ...progress, slot: Math.max(reach.slot, earlier?.slot ?? 0) };
-    const record = encode(MirrorRecord, { genesis: this.options.genesis, ...raised });
-    await (earlier ? overwriteFile : replaceFile)(this.mirrorFile(key), withChecksum("", record));
-    this.mirrored.set(key, raised);
+    await Promise.all(copies.map((copy) => this.mirrors.write(copy)));
   }
 
   async exportTo(path: string): Promise<void> {
@@ -149,42 +129,20 @@ export class SigningFolder {
   async importFrom(path: string): Promise<void> {
     for (const theirs of parseHistory(await readFile(path, "utf8"), this.options.genesis, path)) {
       const log = this.log(theirs.key);
-      const conflict = theirs.votes.find((vote) => log.find(vote) && !log.holds(vote));
+      const conflict = log.conflictWith(theirs);
       if (conflict) {
         const where = `set ${conflict.setId}, round ${conflict.round}`;
         throw new Error(`${path} conflicts with the log of ${log.key} in ${where}`);
       }
-      const known = [log.reach, (await this.readMirror(log.key)) ?? log.reach];
-      const isLatest = !known.some((reach) => theirs.isBehind(reach));
-      log.trusted = theirs.trusted && theirs.retired && isLatest;
+      log.trusted = theirs.trusted && theirs.retired && theirs.accountsFor(log);
       log.retired = false;
-      log.recordSlots(theirs.slots, theirs.slotFloor);
-      log.votes.push(...theirs.votes.filter((vote) => !log.holds(vote)));
-      log.raiseFloor(theirs.floor);
+      log.absorb(theirs);
     }
     await this.save();
   }
 
-  /** Gives the way to take that back, with any mirror that it made, if it is no launch after all. */
-  async trustForLaunch(): Promise<() => Promise<void>> {
-    const untrusted = this.own.filter(({ trusted }) => !trusted);
-    const unmirrored = untrusted.filter(({ key }) => !this.mirrored.has(key));
-    for (const log of untrusted) log.trusted = true;
-    await this.save();
-    return async () => {
-      for (const log of untrusted) log.trusted = false;
-      for (const { key } of unmirrored) {
-        this.mirrored.delete(key);
-        await removeFile(this.mirrorFile(key));
-      }
-      await this.save();
-    };
-  }
-
-  /** The mirrors start again from the logs, or the next start would undo this. */
-  async trust(): Promise<void> {
-    for (const log of this.own) log.trusted = true;
-    this.mirrored.clear();
+  async setTrust(trusted: boolean, logs = this.own): Promise<void> {
+    for (const log of logs) log.trusted = trusted;
     await this.save();
   }
 

@@ -13,6 +13,9 @@ import type { Config } from "../node/config.js";
 import type { Node } from "../node/node.js";
 import { report } from "../report.js";
 
+/** For how long after the start of slot 0 a statement counts. */
+const LAUNCH_MILLIS = 600_000;
+
 /** The files that this start would leave. */
 function claimsOf({ genesis, data, pairs }: Config): string[] {
   const names = [`data-${hashOf(Buffer.from(data))}`, ...pairs.map(({ key }) => key.slice(2))];
@@ -20,11 +23,12 @@ function claimsOf({ genesis, data, pairs }: Config): string[] {
 }
 
 /** Why a statement that is there does not serve this start, if it does not. */
-function objection({ config, consensus }: Node): string | undefined {
+function objection({ config, consensus, signing, time }: Node): string | undefined {
   const used = claimsOf(config).find(existsSync);
   if (used) return `${used} shows that the statement was used`;
-  const voter = consensus.signers.find(({ unknownVotes }) => unknownVotes.length > 0);
-  if (voter) return `key ${voter.key} has voted before`;
+  if (time.wall >= consensus.slots.start(0) + LAUNCH_MILLIS) return "slot 0 is long past";
+  const signed = signing?.own.find((log) => !log.isBlank);
+  if (signed) return `key ${signed.key} has signed before`;
 }
 
 /** Uses the statement up. Returns false if it has gone, or another process was sooner. */
@@ -54,9 +58,10 @@ export async function launchIfStated(node: Node): Promise<void> {
   await tryPort(config);
   const reason = objection(node);
   if (reason) return report(`this start is not a launch: ${reason}`);
+  const untrusted = signing?.own.filter(({ trusted }) => !trusted);
   // In the other order, a crash could use the statement up and leave the logs untrusted.
-  const takeTrustBack = await signing?.trustForLaunch();
-  if (!(await claim(config))) return takeTrustBack?.();
+  await signing?.setTrust(true, untrusted);
+  if (!(await claim(config))) return signing?.setTrust(false, untrusted);
   report("this start is the launch of a new network");
   node.now();
   node.consensus.startKeys(true);

@@ -2,24 +2,8 @@
 
 import { hashIn, type Hash, type Key } from "../codec/block.js";
 import { natural } from "../codec/scale.js";
-import { PRECOMMIT, PREVOTE, PROPOSAL, type Ballot } from "../codec/votes.js";
+import { PROPOSAL, type Ballot } from "../codec/votes.js";
 import { comparePositions, type Position } from "../consensus/set.js";
-
-const STAGES = [PROPOSAL, PREVOTE, PRECOMMIT];
-
-/** How far a key has got, as the mirror keeps it (S10). */
-export interface Progress extends Position {
-  readonly stage: number;
-}
-
-export interface Reach extends Progress {
-  /** The highest that it has sealed. */
-  readonly slot: number;
-}
-
-export function compareProgress(a: Progress, b: Progress): number {
-  return comparePositions(a, b) || a.stage - b.stage;
-}
 
 export interface LogJson {
   key: Key;
@@ -84,20 +68,35 @@ export class SigningLog {
     this.slots = [...all].filter((it) => it > this.slotFloor).sort((a, b) => a - b);
   }
 
-  /** The floor bars every vote at its position, so it counts as the last stage there. */
-  get progress(): Progress {
-    return this.votes
-      .map(({ setId, round, kind }) => ({ setId, round, stage: STAGES.indexOf(kind) }))
-      .reduce((a, b) => (compareProgress(a, b) > 0 ? a : b), { ...this.floor, stage: 2 });
+  /** S1: the node has yet to come back to where the key has been. */
+  isAheadOf(position: Position): boolean {
+    return [this.floor, ...this.votes].some((own) => comparePositions(own, position) > 0);
   }
 
-  get reach(): Reach {
-    return { ...this.progress, slot: this.slots.at(-1) ?? 0 };
+  /** Whether it shows no vote and no seal, not even by a floor (S2). */
+  get isBlank(): boolean {
+    return this.slotFloor === 0 && new SigningLog(this.key).accountsFor(this);
   }
 
-  /** Whether a mirror, or another log, is ahead of this one (S10). */
-  isBehind(other: Reach): boolean {
-    return compareProgress(other, this.progress) > 0 || this.allowsSlot(other.slot);
+  /** Whether this log bars all that the other shows to have been signed (S11). */
+  accountsFor(other: SigningLog): boolean {
+    return (
+      !this.isAboveFloor(other.floor) &&
+      other.votes.every((vote) => !this.isAboveFloor(vote) || this.holds(vote)) &&
+      !other.slots.some((slot) => this.allowsSlot(slot))
+    );
+  }
+
+  /** A vote of the other log whose place is taken here by a different one. */
+  conflictWith(other: SigningLog): Ballot | undefined {
+    return other.votes.find((vote) => this.find(vote) && !this.holds(vote));
+  }
+
+  /** Takes the higher of each floor, and the votes and slots of both (S10, S11). */
+  absorb(other: SigningLog): void {
+    this.recordSlots(other.slots, other.slotFloor);
+    this.votes.push(...other.votes.filter((vote) => !this.find(vote)));
+    this.raiseFloor(other.floor);
   }
 
   toJSON(): LogJson {
@@ -122,7 +121,7 @@ export class SigningLog {
     log.recordSlots(slots, natural(json.last_slot, 2 ** 48));
     log.votes = json.votes.map((vote) => ({
       ...position(vote),
-      kind: natural(vote.kind, STAGES.length),
+      kind: natural(vote.kind, PROPOSAL + 1),
       targetHash: hashIn(vote.hash),
       targetNumber: natural(vote.number, 2 ** 32),
     }));

@@ -28,6 +28,8 @@ export class Signer {
   shownAtTimer?: number;
   /** That heartbeat's slot, and what it and the later ones of this process said. */
   private showing?: { slot: number; beats: Set<Hex> };
+  /** When a foreign heartbeat of it was last held. Its own next one drops that (S4). */
+  foreignAtTimer = -Infinity;
   joined?: { setId: number; atTimer: number };
   /** For its next heartbeat to carry (N12). */
   fold?: Challenge;
@@ -36,6 +38,9 @@ export class Signer {
   /** What this process's heartbeats said, oldest first. */
   private readonly ownBeats = new Set<Hex>();
   private hasActed = false;
+  private highestBeatSlot = -1;
+  /** Its heartbeats up to this slot may be ones that this process has forgotten. */
+  private ownUntilSlot = -1;
 
   /** There is no `pair` if a signer holds the key (G2). It says which Beats are `strangers` (G8.1). */
   constructor(
@@ -65,6 +70,7 @@ export class Signer {
       this.showing = { slot: beat.slot, beats: new Set() };
     }
     this.ownBeats.add(hexOf(beat));
+    this.highestBeatSlot = Math.max(this.highestBeatSlot, beat.slot);
     if (!this.hasActed) return void this.showing?.beats.add(hexOf(beat));
     // Until the key has acted, a heartbeat that it had forgotten would contest it.
     for (const own of this.ownBeats) {
@@ -77,15 +83,32 @@ export class Signer {
     this.hasActed = true;
   }
 
-  /** S6.2, when it leaves the set or joins it. */
-  beginAgain(joined: Signer["joined"]): void {
+  /** S2 */
+  get isShownByLaunch(): boolean {
+    return this.shownAtTimer === -Infinity;
+  }
+
+  /** It must show itself anew, and gives way to a twin that answers. */
+  forgetShowing(): void {
     this.shownAtTimer = this.showing = undefined;
     this.hasActed = false;
+  }
+
+  /** S6.2, when it leaves the set or joins it. */
+  beginAgain(joined: Signer["joined"]): void {
+    this.forgetShowing();
+    this.ownUntilSlot = -1;
     this.joined = joined ?? this.joined;
   }
 
+  /** S6.2, when its node has been away, and a standby may have taken over. */
+  listenAgain(): void {
+    if (this.hasActed) this.ownUntilSlot = this.highestBeatSlot;
+    this.forgetShowing();
+  }
+
   /** S6.2: any of these may have hidden the key's showing, or a twin's answer to it. */
-  listenAgainIfDue(agreeing: Heartbeat[]): void {
+  showAgainIfDue(agreeing: Heartbeat[]): void {
     const { showing } = this;
     if (!showing || this.hasActed) return;
     const isEarlier = (hex: Hex) => this.ownBeats.has(hex) && !showing.beats.has(hex);
@@ -106,7 +129,8 @@ export class Signer {
 
   /** S6.3 */
   isForeign(beat: Beat): boolean {
-    return !this.hasActed && beat.setId >= (this.joined?.setId ?? 0) && this.isOthers(beat);
+    const isNew = beat.slot > this.ownUntilSlot && beat.setId >= (this.joined?.setId ?? 0);
+    return !this.hasActed && isNew && this.isOthers(beat);
   }
 
   startVoting(): void {

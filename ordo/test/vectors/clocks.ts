@@ -9,12 +9,14 @@ const OTHERS = [1, 2, 3];
 /** How long a chain clock takes over one slot. */
 const LED_SLOT = (SLOT * 16) / 15;
 
-/** By slot 0 the process is as old as S4's `SKEW`, so a jump of the clock may be followed by a seal. */
-const launchedSooner = (own: number) => ({
-  ...authorOnly(own),
-  now: timeOf(0, -SKEW),
-  launch: true,
-});
+/**
+ * A launch that is as old as S4's `SKEW`, so that a jump may be followed by a seal. Its confirmed
+ * clock has reached slot 0, but its wall clock has not, so it has sent no heartbeat.
+ */
+function launchedSooner(s: Story, own: number): Story {
+  s.start({ ...authorOnly(own), now: timeOf(0, -SKEW), launch: true });
+  return s.jump(-1).tick(-1, SKEW);
+}
 
 /** With the wall clock at slot 1, F moves to slot 100. Blocks of the next three slots are valid. */
 function led(s: Story) {
@@ -39,34 +41,43 @@ function silentAuthor(log: Log, isAllowed: boolean, beforeMillis = SKEW): Storie
   return (s, genesis) => {
     const own = s.author(1);
     const [first, second] = ALL.filter((member) => member !== own);
-    const signed = s.asks([own], 0, { standing: log.trusted === false ? UNTRUSTED : TRUSTED });
+    const standing = log.trusted === false ? UNTRUSTED : TRUSTED;
+    const signed = s.asks([own], 0, { standing });
     s.start({ own: [own], now: timeOf(1, -beforeMillis), log }, { signed });
-    s.tick(1, 2 * T).heartbeats(s.beats([first], 1));
-    const head = s.fresh(genesis, 1);
-    const sealed = { head, signed: [{ header: head.bytes }, ...s.asks([own], 1, { head })] };
+    s.tick(1, 3 * T, { signed: s.asks([own], 1, { standing }) });
+    s.heartbeats(s.beats([first], 1));
+    const sealed = authored(s.fresh(genesis, 1));
     const outcome = isAllowed ? { ...sealed, contested: [] } : {};
-    return s.heartbeats(s.beats([second], 1, { standing: UNTRUSTED, round: 9 }), outcome);
+    s.heartbeats(s.beats([second], 1, { standing: UNTRUSTED, round: 9 }));
+    return s.tick(1, 5 * T - 1).tick(1, 5 * T, outcome);
   };
 }
 
-/** Key 1 rejoins by a block of slot 1, which makes it the only member. It first seals `slot`. */
-function rejoinedAuthor(trusted: boolean, slot: number): Stories[string] {
+/**
+ * Key 1 rejoins in slot 5, by a block of slot 2 which makes it the only member. It first seals `slot`.
+ * Unless an earlier F has set the confirmed clock running, that block takes it back to slot 2.
+ */
+function rejoinedAuthor(trusted: boolean, isConfirmed: boolean, slot: number): Stories[string] {
   return () => {
     const s = new Story(1);
-    const head = s.fresh(s.genesis, 1, { announce: [1] });
-    const justification = s.justification(1, head, s.precommits([0], 1, head));
-    s.start({ own: [1], now: timeOf(1), log: { trusted, lastSlot: 0 } }).valid(head);
-    s.justify(justification, { voting: [1] });
-    s.tick(1, T, { signed: s.beats([1], 1, { head, set: 1, challenge: FIRST }) });
-    if (slot > 2) s.tick(slot - 1, 3 * T, { signed: s.beats([1], slot - 1, { head, set: 1 }) });
-    const block = slot > 2 ? s.child(head, slot) : s.fresh(head, slot);
-    return s.tick(slot, 0, { signed: [{ header: block.bytes }, ...s.both([1], 1, block, 1)] });
+    const first = s.child(s.genesis, 1);
+    const head = s.fresh(first, 2, { announce: [1] });
+    const final = (block: Block) => s.justification(1, block, s.precommits([0], 1, block));
+    s.start({ own: [1], now: timeOf(1), log: { trusted, lastSlot: 0 } }).valid(first, head);
+    if (isConfirmed) s.justify(final(first));
+    s.tick(5).justify(final(head), { voting: [1] });
+    s.tick(5, T, { signed: s.beats([1], 5, { head, set: 1, challenge: FIRST }) });
+    if (!trusted) s.tick(slot - 1, 3 * T, { signed: s.beats([1], slot - 1, { head, set: 1 }) });
+    const block = trusted ? s.fresh(head, slot) : s.child(head, slot);
+    const renewal = trusted ? [] : s.beats([1], slot, { head: block, set: 1 });
+    const signed = [{ header: block.bytes }, ...renewal, ...s.both([1], 1, block, 1)];
+    return s.tick(slot, 0, { signed });
   };
 }
 
 /** Half way through slot 1, F moves to its block. The wall clock then jumps an hour ahead. */
 function sittingOut(s: Story, a: Block, ...own: number[]): Story {
-  s.start({ own, log: { floor: 9 } }).tick(1, 3 * T);
+  s.start({ own, log: { floor: 1 } }).tick(1, 3 * T);
   return s
     .valid(a)
     .finalize(a, 1)
@@ -78,17 +89,19 @@ function ledAlone(slot: number, millis: number, seals: boolean): Stories[string]
   return (s, genesis) => {
     const [own, head] = [s.author(slot), s.child(genesis, 100)];
     const header = seals ? [{ header: s.child(head, slot).bytes }] : [];
-    s.start(authorOnly(own)).tick(0).valid(head).finalize(head, 1);
-    return s.tick(0, millis, { signed: [...s.beats([own], slot, { head }), ...header] });
+    s.start(authorOnly(own)).valid(head).finalize(head, 1);
+    return s.tick(0, millis - 1, { signed: [...s.beats([own], slot, { head }), ...header] });
   };
 }
 
-/** The first author of a slot has been alone since its launch. */
-function aloneAtGenesis(slot: number, seals: boolean): Stories[string] {
+/** The first author of a slot has had F at genesis since its launch, and hears one other member. */
+function atGenesis(slot: number, seals: boolean): Stories[string] {
   return (s, genesis) => {
     const own = s.author(slot);
-    const header = seals ? [{ header: s.child(genesis, slot).bytes }] : [];
-    return s.start(authorOnly(own)).tick(slot, 0, { signed: [...s.beats([own], slot), ...header] });
+    const other = ALL.find((member) => member !== own)!;
+    s.start(authorOnly(own));
+    s.tick(slot, 0, { signed: s.beats([own], slot) });
+    return s.heartbeats(s.beats([other], slot), seals ? authored(s.child(genesis, slot)) : {});
   };
 }
 
@@ -97,11 +110,11 @@ function ledEcho(slots: number[], echo: Buffer[]): Stories[string] {
   return (s, genesis) => {
     const [own, head] = [s.author(101), s.child(genesis, 100)];
     const other = ALL.find((member) => member !== own)!;
-    s.start(authorOnly(own)).tick(0).valid(head).finalize(head, 1);
+    s.start(authorOnly(own)).valid(head).finalize(head, 1);
     s.heartbeats(
       slots.flatMap((slot, i) => s.asks([other], slot, { challenge: [FIRST, SECOND][i] })),
     );
-    return s.tick(0, LED_SLOT, authored(s.child(head, 101, { echo })));
+    return s.tick(0, LED_SLOT - 1, authored(s.child(head, 101, { echo })));
   };
 }
 
@@ -110,10 +123,10 @@ function afterForeignBeat(slot: number, seals: boolean): Stories[string] {
   return (s, genesis) => {
     const own = s.author(1);
     const others = ALL.filter((member) => member !== own);
-    const header = seals ? [{ header: s.fresh(genesis, 1).bytes }] : [];
     s.start({ own: [own], now: timeOf(0), log: { lastSlot: 0 } }, { signed: s.asks([own], 0) });
     s.heartbeats([...s.beats([own], slot), ...s.beats(others, 0)]);
-    return s.tick(1, 0, { signed: [...s.asks([own], 1), ...header] }).tick(1, 5 * T);
+    s.tick(1, 0, { signed: s.asks([own], 1) }).tick(1, 2 * T - 1);
+    return s.tick(1, 2 * T, seals ? authored(s.fresh(genesis, 1)) : {});
   };
 }
 
@@ -140,7 +153,7 @@ function olderEcho(slotMillis: number, echo?: Buffer[]): Stories[string] {
     const other = ALL.find((member) => member !== own)!;
     s.start(authorOnly(own))
       .valid(head)
-      .tick(0)
+      .slotZero()
       .heartbeats(s.asks([other], 0));
     return s.tick(0, 2 * slotMillis, authored(s.child(head, 2, { echo })));
   };
@@ -258,8 +271,7 @@ const LOCAL: Stories = {
 
   "B1.3: F takes the confirmed clock to its own slot, and no further": (s, genesis) => {
     const [a, b] = s.chain(genesis, 16, 2);
-    s.start(launchedSooner(s.author(20)))
-      .tick(0)
+    launchedSooner(s, s.author(20))
       .valid(a, b)
       .jump(20, 0, { signed: s.beats([s.author(20)], 20, { head: b }) })
       .finalize(a, 1);
@@ -273,7 +285,7 @@ const LOCAL: Stories = {
 
   "B1.3: the first F after genesis takes it back to its own slot": (s, _, a) => {
     const [own, b] = [s.author(11), s.child(a, 8)];
-    s.start({ own: [own], log: { floor: 9, lastSlot: 10 } });
+    s.start({ own: [own], log: { floor: 1, lastSlot: 10 } });
     s.tick(10, 0, { signed: s.beats([own], 10) }).valid(a, b);
     return s
       .finalize(a, 1)
@@ -288,12 +300,12 @@ const LOCAL: Stories = {
     const own = s.author(slot);
     const [y, z] = ALL.filter((member) => member !== own);
     const head = s.child(genesis, slot);
-    s.start(launchedSooner(own))
-      .tick(0)
-      .jump(slot, 0, { signed: s.beats([own], slot) });
+    launchedSooner(s, own).jump(slot, 0, { signed: s.beats([own], slot) });
     s.heartbeats([...s.beats([y], slot + 2), ...s.beats([z], slot - 3)]);
     s.heartbeats(s.beats([z], slot - 2), authored(head));
-    return s.tick(later, 0, authored(s.child(head, later)));
+    const next = s.child(head, later);
+    const renewal = later >= 12 ? s.beats([own], later, { head: next }) : [];
+    return s.tick(later, 0, { signed: [{ header: next.bytes }, ...renewal] });
   },
 
   "B1.3: heartbeats that are near only by the wall clock do not agree": (s, _, a) => {
@@ -311,7 +323,7 @@ const LOCAL: Stories = {
 
   "B1.3: a key whose clock has gained 30 slots in 120 seals nothing": (s, genesis) => {
     const [own, head] = [s.author(160), s.child(genesis, 10)];
-    s.start({ own: [own], log: { floor: 9, lastSlot: 159 } });
+    s.start({ own: [own], log: { floor: 1, lastSlot: 159 } });
     s.tick(10, 0, { signed: s.beats([own], 10) })
       .valid(head)
       .finalize(head, 1)
@@ -343,7 +355,7 @@ const EARLY: Stories = {
 
   "F5: the candidate is not early": (s, _, a, b) => {
     s.start({ own: [0] })
-      .tick(1, -1)
+      .slotZero(SLOT - 1)
       .valid(a, b);
     return s.tick(1, 0, { signed: s.prevotes([0], 1, a) });
   },
@@ -480,7 +492,7 @@ const JUMPS: Stories = {
   },
 
   "S7: a led node beats once F has stood still, though its head moves": (s) => {
-    s.start({ own: [0], log: { floor: 9 } });
+    s.start({ own: [0], log: { floor: 1 } });
     const [, , c] = led(s);
     s.tick(1, 2 * LED_SLOT, { head: c }).tick(1, 3 * SLOT - 1);
     return s.tick(1, 3 * SLOT, { signed: s.beats([0], 102, { head: c }) });
@@ -516,23 +528,16 @@ const JUMPS: Stories = {
 
 const SEALS: Stories = {
   "S4: a voting key seals 3 slots past the confirmed clock": (s, genesis) =>
-    s
-      .start(launchedSooner(s.author(3)))
-      .tick(0)
-      .jump(3, 0, authored(s.child(genesis, 3))),
+    launchedSooner(s, s.author(3)).jump(3, 0, authored(s.child(genesis, 3))),
 
   "S4: past that it seals nothing, and asks for the time, though F has not stood still": (s) => {
     const own = s.author(4);
-    return s
-      .start(launchedSooner(own))
-      .tick(0)
-      .jump(4, 0, { signed: s.beats([own], 4) });
+    return launchedSooner(s, own).jump(4, 0, { signed: s.beats([own], 4) });
   },
 
   "S4: the confirmed clock runs with the timer": (s, genesis) => {
     const own = s.author(4);
-    s.start(launchedSooner(own))
-      .tick(0)
+    launchedSooner(s, own)
       .jump(600, 0, { signed: s.beats([own], 600) })
       .tick(601, -1)
       .jump(4);
@@ -540,23 +545,21 @@ const SEALS: Stories = {
   },
 
   "S4: a sealed slot is not sealed again on another parent": (s, genesis, a) => {
-    s.start(launchedSooner(s.author(3)))
-      .tick(0)
-      .jump(3, 0, authored(s.child(genesis, 3)));
-    return s.jump(0, 0, { head: genesis }).give(a, "valid").jump(3, 0, { head: a });
+    launchedSooner(s, s.author(3)).jump(3, 0, authored(s.child(genesis, 3)));
+    return s.jump(-1, 0, { head: genesis }).give(a, "valid").jump(3, 0, { head: a });
   },
 
   "S4: a slot in the log bars no other": (s, _, a) => {
-    s.start({ own: ALL, log: { floor: 9, lastSlot: 0, slots: [2, 600] } }).tick(1, 0, authored(a));
+    s.start({ own: ALL, log: { floor: 1, lastSlot: 0, slots: [2, 600] } }).tick(1, 0, authored(a));
     return s.tick(2, 5 * T).tick(3, 0, authored(s.child(a, 3)));
   },
 
   "S4: the slot floor bars its own slot": (s, genesis) => {
-    s.start({ own: ALL, log: { floor: 9, lastSlot: 1 } }).tick(1, 5 * T);
+    s.start({ own: ALL, log: { floor: 1, lastSlot: 1 } }).tick(1, 5 * T);
     return s.tick(2, 0, authored(s.child(genesis, 2)));
   },
 
-  "S4: a silent key seals once t members beat, and echoes itself": silentAuthor(
+  "S4: a silent key seals 2T after t members agree, and echoes itself": silentAuthor(
     { lastSlot: 0 },
     true,
   ),
@@ -570,12 +573,12 @@ const SEALS: Stories = {
   ),
 
   "S4: nor while it holds a foreign heartbeat": afterForeignBeat(1, false),
-  "S4: but once its answer has replaced that": afterForeignBeat(0, true),
+  "S4: but 2T after its answer has replaced that": afterForeignBeat(0, true),
 
   "S4: a machine that is rolled back within a slot seals only the next": (s, genesis, a) => {
     const beat = { challenge: SECOND };
     s.start(authorOnly(...ALL)).tick(1, 0, authored(a));
-    const disk = { chain: "empty", log: { floor: 9, lastSlot: 0 } } as const;
+    const disk = { chain: "empty", log: { floor: 1, lastSlot: 0 } } as const;
     s.restart(timeOf(1, T), disk, { head: genesis, signed: s.asks(ALL, 1, beat) }).tick(2, -1);
     const head = s.child(genesis, 2, { echo: [SECOND] });
     return s.tick(2, 0, { signed: [{ header: head.bytes }, ...s.asks(ALL, 2, { ...beat, head })] });
@@ -593,8 +596,9 @@ const SEALS: Stories = {
     const change = s.child(genesis, 1, { announce: [4] });
     s.start(authorOnly(4), { voting: [4] })
       .valid(change)
-      .tick(3, 5 * T, { head: change });
-    return s.heartbeats(s.beats(OTHERS, 3), authored(s.child(change, 3)));
+      .tick(3, 2 * T, { head: change });
+    s.heartbeats(s.beats(OTHERS, 3)).tick(3, 4 * T - 1);
+    return s.tick(3, 4 * T, authored(s.child(change, 3)));
   },
 
   "S4: and, if its node is caught up, only in a stall": (s, genesis) => {
@@ -606,8 +610,8 @@ const SEALS: Stories = {
   "S4: a led node seals alone for under 16 slots' time": ledAlone(114, 16 * SLOT - 1, true),
   "S4: and then no longer": ledAlone(115, 16 * SLOT, false),
 
-  "S4: while F is genesis, a key seals alone up to slot 16": aloneAtGenesis(16, true),
-  "S4: and in no later slot": aloneAtGenesis(17, false),
+  "S4: while F is genesis, a key seals without a quorum up to slot 16": atGenesis(16, true),
+  "S4: and in no later slot": atGenesis(17, false),
 
   "S7.2: a heartbeat from far ahead hides none that agrees": ledEcho([9000, 100], [FIRST, SECOND]),
   "S7.2: nor does it drop one": ledEcho([100, 9000], [FIRST, SECOND]),
@@ -618,7 +622,7 @@ const SEALS: Stories = {
     const change = s.child(genesis, 1, { announce: OTHERS });
     const own = s.author(2, 0, OTHERS);
     const staying = OTHERS.find((member) => member !== own)!;
-    s.start({ own: [own], log: { floor: 9, lastSlot: 1 } }).tick(1);
+    s.start({ own: [own], log: { floor: 1, lastSlot: 1 } }).tick(1);
     s.heartbeats([...s.asks([0], 1), ...s.asks([staying], 1, { challenge: SECOND })]);
     s.give(change, "whole").finalize(change, 1).give(change, "valid", { set: 1 });
     const block = s.child(change, 2, { echo: [SECOND] });
@@ -633,13 +637,18 @@ const SEALS: Stories = {
       .tick(1, 5 * T, { signed: asks(1) });
   },
 
-  "S5: an untrusted log rejoins with a slot floor 32 past F": rejoinedAuthor(false, 34),
-  "S5: a trusted one keeps its slot floor": rejoinedAuthor(true, 2),
+  "S5: an untrusted log's slot floor is 32 past the confirmed clock": rejoinedAuthor(
+    false,
+    true,
+    38,
+  ),
+  "S5: and not past the current slot": rejoinedAuthor(false, false, 35),
+  "S5: a trusted one keeps its slot floor": rejoinedAuthor(true, true, 6),
 
   "B7: with slots of 2,000 ms, an author echoes from one slot below its head": olderEcho(2000, [
     FIRST,
   ]),
-  "B7: an author that holds 2,001 challenges echoes the lowest 2,000": () => {
+  "B7: an author that holds 2,002 challenges echoes the lowest 2,000": () => {
     const s = new Story(668);
     const own = s.author(1);
     const asked = range(668)
@@ -647,10 +656,11 @@ const SEALS: Stories = {
       .flatMap((member) =>
         range(3).map((index) => ({ member, challenge: H(`${member}/${index}`).subarray(0, 16) })),
       );
-    s.start(authorOnly(own)).tick(0);
+    s.start(authorOnly(own)).slotZero();
     s.heartbeats(asked.flatMap(({ member, challenge }) => s.asks([member], 0, { challenge })));
     const echo = asked
       .map(({ challenge }) => challenge)
+      .concat(FIRST)
       .sort(Buffer.compare)
       .slice(0, 2000);
     return s.tick(1, 0, authored(s.child(s.genesis, 1, { echo })));
@@ -667,7 +677,7 @@ const SEALS: Stories = {
     const old = H("old").subarray(0, 16);
     s.start(authorOnly(s.author(2)))
       .valid(a)
-      .tick(0);
+      .slotZero();
     s.heartbeats([
       ...s.beats([x], 0, { challenge: old }),
       ...s.beats([y], 1, { challenge: SECOND }),

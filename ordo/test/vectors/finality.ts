@@ -147,7 +147,7 @@ const ROUNDS: Stories = {
     prevotedChild(s, a, b).votes(s.prevotes([1, 2], 1, a), { signed: s.precommits([0], 1, a) }),
 
   "F6: after two rounds without finality, a prevote waits for 2T": (s, genesis, a) => {
-    s.start({ own: [0] }).tick(0);
+    s.start({ own: [0] }).slotZero();
     for (const round of [1, 2]) {
       const signed = s.both([0], round, genesis);
       s.votes(s.both(OTHERS, round, genesis), { round: round + 1, signed });
@@ -196,10 +196,9 @@ const ROUNDS: Stories = {
     return s.votes(s.prevotes([3], 1, a), { round: 2 });
   },
 
-  "F9: a jump goes past the highest completable round, and older votes go": (s, genesis, a, b) => {
-    s.start({ own: [0] }).tick(2);
-    s.votes([...s.both(OTHERS, 3, genesis), ...s.both(OTHERS, 5, genesis)], { round: 6 });
-    s.give(a, "valid", { signed: s.prevotes([0], 6, a) }).valid(b);
+  "F9: a jump goes past the highest completable round, and older votes go": (s, genesis, _, b) => {
+    s.tick(2).votes([...s.both(OTHERS, 3, genesis), ...s.both(OTHERS, 5, genesis)], { round: 6 });
+    s.valid(s.child(genesis, 1), b);
     return s.votes(s.precommits(OTHERS, 4, b), { finalized: genesis, round: 6 });
   },
 

@@ -45,7 +45,7 @@ const STORIES: Stories = {
     const seeds = range(9).map((i) => H(i));
     const seed = seeds.find((it) => s.author(2, 0, genesis.set, it) !== s.author(2))!;
     const a = s.child(genesis, 1, { seed });
-    s.start({ ...authorOnly(s.author(2, 0, genesis.set, seed)), log: { floor: 9, lastSlot: 1 } });
+    s.start({ ...authorOnly(s.author(2, 0, genesis.set, seed)), log: { floor: 1, lastSlot: 1 } });
     return s
       .tick(1)
       .valid(a)
@@ -105,11 +105,11 @@ const STORIES: Stories = {
     return s.give(b, "valid", { head: b });
   },
 
-  "B7: the first author signs as its slot starts, and only once": (s, _, a) =>
+  "B7: the first author signs as its slot starts, and only once": (s, genesis) =>
     s
       .start(authorOnly(s.author(1)))
-      .tick(1, -1)
-      .tick(1, 0, authored(a))
+      .slotZero(6 * T - 1)
+      .tick(1, 0, authored(s.fresh(genesis, 1)))
       .tick(1, 5 * T),
 
   "B7: a backup signs when its window opens": (s, genesis) => {

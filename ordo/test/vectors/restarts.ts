@@ -3,6 +3,7 @@
 import { authored, authorOnly, SKEW, SLOT } from "./story.js";
 import { byKey, FIRST, PRECOMMIT, PREVOTE, SECOND, Story, T, tell, timeOf } from "./story.js";
 import { TRUSTED, unknown, UNTRUSTED, type Block, type Log, type Stories } from "./story.js";
+import { STANDBYS } from "./standbys.js";
 import { H, type Vector } from "./vector.js";
 
 const OTHERS = [1, 2, 3];
@@ -238,9 +239,9 @@ function backupAfterLoss(status: string, seals: boolean): Stories[string] {
     const others = [0, 1, 2, 3].filter((member) => member !== own);
     s.start(authorOnly(own)).give(a, status);
     const asks = (slot: number) => ({ signed: s.asks([own], slot, { challenge: SECOND }) });
-    s.restart(timeOf(0), EMPTY, asks(0)).tick(1, 5 * T, asks(1));
+    s.restart(timeOf(0), EMPTY, asks(0)).tick(1, 3 * T, asks(1));
     const block = s.child(genesis, 1, { rank: 1, echo: [SECOND] });
-    return s.heartbeats(s.beats(others, 1), seals ? authored(block) : {});
+    return s.heartbeats(s.beats(others, 1)).tick(1, 5 * T, seals ? authored(block) : {});
   };
 }
 
@@ -405,12 +406,10 @@ function elected(s: Story) {
   return { change, twin: { ...beat, challenge: SECOND } };
 }
 
-/** Member 2 authors a fresh block in slot 1, since another's heartbeat has its challenge. */
+/** Member 2 authors a fresh block in slot 1, since its heartbeat of slot 0 has its challenge. */
 function authoredFresh(s: Story): Block {
   const block = s.fresh(s.genesis, 1);
-  s.start(authorOnly(s.author(1)))
-    .tick(0)
-    .heartbeats(s.asks([0], 0));
+  s.start(authorOnly(s.author(1))).slotZero();
   s.tick(1, 0, authored(block));
   return block;
 }
@@ -528,7 +527,7 @@ const BEATING: Stories = {
   },
 
   "S7: a voting key beats when F and the head have both stood for 3 slots": (s, _, a) => {
-    s.start({ own: [0], log: { floor: 9 } })
+    s.start({ own: [0], log: { floor: 1 } })
       .tick(1, T)
       .valid(a)
       .tick(4, T - 1);
@@ -536,7 +535,7 @@ const BEATING: Stories = {
   },
 
   "S7: while the head moves, a voting key beats only for one that is not": (s, _, a, b) => {
-    s.start({ own: [0], log: { floor: 9 } })
+    s.start({ own: [0], log: { floor: 1 } })
       .tick(2)
       .valid(a, b)
       .heartbeats(s.beats([1], 2));
@@ -545,7 +544,7 @@ const BEATING: Stories = {
   },
 
   "S7: while F moves, a voting key does not beat for a silent one": (s, _, a) => {
-    s.start({ own: [0], log: { floor: 9 } })
+    s.start({ own: [0], log: { floor: 1 } })
       .tick(1)
       .valid(a)
       .finalize(a, 1);
@@ -576,13 +575,13 @@ const BEATING: Stories = {
 
   "S7.1: with short slots, that may be several slots ahead": () => {
     const s = new Story(4, { slot_millis: 400 });
-    s.start({ own: [0], log: { floor: 9 } }).tick(0, 200);
-    const signed = s.beats([0], 3, { challenge: FIRST });
-    return s.heartbeats(s.asks([0], 3, { challenge: SECOND }), { signed }).tick(0, 1200);
+    s.start({ own: [0], log: { floor: 1 } }).tick(0, 600);
+    const signed = s.beats([0], 4, { challenge: FIRST });
+    return s.heartbeats(s.asks([0], 4, { challenge: SECOND }), { signed }).tick(0, 1600);
   },
 
   "S7: a key that resumed beats again if the fresh fork loses": (s, _, a, b) => {
-    const head = waiting(s, { floor: 9 });
+    const head = waiting(s, { floor: 1 });
     s.heartbeats(s.beats(OTHERS, 1, { head }), VOTING);
     s.tick(2, 3 * T, { signed: s.beats([0], 2, { head, challenge: FIRST }) });
     s.tick(3, 3 * T).valid(a);
@@ -591,21 +590,21 @@ const BEATING: Stories = {
 
   "S7: a heartbeat is near within 2 slots, either way": (s, genesis) => {
     const head = s.fresh(genesis, 1);
-    s.start({ own: [0], now: timeOf(5, 2 * T), log: { floor: 9 } }, { signed: s.asks([0], 5) });
+    s.start({ own: [0], now: timeOf(5, 2 * T), log: { floor: 1 } }, { signed: s.asks([0], 5) });
     s.valid(head).heartbeats([...s.beats([1], 3, { head }), ...s.beats([2], 7, { head })]);
     s.heartbeats(s.beats([3], 2, { head }), SILENT).heartbeats(s.beats([3], 8, { head }), SILENT);
     return s.heartbeats(s.beats([3], 5, { head }), VOTING);
   },
 
   "S7: a heartbeat that stops being near is dropped": (s) => {
-    const head = waiting(s, { floor: 9 });
+    const head = waiting(s, { floor: 1 });
     s.heartbeats(s.beats([1, 2], 0, { head })).tick(3, 2 * T);
     s.heartbeats(s.beats([3], 3, { head }), SILENT);
     return s.heartbeats(s.beats([1, 2], 1, { head }), VOTING);
   },
 
   "S7: a heartbeat that has been held for 4 slots is dropped, though near": (s) => {
-    const head = waiting(s, { floor: 9 });
+    const head = waiting(s, { floor: 1 });
     s.heartbeats(s.beats([1], 3, { head })).tick(1, 2 * T + 1);
     s.heartbeats(s.beats([2], 3, { head })).tick(5, 2 * T);
     s.heartbeats(s.beats([3], 5, { head }), SILENT);
@@ -613,7 +612,7 @@ const BEATING: Stories = {
   },
 
   "S7: a member's first three heartbeats of its highest slot are held": (s) => {
-    const head = waiting(s, { floor: 9 });
+    const head = waiting(s, { floor: 1 });
     s.heartbeats([...s.beats([1, 1, 2, 3], 1), ...s.beats([3], 1, LOST), ...s.asks([3], 1)]);
     s.heartbeats(s.beats(OTHERS, 1, { head }), SILENT).heartbeats(
       s.beats([3], 0, { head }),
@@ -623,7 +622,7 @@ const BEATING: Stories = {
   },
 
   "S7.2: the third of them counts, and one that is repeated takes no place": (s) => {
-    const head = waiting(s, { floor: 9 });
+    const head = waiting(s, { floor: 1 });
     s.heartbeats([...s.beats([3], 1), ...s.beats([3, 3], 1, LOST), ...s.beats([3], 1)], SILENT);
     return s.heartbeats(s.beats(OTHERS, 1, { head }), VOTING);
   },
@@ -638,7 +637,7 @@ const BEATING: Stories = {
   },
 
   "S8: heartbeats that do not count": (s, genesis) => {
-    const head = waiting(s, { floor: 9 });
+    const head = waiting(s, { floor: 1 });
     const stale = s.child(genesis, 2);
     const unplaced = s.fresh(s.child(genesis, 3), 4);
     s.valid(stale, unplaced).heartbeats(s.beats([1, 1, 2, 4], 1, { head }), SILENT);
@@ -655,7 +654,7 @@ const BEATING: Stories = {
   },
 
   "S8: a heartbeat from a later round counts once the node is there": (s, genesis) => {
-    const head = waiting(s, { floor: 9 });
+    const head = waiting(s, { floor: 1 });
     s.heartbeats(s.beats(OTHERS, 1, { head, round: 2 }), SILENT);
     return s.votes(s.both(OTHERS, 1, genesis), { ...VOTING, round: 2 });
   },
@@ -696,5 +695,5 @@ const BEATING: Stories = {
 };
 
 export function restarts(): Iterable<Vector> {
-  return tell({ ...STARTS, ...SAVED_ROUNDS, ...REJOINING, ...TWINS, ...BEATING });
+  return tell({ ...STARTS, ...SAVED_ROUNDS, ...REJOINING, ...TWINS, ...BEATING, ...STANDBYS });
 }

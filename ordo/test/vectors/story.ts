@@ -101,8 +101,8 @@ interface Beat {
   genesis?: Buffer;
 }
 
-/** A launch whose keys vote in no early round, so that all they sign is blocks. */
-export const authorOnly = (...own: number[]) => ({ own, log: { floor: 9, lastSlot: 0 } });
+/** A launch whose keys cannot vote in round 1, so that all they sign is blocks. */
+export const authorOnly = (...own: number[]) => ({ own, log: { floor: 1, lastSlot: 0 } });
 export const authored = (block: Block) => ({ head: block, signed: [{ header: block.bytes }] });
 
 /** A signature with another nonce than RFC 8032's, which is as valid. */
@@ -242,6 +242,12 @@ export class Story {
 
   tick(slot: number, millis = 0, outcome?: Outcome): this {
     return this.step({ tick: timeOf(slot, millis) }, outcome);
+  }
+
+  /** Moves into slot 0, in which launched members send their challenge (S7.1). */
+  slotZero(millis = 0, beat: Beat = {}): this {
+    const own = byKey(this.opening.own!);
+    return this.tick(0, millis, { signed: this.beats(own, 0, { challenge: FIRST, ...beat }) });
   }
 
   jump(slot: number, millis = 0, outcome?: Outcome): this {

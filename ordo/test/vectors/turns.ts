@@ -16,7 +16,7 @@ function allBut(s: Story, slot: number, ranks: number[], round = 1) {
 /** Keys that vote in no early round, and seal no slot before this one. */
 const sealing = (slot: number, ...own: number[]) => ({
   own,
-  log: { floor: 9, lastSlot: slot - 1 },
+  log: { floor: 1, lastSlot: slot - 1 },
 });
 
 /** Gives the block of each rank in slot 2. */

@@ -1,0 +1,43 @@
+/** A whole copy of each key's log, kept outside the data folder (S10). */
+
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import type { Key } from "../codec/block.js";
+import { hashOf } from "../crypto.js";
+import { ifIntact, replaceFile, withChecksum } from "../disk.js";
+import type { FolderOptions } from "./folder.js";
+import { SigningLog, type LogJson } from "./log.js";
+
+export class Mirrors {
+  /** The logs as they were last copied. */
+  private readonly written = new Map<Key, string>();
+
+  constructor(private readonly options: FolderOptions) {}
+
+  file(key: Key): string {
+    return join(this.options.mirror, `${this.options.genesis.slice(2, 18)}-${key.slice(2)}`);
+  }
+
+  /** Nothing if it is missing or unreadable. */
+  read(key: Key): SigningLog | undefined {
+    try {
+      const contents = ifIntact(this.options.genesis + key, readFileSync(this.file(key)));
+      return contents && SigningLog.fromJSON(JSON.parse(contents.toString()));
+    } catch {
+      return undefined;
+    }
+  }
+
+  /** Another data folder of this machine may have the same key, and share its mirror. */
+  async write(log: LogJson): Promise<void> {
+    const { folder, genesis } = this.options;
+    const text = JSON.stringify(log);
+    if (text === this.written.get(log.key)) return;
+    const copy = SigningLog.fromJSON(log);
+    copy.absorb(this.read(log.key) ?? copy);
+    const contents = withChecksum(genesis + log.key, Buffer.from(JSON.stringify(copy)));
+    const suffix = `.new-${hashOf(Buffer.from(folder)).slice(2, 10)}`;
+    await replaceFile(this.file(log.key), contents, suffix);
+    this.written.set(log.key, text);
+  }
+}

@@ -1,0 +1,123 @@
+/** Scripts about a node whose key may have been taken over, or which has lost ground (S4, S6, S7). */
+
+import { authored, authorOnly, byKey, FIRST, PREVOTE, SECOND, SLOT, T, timeOf } from "./story.js";
+import { unknown, type Block, type Log, type Stories, type Story } from "./story.js";
+
+const OTHERS = [1, 2, 3];
+const othersThan = (own: number) => byKey([0, 1, 2, 3]).filter((member) => member !== own);
+
+/** The first author of slot 1 has been in round 2, which its node has yet to enter. */
+function ahead(log: Log): Stories[string] {
+  return (s, genesis, a) => {
+    const own = s.author(1);
+    s.start({ own: [own], log: { ...log, lastSlot: 0 } }).tick(1);
+    return s.votes(s.both(othersThan(own), 1, genesis), { round: 2, ...authored(a) });
+  };
+}
+
+/** F is in slot 1 when the first author of a later slot comes to it, alone. */
+function cutOff(s: Story, a: Block, slot: number, seals: boolean): Story {
+  const own = s.author(slot);
+  s.start({ own: [own], log: { floor: 1, lastSlot: slot - 1 } });
+  s.tick(1).valid(a);
+  s.justify(s.justification(1, a, s.precommits(othersThan(own), 1, a)));
+  const header = seals ? [{ header: s.child(a, slot).bytes }] : [];
+  return s.tick(slot, 0, { signed: [...s.beats([own], slot, { head: a }), ...header] });
+}
+
+/** Member 0 has shown itself in slot 0 and voted in slot 1. It jumps to round 4, and shows itself. */
+function jumped(s: Story): Block {
+  const head = s.fresh(s.genesis, 1);
+  s.start({ own: [0] }).slotZero();
+  s.tick(1).give(head, "valid", { signed: s.prevotes([0], 1, head) });
+  const signed = s.beats([0], 1, { head, round: 4, challenge: FIRST });
+  s.votes(s.both(OTHERS, 3, s.genesis), { round: 4, voting: [0], signed });
+  return head;
+}
+
+/** A launch so long before slot 0 finalizes, at that time, a change block that keeps member 0. */
+function changedAt(soonerMillis: number, millis: number, listens: boolean): Stories[string] {
+  return (s, genesis) => {
+    const change = s.fresh(genesis, 1, { announce: [0, 1, 2, 4] });
+    const next = s.child(change, 2);
+    const slot = Math.floor(millis / SLOT);
+    s.start({ own: [0], now: timeOf(0, -soonerMillis), launch: true, log: { floor: 1 } });
+    s.valid(change, next).tick(0, millis);
+    const prevote = s.prevotes([0], 1, next, 1);
+    const showing = s.beats([0], slot, { head: next, set: 1, challenge: FIRST });
+    s.finalize(change, 1, { set: 1, signed: listens ? showing : prevote });
+    s.tick(0, millis + 2 * T - 1);
+    return s.tick(0, millis + 2 * T, { signed: listens ? prevote : [] });
+  };
+}
+
+export const STANDBYS: Stories = {
+  "S4: a key whose floor is past the node's position seals nothing": ahead({ floor: 2 }),
+  "S4: nor one with a vote there": ahead({ votes: [[PREVOTE, 2, unknown("lost")]], floor: 1 }),
+
+  "S4: a key seals alone up to 15 slots past F": (s, _, a) => cutOff(s, a, 16, true),
+  "S4: and then only with more than f members' heartbeats": (s, _, a) => {
+    const [other] = othersThan(s.author(17));
+    cutOff(s, a, 17, false).heartbeats(s.beats([other], 14));
+    return s.heartbeats(s.beats([other], 15), authored(s.child(a, 17)));
+  },
+
+  "S4: the 2T begin again once t members have ceased to agree": (s, genesis) => {
+    const own = s.author(4);
+    const [x, y] = othersThan(own);
+    const asks = (slot: number) => ({ signed: s.asks([own], slot) });
+    s.start({ own: [own], now: timeOf(3), log: { lastSlot: 3 } }, asks(3));
+    s.heartbeats([...s.beats([x], 1), ...s.beats([y], 3)]).tick(4, 3 * T, asks(4));
+    s.heartbeats(s.beats([x], 4)).tick(4, 5 * T - 1);
+    return s.tick(4, 5 * T, authored(s.fresh(genesis, 4)));
+  },
+
+  "S7.1: a key beats from 12 slots past F, though F has just moved": (s, _, a, b) => {
+    s.start({ own: [0], log: { floor: 1 } });
+    s.tick(1).valid(a).finalize(a, 1);
+    s.tick(11, 0, { signed: s.beats([0], 11, { head: a }) });
+    s.valid(b).tick(13).finalize(b, 2);
+    return s.tick(13, 3 * T).tick(14, 3 * T, { signed: s.beats([0], 14, { head: b }) });
+  },
+
+  "S6.3: twins that are launched together hear each other in slot 0": (s) => {
+    s.start(authorOnly(s.author(1))).slotZero();
+    const twin = s.beats([s.author(1)], 0, { challenge: SECOND });
+    return s.heartbeats(twin, { voting: [], contested: [s.author(1)] }).tick(1, 5 * T);
+  },
+
+  "S6.3: a heartbeat of slot 0 contests no key that was not launched before it": (s) => {
+    s.start({ own: [0], now: timeOf(0), launch: true }, { signed: s.asks([0], 0) });
+    return s.heartbeats(s.beats([0], 0, { challenge: SECOND }), { contested: [] });
+  },
+
+  "S6.2: after a jump a key listens again before it votes": (s) => {
+    const head = jumped(s);
+    return s.tick(1, 2 * T - 1).tick(1, 2 * T, { signed: s.prevotes([0], 4, head) });
+  },
+
+  "S6.2: and gives way to a standby, though it had voted": (s) => {
+    const twin = s.beats([0], 1, { head: jumped(s), challenge: SECOND });
+    return s.heartbeats(twin, { voting: [], contested: [0] }).tick(1, 5 * T);
+  },
+
+  "S6.2: but not to a heartbeat that is no later than its own last": (s, genesis) => {
+    const head = s.fresh(genesis, 1);
+    const twin = (slot: number) => s.beats([0], slot, { head, challenge: SECOND });
+    s.start({ own: [0] }).tick(1);
+    s.give(head, "valid", { signed: s.prevotes([0], 1, head) });
+    s.heartbeats(twin(1), { signed: s.beats([0], 1, { head, challenge: FIRST }) });
+    s.votes(s.both(OTHERS, 3, genesis), { round: 4, voting: [0], contested: [] });
+    return s.heartbeats(twin(2), { voting: [], contested: [0] });
+  },
+
+  "S6.2: a change of set after a stall has a key listen again": changedAt(1, 3 * SLOT, true),
+  "S6.2: unless it has voted for that change block": (s, genesis) => {
+    const change = s.fresh(genesis, 1, { announce: [0, 1, 2, 4] });
+    const next = s.child(change, 2);
+    s.start({ own: [0] }).tick(2);
+    s.give(change, "valid", { signed: s.prevotes([0], 1, change) }).valid(next);
+    return s.tick(3).finalize(change, 1, { set: 1, signed: s.prevotes([0], 1, next, 1) });
+  },
+  "S6.2: but the wait for slot 0 is no stall": changedAt(9 * SLOT, 3 * SLOT - 1, false),
+};
