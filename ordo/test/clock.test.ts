@@ -201,16 +201,18 @@ test("a second process with a key gives way, loudly", async (context) => {
 test("a key whose process was frozen shows itself again", async (context) => {
   const net = testnet(context, 1);
   const node = net.addTrusted([0]).start();
-  const { head } = await node.finalizesMore(4);
+  await node.finalizesMore(4);
   const { all, isRead } = await dialler(net.genesis)(node);
   await isRead();
   process.kill(node.pid, "SIGSTOP");
+  const { genesisMillis, slotMillis } = net.genesis.params!;
+  const frozenIn = (Date.now() - genesisMillis) / slotMillis;
   // At least `STALL`, and longer does no harm.
-  await sleep(4 * net.genesis.params!.slotMillis);
+  await sleep(4 * slotMillis);
   process.kill(node.pid, "SIGCONT");
   await until("it sends its challenge", () => {
     const beats = all("heartbeats").flatMap(({ heartbeats }) => heartbeats);
-    return beats.some(({ slot, challenge }) => slot > head.slot && challenge !== ZERO_CHALLENGE);
+    return beats.some(({ slot, challenge }) => slot > frozenIn && challenge !== ZERO_CHALLENGE);
   });
   await node.finalizesMore();
 });
