@@ -12,3 +12,7 @@ N5 now forbids passing an outsider's hearsay to a private peer, which Kestrel ha
 **Cost.** A signer refuses nodes of an earlier version, so upgrade the nodes and their signer together.
 
 **Test.** `SignerChannelTest.aSignerRefusesItsOwnNodeWhenThatCallsForAPeer`.
+## In Ordo
+
+Ordo passed a stranger's names on to its partner, which believed them. It now lists to a private peer only what came from a private one, or what it has reached itself (`ordo/test/peer.test.ts`).
+It offers `tessera-signer` when it dials its signer, and the signer that `ordo/test/pairing.test.ts` plays demands that.
