@@ -7,7 +7,7 @@
 **Fix.** Each record is a line of Base64 with a CRC-32C. A newline cannot occur inside a record, so the reader finds the next one after any damage, and no client can plant a record inside a transaction.
 Damage is logged with the folder and what to do, and the file is copied to `journal.damaged` before it is rewritten. The earlier format is still read.
 
-**Cost.** The file is about half as large again. The record that is itself damaged is still lost, as is whatever a cut of the file removes, and a cut between two records goes unnoticed. Only a second copy can cure that (`one-copy`).
+**Cost.** The file is about half as large again, and is still read whole, so a flood could take it past 2 GiB if `pool.mib` is over about 150. The record that is itself damaged is still lost, as is whatever a cut of the file removes, and a cut between two records goes unnoticed. Only a second copy can cure that (`one-copy`).
 
 **Test.** `TransactionJournalTest.aFlippedBitCostsAtMostItsOwnRecordAndNeverGoesUnnoticed` flips every bit of a file in turn. See also `aDamagedFileIsCopiedBeforeItIsWrittenAnew`.
 

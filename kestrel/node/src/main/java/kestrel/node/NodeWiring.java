@@ -37,6 +37,7 @@ import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.stake.StatementSigner;
 import kestrel.rpc.ChainApi;
 import kestrel.rpc.ChainView;
+import kestrel.rpc.RecentBlocks;
 import kestrel.rpc.json.Service;
 import kestrel.signer.HighSlotFile;
 import kestrel.signer.RoundsLog;
@@ -102,9 +103,17 @@ final class NodeWiring {
     shadow = startShadowing();
     addresses = new SavedAddresses(config.data(), threads.executor(NodeThread.FILES));
     engine.restore(addresses.read());
+    RecentBlocks recent = new RecentBlocks(chain.store(), chain.importer());
     transactions =
         new PoolService(
-            chain, config.pool(), world.transactions(), threads, clock, activity, loop::post);
+            chain,
+            config.pool(),
+            world.transactions(),
+            recent,
+            threads,
+            clock,
+            activity,
+            loop::post);
     launch.follow(chain.store().finalized());
     disk =
         new DiskService(
@@ -125,6 +134,7 @@ final class NodeWiring {
     view =
         new ChainView(
             chain.store(),
+            recent,
             new ChainHead(finalized, finalized, caughtUp, engine.consensus().isDiverged()));
     TransactionPool pool = transactions.pool();
     pair =

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.chain.Blockchain;
@@ -41,6 +42,8 @@ import tools.jackson.databind.JsonNode;
 /** What whole nodes do about one another: forks, gossip, wrong clocks and disagreements. */
 class NetworkedNodesTest {
   private static final String TRANSACTION = Hex.encode(Scribe.transaction(1).encode());
+  private static final String EVENTS =
+      "0x26aa394eea5630e07c48ae0c9558cef780d41e5e16056765bc8461851072c9d7";
 
   private TestNetwork network;
 
@@ -122,6 +125,31 @@ class NetworkedNodesTest {
     network.runUntil(() -> full.durable().number() == 2);
     full.rpc().call("author_submitExtrinsic", TRANSACTION);
     assertThat(full.pool().head()).isEqualTo(full.durable());
+  }
+
+  @Test
+  void aWalletCanStillAskAboutTheBlockThatHeldItsTransactionOnceFinalityHasDeletedIt() {
+    TestNode minority = network.start(3);
+    network.start(0, 1, 2);
+    network.runUntil(() -> minority.durable().number() == 2);
+    minority.wires().cut();
+    var fates = minority.rpc().subscribe("author_submitAndWatchExtrinsic", TRANSACTION);
+    network.runUntil(() -> fates.get().getLast().has("inBlock"));
+    String lost = fates.get().getLast().get("inBlock").asString();
+    Supplier<List<JsonNode>> answers =
+        () ->
+            List.of(
+                minority.rpc().call("chain_getHeader", lost),
+                minority.rpc().call("chain_getBlock", lost),
+                minority.rpc().call("state_getRuntimeVersion", lost),
+                minority.rpc().call("state_getStorage", EVENTS, lost),
+                minority.rpc().call("state_queryStorageAt", List.of(EVENTS), lost));
+    List<JsonNode> before = answers.get();
+
+    network.runSlots(5);
+    minority.wires().heal();
+    network.runUntil(() -> !minority.chain().store().hasState(Hash.fromHex(lost)));
+    assertThat(answers.get()).isEqualTo(before);
   }
 
   @Test

@@ -36,12 +36,17 @@ record BlockMethods(ChainView view, EncodedResults results) {
   }
 
   private @Nullable Object header(Arguments arguments) {
-    Header header = view.header(arguments.optionalHash(0));
+    Hash at = arguments.optionalHash(0);
+    Header header =
+        view.recent(at) instanceof RecentBlocks.Kept kept ? kept.block().header() : view.header(at);
     return header == null ? null : JsonShapes.header(header);
   }
 
   private @Nullable Object block(Arguments arguments) {
     Hash at = arguments.optionalHash(0);
+    if (view.recent(at) instanceof RecentBlocks.Kept kept) {
+      return results.block(kept.block().hash(), kept::block);
+    }
     return at != null && view.header(at) == null
         ? null
         : view.at(at, header -> results.block(header.hash(), () -> read(header)));

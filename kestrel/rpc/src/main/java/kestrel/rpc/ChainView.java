@@ -18,6 +18,7 @@ public final class ChainView {
   private record Final(Header header, State state) {}
 
   private final Store store;
+  private final RecentBlocks recent;
 
   /** Finalized blocks that were read lately, since finding one's state takes five disk lookups. */
   private final AtomicReferenceArray<@Nullable Final> remembered =
@@ -25,8 +26,9 @@ public final class ChainView {
 
   private volatile ChainHead standing;
 
-  public ChainView(Store store, ChainHead first) {
+  public ChainView(Store store, RecentBlocks recent, ChainHead first) {
     this.store = store;
+    this.recent = recent;
     this.standing = first;
   }
 
@@ -49,6 +51,11 @@ public final class ChainView {
       throw Errors.catchingUp();
     }
     return now;
+  }
+
+  /** A block that was lately on the head's chain, and that finality may have deleted since. */
+  RecentBlocks.@Nullable Kept recent(@Nullable Hash at) {
+    return standing.caughtUp() ? recent.find(at) : null;
   }
 
   /** The hash at this height of the head's chain. */

@@ -6,12 +6,12 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Block;
 import kestrel.rpc.json.Encoded;
-import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
 
 /** Blocks and large values as JSON. Every indexer asks for the same ones, and at the same time. */
@@ -43,13 +43,13 @@ final class EncodedResults {
     return once(new Subject(hash, null), () -> Encoded.of(JsonShapes.block(read.get())));
   }
 
-  @Nullable Encoded value(Hash block, State state, byte[] key) {
+  @Nullable Encoded value(Hash block, byte[] key, Function<byte[], byte @Nullable []> read) {
     Subject subject = new Subject(block, ByteBuffer.wrap(key));
     // Most reads are of small values, and must not queue for the cache's lock.
     if (cachedSubjects.contains(subject) && cached(subject) instanceof Encoded known) {
       return known;
     }
-    byte[] value = state.get(key);
+    byte[] value = read.apply(key);
     if (value == null) {
       return null;
     }

@@ -28,18 +28,30 @@ record StateMethods(
         "state_getMetadata",
         arguments ->
             view.at(arguments.optionalHash(0), at -> JsonShapes.hex(importer.metadata(at))));
-    methods.add(
-        "state_getRuntimeVersion", arguments -> view.at(arguments.optionalHash(0), this::version));
+    methods.add("state_getRuntimeVersion", arguments -> versionAt(arguments.optionalHash(0)));
   }
 
   @Nullable Object version(Header at) {
-    RuntimeVersion version = importer.version(at);
+    return shapeOf(importer.version(at));
+  }
+
+  private @Nullable Object versionAt(@Nullable Hash at) {
+    return view.recent(at) instanceof RecentBlocks.Kept kept
+        ? shapeOf(kept.version())
+        : view.at(at, this::version);
+  }
+
+  private static @Nullable Object shapeOf(@Nullable RuntimeVersion version) {
     return version == null ? null : JsonShapes.version(version);
   }
 
   private @Nullable Object storage(Arguments arguments) {
     byte[] key = arguments.bytes(0);
-    return view.at(arguments.optionalHash(1), at -> results.value(at.hash(), view.state(at), key));
+    Hash block = arguments.optionalHash(1);
+    if (RecentBlocks.isEventsKey(key) && view.recent(block) instanceof RecentBlocks.Kept kept) {
+      return results.value(kept.block().hash(), key, _ -> kept.events());
+    }
+    return view.at(block, at -> results.value(at.hash(), key, view.state(at)::get));
   }
 
   private @Nullable String storageHash(Arguments arguments) {
@@ -62,7 +74,15 @@ record StateMethods(
 
   private List<JsonShapes.Changes> storageOfKeys(Arguments arguments) {
     List<byte[]> keys = arguments.listOfBytes(0, MAX_KEYS);
-    return view.at(arguments.optionalHash(1), at -> List.of(values(at, keys)));
+    Hash block = arguments.optionalHash(1);
+    if (keys.size() == 1
+        && RecentBlocks.isEventsKey(keys.getFirst())
+        && view.recent(block) instanceof RecentBlocks.Kept kept) {
+      JsonShapes.Changes events = new JsonShapes.Changes(kept.block().header());
+      events.add(keys.getFirst(), kept.events());
+      return List.of(events);
+    }
+    return view.at(block, at -> List.of(values(at, keys)));
   }
 
   /** Refuses values that would be too large together as hex, before more are read. */

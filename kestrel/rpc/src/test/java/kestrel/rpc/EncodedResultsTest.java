@@ -18,13 +18,13 @@ class EncodedResultsTest {
     Changes.Builder changes = Changes.builder();
     changes.put(KEY, new byte[1 << 20]);
     State state = State.empty().apply(changes.build());
-    Encoded first = results.value(Hash.ZERO, state, KEY);
-    assertThat(results.value(Hash.ZERO, state, KEY.clone())).isNotNull().isSameAs(first);
-    assertThat(results.value(Hash.ZERO, state, new byte[] {2})).isNull();
+    Encoded first = results.value(Hash.ZERO, KEY, state::get);
+    assertThat(results.value(Hash.ZERO, KEY.clone(), state::get)).isNotNull().isSameAs(first);
+    assertThat(results.value(Hash.ZERO, new byte[] {2}, state::get)).isNull();
 
     for (int block = 0; block < 20; block++) {
-      assertThat(results.value(Hash.of(new byte[block]), state, KEY)).isNotSameAs(first);
+      assertThat(results.value(Hash.of(new byte[block]), KEY, state::get)).isNotSameAs(first);
     }
-    assertThat(results.value(Hash.ZERO, state, KEY)).isNotSameAs(first);
+    assertThat(results.value(Hash.ZERO, KEY, state::get)).isNotSameAs(first);
   }
 }

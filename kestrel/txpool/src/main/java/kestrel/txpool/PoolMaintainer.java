@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 import kestrel.chain.Blockchain;
 import kestrel.chain.ChainHead;
 import kestrel.crypto.Hash;
@@ -45,6 +46,7 @@ public final class PoolMaintainer {
   private final TransactionPool pool;
   private final long maxKeptBytes;
   private final Executor loaders;
+  private final Consumer<Block> beforeEntering;
 
   /** The pool's chain by number, from the last block known to be final up to its head. */
   private final NavigableMap<Long, Header> path = new TreeMap<>();
@@ -56,12 +58,20 @@ public final class PoolMaintainer {
   private long toldFinalized;
   private byte @Nullable [] code;
 
+  /**
+   * @param beforeEntering hears of each block before the pool's watchers do
+   */
   public PoolMaintainer(
-      Blockchain chain, TransactionPool pool, PoolLimits limits, Executor loaders) {
+      Blockchain chain,
+      TransactionPool pool,
+      PoolLimits limits,
+      Executor loaders,
+      Consumer<Block> beforeEntering) {
     this.chain = chain;
     this.pool = pool;
     this.maxKeptBytes = limits.bytes();
     this.loaders = loaders;
+    this.beforeEntering = beforeEntering;
     this.toldFinalized = pool.head().number();
     path.put(toldFinalized, pool.head());
   }
@@ -167,6 +177,7 @@ public final class PoolMaintainer {
   }
 
   private void stepForward(Block block) {
+    beforeEntering.accept(block);
     pool.enact(block);
     path.put(block.header().number(), block.header());
     kept.addLast(block);

@@ -21,6 +21,7 @@ import kestrel.node.loop.Threads;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
+import kestrel.rpc.RecentBlocks;
 import kestrel.signer.Disk;
 import kestrel.txpool.PoolLimits;
 import kestrel.txpool.PoolMaintainer;
@@ -69,6 +70,7 @@ public final class PoolService implements TransactionPool.Listener {
       Blockchain chain,
       PoolLimits limits,
       Disk journalDisk,
+      RecentBlocks recent,
       Threads threads,
       Clock clock,
       Activity activity,
@@ -81,7 +83,8 @@ public final class PoolService implements TransactionPool.Listener {
     this.wallSlot = () -> chain.store().genesis().params().slotAt(clock.wallMillis());
     this.pool = new TransactionPool(new Program(chain.importer()), limits, firstHead, this);
     this.maintainer =
-        new PoolMaintainer(chain, pool, limits, threads.executor(NodeThread.POOL_LOAD));
+        new PoolMaintainer(
+            chain, pool, limits, threads.executor(NodeThread.POOL_LOAD), recent::keep);
     this.journal = new TransactionJournal(journalDisk, pool, threads, clock);
     this.resubmitter = new Resubmitter(pool);
     this.checkSoon = threads.coalescing(NodeThread.POOL_CHECK, this::check);
