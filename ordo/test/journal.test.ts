@@ -86,6 +86,19 @@ test("the file is written anew as it grows, and loses nothing that comes meanwhi
   assert.deepEqual([read, reopened.keys("n").length], [[1, undefined, 2 ** 20], count]);
 });
 
+test("clients that come during a sync share the next, so no queue of syncs builds up", async (context) => {
+  const journal = await Journal.open((await written(context)).folder);
+  context.after(() => journal.close());
+  const saves = new Set<Promise<void>>();
+  for (const key of "wxyz") {
+    journal.write(text, key, key);
+    saves.add(journal.flush());
+    await Promise.resolve();
+  }
+  await Promise.all(saves);
+  assert.equal(saves.size, 2);
+});
+
 test("a bit flipped in every file of the folder costs a node one transaction at most", async (context) => {
   const net = new Testnet(1);
   context.after(() => net.close());

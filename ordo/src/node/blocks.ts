@@ -122,7 +122,7 @@ export class Blocks {
 
   /** F10: keeps the live headers within their budget. */
   trim(): void {
-    const { consensus, store, tree } = this.node;
+    const { consensus, records, store, tree } = this.node;
     if (this.trimmedVersion === tree.version) return;
     for (const block of tree.drop(surplus(consensus))) {
       store.forget(block.header.hash);
@@ -130,6 +130,8 @@ export class Blocks {
       if (block.status !== "header" || block.header.bytes.length > SMALL_HEADER_BYTES) continue;
       for (const rivals of [block.rivals, this.counts.get(block)]) if (rivals) rivals.count--;
     }
+    // In the same write, or a start might not find the chain below a tip that has gone.
+    records.saveTips(tree);
     this.trimmedVersion = tree.version;
   }
 

@@ -67,6 +67,8 @@ export class Journal {
   private timer?: NodeJS.Timeout;
   /** Once a save has failed this stays rejected. */
   private flushed = Promise.resolve();
+  /** A save waits for the one before it, and so will cover what is written now. */
+  private isSaveWaiting = false;
 
   private constructor(
     private readonly path: string,
@@ -147,6 +149,8 @@ export class Journal {
   flush(): Promise<void> {
     clearTimeout(this.timer);
     this.timer = undefined;
+    if (this.isSaveWaiting) return this.flushed;
+    this.isSaveWaiting = true;
     this.flushed = this.flushed.then(() => this.save().catch((error) => this.fail(error)));
     return this.flushed;
   }
@@ -183,6 +187,7 @@ export class Journal {
 
   /** What replaces a record is on disk before its deletion can be. */
   private async save(): Promise<void> {
+    this.isSaveWaiting = false;
     const deleted = [...this.deleted];
     this.deleted.clear();
     await this.sync();
