@@ -74,7 +74,11 @@ class TransportTest {
     }
 
     <E extends Event> E next(Class<E> type) throws InterruptedException {
-      Event event = events.poll(60, TimeUnit.SECONDS);
+      Event event;
+      do {
+        event = events.poll(60, TimeUnit.SECONDS);
+        // Whether a large message is slow enough for this depends on the machine.
+      } while (event instanceof Event.Congested);
       assertThat(event).isInstanceOf(type);
       return type.cast(requireNonNull(event));
     }
