@@ -3,7 +3,8 @@
   <appender name="console" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>
-      <pattern>%date{yyyy-MM-dd HH:mm:ss.SSS} %-5level %message%n</pattern>
+      <!-- A message may quote a stranger, who must not be able to begin a line of its own. -->
+      <pattern>%date{yyyy-MM-dd HH:mm:ss.SSS} %-5level %replace(%message){'[\x00-\x1f\x7f-\x9f]', '?'}%n</pattern>
     </encoder>
   </appender>
   <appender name="counter" class="kestrel.node.service.LogCounter"/>

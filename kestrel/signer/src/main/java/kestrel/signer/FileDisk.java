@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,7 +41,10 @@ public final class FileDisk implements Disk {
       return false;
     }
     try {
-      channel = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
+      // Whoever could read the file could hold a lock on it, and keep the node from starting.
+      var ownerOnly =
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+      channel = FileChannel.open(folder.resolve("lock"), Set.of(CREATE, WRITE), ownerOnly);
       lock = channel.tryLock() == null ? null : channel;
       return lock != null;
     } finally {

@@ -3,7 +3,9 @@ package kestrel.signer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +24,15 @@ class FileDiskTest {
   }
 
   @TempDir Path folder;
+
+  @Test
+  void noOtherUserCanOpenTheLock() throws IOException {
+    try (FileDisk disk = new FileDisk(folder)) {
+      assertThat(disk.lock()).isTrue();
+      assertThat(Files.getPosixFilePermissions(folder.resolve("lock")))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+  }
 
   @Test
   void aFolderOfSigningLogsIsHeldByOneProcessAtATime() throws Exception {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -68,6 +69,13 @@ class StoreTest {
     assertThat(chain.store.divergence()).containsExactly(8);
     chain.store.clearDivergence();
     assertThat(chain.store.divergence()).isNull();
+  }
+
+  @Test
+  void noOtherUserCanOpenTheDatabasesLock() throws IOException {
+    Path lock = new StoreFolder(chain.folder).chain().resolve("LOCK");
+    assertThat(Files.getPosixFilePermissions(lock))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
   }
 
   @Test

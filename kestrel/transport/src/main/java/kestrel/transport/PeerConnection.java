@@ -277,7 +277,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> implement
       if (closeReason == null) {
         deliver(bytes, bytes.length);
       }
-    } catch (DecodeException e) {
+    } catch (RuntimeException e) {
       channel.pipeline().fireExceptionCaught(e);
     }
   }

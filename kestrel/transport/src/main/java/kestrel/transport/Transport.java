@@ -29,6 +29,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Event;
 import kestrel.protocol.Setback;
+import kestrel.protocol.VitalThreads;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Origin;
@@ -46,10 +47,11 @@ public final class Transport implements PeerNetwork, AutoCloseable {
   private static final int MAX_CONNECTIONS = 512;
   private static final int CONNECT_MILLIS = 4000;
   private static final int HANDSHAKE_MILLIS = 10_000;
+  private static final int CLOSE_SECONDS = 10;
 
+  private final VitalThreads threads = new VitalThreads(new DefaultThreadFactory("network", true));
   private final EventLoopGroup group =
-      new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("network", true), SocketKind.BEST.handlers());
+      new MultiThreadIoEventLoopGroup(1, threads, SocketKind.BEST.handlers());
   private final EventLoop loop = group.next();
   private final ExecutorService vettedWorker = newWorker("network-worker");
   private final ExecutorService strangersWorker = newWorker("network-strangers");
@@ -162,8 +164,11 @@ public final class Transport implements PeerNetwork, AutoCloseable {
   @Override
   public void close() {
     // A connection accepted while the loop stops would be logged with a stack trace.
-    listener.close().awaitUninterruptibly();
-    group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    listener.close().awaitUninterruptibly(CLOSE_SECONDS, TimeUnit.SECONDS);
+    threads.release();
+    group
+        .shutdownGracefully(0, 2, TimeUnit.SECONDS)
+        .awaitUninterruptibly(CLOSE_SECONDS, TimeUnit.SECONDS);
     vettedWorker.shutdownNow();
     strangersWorker.shutdownNow();
   }

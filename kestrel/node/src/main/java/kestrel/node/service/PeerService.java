@@ -17,6 +17,7 @@ import kestrel.store.api.StateGone;
 import kestrel.transport.PeerNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** The effects that concern peers: reaching them, checking what they sign, and answering them. */
 public record PeerService(
@@ -26,6 +27,7 @@ public record PeerService(
     Reasons reasons,
     Consumer<Event> events) {
   private static final Logger log = LoggerFactory.getLogger(PeerService.class);
+  private static final LogAllowance DROPS = new LogAllowance();
 
   public void dial(Effect.Dial dial) {
     transport.dial(dial.address(), dial.mayBePrivate());
@@ -46,7 +48,8 @@ public record PeerService(
   public void disconnect(Effect.Disconnect disconnect) {
     if (disconnect.misbehaved()) {
       reasons.dropped(Drop.PEER_MISBEHAVED, disconnect.peer());
-      log.info("Dropping {}: {}", disconnect.peer(), disconnect.reason());
+      log.atLevel(DROPS.take(Level.INFO))
+          .log("Dropping {}: {}", disconnect.peer(), disconnect.reason());
     } else {
       log.debug("Closing {}: {}", disconnect.peer(), disconnect.reason());
     }

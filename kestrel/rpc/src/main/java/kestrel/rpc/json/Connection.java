@@ -35,7 +35,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import kestrel.protocol.FairWorkers;
 import kestrel.protocol.Setback;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +62,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
   private final Session overHttp;
   private final Session overWebSocket;
   private final RequestQueue requests;
+  private final Intake intake;
   private final Outflow outflow;
   private final Queue<Letter> letters = new ConcurrentLinkedQueue<>();
   private final AtomicLong letterBytes = new AtomicLong();
@@ -76,7 +79,11 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
   private long sharedBytes;
   private long toldToBacklog;
 
-  Connection(Channel channel, SharedResources resources, Executor writeTurns) {
+  Connection(
+      Channel channel,
+      SharedResources resources,
+      BiConsumer<String, FairWorkers.Work> readTurns,
+      Executor writeTurns) {
     this.channel = channel;
     this.resources = resources;
     this.service = resources.service();
@@ -92,6 +99,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
             channel::close,
             resources.subscriptions());
     this.requests = new RequestQueue(channel, name, resources, this::isCongested, this::wake);
+    this.intake = new Intake(work -> readTurns.accept(name, work));
     this.outflow = new Outflow(writeTurns, this::settle);
   }
 
@@ -113,6 +121,10 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
   @Override
   public void close() {
     channel.close();
+  }
+
+  Intake intake() {
+    return intake;
   }
 
   HttpTurns httpTurns() {
@@ -290,7 +302,8 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
       toldToBacklog = held;
       resources.backlog().add(channel, change);
     }
-    channel.config().setAutoRead(requests.size() < MAX_WAITING_REQUESTS && !httpTurns.isFull());
+    boolean hasRoom = requests.size() < MAX_WAITING_REQUESTS && !httpTurns.isFull();
+    channel.config().setAutoRead(hasRoom && intake.isEmpty());
     requests.startTurns();
   }
 }

@@ -67,17 +67,6 @@ final class HttpTurns extends HttpRequestDecoder {
     }
   }
 
-  /** A decoder that gave nothing would ask for more bytes, even while reading has been stopped. */
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
-    if (isFull()) {
-      discardSomeReadBytes();
-      context.fireChannelReadComplete();
-    } else {
-      super.channelReadComplete(context);
-    }
-  }
-
   @Override
   protected void handlerRemoved0(ChannelHandlerContext context) throws Exception {
     isRemoved = true;

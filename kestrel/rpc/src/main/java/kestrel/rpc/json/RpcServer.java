@@ -27,18 +27,23 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import kestrel.protocol.FairWorkers;
+import kestrel.protocol.VitalThreads;
 import kestrel.protocol.wire.Address;
 
 /** Listens on one port for both WebSocket and HTTP clients. */
 public final class RpcServer implements AutoCloseable {
   private static final int MAX_IO_THREADS = 4;
+  private static final int CLOSE_SECONDS = 10;
   private static final AttributeKey<Connection> CONNECTION = AttributeKey.valueOf("connection");
 
+  private final VitalThreads threads = new VitalThreads(new DefaultThreadFactory("rpc-io", true));
   private final EventLoopGroup loop;
   private final Service service;
   private final Places places;
   private final SharedResources resources;
   private final Map<EventLoop, Executor> writeTurns = new ConcurrentHashMap<>();
+  private final Map<EventLoop, FairWorkers> readTurns = new ConcurrentHashMap<>();
   private final Channel listener;
 
   /** Half of the cores go to sockets, and large answers get as many of the workers. */
@@ -46,9 +51,7 @@ public final class RpcServer implements AutoCloseable {
       throws IOException {
     int half = Math.clamp(cores / 2, 1, MAX_IO_THREADS);
     this.service = service;
-    loop =
-        new MultiThreadIoEventLoopGroup(
-            half, new DefaultThreadFactory("rpc-io", true), NioIoHandler.newFactory());
+    loop = new MultiThreadIoEventLoopGroup(half, threads, NioIoHandler.newFactory());
     places = new Places(service);
     resources = new SharedResources(service, workers, half);
     ChannelFuture bound =
@@ -82,13 +85,20 @@ public final class RpcServer implements AutoCloseable {
   @Override
   public void close() {
     // A connection accepted while the loop stops would be logged with a stack trace.
-    listener.close().awaitUninterruptibly();
-    loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    listener.close().awaitUninterruptibly(CLOSE_SECONDS, TimeUnit.SECONDS);
+    threads.release();
+    loop.shutdownGracefully(0, 1, TimeUnit.SECONDS)
+        .awaitUninterruptibly(CLOSE_SECONDS, TimeUnit.SECONDS);
   }
 
   /** A scheduled task, unlike a plain one, runs only after the loop has looked at its sockets. */
   private static Executor oneTaskEachRound(EventLoop loop) {
     return new NarrowExecutor(task -> loop.schedule(task, 0, TimeUnit.NANOSECONDS), 1);
+  }
+
+  private FairWorkers readTurnsOf(EventLoop thread) {
+    return readTurns.computeIfAbsent(
+        thread, _ -> new FairWorkers(oneTaskEachRound(thread), System::nanoTime));
   }
 
   /** Gives out places on the listener's thread, and so in the order in which clients came. */
@@ -100,6 +110,7 @@ public final class RpcServer implements AutoCloseable {
           new Connection(
               channel,
               resources,
+              (address, work) -> readTurnsOf(channel.eventLoop()).add(address, work),
               task ->
                   writeTurns
                       .computeIfAbsent(channel.eventLoop(), RpcServer::oneTaskEachRound)
@@ -122,6 +133,7 @@ public final class RpcServer implements AutoCloseable {
     channel
         .pipeline()
         .addLast(connection.outflow())
+        .addLast(connection.intake())
         .addLast(connection.meter())
         .addLast(connection.httpTurns(), connection.httpTurns().encoder())
         .addLast(connection.gate())

@@ -3,7 +3,9 @@ package kestrel.store.disk;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -96,6 +98,17 @@ public final class RocksDatabase implements AutoCloseable {
     } catch (LocalFault e) {
       close();
       throw e;
+    }
+    hideLock();
+  }
+
+  /** Whoever could read the file could hold a lock on it, and keep the node from starting again. */
+  private void hideLock() {
+    try {
+      Files.setPosixFilePermissions(
+          path.resolve("LOCK"), PosixFilePermissions.fromString("rw-------"));
+    } catch (IOException _) {
+      // The file is another user's, who has chosen to share it.
     }
   }
 
