@@ -28,8 +28,12 @@ export const forgedHistory: Attack = {
           (error, stdout, stderr) => resolve({ isDone: !error, output: stdout + stderr }),
         ),
       );
-    network.declareLaunch();
-    const forger = network.addNode("kestrel", network.members, { bootNodes: [] });
+    // The network may be too old for a second launch (spec S2).
+    const hideout = network.nodeSettings("kestrel", network.members, { bootNodes: [] });
+    configure(hideout);
+    const trusted = await kestrel("history", "trust", "--config", `${hideout.home}/node.toml`);
+    scene.mustHappen(trusted.isDone, `the forger's logs were not trusted: ${trusted.output}`);
+    const forger = network.addNode("kestrel", network.members, hideout);
     const join = (...flags: string[]) => {
       const settings = network.nodeSettings("kestrel", [], {
         bootNodes: [forger.settings.endpoint],
