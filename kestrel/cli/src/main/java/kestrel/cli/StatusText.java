@@ -127,6 +127,10 @@ record StatusText(JsonNode status, FinalityReport finality, JsonNode shadow, boo
     if (!finality.followsVotes()) {
       return "This node does not follow votes: set network.follow_votes to see why.";
     }
+    if (finality.restsOnRejected()) {
+      return "A quorum has prevoted a block that this node rejects. If it is invalid, patching will"
+          + " not end this round: skip it, as docs/operating.md says under kestrel history skip.";
+    }
     for (FinalityReport.Tally tally : finality.tallies()) {
       int lacking = lacking(tally);
       if (lacking > 0) {

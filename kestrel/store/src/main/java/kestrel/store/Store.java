@@ -83,7 +83,7 @@ public final class Store implements AutoCloseable {
       closers.add(rows::close);
       states = new StateStore(stateDatabase, rows, blocks);
       closers.add(states::close);
-      upkeep = new BlockUpkeep(chain, blocks, states, options.keptBodies());
+      upkeep = new BlockUpkeep(chain, blocks, states, options);
       closers.add(upkeep::close);
       if (isStateless()) {
         folder.claim();

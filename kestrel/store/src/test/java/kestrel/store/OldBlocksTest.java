@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What is kept of the finalized chain (F11, N11). Every hundredth block changes the set. */
 class OldBlocksTest {
@@ -58,6 +60,17 @@ class OldBlocksTest {
     assertThat(blocks.justification(hash(100))).isNotNull();
     assertThat(blocks.justification(hash(390))).isNotNull();
     assertThat(blocks.block(chain.genesis.hash())).isNotNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 0", "550, 128"})
+  void olderBlocksStayWhileThereIsRoomForThem(long roomKib, long oldest) {
+    chain.close();
+    chain = new TestChain(temp, 1, OPTIONS.withHistoryBytes(roomKib << 10));
+
+    growTo(700, Changes.builder().build());
+
+    assertThat(chain.store.blocks().oldest()).isEqualTo(oldest);
   }
 
   @Test

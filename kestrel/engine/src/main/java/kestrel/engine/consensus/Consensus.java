@@ -672,6 +672,7 @@ public final class Consensus {
         List.of(
             ConsensusStatus.RoundTally.of(votes, VoteKind.PREVOTE),
             ConsensusStatus.RoundTally.of(votes, VoteKind.PRECOMMIT)),
+        votes.restsOnRejected(),
         ConsensusStatus.Tip.allOf(tree),
         heartbeats.beating(),
         clock.slot(),

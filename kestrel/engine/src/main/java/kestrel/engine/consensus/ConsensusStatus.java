@@ -38,6 +38,7 @@ public record ConsensusStatus(
     boolean signing,
     List<KeyState> keys,
     List<RoundTally> tallies,
+    boolean restsOnRejected,
     List<Tip> tips,
     List<Key> beating,
     long slot,

@@ -246,6 +246,16 @@ public final class VotePool {
         && Math.abs(requireNonNull(saved).position().round() - round) <= 1;
   }
 
+  /**
+   * Whether this round's ghost, or the last round's estimate, is a block that this node rejects.
+   * Nobody who rejects it can then vote the round to its end (F5, rule 13).
+   */
+  public boolean restsOnRejected() {
+    long round = position().round();
+    return (view(round).ghost() instanceof LiveBlock ghost && ghost.rejected != null)
+        || view(round - 1).estimate().rejected != null;
+  }
+
   /** F4, worked out again only if the round or the tree has changed. */
   public RoundState view(long number) {
     Round round = rounds.get(number);

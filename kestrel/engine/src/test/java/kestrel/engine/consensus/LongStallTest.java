@@ -52,6 +52,19 @@ class LongStallTest {
     assertThat(story.node.liveAndDeadHeaders()).hasSizeLessThan(50).contains(first);
   }
 
+  @Test
+  void aRoundRestsOnARejectedBlockOnceAQuorumHasPrevotedIt() {
+    Story story = new Story(4, 0);
+    story.atSlot(story.slotWhere(1, 0, 0));
+    Header bad = story.rejected(story.block(story.genesis, story.node.clock().slot()));
+
+    story.prevote(bad, 1, 2);
+    assertThat(story.node.status().restsOnRejected()).isFalse();
+
+    story.prevote(bad, 3);
+    assertThat(story.node.status().restsOnRejected()).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({"1023, true", "1024, false"})
   void anAuthorFillsNoBlockThatIsMoreThan1024AboveF(int headNumber, boolean isFilled) {

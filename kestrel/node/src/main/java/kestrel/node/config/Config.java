@@ -150,8 +150,18 @@ public record Config(
   }
 
   public record Storage(
-      long cacheBytes, int keptBlocks, int keptBodies, boolean archive, boolean directReads) {
+      long cacheBytes,
+      int keptBlocks,
+      int keptBodies,
+      long historyBytes,
+      boolean archive,
+      boolean directReads) {
+    /** Five days of full blocks, and years of empty ones. */
+    private static final int HISTORY_GIB = 20;
+
     static Storage from(TomlTable table) {
+      // An operator who has said how many blocks to keep has sized the disk for that.
+      int historyGib = table.has("kept_bodies") ? 0 : HISTORY_GIB;
       return new Storage(
           (long)
                   table.number(
@@ -163,6 +173,7 @@ public record Config(
               StoreOptions.KEPT_BODIES,
               StoreOptions.MIN_KEPT_BODIES,
               Integer.MAX_VALUE),
+          (long) table.number("history_gib", historyGib, 0, 1 << 20) << 30,
           table.flag("archive", false),
           table.flag("direct_reads", false));
     }
@@ -224,6 +235,7 @@ public record Config(
         .withDirectReads(storage.directReads())
         .withThreads(threads())
         .withKeptBodies(storage.keptBodies())
+        .withHistoryBytes(storage.historyBytes())
         .withHistoryBlocks(storage.archive() ? StoreOptions.ARCHIVE : storage.keptBlocks());
   }
 

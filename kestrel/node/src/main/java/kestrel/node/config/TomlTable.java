@@ -32,6 +32,10 @@ final class TomlTable {
     return child;
   }
 
+  boolean has(String name) {
+    return values.has(name);
+  }
+
   String text(String name, String fallback) {
     return get(name, JsonNode::isString, "a string").stringValue(fallback);
   }

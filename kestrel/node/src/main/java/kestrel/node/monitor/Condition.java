@@ -37,7 +37,9 @@ public enum Condition {
   CONFLICT(
       true,
       "A quorum finalized a block that is not on this node's chain. Keep the proof, and tell other operators."),
-  ALARM(true, "Others accept a block that this node rejects. One client has a bug: see the log."),
+  ALARM(
+      true,
+      "Others accept a block that this node rejects. One client has a bug: see the log and kestrel status."),
   WRONG_CLOCK(
       true,
       "This node's clock has jumped, or differs from most of its peers'. Check the machine's time service."),

@@ -9,6 +9,7 @@ package kestrel.store.api;
  * @param historyBlocks how many finalized blocks below the last keep their state
  * @param keptBodies how many keep their header and body, and can be searched for a transaction. A
  *     block is also kept for as long as its state is
+ * @param historyBytes older blocks are kept too, for peers that were away, while all fit in this
  * @param rowBytes the largest subtree that goes in one row; 0 gives each node a row
  * @param fileBytes an update with this many bytes of rows gets a file of its own
  * @param synced false to sync only on closing, which no node may do (F11)
@@ -19,6 +20,7 @@ public record StoreOptions(
     int threads,
     long historyBlocks,
     long keptBodies,
+    long historyBytes,
     int rowBytes,
     int fileBytes,
     boolean synced) {
@@ -54,6 +56,7 @@ public record StoreOptions(
         runtime.availableProcessors(),
         MIN_HISTORY_BLOCKS,
         KEPT_BODIES,
+        0,
         3072,
         1 << 20,
         true);
@@ -61,43 +64,120 @@ public record StoreOptions(
 
   public StoreOptions withCacheBytes(long bytes) {
     return new StoreOptions(
-        bytes, directReads, threads, historyBlocks, keptBodies, rowBytes, fileBytes, synced);
+        bytes,
+        directReads,
+        threads,
+        historyBlocks,
+        keptBodies,
+        historyBytes,
+        rowBytes,
+        fileBytes,
+        synced);
   }
 
   public StoreOptions withDirectReads(boolean direct) {
     return new StoreOptions(
-        cacheBytes, direct, threads, historyBlocks, keptBodies, rowBytes, fileBytes, synced);
+        cacheBytes,
+        direct,
+        threads,
+        historyBlocks,
+        keptBodies,
+        historyBytes,
+        rowBytes,
+        fileBytes,
+        synced);
   }
 
   public StoreOptions withThreads(int count) {
     return new StoreOptions(
-        cacheBytes, directReads, count, historyBlocks, keptBodies, rowBytes, fileBytes, synced);
+        cacheBytes,
+        directReads,
+        count,
+        historyBlocks,
+        keptBodies,
+        historyBytes,
+        rowBytes,
+        fileBytes,
+        synced);
   }
 
   public StoreOptions withHistoryBlocks(long blocks) {
     return new StoreOptions(
-        cacheBytes, directReads, threads, blocks, keptBodies, rowBytes, fileBytes, synced);
+        cacheBytes,
+        directReads,
+        threads,
+        blocks,
+        keptBodies,
+        historyBytes,
+        rowBytes,
+        fileBytes,
+        synced);
   }
 
   public StoreOptions withKeptBodies(long blocks) {
     return new StoreOptions(
-        cacheBytes, directReads, threads, historyBlocks, blocks, rowBytes, fileBytes, synced);
+        cacheBytes,
+        directReads,
+        threads,
+        historyBlocks,
+        blocks,
+        historyBytes,
+        rowBytes,
+        fileBytes,
+        synced);
+  }
+
+  public StoreOptions withHistoryBytes(long bytes) {
+    return new StoreOptions(
+        cacheBytes,
+        directReads,
+        threads,
+        historyBlocks,
+        keptBodies,
+        bytes,
+        rowBytes,
+        fileBytes,
+        synced);
   }
 
   public StoreOptions withRowBytes(int bytes) {
     return new StoreOptions(
-        cacheBytes, directReads, threads, historyBlocks, keptBodies, bytes, fileBytes, synced);
+        cacheBytes,
+        directReads,
+        threads,
+        historyBlocks,
+        keptBodies,
+        historyBytes,
+        bytes,
+        fileBytes,
+        synced);
   }
 
   public StoreOptions withFileBytes(int bytes) {
     return new StoreOptions(
-        cacheBytes, directReads, threads, historyBlocks, keptBodies, rowBytes, bytes, synced);
+        cacheBytes,
+        directReads,
+        threads,
+        historyBlocks,
+        keptBodies,
+        historyBytes,
+        rowBytes,
+        bytes,
+        synced);
   }
 
   /** For tools whose data need not outlive a power cut. */
   public StoreOptions unsynced() {
     return new StoreOptions(
-        cacheBytes, directReads, threads, historyBlocks, keptBodies, rowBytes, fileBytes, false);
+        cacheBytes,
+        directReads,
+        threads,
+        historyBlocks,
+        keptBodies,
+        historyBytes,
+        rowBytes,
+        fileBytes,
+        false);
   }
 
   /** Buffers follow the cache, so that one setting scales the whole store. */

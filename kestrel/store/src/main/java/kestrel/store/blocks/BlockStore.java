@@ -36,6 +36,9 @@ public final class BlockStore {
   /** F11: a peer that is far behind can finalize, and so prune, once in this many blocks. */
   public static final int JUSTIFIED_SPAN = 128;
 
+  /** A header, its index, and its share of the justifications of a set of 600. */
+  private static final int BYTES_BESIDE_BODY = 1024;
+
   private static final char BODY = 'b';
   private static final char CHANGE_BY_NUMBER = 'c';
   private static final char FINALIZED = 'f';
@@ -134,6 +137,17 @@ public final class BlockStore {
   public long oldest() {
     long joinedAt = joinedAt();
     return Math.max(forgottenBelow, joinedAt == 0 ? 0 : joinedAt + 1);
+  }
+
+  /** About how much disk a kept block takes, on average. */
+  long bytesPerBlock() {
+    long from = oldest();
+    long until = finalized().number() + 1;
+    long bodies =
+        from < until
+            ? database.bytesIn(BULK, DatabaseKeys.of(BODY, from), DatabaseKeys.of(BODY, until))
+            : 0;
+    return BYTES_BESIDE_BODY + bodies / Math.max(1, until - from);
   }
 
   long forgottenBelow() {

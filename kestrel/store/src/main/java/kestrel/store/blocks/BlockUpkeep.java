@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import kestrel.crypto.Hash;
 import kestrel.protocol.stake.StakeRules;
+import kestrel.store.api.StoreOptions;
 import kestrel.store.api.TransactionSearch;
 import kestrel.store.disk.RocksDatabase;
 import kestrel.store.disk.WriteBehind;
@@ -35,16 +36,19 @@ public final class BlockUpkeep implements AutoCloseable {
   private final TransactionIndex index;
   private final States states;
   private final long keptBodies;
+  private final long historyBytes;
   private final WriteBehind thread = new WriteBehind("block-upkeep", 1, 2);
   private final AtomicBoolean scheduled = new AtomicBoolean();
   private volatile LongSupplier oldestNeeded = () -> Long.MAX_VALUE;
   private volatile boolean closing;
 
-  public BlockUpkeep(RocksDatabase database, BlockStore blocks, States states, long keptBodies) {
+  public BlockUpkeep(
+      RocksDatabase database, BlockStore blocks, States states, StoreOptions options) {
     this.blocks = blocks;
-    this.index = new TransactionIndex(database, blocks, keptBodies);
+    this.index = new TransactionIndex(database, blocks, options.keptBodies());
     this.states = states;
-    this.keptBodies = keptBodies;
+    this.keptBodies = options.keptBodies();
+    this.historyBytes = options.historyBytes();
   }
 
   public void spareFrom(LongSupplier number) {
@@ -98,7 +102,8 @@ public final class BlockUpkeep implements AutoCloseable {
   }
 
   private long keptFrom(long oldestState) {
-    long wanted = Math.min(blocks.finalized().number() - keptBodies, oldestNeeded.getAsLong());
+    long kept = Math.max(keptBodies, historyBytes / blocks.bytesPerBlock());
+    long wanted = Math.min(blocks.finalized().number() - kept, oldestNeeded.getAsLong());
     long number = Math.clamp(wanted, 0, oldestState);
     return number - number % JUSTIFIED_SPAN;
   }

@@ -23,10 +23,12 @@ import kestrel.trie.KeyValue;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WALRecoveryMode;
@@ -238,6 +240,20 @@ public final class RocksDatabase implements AutoCloseable {
       batch.delete(records, DatabaseKeys.of(SERIAL, lastWrite));
     }
     batch.put(records, DatabaseKeys.of(SERIAL, lastWrite + 1), new byte[0]);
+  }
+
+  /** About how much of the files lies in a range. What is still in memory does not count. */
+  public long bytesIn(Table table, byte[] from, byte[] until) {
+    return call(() -> {
+      try (Slice start = new Slice(from);
+          Slice limit = new Slice(until)) {
+        return rocks
+            .getApproximateSizes(
+                handle(table),
+                List.of(new Range(start, limit)),
+                SizeApproximationFlag.INCLUDE_FILES)[0];
+      }
+    });
   }
 
   /** Frees at once the files that lie wholly in a range, which must already be durably deleted. */

@@ -1,0 +1,13 @@
+# `bad-ghost-outlasts-the-patch`: a stall that patching does not end
+
+**How it showed.** A faulty client and one more key prevoted an invalid block, and that key stopped before its precommit. The client was patched and restarted, and finality stayed where it was. The guide said that it would return, and `status` blamed "different forks".
+
+**Cause.** The block is the round's ghost, and a key precommits only a valid one (F9, rule 13). So the round can never be completed.
+
+**No rule can end it.** Once more than f members have precommitted the block, a node cannot know that the rest have not. The block may then be final somewhere, and voting past it could finalize two chains.
+
+**What changed.** `kestrel status` names the stall when the round's ghost, or the last round's estimate, is rejected, and gives the way out, which is `history skip`. `tessera_finality` has it as `restsOnRejected`. The guide lists it. The stall itself still needs operators.
+
+**Cost.** None.
+
+**Test.** `LongStallTest.aRoundRestsOnARejectedBlockOnceAQuorumHasPrevotedIt`.
