@@ -22,6 +22,7 @@ import kestrel.protocol.vote.VoteKind;
  *
  * @param signing false once a write has failed (S3), or the node has diverged
  * @param tallies the prevotes and precommits of round r
+ * @param restsOnRejected whether that round's ghost, or the last one's estimate, is rejected
  * @param tips the live blocks that have no child, best first
  * @param beating the members whose heartbeats are current, which is rare outside a stall (S7)
  * @param slot the current one, which is negative before genesis

@@ -32,6 +32,12 @@ class ConfigTest {
   }
 
   @Test
+  void oldBlocksAreKeptUnlessTheOperatorHasSaidHowMany() throws IOException {
+    assertThat(read("", Map.of()).storeOptions().historyBytes()).isEqualTo(20L << 30);
+    assertThat(read("storage.kept_bodies = 5000", Map.of()).storeOptions().historyBytes()).isZero();
+  }
+
+  @Test
   void rpcTakesListsAndLimits() throws IOException {
     Config.Rpc rpc = read("[rpc]\norigins = ['*']\nhosts = ['a']\nanswer_kib = 2", Map.of()).rpc();
     assertThat(rpc.access().origins()).containsExactly("*");
@@ -48,6 +54,7 @@ class ConfigTest {
     refuses("[network]\nboot_nodes = [\"somewhere\"]", "network.boot_nodes must be \"host:port\"");
     refuses("[storage]\nkept_blocks = 5", "storage.kept_blocks must be a whole number from 256");
     refuses("test.clock_skips = true", "test is not a setting");
+    refuses("checkpoint = '7:0x12:9'", "checkpoint must be as kestrel checkpoint prints it");
     refuses("= 1", "line 3");
   }
 
