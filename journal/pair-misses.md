@@ -1,6 +1,8 @@
 # `pair-misses`: false alarms of two sound nodes
 
 Two of the misses in the known issues' "Pairs" are mended. The others there are still open, and were not worked on.
+One of those, in which a partner's heartbeat hides a twin's answer, now has a test that is expected to fail: `TwinsTest.aPairListensOnWhenThePartnerBeatsForALaterSlot`.
+It takes a round trip of over T between the twins. The cure is to listen for 2T from the partner's heartbeat too, in both clients.
 
 **How they showed.** With no bug in either client, the signer said that one had a bug, for 16 slots.
 Once in the simulator, where a deaf node's draft lost its slot. And once on real processes with a backlog of payments (`false-pair-alarm`), where a backup author's block overtook a draft.

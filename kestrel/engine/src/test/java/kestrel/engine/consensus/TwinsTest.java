@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import kestrel.crypto.Key;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
@@ -117,6 +118,27 @@ class TwinsTest {
     story.nextBlock();
 
     assertThat(story.node.status().keys().getFirst().contested()).isTrue();
+    assertThat(story.toSigner(Wish.class)).allMatch(Wish::isKeyless);
+  }
+
+  /** The partner's heartbeat hides the twin's first answer (S7.2), and the second takes 2T. */
+  @Test
+  @KnownBug("pair-misses")
+  void aPairListensOnWhenThePartnerBeatsForALaterSlot() {
+    Story story = new Story(4);
+    story.restartBehindSigner(0);
+    for (int block = 0; block < 4; block++) {
+      story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    }
+    story.nextBlock();
+    story.at(Story.PARAMS.slotStartMillis(story.node.clock().slot() + 1) - Story.T);
+    story.connectToSigner(0);
+    story.effects.clear();
+
+    story.at(story.now + Story.T);
+    story.beat(0);
+    story.at(story.now + Story.T);
+
     assertThat(story.toSigner(Wish.class)).allMatch(Wish::isKeyless);
   }
 
