@@ -5,6 +5,7 @@ import assert from "node:assert/strict";
 import { cpSync, rmSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { CLIENTS, type Hex } from "../../clients/repository.js";
+import { PRECOMMIT } from "../../promises/common/headers.js";
 import { listen, type Listener } from "../../promises/common/listener.js";
 import { getOrAdd } from "../../promises/common/maps.js";
 import type { Case } from "../harness/case.js";
@@ -25,6 +26,7 @@ export const unseenRollback: Case = {
     let conflict: string | undefined;
     const listener: Listener = {
       onVote({ set, round, kind, target }) {
+        if (kind > PRECOMMIT) return;
         const place = `set ${set}, round ${round}, kind ${kind}`;
         if (getOrAdd(targets, place, () => target) !== target) conflict ??= place;
       },

@@ -176,6 +176,13 @@ function otherLies(runs: Runs): Lie[] {
   const withLog = (change: (log: any) => object) => (history: any) => ({
     logs: history.logs.map((log: any) => ({ ...log, ...change(log) })),
   });
+  const hasNoRival = (line: Line) => {
+    const submissions = runs.linesOf("submit");
+    const { sender, nonce, lastBlock } = submissions.find(({ hash }) => hash === line.hash)!;
+    const ofNonce = submissions.filter((it) => it.sender === sender && it.nonce === nonce);
+    return !lastBlock && ofNonce.length === 1;
+  };
+  const asPass = (vote: any) => ({ ...vote, kind: vote.kind < 2 ? vote.kind + 3 : vote.kind });
   const forOtherTarget = (vote: any) => ({ ...vote, hash: flipped(vote.hash) });
   return [
     {
@@ -183,6 +190,12 @@ function otherLies(runs: Runs): Lie[] {
       name: "a second target in a signing history",
       fits: isLogWithVotes,
       tell: alsoSaying(withLog(({ votes }) => ({ votes: votes.map(forOtherTarget) }))),
+    },
+    {
+      promise: 10,
+      name: "a pass beside a vote, from a key that was not restored",
+      fits: isLogWithVotes,
+      tell: alsoSaying(withLog(({ votes }) => ({ votes: votes.map(asPass) }))),
     },
     {
       promise: 11,
@@ -223,7 +236,7 @@ function otherLies(runs: Runs): Lie[] {
     {
       promise: 59,
       name: "outbid, for a transaction that the node keeps",
-      fits: ({ type, error }) => type === "resend" && !error,
+      fits: (line) => line.type === "resend" && !line.error && hasNoRival(line),
       tell: (line) => [{ ...line, error: { code: Code.Outbid } }],
     },
   ];

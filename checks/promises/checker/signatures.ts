@@ -1,7 +1,8 @@
 import { isSigned } from "../../history/crypto.js";
 import { Cursor, type Hex, unhex } from "../../history/scale.js";
 import { isBarredByLog, isInLog, progressOf } from "../common/answers.js";
-import { PRECOMMIT, readHeader, type Vote, voteMessage } from "../common/headers.js";
+import { choiceOf, isPass, placeOf, PRECOMMIT, readHeader } from "../common/headers.js";
+import { type Signed, voteMessage } from "../common/headers.js";
 import { append, getOrAdd } from "../common/maps.js";
 import type { Line } from "../common/record.js";
 import type { Block } from "./blocks.js";
@@ -14,16 +15,11 @@ const AUDITED_MILLIS = 60_000;
 /** What is heard this soon after a start may have been signed before it. */
 const IN_FLIGHT_MILLIS = 500;
 
-/** A seal, which has a slot, or else a vote. */
-export interface Heard extends Partial<Vote> {
-  target: Hex;
-  slot?: number;
-  time: number;
-}
+type Heard = Signed & { time: number };
 
 /** Every seal and vote of a record. It judges P3, P6, P9 to P12, P14 and P45. */
 export class Signatures {
-  private readonly firstInPlace = new Map<string, { target: Hex; time: number }>();
+  private readonly inPlace = new Map<string, Heard[]>();
   private readonly heard = new Map<Hex, Heard[]>();
 
   constructor(private readonly evidence: Evidence) {}
@@ -47,28 +43,28 @@ export class Signatures {
   }
 
   /** Says whether the signature is news. */
-  private enter(promise: number, key: Hex, place: string, target: Hex, time: number): boolean {
+  private enter(key: Hex, signed: Heard): boolean {
     const { runs, verdicts } = this.evidence;
-    const first = this.firstInPlace.get(`${key} ${place}`);
-    if (first?.target === target) return false;
+    const earlier = getOrAdd(this.inPlace, `${key} ${placeOf(signed)}`, () => []);
+    if (earlier.some((it) => choiceOf(it) === choiceOf(signed))) return false;
     const node = runs.nodes.find((it) => it.key === key);
-    const hasLost = (part: RegExp) => runs.hasLost(node?.name, part, first?.time ?? 0, time);
-    const promises = [promise];
+    const hasLost = (part: RegExp, since?: Heard) =>
+      runs.hasLost(node?.name, part, since?.time ?? 0, signed.time);
+    // A key that was restored with its mirror passes where it may have forgotten a vote (spec S8.1).
+    const rival = earlier.find((it) => !(isPass(signed) && hasLost(/old-mirror/, it)));
+    earlier.push(signed);
+
+    const promises = [signed.slot ? 9 : 10];
     if (node?.isPaired) promises.push(45);
-    if (hasLost(/switched/)) promises.push(14);
-    const kind = hasLost(/old-mirror/) ? "signed-twice-with-an-old-mirror" : "signed-twice";
-    const detail = () => `${key} ${place}: ${first!.target} and ${target}`;
-    verdicts.hold(promises, !first, kind, { node: node?.name, time }, detail);
-    if (!first) this.firstInPlace.set(`${key} ${place}`, { target, time });
+    if (hasLost(/switched/, rival)) promises.push(14);
+    const kind = hasLost(/old-mirror/, rival) ? "signed-twice-with-an-old-mirror" : "signed-twice";
+    const detail = () => `${key} ${placeOf(signed)}: ${choiceOf(rival!)} and ${choiceOf(signed)}`;
+    verdicts.hold(promises, !rival, kind, { node: node?.name, time: signed.time }, detail);
     return true;
   }
 
-  private enterVote(key: Hex, { set, round, kind, target }: Vote, time: number): boolean {
-    return this.enter(10, key, `set ${set} round ${round} kind ${kind}`, target, time);
-  }
-
-  private hearVote(key: Hex, vote: Vote, time: number): void {
-    if (this.enterVote(key, vote, time)) append(this.heard, key, { ...vote, time });
+  private hear(key: Hex, signed: Heard): void {
+    if (this.enter(key, signed)) append(this.heard, key, signed);
   }
 
   private checkSeal(block: Block): void {
@@ -76,9 +72,7 @@ export class Signatures {
     const { seal, sealed, slot, hash, seen, members, body } = block;
     if (!seal) return;
     const author = runs.setup.keys.find((key: Hex) => isSigned(key, sealed, seal));
-    if (author && this.enter(9, author, `slot ${slot}`, hash, seen)) {
-      append(this.heard, author, { slot, target: hash, time: seen });
-    }
+    if (author) this.hear(author, { slot, target: hash, time: seen });
     if (!finality.isFinal(block)) return;
     const isWellFormed =
       !!members?.includes(author) &&
@@ -99,7 +93,7 @@ export class Signatures {
       if (!key) continue;
       const isGenuine = isSigned(key, voteMessage(vote), unhex(signature));
       verdicts.hold(10, isGenuine, "relayed-a-forged-vote", line);
-      if (isGenuine) this.hearVote(key, vote, line.time);
+      if (isGenuine) this.hear(key, { ...vote, time: line.time });
     }
   }
 
@@ -138,7 +132,7 @@ export class Signatures {
         isSigned(key, voteMessage(vote), signature);
       if (!counts) continue;
       voters.add(key);
-      this.hearVote(key, vote, time);
+      this.hear(key, { ...vote, time });
     }
     return 3 * voters.size > 2 * target.members.length ? target : undefined;
   }
@@ -147,7 +141,7 @@ export class Signatures {
   private checkLog(log: any, line: Line): void {
     const { runs, verdicts } = this.evidence;
     for (const vote of log.votes) {
-      this.enterVote(log.key, { ...vote, target: vote.hash }, line.time);
+      this.enter(log.key, { ...vote, target: vote.hash, time: line.time });
     }
     if (!log.trusted) return;
     for (const signed of this.heardFrom(log.key)) {

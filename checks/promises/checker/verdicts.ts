@@ -9,9 +9,7 @@ export const WHOLE_RECORD = 0;
  * reported like any other, and change only the exit code.
  */
 const KNOWN_BUGS: Record<string, string> = {
-  "status-shows-lower-block": "status-goes-back",
   "lost-with-its-journal": "one-copy",
-  "dropped-behind-a-gap": "outage-drops-accepted-payments",
   "forgot-with-its-mirror": "unseen-rollback",
   "signed-twice-with-an-old-mirror": "restored-machine",
 };

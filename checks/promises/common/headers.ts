@@ -27,6 +27,26 @@ export interface Vote {
 }
 
 export const PRECOMMIT = 1;
+const PASSED_PREVOTE = 3;
+
+/** A seal, which has a slot, or else a vote. */
+export type Signed = Partial<Vote> & { target: Hex; slot?: number };
+
+export function isPass({ kind = 0 }: Signed): boolean {
+  return kind >= PASSED_PREVOTE;
+}
+
+/** A key may sign one thing in each. A pass takes the place of the vote of its stage (spec E8). */
+export function placeOf(signed: Signed): string {
+  const { slot, set, round, kind } = signed;
+  if (slot) return `slot ${slot}`;
+  return `set ${set}, round ${round}, stage ${isPass(signed) ? kind! - PASSED_PREVOTE : kind}`;
+}
+
+/** Tells apart what was signed in one place. */
+export function choiceOf(signed: Signed): string {
+  return `${isPass(signed) ? "a pass for " : ""}${signed.target}`;
+}
 
 export function readHeader(cursor: Cursor): Header {
   const start = cursor.at;

@@ -7,7 +7,7 @@ import { launcher } from "../../clients/repository.js";
 import { isSigned } from "../../history/crypto.js";
 import { hex, type Hex, unhex } from "../../history/scale.js";
 import { isBarredByLog, isInLog } from "../common/answers.js";
-import { type Header, type Vote, voteMessage } from "../common/headers.js";
+import { choiceOf, type Header, placeOf, type Signed, voteMessage } from "../common/headers.js";
 import { command, Port } from "../common/layout.js";
 import { listen, type Listener } from "../common/listener.js";
 import { append, getOrAdd } from "../common/maps.js";
@@ -19,23 +19,16 @@ import { count, fail, folder, genesis } from "./run.js";
 /** The latest signatures are audited again each time, since a later cut could lose what an earlier one left. */
 const AUDITED_AGAIN = 12;
 
-/** A seal, which has a slot, or else a vote. */
-type Signed = Partial<Vote> & { target: Hex; slot?: number };
-
 const keys: Hex[] = genesis.validators.map(({ key }: { key: Hex }) => key);
 const heard = new Set<Hex>();
-const targets = new Map<string, Hex>();
+const choices = new Map<string, string>();
 const unaudited = new Map<Hex, Signed[]>();
 export const signerAudits: Promise<void>[] = [];
 
-function placeOf({ slot, set, round, kind }: Signed): string {
-  return slot ? `slot ${slot}` : `set ${set}, round ${round}, kind ${kind}`;
-}
-
 function enter(key: Hex, signed: Signed): void {
-  const first = getOrAdd(targets, `${key} ${placeOf(signed)}`, () => signed.target);
-  if (first === signed.target) return;
-  fail("signed twice", holderOf(key).name, `${placeOf(signed)}: ${first} and ${signed.target}`);
+  const first = getOrAdd(choices, `${key} ${placeOf(signed)}`, () => choiceOf(signed));
+  if (first === choiceOf(signed)) return;
+  fail("signed twice", holderOf(key).name, `${placeOf(signed)}: ${first} and ${choiceOf(signed)}`);
 }
 
 function hear(signed: Signed, message: Buffer, signature: Hex, likelyKey = keys[0]): void {
