@@ -8,21 +8,27 @@ import { Code } from "../../promises/common/answers.js";
 import type { Case } from "../harness/case.js";
 import { Site } from "../harness/site.js";
 
-const SQUATTERS = 340;
+/** About 300 are enough, unless a busy machine lets blocks empty their accounts too soon. */
+const SQUATTERS = 1000;
 const AT_A_TIME = 4;
 const HOSTS_IN_A_BLOCK = 128;
 const [SMALLEST, LARGEST] = [8, 4 * MAX_VALUE_BYTES];
 /** So that no sender holds so much of the pool that it is refused for that. */
 const MOST_FROM_A_SENDER = 4 * LARGEST;
 const HONEST_BYTES = 600;
+/** A node lets them go after 64 blocks (spec R5), so all must be sent within that many slots. */
+const SLOT_MILLIS = 2000;
 
 export const tableSquat: Case = {
   bug: "table-squat",
   title: "transactions that never pay leave room for an honest one",
   clients: ["kestrel"],
   async play(client) {
-    const site = await Site.open({ accounts: 1 + SQUATTERS });
-    const [honest, ...squatters] = site.payers;
+    const site = await Site.open({
+      accounts: SQUATTERS + SQUATTERS / AT_A_TIME,
+      slotMillis: SLOT_MILLIS,
+    });
+    const [squatters, wallets] = [site.payers.slice(0, SQUATTERS), site.payers.slice(SQUATTERS)];
     const node = site.add(client, { keys: site.keys }).start();
     await node.reach(3);
 
@@ -30,7 +36,7 @@ export const tableSquat: Case = {
       const from = site.strangerAt(Math.floor(index / HOSTS_IN_A_BLOCK), index % HOSTS_IN_A_BLOCK);
       const submit = (nonce: number, action: Buffer) =>
         node.submit(sender.transaction(site.genesis, nonce, action), from);
-      await submit(0, call.transferAll(honest.id));
+      await submit(0, call.transferAll(wallets[0].id));
       let [nonce, size, held] = [1, LARGEST, 0];
       while (size >= SMALLEST && held < MOST_FROM_A_SENDER) {
         const refusal = await submit(nonce, bulkyCall(size));
@@ -39,16 +45,18 @@ export const tableSquat: Case = {
         else [nonce, held] = [nonce + 1, held + size];
       }
     };
-    for (let first = 0; first < SQUATTERS; first += AT_A_TIME) {
+    for (const [turn, wallet] of wallets.entries()) {
+      const first = turn * AT_A_TIME;
       const batch = squatters.slice(first, first + AT_A_TIME);
       await Promise.all(batch.map((sender, at) => squat(sender, first + at)));
       await sleep(300);
-    }
 
-    const put = honest.transaction(site.genesis, 0, bulkyCall(HONEST_BYTES));
-    const refusal = await node.submit(put, site.strangerAt(99));
-    assert.ok(refusal?.code !== Code.NoRoom, `a put of ${HONEST_BYTES} bytes found no room`);
-    if (refusal) throw new Error(refusal.message);
+      const put = wallet.transaction(site.genesis, 0, bulkyCall(HONEST_BYTES));
+      const refusal = await node.submit(put, site.strangerAt(99, turn));
+      const words = `after ${first} addresses, a put of ${HONEST_BYTES} bytes got`;
+      assert.ok(refusal?.code !== Code.NoRoom, `${words} ${JSON.stringify(refusal)}`);
+      if (refusal) throw new Error(refusal.message);
+    }
   },
 };
 

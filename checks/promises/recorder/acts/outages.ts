@@ -116,6 +116,17 @@ export const OUTAGES: Record<string, Act> = {
     }, 46)();
   },
 
+  // The whole pair restarts, and one node has neither a chain nor peers. Then finality needs the pair.
+  "pair-restarts-with-a-laggard": async () => {
+    const laggard = plan.pick(pair);
+    cut(apart([laggard]));
+    await bounce([signer, ...pair], () => laggard.empty("chain"));
+    await faults.answering(pair);
+    await stop(oneOfEach());
+    await withQuorum(() => slots(35), 46)();
+    heal();
+  },
+
   "signer-faults": withQuorum(async () => {
     await faults.backUp([signer]);
     await pause([signer], 6 * SLOT_MILLIS);
