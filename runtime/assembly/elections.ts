@@ -15,10 +15,12 @@ export class Election {
   private allowance: u32;
   /** How many of the seats are doubtful. */
   private doubtful: u32;
+  private placesTaken: u32;
 
   constructor(
     private seats: Seats,
     private roll: RollCall,
+    private queue: Queue,
   ) {
     this.allowance = min((seats.count + 7) / 8, MOST_CHANGES);
     for (let index: u32 = 0; index < seats.count; index++) {
@@ -26,22 +28,28 @@ export class Election {
     }
   }
 
-  hold(queue: Queue, events: Events): void {
+  hold(events: Events): void {
     // After a stall every key looks silent, and the first quorum to answer would evict the rest.
     if (get(Keys.stalled()) == ABSENT) this.evict(events);
     else clear(Keys.stalled());
     this.retire();
-    this.admit(queue);
+    this.admit();
     this.rotate();
     set(Keys.elected(), this.seats.encode());
   }
 
-  /** The set has a quorum present, so this never empties it. */
+  /**
+   * Only for a candidate. A smaller set bears fewer faulty members, and a silent key may be an honest
+   * one that they have cut off.
+   */
   private evict(events: Events): void {
     let evicted: u32 = 0;
     for (let index: u32 = 0; index < this.seats.count && evicted < this.allowance;) {
       if (this.roll.isSilent(this.seats.at(index).key)) {
+        const candidate = this.nextCandidate();
+        if (!candidate) break;
         this.remove(index);
+        this.seatNewcomer(candidate);
         evicted++;
       } else index++;
     }
@@ -65,24 +73,35 @@ export class Election {
   }
 
   /** So few that the set keeps its quorum if every key that is new, or in doubt, falls silent. */
-  private admit(queue: Queue): void {
+  private admit(): void {
     const spare = i32(max(1, tolerated(this.seats.count))) - i32(this.doubtful);
     const most = capacity();
-    let left = min(i32(this.allowance), spare);
-    for (let index: u32 = 0; index < queue.count && left > 0; index++) {
-      const candidate = new Staker(queue.accountAt(index));
-      const key = new VotingKey(candidate.key);
-      // An offender keeps its place in the queue, but not its key.
-      if (!this.roll.isPresent(key)) continue;
+    for (let left = min(i32(this.allowance), spare); left > 0; left--) {
+      const candidate = this.nextCandidate();
+      if (!candidate) return;
       if (this.seats.count >= most) {
         const poorest = this.poorest();
         if (!candidate.stake.exceeds(this.seats.at(poorest).owner.stake)) return;
         this.remove(poorest);
       }
-      key.since = this.roll.election;
-      this.seat(key, candidate);
-      left--;
+      this.seatNewcomer(candidate);
     }
+  }
+
+  private nextCandidate(): Staker | null {
+    while (this.placesTaken < this.queue.count) {
+      const candidate = new Staker(this.queue.accountAt(this.placesTaken++));
+      // An offender keeps its place in the queue, but not its key.
+      if (this.roll.isPresent(new VotingKey(candidate.key))) return candidate;
+    }
+    return null;
+  }
+
+  private seatNewcomer(candidate: Staker): void {
+    const key = new VotingKey(candidate.key);
+    key.since = this.roll.election;
+    this.seat(key, candidate);
+    this.doubtful++;
   }
 
   private poorest(): u32 {

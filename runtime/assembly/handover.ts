@@ -44,11 +44,11 @@ export function closeEpoch(number: u32, slot: u64, rules: Rules, events: Events)
     events.emit(Event.NewValidators).u32(winner.count);
   }
 
-  new Election(winner, roll).hold(queue, events);
+  new Election(winner, roll, queue).hold(events);
   return isNew ? incoming : ABSENT;
 }
 
-/** A smaller set tolerates fewer faults, so an eviction is dropped if its member has come back. */
+/** A larger set tolerates more faults, so an evicted member that has come back takes a spare seat. */
 function keepReturned(serving: Seats, elected: Seats, roll: RollCall): void {
   const most = capacity();
   for (let index: u32 = 0; index < serving.count && elected.count < most; index++) {

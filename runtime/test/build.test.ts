@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "127ef54f4d4769b46946852ca9d28c44068cf2255e09590433ee05e9f8f7429f",
-  "088c1f7074f8582a87a8955c792e6088ac8c246cd4af5ba17a5ed0cc3e6ecd04",
+  "5661efd8a85122daf18fb2f2891d3d003391910c767b221c8de854b72f629b74",
+  "a3ad4ab8c4d486660cd6d878b41838634eb6389b7c23ab1bc65469c8b1d81b8e",
 ];
 
 test("the build gives the same bytes on every machine", () => {

@@ -62,30 +62,55 @@ test("the last member cannot leave", () => {
   assert.deepEqual(network.elected, network.announced);
 });
 
-test("a silent member is evicted, and comes back when its node does", () => {
+test("a silent member gives its seat to a candidate, and comes back when its node does", () => {
   const network = new Network(7);
   const sleeper = network.members[2];
   network.stop(sleeper);
+  const heir = network.candidate("poorer than any member", STAKE / 2n);
   network.epochs(4);
   assert.deepEqual(network.news(), []);
   network.epochs();
   assert.deepEqual(network.news(), ["Evicted 1"]);
   assert.ok(network.serves(sleeper.voter));
   network.epochs();
-  assert.deepEqual(network.news(), ["NewValidators 6"]);
-  assert.ok(!network.serves(sleeper.voter));
+  assert.deepEqual(network.news(), ["NewValidators 7"]);
+  assert.ok(!network.serves(sleeper.voter) && network.serves(heir.voter));
   network.start(sleeper);
   network.epochs(2);
   assert.ok(network.serves(sleeper.voter));
 });
 
+test("cutting members off never shrinks the set, so they can stand in for the next to fail", () => {
+  const network = new Network(10);
+  const [first, second] = [network.members.slice(0, 3), network.members.slice(3, 6)];
+  network.stop(...first);
+  network.epochs(10);
+  assert.equal(network.announced.length, 10);
+  network.start(...first);
+  network.stop(...second);
+  network.epochs();
+  assert.equal(network.read("staking.stalled"), undefined);
+});
+
+test("f silent members do not block their own replacement, which adds no doubtful seat", () => {
+  const network = new Network(10, 20);
+  const silent = network.members.slice(0, 3);
+  network.stop(...silent);
+  const heirs = [4n, 3n, 2n].map((times) => network.candidate(`${times}`, times * STAKE));
+  network.epochs(5);
+  const elected = (operators: Operator[]) => operators.map((one) => network.isElected(one));
+  assert.deepEqual(elected(silent), [false, false, true]);
+  assert.deepEqual(elected(heirs), [true, true, false]);
+});
+
 test("no kind of change makes another wait", () => {
-  const network = new Network(16, 20);
+  const network = new Network(16, 20, 2 * EPOCH);
   const group = (first: number) => network.members.slice(first, first + 3);
   const [silent, retiring, rotating] = [group(0), group(3), group(6)];
   network.stop(...silent);
   network.epochs(4);
   network.stepDown(...retiring);
+  silent.forEach(({ name }) => network.candidate(`${name}'s heir`));
   rotating.forEach((operator) => network.rotate(operator));
   network.epochs();
   assert.deepEqual(network.news(), ["Evicted 2"]);
@@ -148,6 +173,7 @@ test("a running member may not retire if that would cost the quorum, but a stopp
 test("the first quorum to answer after a stall cannot evict the others, but the second can", () => {
   const network = new Network(7);
   network.stop(...network.members);
+  network.candidate("heir", STAKE / 2n);
   network.epochs(5);
   assert.deepEqual(network.state.get(network.key("staking.stalled")), new Uint8Array());
   network.start(...network.members.slice(0, 5));

@@ -5,13 +5,14 @@ import { blake2AsU8a } from "@polkadot/util-crypto";
 import { author, hashOf } from "./chain.js";
 import { EPOCH, LOCK, Network, Operator, ROLL, SERVING, STAKE } from "./network.js";
 
-/** Three of ten have been silent for five epochs, and the first two have just been evicted. */
+/** Three of ten have been silent for five epochs, and two have just been evicted. Seats are spare. */
 function afterEviction() {
-  const network = new Network(10);
+  const network = new Network(10, 12);
   const [first, second] = [network.members.slice(0, 3), network.members.slice(3, 6)];
   network.stop(...first);
+  ["heir", "other heir"].forEach((name) => network.candidate(name));
   network.epochs(5);
-  assert.equal(network.elected.length, 8);
+  assert.deepEqual(network.news(), ["Evicted 2"]);
   return { network, first, second };
 }
 
@@ -20,7 +21,7 @@ test("evicted members that return in time keep their seats", () => {
   network.start(...first);
   network.stop(...second);
   network.epochs();
-  assert.equal(network.announced.length, 10);
+  assert.equal(network.announced.length, 12);
   assert.deepEqual(network.locksOf(first[0]), [SERVING, SERVING]);
 });
 
@@ -74,10 +75,10 @@ test("a set that does not answer is forgotten, and the locks of its newcomers st
 });
 
 test("a set that answers takes over from one that does not", () => {
-  const { network, second } = afterEviction();
+  const { network, first, second } = afterEviction();
   network.stop(second[0]);
   network.epochs();
-  assert.equal(network.announced.length, 8);
+  assert.ok(!network.serves(first[0].voter));
 });
 
 test("presence must name a block of this chain's roll call, and is free only now and then", () => {
@@ -170,12 +171,13 @@ test("a staker that steps down, or takes another key, gives up its place", () =>
 
 test("an evicted member that returns keeps its seat wherever it stood in the set", () => {
   for (const index of [0, 1, 2, 3]) {
-    const network = new Network(4);
+    const network = new Network(4, 5);
     network.stop(network.members[index]);
+    network.candidate("heir");
     network.epochs(5);
     network.start(network.members[index]);
     network.epochs();
-    assert.equal(network.announced.length, 4);
+    assert.equal(network.announced.length, 5);
   }
 });
 
@@ -306,6 +308,7 @@ test("an owner whose address is all zeros is freed like any other", () => {
   network.write("staking.stakers", { stake: 1, key: voter.id, freeAt: SERVING, seated: true }, id);
   network.write("staking.keys", { owner: id, freeAt: SERVING }, voter.id);
   network.running.delete(voter);
+  network.candidate("heir", STAKE / 2n);
   network.epochs(6);
   assert.ok(!network.serves(voter));
   assert.ok(network.read("staking.stakers", id).seated.isFalse);

@@ -64,6 +64,8 @@ export class Judge {
       one.stands && key === one.key && one.outage[1] < network.number - network.epoch;
     const lost = [...this.seats()].some(([one, key]) => isSound(one, key) && !owners.includes(one));
     assert.ok(set.length === network.seats || !lost || !this.isCalm, "needless loss of a member");
+    const standing = [...this.seats().keys()].filter((one) => one.stands);
+    assert.ok(set.length >= standing.length, "the set has shrunk by more than those who left");
     const locks = set.flatMap((key) => [
       network.read("staking.keys", key).freeAt,
       network.read("staking.stakers", this.world.ownerOf(key).operator.id).freeAt,
@@ -101,11 +103,12 @@ export class Judge {
     const runs = (one: Validator) => one.stands && this.world.isUp(one);
     const isSilent = (one: Validator) =>
       network.number - one.lastUp > SILENT_EPOCHS * network.epoch;
+    const candidates = validators.filter((one) => runs(one) && !seats.has(one));
     const wishes: [Kind, Validator[]][] = [
-      ["admission", validators.filter((one) => runs(one) && !seats.has(one) && winsSeat(one))],
+      ["admission", candidates.filter(winsSeat)],
       ["rotation", members.filter((one) => runs(one) && seats.get(one) !== one.key)],
       ["departure", members.filter((one) => !one.stands && seats.size > 1)],
-      ["eviction", members.filter(isSilent)],
+      ["eviction", candidates.length > 0 ? members.filter(isSilent) : []],
     ];
     return new Map(
       wishes.map(([kind, who]) => [kind, new Map(who.map((one) => [one, seats.get(one)]))]),

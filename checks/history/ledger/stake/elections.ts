@@ -111,18 +111,32 @@ class Election {
   }
 
   run(queue: Hex[]): Hex[] {
-    this.evict();
+    const standing = queue
+      .map((id) => this.stake.staker(id))
+      .filter(({ key }) => key !== NO_KEY && this.roll.isPresent(key));
+    const evicted = this.evict(standing);
     this.retire();
-    this.admit(queue);
+    this.admit(standing.slice(evicted));
     this.rotate();
     return this.list;
   }
 
-  private evict(): void {
+  /** Says how many of the candidates it seated. */
+  private evict(standing: Staker[]): number {
     const { state } = this.stake;
-    if (state.trie.get(Key.Stalled)) return state.set(Key.Stalled, undefined);
-    const evicted = this.removeEach((key) => this.roll.isSilent(key));
-    if (evicted > 0) state.events.emit("Evicted", uint(4, evicted));
+    const { roll, list } = this;
+    if (state.trie.get(Key.Stalled)) {
+      state.set(Key.Stalled, undefined);
+      return 0;
+    }
+    const most = Math.min(this.allowance, standing.length);
+    const evicted = list.filter((key) => roll.isSilent(key)).slice(0, most);
+    evicted.forEach((key, index) => {
+      list.splice(list.indexOf(key), 1);
+      this.seat({ ...roll.record(standing[index].key), since: state.number });
+    });
+    if (evicted.length > 0) state.events.emit("Evicted", uint(4, evicted.length));
+    return evicted.length;
   }
 
   private retire(): void {
@@ -133,13 +147,10 @@ class Election {
     this.removeEach((key) => roll.ownerOf(key).key === NO_KEY && canBeSpared(key));
   }
 
-  private admit(queue: Hex[]): void {
+  private admit(standing: Staker[]): void {
     const { stake, roll, list } = this;
     const room = Math.max(1, faultsAllowed(list.length)) - this.doubtfulAmong(list);
     const allowance = Math.max(0, Math.min(this.allowance, room));
-    const standing = queue
-      .map((id) => stake.staker(id))
-      .filter(({ key }) => key !== NO_KEY && roll.isPresent(key));
     for (const staker of standing.slice(0, allowance)) {
       if (list.length >= capacity(stake)) {
         const stakes = list.map((key) => roll.ownerOf(key).stake);
@@ -163,8 +174,8 @@ class Election {
     }
   }
 
-  /** Goes through the list once, within the allowance, and says how many keys it removed. */
-  private removeEach(mustGo: (key: Hex) => boolean): number {
+  /** Goes through the list once, within the allowance. */
+  private removeEach(mustGo: (key: Hex) => boolean): void {
     const { list } = this;
     let removed = 0;
     for (const key of [...list]) {
@@ -173,7 +184,6 @@ class Election {
       list.splice(list.indexOf(key), 1);
       removed++;
     }
-    return removed;
   }
 
   private seat(key: VotingKey): void {

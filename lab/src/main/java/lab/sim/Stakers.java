@@ -161,11 +161,25 @@ final class Stakers {
       return 0;
     }
     return operators.stream()
+        .filter(each -> !mayLinger(each))
         .filter(each ->
             (deserving.contains(each) && !each.isRestless)
                 ? !set.contains(each.keys.getLast())
                 : deserving.contains(each) != isSeated(each))
         .count();
+  }
+
+  /**
+   * A silent member goes only for a candidate, whose own wait is counted. One that has stepped down
+   * stays while the others would lack a quorum.
+   */
+  private boolean mayLinger(Operator operator) {
+    if (operator.isStanding) {
+      return !mayRun(operator);
+    }
+    long silent =
+        operators.stream().filter(each -> isSeated(each) && !each.machine.role.mustVote()).count();
+    return silent > (set.size() - 2) / 3;
   }
 
   /** A twin or a dissenter may or may not answer, and is right to keep its seat while it does. */
