@@ -24,8 +24,12 @@ export function header(
   return u8aConcat(start, compactToU8a(items.length + 1), ...items, item(5, "TSRA", seal));
 }
 
-export function vote(by: Person, target: Uint8Array, { kind = 0, round = 3, shown = target } = {}) {
-  const ballot = u8aConcat([kind], blake2AsU8a(target), u32(4), u64(round), u64(77));
+export function vote(
+  by: Person,
+  target: Uint8Array,
+  { kind = 0, round = 3, set = 77, shown = target } = {},
+) {
+  const ballot = u8aConcat([kind], blake2AsU8a(target), u32(4), u64(round), u64(set));
   return u8aConcat(ballot, by.id, by.signature(ballot), compactAddLength(shown));
 }
 

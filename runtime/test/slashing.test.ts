@@ -68,6 +68,7 @@ test("nothing that an honest key signs, here or on another chain, is evidence", 
     "a seal that names no chain": seals(voter, a, header(voter, "b", { chain: null })),
     "one vote twice": votes(vote(voter, a), vote(voter, a)),
     "two rounds": votes(vote(voter, a), vote(voter, b, { round: 4 })),
+    "two sets": votes(vote(voter, a), vote(voter, b, { set: 78 })),
     "two kinds": votes(vote(voter, a), vote(voter, b, { kind: 1 })),
     proposals: votes(vote(voter, a, { kind: 2 }), vote(voter, b, { kind: 2 })),
     "two keys": votes(vote(voter, a), vote(other, b)),
@@ -280,3 +281,14 @@ test("an offender that is elected, and has yet to serve, keeps its incident open
   assert.ok(!network.serves(voter));
   assert.equal(network.read("staking.lastIncident").toNumber(), 1);
 });
+
+test(
+  "two prevotes of one round are evidence though one names a block that nobody has",
+  { todo: "known bug offence-without-evidence" },
+  () => {
+    const network = new Network(4);
+    const { voter } = network.members[0];
+    const madeUp = vote(voter, header(voter, "b"), { shown: new Uint8Array() });
+    assert.equal(network.refusal(votes(vote(voter, header(voter, "a")), madeUp)), undefined);
+  },
+);

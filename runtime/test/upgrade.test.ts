@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { stringToHex, u8aToHex } from "@polkadot/util";
 import { blake2AsU8a } from "@polkadot/util-crypto";
-import { alice, author, bob, carol, Chain, CODE, MIN } from "./chain.js";
+import { alice, author, bob, carol, Chain, CODE, MIN, u32 } from "./chain.js";
 import { program } from "./host.js";
 
 /** Alice alone is the council, which only a genesis can arrange. */
@@ -124,3 +124,20 @@ test("carrying a proposal clears the members' approvals, and nothing else", () =
   const approvals = [alice, bob, carol].map(({ id }) => chain.key("upgrade.approvals", id));
   assert.deepEqual(cleared, approvals);
 });
+
+test(
+  "an upgrade does not raise what a signature has agreed to pay",
+  { todo: "known bug upgrade-breaks-fee-bound" },
+  () => {
+    const { chain, schedule } = story();
+    chain.send(alice, schedule(2, 3));
+    const era = { current: chain.number, period: 64 };
+    const payment = chain.sign(bob, chain.tx.balances.transferKeepAlive(alice.id, MIN), { era });
+    const quote = chain.query("TransactionPaymentApi_query_info", payment, u32(payment.length));
+    chain.block();
+    chain.block();
+    const before = chain.free(bob)!;
+    chain.block([payment]);
+    assert.equal(before - chain.free(bob)! - MIN, quote.partialFee.toBigInt());
+  },
+);
