@@ -58,9 +58,6 @@ final class SimulatedNode {
   final boolean wasLaunched;
   boolean hasOnlyKnownRightTime = true;
 
-  /** When F last moved, or the process started. */
-  long finalizedMillis;
-
   private final World world;
   private final Signer signer;
   private final HighSlotFile highSlot;
@@ -89,7 +86,6 @@ final class SimulatedNode {
     this.world = world;
     this.machine = machine;
     this.identity = machine.identity;
-    this.finalizedMillis = world.agenda.now();
     this.clockErrorMillis =
         world.scenario.has(Fault.CLOCK_SKEW)
             ? MAX_CLOCK_ERROR_MILLIS * world.dice.between(-2, 2) / 2
@@ -387,7 +383,6 @@ final class SimulatedNode {
         after(workMillis(), () -> save(persist));
       }
       case Effect.Finalize finalize -> {
-        finalizedMillis = world.agenda.now();
         write(() -> finalizeBy(finalize), new Event.Finalized());
       }
       case Effect.Sign(List<SigningRequest> orders) -> {

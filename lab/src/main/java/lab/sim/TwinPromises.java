@@ -20,7 +20,7 @@ import kestrel.protocol.block.Challenge;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.pair.Wish;
 import kestrel.protocol.signing.SigningRequest;
-import kestrel.protocol.vote.Checkpoint;
+import kestrel.protocol.vote.Beat;
 import kestrel.signer.Signer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +34,6 @@ final class TwinPromises {
 
   /** The most by which two right clocks differ. A heartbeat of another time is not relayed. */
   private static final long CLOCK_ERROR_MILLIS = 1000;
-
-  private static final int STALL_SLOTS = 3;
 
   private static final byte[] BEAT = "tessera/beat".getBytes(US_ASCII);
 
@@ -73,9 +71,9 @@ final class TwinPromises {
         continue;
       }
       if (order instanceof SigningRequest.Seal || order instanceof SigningRequest.Cast) {
-        signsFirst(process, order instanceof SigningRequest.Seal && isInStallOrBehind(process));
-      } else if (order instanceof SigningRequest.SignBeat(Key key, _)
-          && !process.engine.consensus().needsEcho()) {
+        signsFirst(process, order instanceof SigningRequest.Seal && cannotAsk(process));
+      } else if (order instanceof SigningRequest.SignBeat(Key key, Beat beat)
+          && (!process.engine.consensus().needsEcho() || isAtLaunch(process, beat))) {
         listen(process, key);
       }
     }
@@ -91,7 +89,7 @@ final class TwinPromises {
       return;
     }
     if (message instanceof Wish wish && !wish.isKeyless()) {
-      signsFirst(process, wish instanceof Wish.ToSeal && isInStallOrBehind(process));
+      signsFirst(process, wish instanceof Wish.ToSeal && cannotAsk(process));
     } else if (message instanceof SignerMessage.Sign(_, Key key, byte[] statement)
         && Arrays.equals(statement, 0, BEAT.length, BEAT, 0, BEAT.length)
         && !process.engine.consensus().needsEcho()) {
@@ -102,6 +100,7 @@ final class TwinPromises {
   private void signsFirst(SimulatedNode process, boolean needNotHaveListened) {
     Key key = requireNonNull(keyOf(process));
     if (needNotHaveListened) {
+      world.count("twins that sealed before they were members");
       world.promises.excuse(key);
     }
     Twin own = twinOf(process);
@@ -110,7 +109,7 @@ final class TwinPromises {
       if (!twin.holder.equals(own.holder) && Objects.equals(key, keyOf(other))) {
         List<SimulatedNode> nodes = withPartner(other);
         boolean hasGivenUp = nodes.stream().allMatch(TwinPromises::hasGivenUp);
-        Set<Listener> earshot = earshotOf(process, key);
+        Set<Listener> earshot = earshotOf(process);
         boolean couldHear =
             nodes.stream()
                 .filter(node -> hasGivenUp || !hasGivenUp(node))
@@ -148,12 +147,9 @@ final class TwinPromises {
   }
 
   /** One that has not listened at all is judged by the time in which it should have (S6.2). */
-  private Set<Listener> earshotOf(SimulatedNode process, Key key) {
+  private Set<Listener> earshotOf(SimulatedNode process) {
     if (inEarshot.get(listenerOf(process)) instanceof Set<Listener> heard) {
       return heard;
-    }
-    if (process.wasLaunched && Checkpoint.genesis(world.genesis).set().contains(key)) {
-      return Set.of();
     }
     long sinceMillis = world.agenda.now() - 2 * world.params.gossipMillis();
     return reach(process, sinceMillis, SimulatedNode::followsVotes);
@@ -220,8 +216,12 @@ final class TwinPromises {
     return process.engine.consensus().keyStates().stream().anyMatch(state -> state.contested());
   }
 
-  private boolean isInStallOrBehind(SimulatedNode process) {
-    return !process.engine.consensus().isCaughtUp()
-        || world.agenda.now() - process.finalizedMillis >= world.slots(STALL_SLOTS);
+  private static boolean isAtLaunch(SimulatedNode process, Beat beat) {
+    return process.wasLaunched && beat.slot() == 0;
+  }
+
+  /** Only members' heartbeats are relayed, but a set authors before its change block is final. */
+  private static boolean cannotAsk(SimulatedNode process) {
+    return !process.engine.consensus().checkpoint().set().contains(requireNonNull(keyOf(process)));
   }
 }

@@ -73,6 +73,10 @@ final class HistoryCommand {
       @Option(names = "--round", required = true, paramLabel = "N") long round)
       throws IOException {
     Config config = options.read();
+    if (config.isSigner()) {
+      throw new OperatorError(
+          "a signer has no rounds to skip. Stop each of its nodes, and run this on that node's file");
+    }
     try (Store store = DbCommand.openExisting(config)) {
       RoundsLog rounds = RoundsLog.open(new FileDisk(config.signingFolder()), _ -> {});
       Position target = new Position(store.blocks().setId(), round);

@@ -1,21 +1,24 @@
 package kestrel.signer;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.SigningLog;
-import kestrel.protocol.vote.Position;
 import org.jspecify.annotations.Nullable;
 
 /**
- * S10: each key's highest vote and sealed slot, kept outside the data folder.
+ * S10: a whole copy of each key's log, kept outside the data folder.
  *
  * <p>Many nodes may share the folder. Each writes one file, named after its chain and its keys, so
  * that a batch is one sync; and reads them all, so that adding a key does not lose the others'.
@@ -23,48 +26,62 @@ import org.jspecify.annotations.Nullable;
 final class Mirror {
   private static final String SUFFIX = ".mirror";
 
-  private record Mark(Watermark vote, long sealedSlot) {
-    static Mark of(SigningLog log) {
-      return new Mark(Watermark.recordedIn(log), log.slots().isEmpty() ? 0 : log.slots().getLast());
+  /**
+   * One record of a file.
+   *
+   * @param generation counts the processes that have opened the folder. Trust comes and goes, so of
+   *     several files with one key, only the latest can tell it
+   */
+  private record Change(long generation, SigningHistory history) implements Encodable {
+    static Change read(ScaleReader in) {
+      return new Change(in.u64(), SigningHistory.read(in));
     }
 
-    Mark max(Mark other) {
-      return new Mark(vote.max(other.vote), Math.max(sealedSlot, other.sealedSlot));
+    @Override
+    public void write(ScaleWriter out) {
+      out.u64(generation).put(history);
     }
   }
 
+  private final Hash genesisHash;
   private final RecordFile file;
-  private final Map<Key, Mark> reached = new TreeMap<>();
+  private final Map<Key, SigningHistory.Entry> copies = new TreeMap<>();
+  private long generation;
   private boolean isTorn;
+
+  /** Whether its own file is unreadable. Another file's word on its keys may be out of date. */
+  private boolean isDamaged;
 
   Mirror(Disk disk, Hash genesisHash, Collection<Key> keys) throws IOException {
     String chain = shortName(genesisHash) + "-";
     Hash keysHash =
         Hash.of(new ScaleWriter().list(new TreeSet<>(keys), ScaleWriter::key).toBytes());
     String name = chain + shortName(keysHash) + SUFFIX;
-    file = new RecordFile(disk, name);
+    this.genesisHash = genesisHash;
+    this.file = new RecordFile(disk, name);
+    List<Change> changes = new ArrayList<>();
     for (String other : disk.names()) {
       if (other.startsWith(chain) && other.endsWith(SUFFIX)) {
-        boolean readable = load(new RecordFile(disk, other), keys);
-        if (!readable && other.equals(name)) {
-          // Another file's word on these keys may be out of date.
-          reached.clear();
-          return;
-        }
+        boolean readable = load(new RecordFile(disk, other), changes);
+        isDamaged |= !readable && other.equals(name);
       }
+    }
+    changes.sort(Comparator.comparingLong(Change::generation));
+    for (Change change : changes) {
+      generation = change.generation() + 1;
+      change.history().logs().stream()
+          .filter(entry -> keys.contains(entry.log().key()))
+          .forEach(entry -> copies.merge(entry.log().key(), entry, Mirror::followedBy));
     }
   }
 
-  /** Null if the key's mirror is missing or unreadable. */
-  @Nullable Watermark find(Key key) {
-    Mark mark = reached.get(key);
-    return mark == null ? null : mark.vote();
+  /** All that could be read of the key's copy when the mirror was opened, or null. */
+  SigningHistory.@Nullable Entry find(Key key) {
+    return copies.get(key);
   }
 
-  /** 0 if it knows of none. */
-  long sealedSlot(Key key) {
-    Mark mark = reached.get(key);
-    return mark == null ? 0 : mark.sealedSlot();
+  boolean isDamaged() {
+    return isDamaged;
   }
 
   /** Whether opening had to drop a last change. */
@@ -72,71 +89,38 @@ final class Mirror {
     return isTorn;
   }
 
-  /** Makes sure that each trusted log has a mirror, and that none is behind. */
-  void rewrite(Collection<SigningLog> logs) throws IOException {
-    raiseInMemory(logs);
-    file.rewrite(encode(reached));
+  /** The logs must have taken up all that the mirror held. */
+  void rewrite(List<SigningHistory.Entry> all) throws IOException {
+    file.rewrite(encode(all));
   }
 
-  void raise(Collection<SigningLog> logs) throws IOException {
-    Map<Key, Mark> raised = raiseInMemory(logs);
-    if (!raised.isEmpty()) {
-      file.append(encode(raised), () -> encode(reached));
-    }
+  void append(List<SigningHistory.Entry> changed, List<SigningHistory.Entry> all)
+      throws IOException {
+    file.append(encode(changed), () -> encode(all));
   }
 
-  private Map<Key, Mark> raiseInMemory(Collection<SigningLog> logs) {
-    Map<Key, Mark> raised = new TreeMap<>();
-    for (SigningLog log : logs) {
-      Mark before = reached.get(log.key());
-      if (before == null && !log.trusted()) {
-        // A mirror made now would vouch for any backup of the log that is restored next.
-        continue;
-      }
-      Mark now = before == null ? Mark.of(log) : before.max(Mark.of(log));
-      if (!now.equals(before)) {
-        raised.put(log.key(), now);
-      }
-    }
-    reached.putAll(raised);
-    return raised;
-  }
-
-  private boolean load(RecordFile source, Collection<Key> keys) {
+  private boolean load(RecordFile source, List<Change> changes) {
     try {
       RecordFile.Contents contents = source.read();
-      if (contents == null || contents.ending() == RecordFile.Ending.DAMAGED) {
+      if (contents == null) {
         return false;
       }
-      for (byte[] record : contents.records()) {
-        for (Map.Entry<Key, Mark> entry : ScaleReader.decode(record, in -> in.list(Mirror::read))) {
-          if (keys.contains(entry.getKey())) {
-            reached.merge(entry.getKey(), entry.getValue(), Mark::max);
-          }
-        }
-      }
+      contents.records().forEach(record -> changes.add(ScaleReader.decode(record, Change::read)));
       isTorn |= contents.ending() == RecordFile.Ending.TORN;
-      return true;
+      return contents.ending() != RecordFile.Ending.DAMAGED;
     } catch (IOException | DecodeException unreadable) {
       return false;
     }
   }
 
-  private static Map.Entry<Key, Mark> read(ScaleReader in) {
-    return Map.entry(
-        in.key(), new Mark(new Watermark(new Position(in.u64(), in.u64()), in.u8()), in.u64()));
+  private static SigningHistory.Entry followedBy(
+      SigningHistory.Entry earlier, SigningHistory.Entry later) {
+    SigningLog both = later.log().joining(earlier.log());
+    return new SigningHistory.Entry(both, later.retired());
   }
 
-  private static byte[] encode(Map<Key, Mark> entries) {
-    return new ScaleWriter()
-        .list(
-            entries.entrySet(),
-            (out, e) ->
-                out.key(e.getKey())
-                    .put(e.getValue().vote().position())
-                    .u8(e.getValue().vote().stage())
-                    .u64(e.getValue().sealedSlot()))
-        .toBytes();
+  private byte[] encode(List<SigningHistory.Entry> entries) {
+    return new Change(generation, new SigningHistory(genesisHash, entries)).encode();
   }
 
   private static String shortName(Hash hash) {

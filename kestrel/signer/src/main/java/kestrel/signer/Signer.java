@@ -174,8 +174,6 @@ public final class Signer implements StatementSigner, AutoCloseable {
           "the log is untrusted";
       case SigningRequest.Cast(_, Ballot vote) when !isNew(vote, log) ->
           "the log has such a vote, or a later one (S3)";
-      case SigningRequest.Cast(_, Ballot vote) when logs.mayHaveForgotten(log, vote) ->
-          "the mirror has such a vote, or a later one (S10)";
       case SigningRequest.Repeat(_, Ballot vote) when !log.votes().contains(vote) ->
           "the log has no such vote";
       case SigningRequest.Seal(_, UnsealedHeader header, _)

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -18,7 +17,6 @@ import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.vote.Ballot;
-import kestrel.protocol.vote.Position;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +61,6 @@ public final class SlashingProtection implements AutoCloseable {
             new SlashingProtection(genesisHash, new TreeSet<>(keys), disk, mirrorDisk);
         logs.load();
         logs.keys.forEach(key -> logs.checkAtStart(key, autoResume));
-        logs.keys.forEach(logs::recordMirroredSeal);
         logs.rewrite();
         return logs;
       } catch (IOException | SignerException e) {
@@ -98,7 +95,7 @@ public final class SlashingProtection implements AutoCloseable {
     return new SigningHistory(genesisHash, own().toList());
   }
 
-  /** S11. Every key in the file must be one of this node's, or its mirror could not be checked. */
+  /** S11. Every key in the file must be one of this node's, or it would have no mirror. */
   public void importHistory(SigningHistory history) throws SignerException {
     if (!history.genesisHash().equals(genesisHash)) {
       throw new SignerException("the history is of another chain, " + history.genesisHash());
@@ -117,15 +114,12 @@ public final class SlashingProtection implements AutoCloseable {
 
   /**
    * S10's explicit command, which can cause double signing; it is also how a key that was just
-   * generated gets its trusted log (S1). The floor rises over whatever only the mirror remembers.
+   * generated gets its trusted log (S1).
    */
   public void trust(Collection<Key> trusted) throws SignerException {
     List<SigningHistory.Entry> changed = new ArrayList<>();
     for (Key key : trusted) {
-      SigningLog log = entry(key).log();
-      Position floor = isBehindMirror(log) ? mirrored(key).position() : log.floor();
-      changed.add(
-          new SigningHistory.Entry(log.withFloor(floor).withTrust(true), entry(key).retired()));
+      changed.add(new SigningHistory.Entry(entry(key).log().withTrust(true), entry(key).retired()));
     }
     replace(changed);
   }
@@ -147,10 +141,7 @@ public final class SlashingProtection implements AutoCloseable {
   boolean hasEverSigned() {
     return own()
         .map(SigningHistory.Entry::log)
-        .anyMatch(log ->
-            mirrored(log.key()).max(Watermark.recordedIn(log)).isAheadOf(Watermark.NONE)
-                || mirror.sealedSlot(log.key()) > 0
-                || !log.slots().isEmpty());
+        .anyMatch(log -> !log.equals(SigningLog.empty(log.key(), log.trusted())));
   }
 
   Hash genesisHash() {
@@ -159,11 +150,6 @@ public final class SlashingProtection implements AutoCloseable {
 
   SigningHistory.Entry entry(Key key) {
     return requireNonNull(entries.get(key), "no log for this key");
-  }
-
-  /** Whether this vote, or a later one, was signed by a run that only the mirror remembers. */
-  boolean mayHaveForgotten(SigningLog log, Ballot vote) {
-    return isBehindMirror(log) && !Watermark.of(vote).isAheadOf(mirrored(log.key()));
   }
 
   /** S3, steps 2 and 3: one sync of the log, then one of the mirror. */
@@ -177,7 +163,7 @@ public final class SlashingProtection implements AutoCloseable {
     put(changed);
     try {
       file.append(new SigningHistory(genesisHash, changed).encode(), this::snapshot);
-      mirror.raise(logs);
+      mirror.append(changed, own().toList());
     } catch (IOException e) {
       throw writeFailure(e);
     }
@@ -216,70 +202,53 @@ public final class SlashingProtection implements AutoCloseable {
   /** S1 and S10. */
   private void checkAtStart(Key key, boolean autoResume) {
     SigningHistory.Entry entry = entries.get(key);
+    SigningHistory.Entry copy = mirror.find(key);
+    SigningLog log = entry == null ? SigningLog.empty(key, false) : entry.log();
+    boolean isRetired = entry != null && (entry.retired() || (copy != null && copy.retired()));
     if (entry == null) {
-      entries.put(key, new SigningHistory.Entry(SigningLog.empty(key, false), false));
       warnings.add("key " + key.brief() + " had no signing log, and gets an untrusted one");
-      return;
     }
-    if (entry.retired()) {
+    if (isRetired) {
       warnings.add("key " + key.brief() + " was exported, and signs nothing here");
     }
-    String doubt = doubtAbout(entry.log(), autoResume);
-    if (doubt != null && entry.log().trusted()) {
-      entries.put(key, new SigningHistory.Entry(entry.log().withTrust(false), entry.retired()));
+    if (log.trusted() && doubtAbout(log, copy, autoResume) instanceof String doubt) {
+      log = log.withTrust(false);
       warnings.add("the signing log of key " + key.brief() + " is now untrusted: " + doubt);
     }
+    SigningLog whole = copy == null ? log : log.joining(copy.log());
+    entries.put(key, new SigningHistory.Entry(whole, isRetired));
   }
 
-  private @Nullable String doubtAbout(SigningLog log, boolean autoResume) {
-    if (mirror.find(log.key()) == null) {
+  private @Nullable String doubtAbout(
+      SigningLog log, SigningHistory.@Nullable Entry copy, boolean autoResume) {
+    if (copy == null || mirror.isDamaged()) {
       return "its mirror is missing or unreadable";
     }
-    if (isBehindMirror(log) || lacksMirroredSeal(log)) {
+    if (!copy.log().trusted()) {
+      return "its mirror says so";
+    }
+    if (log.conflictWith(copy.log()) != null) {
+      return "its mirror has another vote in the place of one of its own";
+    }
+    if (!log.joining(copy.log()).equals(log)) {
       return "its mirror is ahead of it, so it is an old copy";
     }
     return autoResume ? null : "auto_resume is off";
   }
 
-  private SigningLog merge(SigningLog ours, SigningHistory.Entry imported) throws SignerException {
+  private static SigningLog merge(SigningLog ours, SigningHistory.Entry imported)
+      throws SignerException {
     SigningLog theirs = imported.log();
-    List<Ballot> votes = new ArrayList<>(ours.votes());
-    for (Ballot vote : theirs.votes()) {
-      if (!ours.has(vote.position(), vote.kind())) {
-        votes.add(vote);
-      } else if (!votes.contains(vote)) {
-        throw new SignerException(
-            "the history conflicts with the log of key " + ours.key() + " at " + vote.position());
-      }
+    if (ours.conflictWith(theirs) instanceof Ballot vote) {
+      throw new SignerException(
+          "the history conflicts with the log of key " + ours.key() + " at " + vote.position());
     }
-    boolean trusted =
-        theirs.trusted()
-            && imported.retired()
-            && !Watermark.coveredBy(ours).isAheadOf(Watermark.coveredBy(theirs))
-            && !isBehindMirror(theirs)
-            && !lacksMirroredSeal(theirs);
-    return new SigningLog(ours.key(), trusted, ours.slotFloor(), ours.slots(), ours.floor(), votes)
-        .withFloor(theirs.floor())
-        .withSlots(theirs.slotFloor(), theirs.slots());
-  }
-
-  private boolean lacksMirroredSeal(SigningLog log) {
-    return log.maySeal(mirror.sealedSlot(log.key()));
-  }
-
-  /** Or the log would stay behind its mirror, and be free to seal that slot again. */
-  private void recordMirroredSeal(Key key) {
-    SigningHistory.Entry entry = entry(key);
-    SigningLog log = entry.log().withSlots(0, List.of(mirror.sealedSlot(key)));
-    entries.put(key, new SigningHistory.Entry(log, entry.retired()));
-  }
-
-  private boolean isBehindMirror(SigningLog log) {
-    return mirrored(log.key()).isAheadOf(Watermark.coveredBy(log));
-  }
-
-  private Watermark mirrored(Key key) {
-    return Objects.requireNonNullElse(mirror.find(key), Watermark.NONE);
+    SigningLog both = theirs.joining(ours);
+    boolean isLatest =
+        both.floor().equals(theirs.floor())
+            && both.votes().equals(theirs.votes())
+            && ours.slots().stream().noneMatch(theirs::maySeal);
+    return both.withTrust(theirs.trusted() && imported.retired() && isLatest);
   }
 
   private Stream<SigningHistory.Entry> own() {
@@ -299,10 +268,9 @@ public final class SlashingProtection implements AutoCloseable {
     }
   }
 
-  /** The log comes first: a mirror made before its log was marked untrusted would vouch for it. */
   private void rewrite() throws IOException {
     file.rewrite(snapshot());
-    mirror.rewrite(own().map(SigningHistory.Entry::log).toList());
+    mirror.rewrite(own().toList());
   }
 
   private byte[] snapshot() {

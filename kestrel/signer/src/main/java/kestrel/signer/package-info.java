@@ -5,8 +5,8 @@
  * {@link kestrel.signer.Signer} checks each order against the key's log, whatever consensus
  * believes, and has the log synced before a signature leaves (S3, S4).
  *
- * <p>A log restored from a backup looks just like a current one. The {@code Mirror}, a second note
- * of the latest vote kept in another place, shows the difference (S10). {@link
+ * <p>A log restored from a backup looks just like a current one. The {@code Mirror}, a whole copy
+ * that is kept in another place, gives it back what it has forgotten (S10). {@link
  * kestrel.signer.SlashingProtection} holds both, and is also what an operator's commands act on
  * (S11).
  *

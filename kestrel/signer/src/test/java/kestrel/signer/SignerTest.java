@@ -198,7 +198,7 @@ class SignerTest {
     Signer signer = machine.start();
     assertThat(signer.logs().getFirst().trusted()).isFalse();
     signer.carryOut(List.of(new SigningRequest.Trust(KEY, Position.ZERO, 0)));
-    assertThatThrownBy(() -> signer.carryOut(prevote(3, 2))).hasMessageContaining("mirror");
+    assertThatThrownBy(() -> signer.carryOut(prevote(3, 2))).hasMessageContaining("(S3)");
   }
 
   @Test

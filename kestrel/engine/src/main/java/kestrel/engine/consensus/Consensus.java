@@ -171,6 +171,17 @@ public final class Consensus {
     clock.tick(timerMillis);
   }
 
+  /**
+   * A running node's {@link #tick}. It runs at least once a slot, so a long gap means that it was
+   * frozen, and may have been replaced (S6.2).
+   */
+  public void run(long timerMillis) {
+    if (progress.wasFrozenUntil(timerMillis)) {
+      keys.listenAgain();
+    }
+    tick(timerMillis);
+  }
+
   /** The wall clock has been set, and is now this far ahead of the timer. */
   public void wallClockMoved(long offsetMillis) {
     clock.setWallOffset(offsetMillis);
@@ -317,6 +328,9 @@ public final class Consensus {
     Justification mark = finalizing.finish(placement);
     writes.finalized();
     Header block = checkpoint().header();
+    if (block.announcement() != null && progress.hasMissedFinality()) {
+      keys.listenAgainUnlessVotedFor(block.id());
+    }
     clock.follow(block);
     progress.noteFinalized();
     keys.noteMark(new Position(position().setId(), mark.round()));
@@ -379,9 +393,7 @@ public final class Consensus {
       return true;
     }
     holder.beforeRules(placement.takeFreshSeals());
-    if (heartbeats.agreeOnTheTime()) {
-      clock.confirm();
-    }
+    heartbeats.confirmClock();
     return writes.isIdle() && (writes.flush(holder) || fireLaterRule());
   }
 

@@ -87,6 +87,16 @@ public final class ChainProgress {
     return !hasFinalizedEcho && !tree.head().isFresh;
   }
 
+  /** S6.2: whether so much passed since the last tick. Before genesis a node may sleep. */
+  public boolean wasFrozenUntil(long timerMillis) {
+    return clock.slot() >= 0 && clock.slotsSince(timerMillis) <= -STALL_SLOTS;
+  }
+
+  /** S6.2: a stall, but not the wait for slot 0. */
+  public boolean hasMissedFinality() {
+    return hasFinalityStalled() && clock.slot() >= clock.finalizedSlot() + STALL_SLOTS;
+  }
+
   boolean hasHeadStalled() {
     return clock.slotsSince(headMillis) >= STALL_SLOTS;
   }

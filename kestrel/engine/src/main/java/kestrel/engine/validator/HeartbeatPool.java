@@ -30,6 +30,8 @@ public final class HeartbeatPool {
   /** Longer than it takes a stall to make every led member beat. */
   private static final int STALL_SLOTS_TO_GO_BACK = 5;
 
+  private static final long NEVER = Long.MAX_VALUE / 2;
+
   private record Held(Heartbeat heartbeat, long sinceMillis) {
     Beat beat() {
       return heartbeat.beat();
@@ -44,6 +46,8 @@ public final class HeartbeatPool {
 
   /** No list is empty. */
   private final Map<Key, List<Held>> byMember = new LinkedHashMap<>();
+
+  private long agreedMillis = NEVER;
 
   public HeartbeatPool(ChainParams params, SlotClock clock, VotePool votes, Outbox outbox) {
     this.nearSlots = clock.nearSlots();
@@ -125,18 +129,40 @@ public final class HeartbeatPool {
     return true;
   }
 
+  /** B1.3 and S4: takes note of whether t members bear out the current slot. */
+  public void confirmClock() {
+    if (agreeOnTheTime()) {
+      clock.confirm();
+      agreedMillis = Math.min(agreedMillis, clock.timerMillis());
+    } else {
+      agreedMillis = NEVER;
+    }
+  }
+
+  /** Since when, on the timer, they have. Otherwise it is a time that never comes. */
+  long agreedMillis() {
+    return agreedMillis;
+  }
+
   /** Whether t members bear out the current slot. A led node also holds heartbeats that do not. */
-  public boolean agreeOnTheTime() {
+  boolean agreeOnTheTime() {
     return hasQuorum(this::agrees);
+  }
+
+  /** S4: whether more than f do. */
+  boolean anHonestMemberAgrees() {
+    return countMembers(this::agrees) > votes.set().tolerated();
   }
 
   boolean hasQuorum(Predicate<Beat> counts) {
     int threshold = votes.set().threshold();
-    return byMember.size() >= threshold
-        && byMember.values().stream()
-                .filter(held -> held.stream().map(Held::beat).anyMatch(counts))
-                .count()
-            >= threshold;
+    return byMember.size() >= threshold && countMembers(counts) >= threshold;
+  }
+
+  private long countMembers(Predicate<Beat> counts) {
+    return byMember.values().stream()
+        .filter(held -> held.stream().map(Held::beat).anyMatch(counts))
+        .count();
   }
 
   boolean showsSilentMember() {

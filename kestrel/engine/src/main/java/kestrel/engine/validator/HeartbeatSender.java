@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** S7: when this node's keys sign heartbeats, and what those say. */
 public final class HeartbeatSender {
+  /** From so far past F every member beats, in time to keep up the others' leases (S4). */
+  private static final int RENEW_SLOTS = 12;
+
   private final ChainParams params;
   private final SlotClock clock;
   private final BlockTree tree;
@@ -96,6 +99,9 @@ public final class HeartbeatSender {
       fold = null;
       return carried;
     }
+    if (clock.slot() == 0 && own.twins.isLaunched()) {
+      return freshness.challenge();
+    }
     if (heartbeats.of(own.key).stream().anyMatch(own::mustAnswer)) {
       return freshness.challenge();
     }
@@ -109,6 +115,9 @@ public final class HeartbeatSender {
     }
     if (!keys.isBorneOut(clock.slot())) {
       // Or a member that seals only past slots could keep finality going, and all others waiting.
+      return Challenge.NONE;
+    }
+    if (clock.slot() >= clock.finalizedSlot() + RENEW_SLOTS) {
       return Challenge.NONE;
     }
     boolean isWanted =

@@ -45,6 +45,11 @@ public sealed class LocalValidator permits SharedValidator {
     anchor = null;
   }
 
+  /** S1. */
+  boolean isAheadOf(Position position) {
+    return log.isAheadOf(position);
+  }
+
   /** S3.1. */
   boolean mayCast(Ballot ballot) {
     return log.maySign(ballot.position(), ballot.kind());

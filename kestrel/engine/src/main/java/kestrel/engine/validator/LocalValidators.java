@@ -16,6 +16,7 @@ import kestrel.engine.forkchoice.HeaderAdmission;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.VotePool;
+import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
@@ -38,6 +39,9 @@ public final class LocalValidators {
    * launched key, whose clock nobody has borne out, seals as many slots.
    */
   private static final int LED_ALONE_SLOTS = 16;
+
+  /** S4: how far past F a key seals with at most f members. A standby waits for longer (S5). */
+  private static final int LEASE_SLOTS = 16;
 
   private final ChainParams params;
   private final SlotClock clock;
@@ -118,12 +122,21 @@ public final class LocalValidators {
           && clock.slot() >= 0
           && own.mayCast(ballot)
           && isMember(own)
+          && isRoundOpen()
           && applies.test(own.log)) {
         order(own, new SigningRequest.Cast(own.key, ballot));
         any = true;
       }
     }
     return any;
+  }
+
+  /** S12: the last round has ended, or a quorum has skipped to this one. */
+  private boolean isRoundOpen() {
+    Position here = votes.position();
+    return here.round() == 1
+        || votes.view(here.round() - 1).completable()
+        || heartbeats.hasQuorum(beat -> beat.position().equals(here));
   }
 
   /** S4, for the current slot. */
@@ -135,10 +148,16 @@ public final class LocalValidators {
     if (mayHaveBegunBeforeStart(slot)) {
       return false;
     }
-    if (!hasListened(own) && !foreignBeats(own).isEmpty()) {
+    if (own.isAheadOf(votes.position())) {
+      return false;
+    }
+    if (!hasListened(own) && clock.timerMillis() < own.twins.quietMillis()) {
       return false;
     }
     if (!hasListened(own) && progress.isCaughtUp() && !progress.hasFinalityStalled()) {
+      return false;
+    }
+    if (!hasListened(own) && clock.timerMillis() < answeredMillis()) {
       return false;
     }
     if (heartbeats.agreeOnTheTime()) {
@@ -146,9 +165,15 @@ public final class LocalValidators {
     }
     return own.voting
         && hasListened(own)
+        && (slot < finalizedSlot() + LEASE_SLOTS || heartbeats.anHonestMemberAgrees())
         && !(clock.isLed() && progress.slotsSinceFinality() >= LED_ALONE_SLOTS)
         && !(tree.finalized().number() == 0 && slot > LED_ALONE_SLOTS)
         && isBorneOut(slot);
+  }
+
+  /** S4: by when a twin would have answered, since a quorum has been within earshot. */
+  private long answeredMillis() {
+    return heartbeats.agreedMillis() + 2 * params.gossipMillis();
   }
 
   /** An earlier run may have sealed such a slot, which a rolled-back log would not show (S4). */
@@ -180,15 +205,33 @@ public final class LocalValidators {
     }
   }
 
+  /** S6.2: the node has been away, and a standby may have been started meanwhile. */
+  public void listenAgain() {
+    keys.values().forEach(own -> own.twins.listenAfterAbsence());
+  }
+
+  /** S6.2: a key that voted for the block that ends a stall has not been away. */
+  public void listenAgainUnlessVotedFor(BlockId block) {
+    for (LocalValidator own : keys.values()) {
+      if (own.log.votes().stream().noneMatch(vote -> vote.target().equals(block))) {
+        own.twins.listenAfterAbsence();
+      }
+    }
+  }
+
   /** When, on the timer, a key may next stop waiting for a twin. */
   public long nextWaitMillis() {
-    long next = Long.MAX_VALUE;
+    long next = upcoming(answeredMillis());
     for (LocalValidator own : keys.values()) {
       long due =
           own.twins.hasShownItself() ? own.twins.listenedMillis() : own.twins.mayBeatMillis();
-      next = due > clock.timerMillis() ? Math.min(next, due) : next;
+      next = Math.min(next, Math.min(upcoming(due), upcoming(own.twins.quietMillis())));
     }
     return next;
+  }
+
+  private long upcoming(long timerMillis) {
+    return timerMillis > clock.timerMillis() ? timerMillis : Long.MAX_VALUE;
   }
 
   /** S5: F has moved to a block that was marked at this position. */
@@ -206,7 +249,7 @@ public final class LocalValidators {
     boolean any = false;
     for (LocalValidator own : active()) {
       if (own.anchor != null && votes.position().isAfter(own.anchor)) {
-        long slotFloor = own.log.trusted() ? 0 : finalizedSlot() + SigningLog.LOST_LOG_SLOTS;
+        long slotFloor = own.log.trusted() ? 0 : confirmedSlot() + SigningLog.LOST_LOG_SLOTS;
         order(own, new SigningRequest.Trust(own.key, own.anchor, slotFloor));
         own.setVoting(true);
         any = true;
@@ -231,11 +274,17 @@ public final class LocalValidators {
       heartbeats.of(own.key).stream()
           .filter(held -> heartbeats.agrees(held) && !own.mayBePartners(held))
           .forEach(own.twins::noteAgreeing);
+      List<Beat> foreign = heartbeats.of(own.key).stream().filter(own::isForeign).toList();
+      if (!foreign.isEmpty()) {
+        own.twins.noteForeign(clock.timerMillis());
+      }
       boolean voted = own.twins.hasForeignFreshVote(votes, tree);
       boolean sealed =
           freshSeals.stream()
               .anyMatch(seal -> seal.author().equals(own.key) && !ownSeals.contains(seal.header()));
-      boolean beat = foreignBeats(own).stream().anyMatch(held -> tree.isFresh(held.head()));
+      boolean beat =
+          foreign.stream()
+              .anyMatch(held -> tree.isFresh(held.head()) || own.twins.isOfTheLaunch(held));
       if (voted || sealed || beat) {
         order(own, new SigningRequest.Distrust(own.key, null));
         own.setVoting(false);
@@ -304,14 +353,14 @@ public final class LocalValidators {
     return clock.timerMillis() >= own.twins.listenedMillis();
   }
 
-  private List<Beat> foreignBeats(LocalValidator own) {
-    return heartbeats.of(own.key).stream().filter(own::isForeign).toList();
-  }
-
   private boolean vouches(Beat beat) {
     return beat.standing() != Beat.Standing.UNTRUSTED
         && tree.isFresh(beat.head())
         && !beat.position().isAfter(votes.position());
+  }
+
+  private long confirmedSlot() {
+    return params.slotAt(clock.confirmedMillis());
   }
 
   private long finalizedSlot() {

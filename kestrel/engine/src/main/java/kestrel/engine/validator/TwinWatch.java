@@ -39,7 +39,15 @@ final class TwinWatch {
 
   private long shownMillis = NEVER;
   private long shownSlot = Long.MAX_VALUE;
+  private long foreignMillis = LONG_AGO;
   private boolean hasActed;
+  private long highestSlot = -1;
+
+  /**
+   * Up to this slot, a heartbeat that anyone replays may be one that this process has forgotten.
+   */
+  private long ownUntilSlot = -1;
+
   private long joinedSetId;
   private long joinedMillis = LONG_AGO;
 
@@ -52,9 +60,19 @@ final class TwinWatch {
     shownMillis = LONG_AGO;
   }
 
+  boolean isLaunched() {
+    return shownMillis == LONG_AGO;
+  }
+
+  /** No run came before a launch, so such a heartbeat needs no fresh head to be a twin's (S6.3). */
+  boolean isOfTheLaunch(Beat foreign) {
+    return isLaunched() && foreign.slot() == 0;
+  }
+
   /** The key has joined or left the set. A twin could have been started unseen while it was out. */
   void startOver(long setId, long timerMillis) {
     listenAgain();
+    ownUntilSlot = -1;
     joinedSetId = setId;
     joinedMillis = timerMillis;
   }
@@ -63,6 +81,16 @@ final class TwinWatch {
     shownMillis = NEVER;
     hasActed = false;
     beats.clear();
+  }
+
+  /** The node has been away, but is the same process with the same challenge. */
+  void listenAfterAbsence() {
+    if (hasActed) {
+      ownUntilSlot = highestSlot;
+    }
+    shownMillis = NEVER;
+    shownSlot = Long.MAX_VALUE;
+    hasActed = false;
   }
 
   /** Peers ignore a new member's heartbeat until they have entered its set. */
@@ -80,6 +108,7 @@ final class TwinWatch {
 
   void noteBeat(Beat beat, boolean isHeadFresh, long timerMillis) {
     recentBeats.add(beat);
+    highestSlot = Math.max(highestSlot, beat.slot());
     if (isHeadFresh && !hasShownItself()) {
       shownMillis = timerMillis;
       shownSlot = beat.slot();
@@ -98,6 +127,17 @@ final class TwinWatch {
     }
   }
 
+  void noteForeign(long timerMillis) {
+    foreignMillis = timerMillis;
+  }
+
+  /**
+   * The key's next heartbeat drops a twin's last (S7.2), and the answer needs time to come (S4).
+   */
+  long quietMillis() {
+    return foreignMillis + 2 * params.gossipMillis();
+  }
+
   /** The key signs a vote or a seal. Of two processes, the one that is at work carries on. */
   void noteActed() {
     hasActed = true;
@@ -114,7 +154,10 @@ final class TwinWatch {
   }
 
   boolean isForeign(Beat beat) {
-    return !hasActed && beat.position().setId() >= joinedSetId && !beats.contains(beat);
+    return !hasActed
+        && beat.slot() > ownUntilSlot
+        && beat.position().setId() >= joinedSetId
+        && !beats.contains(beat);
   }
 
   boolean hasForeignFreshVote(VotePool votes, BlockTree tree) {

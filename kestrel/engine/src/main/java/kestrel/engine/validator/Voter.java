@@ -61,6 +61,7 @@ public final class Voter {
     for (long later : votes.rounds().tailSet(round(), false).descendingSet()) {
       if (votes.view(later).completable()) {
         enter(later + 1);
+        keys.listenAgain();
         return true;
       }
     }

@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.engine.validator.KeyState;
+import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.FinalityProof;
+import kestrel.protocol.vote.Position;
 import org.junit.jupiter.api.Test;
 
 class ComingBackTest {
@@ -48,10 +51,68 @@ class ComingBackTest {
     assertThat(story.isVoting()).isTrue();
     story.at(story.now + Story.SLOT * 3 / 2); // It shows itself, and then has time to listen.
     story.atSlot(lastBarred);
+    story.at(story.now + 3 * Story.T);
+    story.beat(1); // So that the slot floor alone decides, and not the lease.
     assertThat(story.sealed).isEmpty();
 
     story.atSlot(story.slotWhere(0, 0, lastBarred));
+    story.at(story.now + 3 * Story.T);
+    story.beat(1);
     assertThat(story.sealed).hasSize(1);
+  }
+
+  @Test
+  void aFreshBlockOfAnOldSlotDoesNotShortenTheWaitOfALostLog() {
+    Story story = new Story(4, 0);
+    story.loseLogs();
+    story.atSlot(100);
+    story.restart();
+    story.beat(1, 2, 3);
+
+    story.finalizeBy(story.valid(story.block(story.genesis, story.slotWhere(1, 0, 0))), 1, 2, 3);
+
+    assertThat(story.logOf(0).slotFloor()).isEqualTo(132);
+  }
+
+  @Test
+  void aKeyThatIsAheadOfItsNodeSealsNothing() {
+    Story story = new Story(4, 0);
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    story.restartFromGenesis(null);
+    story.sealed.clear();
+
+    story.atSlot(story.slotWhere(0, 0, story.node.clock().slot()));
+    story.beat(1, 2, 3);
+    story.at(story.now + 2 * Story.T);
+
+    assertThat(story.sealed).isEmpty();
+  }
+
+  @Test
+  void inASkippedRoundAKeyVotesOnlyOnceAQuorumHasSkippedToo() {
+    Story story = new Story(4, 0);
+    Position skipped = new Position(story.node.position().setId(), 1000);
+    story.restartFromGenesis(new SavedRounds(0, skipped, List.of(), FinalityProof.GENESIS));
+    Header fresh = story.nextBlock();
+    Beat behind =
+        new Beat(
+            new Position(skipped.setId(), 1),
+            fresh.slot() + 1,
+            fresh.hash(),
+            Challenge.NONE,
+            Beat.Standing.VOTING);
+    story.at(story.now + Story.SLOT * 3 / 2);
+    story.node.heartbeats(
+        Stream.of(1, 2, 3).map(other -> story.heartbeat(story.set.member(other), behind)).toList());
+    story.at(story.now + 2 * Story.T);
+    story.at(story.now + 2 * Story.T);
+    assertThat(story.isVoting()).isTrue();
+    assertThat(story.cast).isEmpty();
+
+    story.beat(1, 2, 3);
+
+    assertThat(story.cast).extracting(vote -> vote.ballot().position()).containsOnly(skipped);
   }
 
   @Test
@@ -170,6 +231,7 @@ class ComingBackTest {
     assertThat(story.sealed).isEmpty();
 
     story.beat(1, 2);
+    story.at(story.now + 2 * Story.T);
     assertThat(story.sealed.getFirst().echo()).containsExactly(story.node.freshness().challenge());
   }
 

@@ -221,6 +221,10 @@ final class Story {
     settle();
   }
 
+  SigningLog logOf(int member) {
+    return requireNonNull(logs.get(set.member(member)));
+  }
+
   void loseLogs() {
     logs.replaceAll((key, _) -> SigningLog.empty(key, false));
   }

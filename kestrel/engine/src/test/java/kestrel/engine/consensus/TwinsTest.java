@@ -253,12 +253,54 @@ class TwinsTest {
     story.restart();
     story.atSlot(story.slotWhere(0, 0, 0));
     story.beat(1, 2);
+    story.at(story.now + 2 * Story.T);
     assertThat(story.sealed).hasSize(1);
 
     story.beat(0);
 
     assertThat(story.cast).isEmpty();
     assertThat(story.node.status().keys().getFirst().contested()).isFalse();
+  }
+
+  @Test
+  void inAStallAKeySealsOnlyOnceATwinCouldHaveAnswered() {
+    Story story = new Story(4, 0);
+    story.restart();
+    story.atSlot(story.slotWhere(0, 0, 0));
+    story.beat(1, 2);
+    story.at(story.now + 2 * Story.T - 1);
+
+    story.beat(0);
+    story.at(story.now + Story.T);
+
+    assertThat(story.sealed).isEmpty();
+  }
+
+  @Test
+  void aTwinIsNotForgottenWhenTheKeysOwnNextHeartbeatDropsItsLast() {
+    Story story = new Story(4, 0);
+    story.restart();
+    long slot = story.slotWhere(0, 0, 1);
+    story.atSlot(slot - 1);
+    story.beat(0, 1, 2);
+
+    story.atSlot(slot);
+
+    assertThat(story.beats.getLast().beat().slot()).isEqualTo(slot);
+    assertThat(story.sealed).isEmpty();
+  }
+
+  @Test
+  void twinsThatAreLaunchedTogetherHearEachOtherInSlotZero() {
+    Story story = new Story(4, 0);
+    story.atSlot(0);
+    assertThat(story.beats).hasSize(1);
+
+    story.beat(0);
+    story.nextBlock();
+
+    assertThat(story.cast).isEmpty();
+    assertThat(story.node.status().keys().getFirst().contested()).isTrue();
   }
 
   private static void changeSet(Story story, ValidatorSet next) {

@@ -178,6 +178,7 @@ class VoterTest {
     story.finalizeBy(story.genesis, 1, 2, 3);
     story.parts.votes().enterRound(8);
     Header block = story.nextBlock();
+    story.beat(1, 2, 3); // They too have skipped to this round.
     switch (before) {
       case NOTHING -> {}
       case IT_HAS_PREVOTED -> story.at(story.now + 2 * Story.T);
@@ -225,6 +226,7 @@ class VoterTest {
     Header worse = story.whole(story.block(story.genesis, slot, 1, null));
     story.send(story.votes(PROPOSAL, 2, worse, 2));
     Header best = story.whole(story.block(story.genesis, slot));
+    story.beat(1, 2, 3); // They too have skipped to this round.
 
     story.node.executed(worse.hash(), true);
     story.valid(best);

@@ -70,7 +70,9 @@ class WrongClocksTest {
     Story story = finalizing();
     for (int slots = 1; slots <= 300; slots++) {
       story.setWallClockAhead(slots * Story.SLOT / 50);
-      story.at(story.now + Story.SLOT);
+      story.at(story.now + Story.SLOT / 2);
+      story.at(story.now + Story.SLOT / 2);
+      story.beat(1); // With fewer on its side, it would soon seal nothing at all.
       long trueSlot = Story.PARAMS.slotAt(story.now);
       assertThat(story.sealed).allMatch(header -> header.slot() <= trueSlot + 3);
     }
@@ -207,6 +209,7 @@ class WrongClocksTest {
     Story story = new Story(4, 0);
     for (int steps = 0; steps < 6 * 60; steps++) {
       story.at(story.now + Story.T);
+      story.beat(1); // With fewer on its side, its lease would end first.
     }
     assertThat(story.sealed.getLast().slot()).isEqualTo(16);
 

@@ -8,6 +8,7 @@ import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.VoteKind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One key's signing log (S1). The signer keeps the durable one. Consensus keeps a copy that runs
@@ -23,7 +24,7 @@ public record SigningLog(
     List<Long> slots,
     Position floor,
     List<Ballot> votes) {
-  /** S5: how far past F a key whose log was lost may have sealed, with slack. */
+  /** S5: how far past the confirmed time a key whose log was lost may have sealed, with slack. */
   public static final int LOST_LOG_SLOTS = 32;
 
   public SigningLog {
@@ -48,6 +49,12 @@ public record SigningLog(
       }
     }
     return position.isAfter(floor) && !has(position, kind);
+  }
+
+  /** S1: a node at this position has yet to come back to where the key has been. */
+  public boolean isAheadOf(Position position) {
+    return floor.isAfter(position)
+        || votes.stream().anyMatch(vote -> vote.position().isAfter(position));
   }
 
   /** S4. */
@@ -98,6 +105,24 @@ public record SigningLog(
   public SigningLog withSlots(long leastFloor, List<Long> sealed) {
     List<Long> all = Stream.concat(slots.stream(), sealed.stream()).toList();
     return new SigningLog(key, trusted, Math.max(slotFloor, leastFloor), all, floor, votes);
+  }
+
+  /** S10: with the other's floors, votes and slots too. Its own votes and its own trust stay. */
+  public SigningLog joining(SigningLog other) {
+    Stream<Ballot> lacking =
+        other.votes.stream().filter(vote -> !has(vote.position(), vote.kind()));
+    List<Ballot> all = Stream.concat(votes.stream(), lacking).toList();
+    return new SigningLog(key, trusted, slotFloor, slots, floor, all)
+        .withFloor(other.floor)
+        .withSlots(other.slotFloor, other.slots);
+  }
+
+  /** A vote of the other's whose place this log has given to another, or null. */
+  public @Nullable Ballot conflictWith(SigningLog other) {
+    return other.votes.stream()
+        .filter(vote -> has(vote.position(), vote.kind()) && !votes.contains(vote))
+        .findFirst()
+        .orElse(null);
   }
 
   private SigningLog recording(Ballot vote) {

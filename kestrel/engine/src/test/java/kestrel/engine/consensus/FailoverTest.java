@@ -1,0 +1,130 @@
+package kestrel.engine.consensus;
+
+import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
+import static kestrel.protocol.vote.VoteKind.PREVOTE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.vote.Heartbeat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** S4 and S6.2: a node that is cut off or frozen, while its key may be started on a standby. */
+class FailoverTest {
+  private final Story story = atWork();
+
+  @Test
+  void aKeyThatIsCutOffSealsNoSlotThatAStandbyCould() {
+    long finalizedSlot = story.finalized().slot();
+
+    passSlots(60);
+
+    assertThat(story.sealed).isNotEmpty().allMatch(own -> own.slot() < finalizedSlot + 16);
+  }
+
+  @Test
+  void aSideWithMoreThanAThirdGoesOnSealing() {
+    passSlots(60, 1);
+
+    assertThat(story.sealed.getLast().slot()).isGreaterThan(story.finalized().slot() + 50);
+  }
+
+  @Test
+  void aKeyBeatsWhileTheFinalizedSlotIsOldThoughFinalityMoves() {
+    long slot = story.slotWhere(1, 0, story.finalized().slot());
+    story.now = Story.PARAMS.slotStartMillis(slot + 20);
+    story.node.tick(story.now);
+    story.finalizeBy(story.valid(story.block(story.finalized(), slot)), 1, 2, 3);
+    story.beat(1, 2, 3); // They bear out its clock, which would be another reason to beat.
+    story.beats.clear();
+
+    passSlots(2);
+
+    assertThat(story.beats).isNotEmpty();
+  }
+
+  enum Absence {
+    FROZEN,
+    LEFT_BEHIND_IN_ROUNDS,
+    LEFT_BEHIND_IN_SETS
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aKeyThatHasBeenAwayHearsItsStandbyBeforeItSigns(Absence absence) {
+    comeBackFrom(absence);
+    story.cast.clear();
+    story.sealed.clear();
+
+    story.beat(0);
+    story.nextBlock();
+    story.beat(0);
+
+    assertThat(story.cast).isEmpty();
+    assertThat(story.sealed).isEmpty();
+    assertThat(story.node.status().keys().getFirst().contested()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void withNoStandbyItVotesAgain(Absence absence) {
+    comeBackFrom(absence);
+
+    Header next = story.nextBlock();
+    story.at(story.now + 2 * Story.T);
+
+    assertThat(story.own(PREVOTE)).endsWith(next.id());
+  }
+
+  @Test
+  void itsOwnHeartbeatFromBeforeIsNotTakenForAStandbys() {
+    Heartbeat own = story.heartbeatOf(0, story.beats.getLast().beat().slot(), Challenge.NONE);
+    comeBackFrom(Absence.LEFT_BEHIND_IN_ROUNDS);
+
+    story.node.heartbeats(List.of(own));
+    story.settle();
+
+    assertThat(story.node.status().keys().getFirst().contested()).isFalse();
+  }
+
+  private void comeBackFrom(Absence absence) {
+    switch (absence) {
+      case FROZEN -> {
+        story.now += 3 * Story.SLOT;
+        story.node.run(story.now);
+      }
+      case LEFT_BEHIND_IN_ROUNDS -> {
+        story.send(story.votes(PREVOTE, 9, story.finalized(), 1, 2, 3));
+        story.send(story.votes(PRECOMMIT, 9, story.finalized(), 1, 2, 3));
+      }
+      case LEFT_BEHIND_IN_SETS -> {
+        long slot = story.slotWhere(1, 0, story.finalized().slot() + 3);
+        story.now = Story.PARAMS.slotStartMillis(slot);
+        Header change = story.whole(story.block(story.finalized(), slot, 0, story.set));
+        story.precommit(change, 1, 2, 3);
+        story.valid(change);
+      }
+    }
+  }
+
+  private void passSlots(int slots, int... beating) {
+    for (int step = 0; step < 6 * slots; step++) {
+      story.at(story.now + Story.T);
+      story.beat(beating);
+    }
+  }
+
+  /** Its head is fresh, and its key has voted. */
+  private static Story atWork() {
+    Story story = new Story(4, 0);
+    story.restart();
+    for (int round = 1; round <= 3; round++) {
+      story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    }
+    assertThat(story.cast).isNotEmpty();
+    return story;
+  }
+}
