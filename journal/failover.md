@@ -4,3 +4,21 @@ Ordo had the same rules, and follows the new ones: the lease, `RENEW`, and liste
 A key that must listen again while it waits for the disk lets that vote go unsigned. The vectors in `restarts.jsonl` that name S4, S6.2 and S7.1 show the rules, and `ordo/test/clock.test.ts` freezes a process.
 
 Older vectors kept a key from voting by giving it a floor of round 9. Such a key is now ahead, and seals nothing, so they give it a floor of round 1.
+# `failover`: a validator that was cut off or frozen sealed the slots of its standby
+
+**How it showed.** A machine became unreachable, and its key was started on a standby with an empty disk. After the standby's wait of 32 slots, both sealed every slot of the key.
+A frozen process did the same when it woke.
+
+**Cause.** A voting key sealed alone for ever, since the confirmed clock runs on with the timer. And a key listened for a twin only once in a process's life.
+
+**Fix.**
+
+- A lease (S4): from 16 slots after F, a key seals only while more than f members' heartbeats agree. If they do, the standby has no quorum to rejoin with. Members beat from 12 slots on (S7.1).
+- A key listens again (S6.2) after a Jump, or a gap of three slots in its timer. It also does when a stall ends with a change block that it did not vote for, since a node enters a new set's first round with no Jump.
+
+**Cost.** A side with at most f members makes no blocks after 16 slots; it could finalize none. A long stall has a heartbeat a slot from every member. A key that has been away signs up to a slot later.
+A node that wakes beside its standby gives the key up until it is restarted.
+
+**What is left.** Faulty members can beat for the old process while they vote with the standby. And a standby that starts from a copy of both log and mirror does not wait for the lease to end.
+
+**Test.** `FailoverTest`. Three older tests sealed alone for over 16 slots, to test other limits; they now hear one more member, and expect what they did.

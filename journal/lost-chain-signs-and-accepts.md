@@ -1,3 +1,10 @@
+# `lost-chain-signs-and-accepts`: a node with an old or empty chain acted on it
+
+## Sealing
+
+Several validators that restarted without their chains sealed blocks on genesis, far below what they had finalized. A quorum's heartbeats let any trusted key seal (S4), and no line asked where its node was.
+Now a key seals nothing while its log's floor or last vote is past its node's position. Such a key cannot vote, and no new block would move its node there, so this costs nothing.
+The test is `ComingBackTest.aKeyThatIsAheadOfItsNodeSealsNothing`.
 
 ## Accepting, in Kestrel
 

@@ -1,3 +1,26 @@
 ## In Ordo
 
 Ordo follows S4's waits after `agreed_at` and `foreign_at`, the heartbeat of slot 0, and S5's slot floor from the confirmed clock. Each has vectors, in `restarts.jsonl` and `clocks.jsonl`.
+# `other-ways-to-sign-twice`: the rest of the list in `docs/security.md`
+
+**How they showed.** By reading, and in the simulator once its excuses were taken away.
+
+| Way | Now | Test |
+|---|---|---|
+| Twins both seal in a stall, or before they have caught up | Closed. A key that has not listened seals only 2T after a quorum came within earshot, and 2T after it last held a twin's heartbeat (S4) | `TwinsTest` |
+| Twins that are launched together | Closed. They beat in slot 0, which has no block, so it costs no time (S7.1) | `TwinsTest` |
+| A dishonest author's block of an old slot is a lost log's anchor | Closed. The slot floor counts from the confirmed clock (S5) | `ComingBackTest` |
+| The time goes back, and the mirror survives | Closed. The mirror has every sealed slot (S10) | `MirrorTest` |
+| A second launch, and a skip that others do not join | See `signer-launch-never-ends` and `lone-skip` | |
+| Twins seal in a stall for a set that has yet to take over | **Open** | `TwinsTest`, expected to fail |
+| A machine is restored with its mirror within six slots of a seal by a fast clock | **Open** | `WrongClocksTest`, expected to fail |
+
+The first attempt at the first way only waited for the quorum. The simulator broke it in 8 runs of 500: a key's own next heartbeat drops its twin's last, and it then sealed at once.
+
+**Cost.** After a restart of many, the first block comes up to a third of a slot later.
+
+**Why two are open.** Only members' heartbeats are relayed, so the twins of a coming set cannot hear each other. Barring them would halt a chain whose members all restart while a change block waits, since only that set can make the fresh block that they need.
+A cure would have to relay the heartbeats of announced sets.
+
+A restored machine could wait for `AHEAD` + `NEAR` slots before it seals. But it cannot tell itself from one that was restarted, so every restart of over a third would stop the chain for six more slots.
+That is more than the bounds on recovery allow, which the fault tests hold us to. `auto_resume = false` closes it for those who prefer that.

@@ -225,6 +225,11 @@ final class Story {
     return requireNonNull(logs.get(set.member(member)));
   }
 
+  /** With their mirrors, to before they had signed anything. */
+  void rollLogsBack() {
+    logs.replaceAll((key, _) -> SigningLog.empty(key, true));
+  }
+
   void loseLogs() {
     logs.replaceAll((key, _) -> SigningLog.empty(key, false));
   }

@@ -303,6 +303,23 @@ class TwinsTest {
     assertThat(story.node.status().keys().getFirst().contested()).isTrue();
   }
 
+  @Test
+  @KnownBug("other-ways-to-sign-twice")
+  void aKeyOfASetThatHasYetToTakeOverHearsItsTwinBeforeItSeals() {
+    Story story = new Story(4, 0);
+    changeSet(story, new ValidatorSet(story.set.members().subList(1, 4)));
+    long slot = story.slotWhere(0, 0, story.finalized().slot() + 4);
+    story.atSlot(slot - 1);
+    story.valid(story.block(story.finalized(), slot - 1, 0, story.set));
+    story.sealed.clear();
+
+    story.atSlot(slot);
+    story.beat(0, 1, 2, 3);
+    story.at(story.now + 2 * Story.T);
+
+    assertThat(story.sealed).isEmpty();
+  }
+
   private static void changeSet(Story story, ValidatorSet next) {
     long slot = story.slotWhere(1, 0, story.node.head().slot());
     story.now = Story.PARAMS.slotStartMillis(slot);

@@ -2,6 +2,7 @@ package kestrel.engine.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.HighSlot;
@@ -89,6 +90,23 @@ class WrongClocksTest {
       story.at(story.now + Story.T);
     }
     assertThat(story.sealed.getLast().slot()).isEqualTo(story.finalized().slot() + 14);
+  }
+
+  @Test
+  @KnownBug("other-ways-to-sign-twice")
+  void aRestoredMachineDoesNotSealAgainASlotThatItsFastClockHadReached() {
+    Story story = new Story(4, 0);
+    long slot = story.slotWhere(0, 0, 3);
+    story.atSlot(slot);
+
+    story.rollLogsBack();
+    story.now = Story.PARAMS.slotStartMillis(slot - 2);
+    story.restartFromGenesis(null);
+    story.atSlot(slot - 1);
+    story.beat(1, 2);
+    story.atSlot(slot);
+
+    assertThat(story.sealed).filteredOn(own -> own.slot() == slot).hasSizeLessThan(2);
   }
 
   private static Story finalizing() {
