@@ -16,6 +16,7 @@ Each author keeps an equal share, nearest to execution first, so that a member d
 
 ## In Ordo
 
-Ordo grew from 130 to 520 MB. Its live headers with no body, or at or above a rejected block, now have a budget of 16 MiB (`consensus/surplus.ts`). Past it, those of unproven authors go first, and then those of the authors that hold most, from memory and from disk.
+Ordo kept two such headers for each slot and rank, however long the stall. Its live headers with no body, or at or above a rejected block, now have a budget of 16 MiB (`consensus/surplus.ts`). Past it, those of unproven authors go first, and then those of the authors that hold most, from memory and from disk.
 A large header that is dropped still counts among its author's rivals, so the same ones cannot go round for ever. A node that catches up through large headers may have to fetch some twice.
 The test is "headers with no bodies have a budget, and keep no block out" in `ordo/test/trust.test.ts`.
+The attack itself is too short to tell the two versions apart: Ordo survived it before and after, even with 160 MB of heap. While 830 MB of headers came, the process levelled off between 400 and 500 MB, which we take to be garbage and have not traced.
