@@ -1,9 +1,3 @@
-## In Ordo
-
-Ordo had the same rules, and follows the new ones: the lease, `RENEW`, and listening again after a jump, a missed change of set or a frozen process.
-A key that must listen again while it waits for the disk lets that vote go unsigned. The vectors in `restarts.jsonl` that name S4, S6.2 and S7.1 show the rules, and `ordo/test/clock.test.ts` freezes a process.
-
-Older vectors kept a key from voting by giving it a floor of round 9. Such a key is now ahead, and seals nothing, so they give it a floor of round 1.
 # `failover`: a validator that was cut off or frozen sealed the slots of its standby
 
 **How it showed.** A machine became unreachable, and its key was started on a standby with an empty disk. After the standby's wait of 32 slots, both sealed every slot of the key.
@@ -22,3 +16,10 @@ A node that wakes beside its standby gives the key up until it is restarted.
 **What is left.** Faulty members can beat for the old process while they vote with the standby. And a standby that starts from a copy of both log and mirror does not wait for the lease to end.
 
 **Test.** `FailoverTest`. Three older tests sealed alone for over 16 slots, to test other limits; they now hear one more member, and expect what they did.
+
+## In Ordo
+
+Ordo had the same rules, and follows the new ones: the lease, `RENEW`, and listening again after a jump, a missed change of set or a frozen process.
+A key that must listen again while it waits for the disk lets that vote go unsigned. The vectors in `restarts.jsonl` that name S4, S6.2 and S7.1 show the rules, and `ordo/test/clock.test.ts` freezes a process.
+
+Older vectors kept a key from voting by giving it a floor of round 9. Such a key is now ahead, and seals nothing, so they give it a floor of round 1.

@@ -1,8 +1,3 @@
-## In Ordo
-
-The test of millions of items already encodes its answer before it dials, on a network whose slots last an hour, so nothing drops its peer as silent.
-Test networks drew one of 65,536 loopback addresses at random, and all used the same ports. Each test process now has the address that its process id gives, and uses no port twice.
-A wait on a node that has exited now fails at once, with the end of its log. No limit or load of any test changed.
 # `flaky-tests`: tests that failed by chance
 
 **The checker's `same-fork-choice`** raised a false alarm once, in `clock-faults.toml`: three nodes "left #175 for the worse #173".
@@ -15,3 +10,9 @@ It now also excuses one for 100 slots after a wrong clock, and only if the slot 
 **`KestrelNodeTest`** took ports from the system, closed them and bound them again, while any other test's connection could be given one. It now takes them from below the system's range.
 
 **Left as it is.** Tests of real nodes still have deadlines in wall time, since what they test is a deadline. `RunnerTest` gives a relay half a second to see a byte. We have seen neither fail for that reason on a machine that ran only the tests.
+
+## In Ordo
+
+The test of millions of items already encodes its answer before it dials, on a network whose slots last an hour, so nothing drops its peer as silent.
+Test networks drew one of 65,536 loopback addresses at random, and all used the same ports. Each test process now has the address that its process id gives, and uses no port twice.
+Two tests slept for a fixed time, and now wait for what they needed. A wait on a node that has exited fails at once, with the end of its log. No limit or load of any test changed.

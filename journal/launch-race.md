@@ -1,8 +1,3 @@
-## In Ordo
-
-Ordo looked for the statement early in its start, built its state as a launch, and threw when the claim found the folder gone.
-It now builds its state as no launch, and settles the launch in one step just before it lets clients in. A claim that fails, for any reason, is logged and the start goes on.
-That costs nothing. `ordo/test/launch.test.ts` holds a start at a sync, removes the folder, and lets it go on.
 # `launch-race`: a node exited if the first block became final while it started
 
 **How it showed.** `StakingTest`, `TroubleTest` and `pairs-guide.test` failed now and then, after waiting minutes for a node that "kept answering `tessera_status` with null".
@@ -18,3 +13,9 @@ The second start does not look at the folder, so a folder that cannot be written
 **Cost.** Such a start takes about a second longer.
 
 **Test.** `KestrelNodeTest.aLaunchThatEndsWhileTheNodeStartsIsNoLaunchAndNoFailure` removes the folder at exactly that moment.
+
+## In Ordo
+
+Ordo looked for the statement early in its start, built its state as a launch, and threw when the claim found the folder gone.
+It now builds its state as no launch, and settles the launch in one step just before it lets clients in. A claim that fails, for any reason, is logged and the start goes on.
+That costs nothing. `ordo/test/launch.test.ts` holds a start at a sync, removes the folder, and lets it go on.

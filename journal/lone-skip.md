@@ -1,6 +1,3 @@
-## In Ordo
-
-Ordo's keys now vote only in a round that is open (S12). No script can skip, so there is no vector: `ordo/test/skip.test.ts` gives the state machine such saved rounds.
 # `lone-skip`: after a skip that others did not join, a key voted twice
 
 **How it showed.** One operator ran `history skip`. The key voted at once in a round that nobody had reached, lost its log, and voted there again when the network arrived. On a signer's file the command said that there was no database.
@@ -13,3 +10,7 @@ A signer has no rounds, so the command now says to run it on each of the signer'
 **Cost.** None, when all skip: they beat anyway. A key that skips alone signs no vote until the others reach its round, or the set changes.
 
 **Test.** `ComingBackTest.inASkippedRoundAKeyVotesOnlyOnceAQuorumHasSkippedToo`. `TroubleTest` skips with both clients.
+
+## In Ordo
+
+Ordo's keys now vote only in a round that is open (S12). No script can skip, so there is no vector: `ordo/test/skip.test.ts` gives the state machine such saved rounds.

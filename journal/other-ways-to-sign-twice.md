@@ -1,6 +1,3 @@
-## In Ordo
-
-Ordo follows S4's waits after `agreed_at` and `foreign_at`, the heartbeat of slot 0, and S5's slot floor from the confirmed clock. Each has vectors, in `restarts.jsonl` and `clocks.jsonl`.
 # `other-ways-to-sign-twice`: the rest of the list in `docs/security.md`
 
 **How they showed.** By reading, and in the simulator once its excuses were taken away.
@@ -24,3 +21,7 @@ A cure would have to relay the heartbeats of announced sets.
 
 A restored machine could wait for `AHEAD` + `NEAR` slots before it seals. But it cannot tell itself from one that was restarted, so every restart of over a third would stop the chain for six more slots.
 That is more than the bounds on recovery allow, which the fault tests hold us to. `auto_resume = false` closes it for those who prefer that.
+
+## In Ordo
+
+Ordo follows S4's waits after `agreed_at` and `foreign_at`, the heartbeat of slot 0, and S5's slot floor from the confirmed clock. Each has vectors, in `restarts.jsonl` and `clocks.jsonl`.

@@ -6,11 +6,11 @@ import { createServer } from "node:net";
 import { availableParallelism } from "node:os";
 import { join } from "node:path";
 import { describe, it, type TestContext } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { fromHex, toHex } from "../src/codec/scale.js";
 import { hashOf } from "../src/crypto.js";
 import { parseAddress } from "../src/network/addresses.js";
 import type { Json } from "./process.js";
+import { dialler } from "./stranger.js";
 import { member, Testnet, until, type TestNode } from "./testnet.js";
 import { vec } from "./vectors/vector.js";
 import { item } from "./vectors/wallet.js";
@@ -230,7 +230,11 @@ describe("a network of four", { concurrency }, () => {
     const caller = net.add([], { boot_nodes: [full.address], discovery: false });
     boot.start();
     await full.start().reaches("it has the boot node", ({ peers }) => peers === 1);
-    await sleep(3500); // Long enough for its Wants to come.
+    await boot.reaches("it has the full node", ({ peers }) => peers === 1);
+    // Peers get Wants in four turns, so one of these shares the full node's.
+    const later = await Promise.all([1, 2, 3, 4].map(() => dialler(net.genesis)(boot)));
+    for (const { hears } of later) await hears("wants");
+    await full.call("tessera_status");
     await boot.stop();
     caller.start();
     await caller.reaches("it has taken the place", ({ peers }) => peers === 1);
