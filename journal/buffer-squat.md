@@ -6,7 +6,7 @@
 
 **The fix.** Strangers and vetted peers now have 64 MiB each. Within either, `Buffers` closes the fullest connection of the fullest address of the fullest subnet, so spreading bytes over connections pushes out only their owner.
 
-**The cost.** Buffers can take 128 MiB where they took 64. Strangers in very many subnets can still have another stranger closed that holds more than any of them. They cannot touch a vetted peer.
+**The cost.** Buffers can take 128 MiB where they took 64. Strangers in very many subnets can still have another stranger closed that holds more than any of them. They cannot touch a vetted peer, though eight or more vetted ones that lie together can.
 
 **The tests.** `BuffersTest`, `TransportTest.strangersThatFillTheirBuffersTakeNothingFromAVettedPeer`, and `bin/attack buffer-squat`.
 

@@ -11,4 +11,4 @@ Each of these takes a local user, or only spoils a log.
 Not mended in Kestrel:
 
 - `VoteGossip` remembers every ballot of a far round that a peer asks for, until that peer leaves or the set changes. It takes a member's votes.
-- The status page has 64 connections, and one client can hold them all for as long as it stays. It listens on loopback by default.
+- The status page has 64 connections, and one client can hold them all for as long as it stays. It listens on loopback by default. The JDK's server cannot be told whom to close, so the cure is another server. `StatusPagePlacesTest` shows it, and is expected to fail.

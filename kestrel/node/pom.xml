@@ -92,6 +92,13 @@
     </dependency>
     <dependency>
       <groupId>org.tessera</groupId>
+      <artifactId>kestrel-crypto</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
       <artifactId>kestrel-chain</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import kestrel.protocol.wire.Address;
@@ -93,7 +94,7 @@ class HttpTurnsTest {
 
   private List<String> afterAHeldReply(String requests) throws Exception {
     try (Socket client = sending(post("held", "") + requests)) {
-      begun.await();
+      assertThat(begun.await(60, TimeUnit.SECONDS)).isTrue();
       try (Socket other = sending(LAST)) {
         heardOn(other);
       }
