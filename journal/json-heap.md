@@ -1,9 +1,3 @@
-
-## In Ordo
-
-Ordo charged a request for its text, but parsed up to 16 MiB in one step and kept the tree while the batch took turns.
-It now counts brackets, commas and colons first. Over 262,144 it refuses the request unparsed, and otherwise charges 64 bytes for each before it parses.
-A full batch of 4,096 calls may thus have 64 items a call. The test is "a request that would be huge once parsed is refused unparsed" in `ordo/test/rpc.test.ts`.
 # Nested JSON ran a node out of memory
 
 **How it showed.** Clients at 120 addresses sent 400 batches of 2 MiB, padded with nested lists. A Kestrel with 5 GB of heap ran out of it, and exited.
@@ -16,3 +10,9 @@ What a closed connection had waiting, or half answered, is let go at once.
 **The cost.** That pass, and the limit, which no request of 2 MiB reaches unless its keys are under 7 bytes long. The backlog of 64 MiB now holds about 70 half-answered batches of 1,000 small calls, and beyond that the fullest client is dropped.
 
 **The tests.** `RpcServerTest.aRequestOfTooManyValuesIsRefusedBeforeItIsParsed` and `aHalfAnsweredBatchIsChargedForItsParsedFormAndNotOnlyItsText`.
+
+## In Ordo
+
+Ordo charged a request for its text, but parsed up to 16 MiB in one step and kept the tree while the batch took turns.
+It now counts brackets, commas and colons first. Over 262,144 it refuses the request unparsed, and otherwise charges 64 bytes for each before it parses.
+A full batch of 4,096 calls may thus have 64 items a call. The test is "a request that would be huge once parsed is refused unparsed" in `ordo/test/rpc.test.ts`.
