@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `LongStallTest.aRoundRestsOnARejectedBlockOnceAQuorumHasPrevotedIt`.
+**Test.** `LongStallTest.aRoundRestsOnARejectedBlockOnceAQuorumHasPrevotedIt`. The stall itself is an expected failure in `checks/bugs/cases`.

@@ -7,12 +7,13 @@
 **Fix.** An earlier mend had a crowded tree refuse authors that are not proven, and that attack no longer works. But a member could still have one header taken for each slot since F in which it is an author, and a made-up seed makes it one in all.
 So `LiveHeaderBudget` now drops live blocks that cannot be executed and that no vote, mark or saved round needs (spec F10). It looks whenever the tree has grown by 4 MiB, and acts if they pass 8 MiB.
 Each author keeps an equal share, nearest to execution first, so that a member displaces only its own blocks and those built on them. All that is dropped can be fetched again.
+A dropped block frees its author's allowance, so its body is deleted too. The first form of this fix left it on disk, which a member could then have filled.
 
 **Cost.** A node that catches up through a long stall, whose headers are large and have no marks, may fetch some twice.
 
-**Not covered.** Blocks whose bodies did come are on disk until F passes them, and a restart holds all their headers again.
+**Not covered.** Valid blocks of a losing fork stay. So does whatever a restart finds on disk, until F passes it.
 
-**Tests.** `LongStallTest.aMembersBareHeadersStayWithinTheBudgetAndDisplaceNobodyElses` and `aLongChainOfBareHeadersLosesItsTopAndKeepsWhatIsExecutedNext`.
+**Tests.** `LongStallTest.rejectedBlocksThatAreDroppedLeaveTheDiskToo`, `LongStallTest.aMembersBareHeadersStayWithinTheBudgetAndDisplaceNobodyElses` and `aLongChainOfBareHeadersLosesItsTopAndKeepsWhatIsExecutedNext`.
 
 ## In Ordo
 

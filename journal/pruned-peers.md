@@ -12,4 +12,4 @@ A node that is away for less comes back by itself, in either client. An Ordo kee
 **Still open.** Past that, or among peers that have joined or have set `kept_bodies`, a Kestrel says `must_join` and waits for its operator, and an Ordo needs a peer with every block.
 Keeping the whole lock at full load would take 117 GB on every node. A `run` that joins by itself while its set is locked would close it for Kestrel, and has not been tried.
 
-**Tests.** `ConfigTest.oldBlocksAreKeptUnlessTheOperatorHasSaidHowMany` and `OldBlocksTest.olderBlocksStayWhileThereIsRoomForThem`.
+**Tests.** What is still open is an expected failure, `checks/bugs/cases/pruned-peers.ts`. For the rest, `ConfigTest.oldBlocksAreKeptUnlessTheOperatorHasSaidHowMany` and `OldBlocksTest.olderBlocksStayWhileThereIsRoomForThem`.

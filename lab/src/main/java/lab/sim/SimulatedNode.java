@@ -374,6 +374,7 @@ final class SimulatedNode {
       case Effect.Verify(SignatureCheck check) -> after(workMillis(), () -> handle(check.run()));
       case Effect.Serve serve -> after(workMillis(), () -> serve(serve));
       case Effect.Store(Block block) -> machine.chain.store(block);
+      case Effect.Forget _ -> world.count("trimmed trees");
       case Effect.ForPair task -> carryOutForPair(task);
       case Effect.Execute(Header header) -> executor.execute(header);
       case Effect.Build build -> executor.build(build);

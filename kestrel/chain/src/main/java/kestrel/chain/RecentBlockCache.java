@@ -48,13 +48,15 @@ public final class RecentBlockCache implements StoredChain {
   }
 
   /** Makes the block findable at once, and returns the write that is still to be done. */
+  @SuppressWarnings("ReferenceEquality") // Two copies of a block are equal.
   public Runnable put(Block block) {
     unwritten.put(block.hash(), block);
     recent.put(block.hash(), block);
 
     return () -> {
       store.blocks().put(block);
-      unwritten.remove(block.hash());
+      // It may have been dropped and put again since, and that copy must stay until its own write.
+      unwritten.computeIfPresent(block.hash(), (_, held) -> held == block ? null : held);
     };
   }
 

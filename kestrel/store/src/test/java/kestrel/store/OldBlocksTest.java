@@ -74,6 +74,21 @@ class OldBlocksTest {
   }
 
   @Test
+  void aDroppedBlockGoesUnlessItIsFinalized() {
+    growTo(10, Changes.builder().build());
+    Header last = chain.store.finalized();
+    Block dropped = chain.child(last, last.stateRoot(), null);
+    chain.store.blocks().put(dropped);
+
+    chain.store.blocks().remove(List.of(last.id(), dropped.header().id()));
+    chain.reopen();
+
+    assertThat(chain.store.blocks().unfinalized()).isEmpty();
+    assertThat(chain.store.blocks().header(dropped.hash())).isNull();
+    assertThat(chain.store.blocks().block(last.hash())).isNotNull();
+  }
+
+  @Test
   void aChangeBlockGoesOnceTheLockOfItsSetHasEnded() {
     growTo(700, lockOf(450));
 

@@ -100,6 +100,9 @@ public sealed interface Effect {
    */
   record Store(Block block) implements Effect {}
 
+  /** F10: these stored blocks have been dropped, and none was ever valid. Needs no answer. */
+  record Forget(List<BlockId> blocks) implements Effect {}
+
   /**
    * Connect to this address; answer that it is connected, or that the dial failed.
    *

@@ -90,6 +90,10 @@ public final class Consensus {
   private final BlockAuthor authoring;
   private final Finalizer finalizing;
   private final KeyHolder holder;
+
+  /** It fetches nothing, so it never diverges on a header (D3). */
+  private final boolean isConformanceTarget;
+
   private Voter voting;
 
   /** For a node that holds its own keys, or has none. */
@@ -101,6 +105,7 @@ public final class Consensus {
       StartState start, EngineLimits limits, Function<KeyHolder.Parts, KeyHolder> newHolder) {
     Checkpoint checkpoint = start.finalized();
     genesis = start.genesis();
+    isConformanceTarget = limits.equals(EngineLimits.NONE);
     clock = new SlotClock(genesis.params(), start.startedMillis(), checkpoint.header());
     freshness = new Freshness(start.challenge());
     turns = new AuthorTurns(genesis, clock, this::threshold);
@@ -252,7 +257,9 @@ public final class Consensus {
   /** The same, for a justification of the current set whose target is not live yet. */
   public void await(ValidJustification valid) {
     want(valid.justification().target());
-    finalizing.await(valid.justification());
+    if (!isConformanceTarget) {
+      finalizing.await(valid.justification());
+    }
   }
 
   /** F10: drops the votes of those rounds above r+1 that are not wanted (N7). */

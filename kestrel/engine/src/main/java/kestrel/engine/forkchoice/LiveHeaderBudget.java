@@ -14,9 +14,11 @@ import java.util.function.Predicate;
 import kestrel.crypto.Key;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Drop;
+import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.engine.api.Outbox;
 import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 
 /**
@@ -54,10 +56,24 @@ public final class LiveHeaderBudget {
     }
     List<LiveBlock> spare = spareBlocks();
     if (spare.stream().mapToLong(block -> block.header.size()).sum() / 2 > maxBytes) {
-      tree.drop(beyondShares(spare))
-          .forEach(header -> outbox.reasons().dropped(Drop.HEADER_NO_ROOM, header));
+      drop(spare);
     }
     lowBytes = tree.headerBytes();
+  }
+
+  /** A dropped block frees its author's allowance, so it must leave the disk too. */
+  private void drop(List<LiveBlock> spare) {
+    tree.drop(beyondShares(spare))
+        .forEach(header -> outbox.reasons().dropped(Drop.HEADER_NO_ROOM, header));
+    List<BlockId> stored =
+        spare.stream()
+            .filter(block -> block.status != BlockStatus.HEADER)
+            .map(block -> block.header.id())
+            .filter(block -> tree.live(block) == null)
+            .toList();
+    if (!stored.isEmpty()) {
+      outbox.ask(new Effect.Forget(stored));
+    }
   }
 
   /** Those nearest to being executed come first, and among equals those of the latest slots. */

@@ -244,6 +244,18 @@ class FinalityTest {
   }
 
   /** Of the first block, by precommits for the last. */
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aJustifiedHeaderThatDoesNotPassStopsANodeButNoConformanceTarget(boolean isNode) {
+    Story story = new Story(isNode ? EngineLimits.NODE : EngineLimits.NONE, 4);
+    Header ofNoLaterSlot = story.block(story.genesis, 0);
+
+    story.node.await(justifying(story, List.of(ofNoLaterSlot)).orElseThrow());
+    story.headerOnly(ofNoLaterSlot);
+
+    assertThat(story.node.isDiverged()).isEqualTo(isNode);
+  }
+
   private static Optional<ValidJustification> justifying(Story story, List<Header> chain) {
     List<Justification.Precommit> precommits =
         story.votes(PRECOMMIT, 1, chain.getLast(), 0, 1, 2).stream()

@@ -40,6 +40,23 @@ class LongStallTest {
   }
 
   @Test
+  void rejectedBlocksThatAreDroppedLeaveTheDiskToo() {
+    Story story = new Story(new EngineLimits(BUDGET_BYTES, 4, 4), 4);
+    story.atSlot(2000);
+    story.echoFromNowOn(100);
+    List<Header> stored = new ArrayList<>();
+    for (long slot = 1; slot <= 100; slot++) {
+      stored.add(story.rejected(story.block(story.genesis, slot)));
+    }
+
+    stored.removeAll(story.node.liveAndDeadHeaders());
+    assertThat(story.effects(Effect.Forget.class))
+        .flatExtracting(Effect.Forget::blocks)
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(stored.stream().map(Header::id).toList());
+  }
+
+  @Test
   void aLongChainOfBareHeadersLosesItsTopAndKeepsWhatIsExecutedNext() {
     Story story = new Story(new EngineLimits(BUDGET_BYTES, 4, 4), 4);
     story.atSlot(2000);

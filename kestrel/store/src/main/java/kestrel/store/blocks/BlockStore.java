@@ -89,6 +89,12 @@ public final class BlockStore {
     }
   }
 
+  /** F10: deletes those of these that are above F. None of them may have a state. */
+  public synchronized void remove(List<BlockId> blocks) {
+    List<BlockId> held = blocks.stream().filter(block -> mark(block) != null).toList();
+    database.write(batch -> held.forEach(block -> delete(batch, block)));
+  }
+
   private static void putUnfinalized(Batch batch, Header header, boolean whole) {
     batch.put(RECORDS, DatabaseKeys.of(HEADER, header.hash()), header.encode());
     batch.put(
