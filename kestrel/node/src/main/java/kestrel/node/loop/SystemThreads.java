@@ -51,9 +51,15 @@ public final class SystemThreads implements Threads {
     if (caller != null && !caller.waits().contains(NodeThread.Wait.THREAD)) {
       throw new IllegalStateException(caller + " may not wait for " + thread);
     }
-    return CompletableFuture.supplyAsync(task, executor(thread))
-        .orTimeout(CALL_SECONDS, SECONDS)
-        .join();
+    return await(CompletableFuture.supplyAsync(task, executor(thread)));
+  }
+
+  /** Waits a second at a time, so that a pause of the whole process uses up only one of them. */
+  static <T> T await(CompletableFuture<T> answer) {
+    for (int seconds = 1; seconds < CALL_SECONDS && !answer.isDone(); seconds++) {
+      answer.copy().orTimeout(1, SECONDS).handle((_, _) -> true).join();
+    }
+    return answer.orTimeout(1, SECONDS).join();
   }
 
   /** Lets running tasks finish, drops the rest, and says whether all threads have ended. */

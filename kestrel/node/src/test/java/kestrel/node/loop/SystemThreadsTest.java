@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -50,6 +52,36 @@ class SystemThreadsTest {
         .hasCauseInstanceOf(NumberFormatException.class);
     assertThat(threads.call(NodeThread.CONSENSUS, () -> 1)).isEqualTo(1);
     assertThat(failure).isNotDone();
+  }
+
+  @Test
+  void aQuestionIsStillAnsweredWhenAPauseHasOutlastedTheFirstTimer() {
+    assertThat(SystemThreads.await(new AnsweredAfterAPause())).isEqualTo(1);
+  }
+
+  /** The first timer that is set on it, or on a copy, fires at once. It then has its answer. */
+  private static final class AnsweredAfterAPause extends CompletableFuture<Integer> {
+    private final CompletableFuture<Integer> original;
+
+    AnsweredAfterAPause() {
+      original = this;
+    }
+
+    private AnsweredAfterAPause(CompletableFuture<Integer> original) {
+      this.original = original;
+    }
+
+    @Override
+    public CompletableFuture<Integer> copy() {
+      return new AnsweredAfterAPause(original);
+    }
+
+    @Override
+    public CompletableFuture<Integer> orTimeout(long timeout, TimeUnit unit) {
+      completeExceptionally(new TimeoutException());
+      original.complete(1);
+      return this;
+    }
   }
 
   @Test
