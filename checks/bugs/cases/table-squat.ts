@@ -4,6 +4,7 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { call, MAX_VALUE_BYTES, type Signer } from "../../attacks/protocol/transactions.js";
+import { CLIENTS } from "../../clients/repository.js";
 import { Code } from "../../promises/common/answers.js";
 import type { Case } from "../harness/case.js";
 import { Site } from "../harness/site.js";
@@ -22,7 +23,7 @@ const SLOT_MILLIS = 2000;
 export const tableSquat: Case = {
   bug: "table-squat",
   title: "transactions that never pay leave room for an honest one",
-  clients: ["kestrel"],
+  clients: CLIENTS,
   async play(client) {
     const site = await Site.open({
       accounts: SQUATTERS + SQUATTERS / AT_A_TIME,
