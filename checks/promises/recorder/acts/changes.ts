@@ -1,6 +1,6 @@
 // Upgrades, elections, reorgs, a planted bug, and what operators do.
 
-import { bytes, call } from "../../../attacks/protocol/transactions.js";
+import { bytes, call, TSR } from "../../../attacks/protocol/transactions.js";
 import { launcher } from "../../../clients/repository.js";
 import { blake256 } from "../../../history/crypto.js";
 import { concat, uint } from "../../../history/scale.js";
@@ -15,7 +15,7 @@ import { staker, type User, users } from "../genesis.js";
 import type { Machine } from "../machine.js";
 import { connected, k0, k1, k2, kCandidate, kFull, nodes, o1, o2 } from "../network.js";
 import { need, notStaged, plan, record, SLOT_MILLIS, slots } from "../run.js";
-import { payment, submit, TOO_MUCH } from "../traffic.js";
+import { submit, TOO_MUCH } from "../traffic.js";
 
 const ORDER_MILLIS = 60_000;
 const STAKE = 2n * 10n ** 15n;
@@ -117,7 +117,8 @@ export const CHANGES: Record<string, Act> = {
     await bounce([k2], () => k2.setPlant("failed-writes-kept"));
     await until(() => k2.status?.caughtUp, START_MILLIS);
     await slots(4);
-    await order(users[1], call.batch([payment(), call.transfer(users[0].id, TOO_MUCH)]));
+    const transfers = [TSR, TOO_MUCH].map((value) => call.transfer(users[0].id, value));
+    await order(users[1], call.batch(transfers));
     await slots(10);
     await bounce([k2]);
     await answering([k2]);
