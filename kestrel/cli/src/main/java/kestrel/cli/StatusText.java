@@ -85,6 +85,10 @@ record StatusText(JsonNode status, FinalityReport finality, JsonNode shadow, boo
     }
     long slots = finality.slot() - finality.finalized().slot();
     String alarm = alarm();
+    if (status.path("condition").asString().equals(Condition.WRONG_CLOCK.toString())) {
+      return "%sWRONG CLOCK: by this node's clock, the last final block is %d slots old."
+          .formatted(alarm, slots);
+    }
     if (slots >= Condition.STALL_SLOTS) {
       String state = status.path("caughtUp").asBoolean() ? "STALLED" : "CATCHING UP, or stalled";
       return "%s%s: the last final block is %d slots old. %s"

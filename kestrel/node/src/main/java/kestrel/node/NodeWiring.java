@@ -152,7 +152,8 @@ final class NodeWiring {
             clock,
             activity,
             new Warnings(clock),
-            new Participation());
+            new Participation(),
+            ownKeys.retiredKeys());
     OperatorMethods operator =
         new OperatorMethods(loop, disk, divergences, chain, collector, shadow);
     api =

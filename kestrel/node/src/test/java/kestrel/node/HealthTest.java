@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.monitor.Condition;
 import kestrel.protocol.wire.Votes;
+import kestrel.signer.SignerException;
+import kestrel.signer.SlashingProtection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,6 +35,7 @@ class HealthTest {
       others[1].kill();
       network.runSlots(Condition.STALL_SLOTS + 1);
       assertThat(node.overview().condition()).isEqualTo(Condition.STALLED);
+      assertThat(node.overview().participation().voted()).isZero();
 
       others[2].kill();
       network.runSlots(4);
@@ -66,6 +70,47 @@ class HealthTest {
       network.runSlots(2 * Condition.STALL_SLOTS);
       assertThat(node.overview().condition()).isEqualTo(Condition.BEHIND);
       assertThat(node.overview().participation().missedVotes()).isPositive();
+    }
+  }
+
+  @Test
+  void aWrongClockHidesNothingThatMakesANodeUnready() throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 4)) {
+      TestNode node = network.start(0);
+      network.start(1, 2, 3);
+      network.runSlots(6);
+      node.threads().setWallClockBy(3000);
+      network.runSlots(Condition.STALL_SLOTS + 1);
+      assertThat(node.overview().conditions()).containsExactly(Condition.WRONG_CLOCK);
+      assertThat(node.overview().ready()).isTrue();
+
+      node.wires().cut();
+      network.runSlots(Condition.STALL_SLOTS + 1);
+      assertThat(node.overview().conditions()).contains(Condition.CUT_OFF);
+      assertThat(node.overview().ready()).isFalse();
+    }
+  }
+
+  @Test
+  void aNodeWhoseSeatedKeyWasExportedSaysThatItIsNotVoting() throws IOException, SignerException {
+    try (TestNetwork network = new TestNetwork(folder, 4)) {
+      TestNode node = network.start(0);
+      network.start(1, 2, 3);
+      network.runSlots(6);
+      node.kill();
+      try (SlashingProtection logs =
+          SlashingProtection.open(
+              network.genesis.hash(),
+              List.of(TestNetwork.key(0)),
+              node.signingLog,
+              node.mirror,
+              true)) {
+        logs.export();
+      }
+      node.start();
+      network.runUntil(() -> node.overview().condition() != Condition.CATCHING_UP);
+
+      assertThat(node.overview().condition()).isEqualTo(Condition.NOT_VOTING);
     }
   }
 }

@@ -64,6 +64,11 @@ public final class Signer implements StatementSigner, AutoCloseable {
     return logs.active();
   }
 
+  /** Those that it holds, but that have been exported (S11). */
+  public List<Key> retiredKeys() {
+    return secrets.keySet().stream().filter(key -> logs.entry(key).retired()).toList();
+  }
+
   /** Null unless this is one of the keys that may sign. */
   public @Nullable SigningLog logOf(Key key) {
     return secrets.containsKey(key) && !logs.entry(key).retired() ? logs.entry(key).log() : null;

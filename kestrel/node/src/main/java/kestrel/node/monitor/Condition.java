@@ -3,7 +3,7 @@ package kestrel.node.monitor;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
 
-/** The worst thing that is true of a node, worst first, with its cause and what to do. */
+/** What can be true of a node, worst first, with its cause and what to do. */
 public enum Condition {
   DIVERGED(
       false,
@@ -52,7 +52,7 @@ public enum Condition {
       "The network has stopped finalizing. Do not restart: kestrel status lists the validators that are missing."),
   NOT_VOTING(
       false,
-      "Blocks are finalized without a vote from one of this node's keys. Check its signer, its disk, and that some of its peers follow votes."),
+      "Blocks are finalized without a vote from one of this node's keys. Check its signer, its disk, that the key has not been exported, and that some of its peers follow votes."),
   ONE_CLIENT(
       true,
       "One client signs unchecked: a node of this pair is absent, or both run the same client. Bring the other client back, or find why it is slow."),

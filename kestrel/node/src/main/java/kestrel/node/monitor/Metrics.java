@@ -107,7 +107,7 @@ final class Metrics {
         gauge("keys", "This node's validator keys.", "state", keys(now)),
         gauge(
             "condition",
-            "1 for the worst thing that is true of the node.",
+            "1 for each thing that is true of the node.",
             "condition",
             conditions(now)));
   }
@@ -133,7 +133,9 @@ final class Metrics {
 
   private static Map<String, Long> conditions(Overview now) {
     return Arrays.stream(Condition.values())
-        .collect(Collectors.toMap(Condition::toString, each -> each == now.condition() ? 1L : 0L));
+        .collect(
+            Collectors.toMap(
+                Condition::toString, each -> now.conditions().contains(each) ? 1L : 0L));
   }
 
   private static MetricSnapshot gauge(String name, String help, long value) {

@@ -112,8 +112,9 @@ public final class MonitorServer implements AutoCloseable {
 
   private static Answer health(Overview now) {
     Map<String, @Nullable Object> body = new LinkedHashMap<>();
-    body.put("ready", now.condition().isReady());
+    body.put("ready", now.ready());
     body.put("condition", now.condition());
+    body.put("conditions", now.conditions());
     body.put("advice", now.advice());
     body.put("participation", now.participation());
     body.put("clock", now.clock());
@@ -123,8 +124,7 @@ public final class MonitorServer implements AutoCloseable {
     body.put("conflict", now.conflict());
     body.put("divergence", now.divergence());
     body.put("pair", now.pair());
-    return new Answer(
-        now.condition().isReady() ? 200 : 503, JSON, JsonMapper.shared().writeValueAsBytes(body));
+    return new Answer(now.ready() ? 200 : 503, JSON, JsonMapper.shared().writeValueAsBytes(body));
   }
 
   private static Answer asset(String name, String type) throws IOException {

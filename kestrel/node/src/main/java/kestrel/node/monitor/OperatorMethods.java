@@ -153,7 +153,7 @@ public record OperatorMethods(
     return new Moment(
         consensus,
         collector.condition(consensus, peers),
-        collector.participation().report(),
+        collector.votes(),
         peers.size(),
         collector.isAlarmed(),
         divergences.summary(),

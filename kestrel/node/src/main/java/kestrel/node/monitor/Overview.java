@@ -13,6 +13,7 @@ public record Overview(
     String version,
     Condition condition,
     String advice,
+    List<Condition> conditions,
     Participation.Report participation,
     long slot,
     long slotMillis,
@@ -29,6 +30,10 @@ public record Overview(
     @Nullable String conflict,
     @Nullable Object divergence,
     @Nullable PairReport pair) {
+
+  public boolean ready() {
+    return conditions.stream().allMatch(Condition::isReady);
+  }
 
   /** One of this node's keys. {@code nextSlot} is its next turn at rank 0, if that is soon. */
   public record Duty(

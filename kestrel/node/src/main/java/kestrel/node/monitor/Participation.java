@@ -15,7 +15,7 @@ import kestrel.protocol.vote.Position;
 public final class Participation {
 
   /**
-   * @param voted how many members voted in the last counted round, or 0 before there is one
+   * @param voted how many members voted in the last counted round, or 0 if none is recent
    * @param spare how many more of them may fail before finality stops
    * @param missedVotes for each of this node's member keys, the counted rounds that lacked it
    * @param blocksWithoutOwnVote how many blocks have been finalized since all those keys last voted
@@ -29,17 +29,30 @@ public final class Participation {
   private long missedVotes;
   private long enteredAtNumber;
   private long ownVotesAtNumber;
+  private volatile long countedMillis;
+  private volatile long finalizedMillis;
   private volatile Report report = new Report(0, 0, 0, 0);
 
-  Report report() {
-    return report;
+  /** A round that was counted before this time says nothing of who votes now. */
+  Report reportSince(long timerMillis) {
+    Report last = report;
+    return countedMillis >= timerMillis
+        ? last
+        : new Report(0, 0, last.missedVotes, last.blocksWithoutOwnVote);
+  }
+
+  long millisSinceFinality(long timerMillis) {
+    return timerMillis - finalizedMillis;
   }
 
   /** Call on the consensus thread, after the engine has handled the event. */
-  void follow(Event event, Consensus consensus) {
+  void follow(Event event, Consensus consensus, long timerMillis) {
+    if (event instanceof Event.Finalized) {
+      finalizedMillis = timerMillis;
+    }
     long finalized = consensus.checkpoint().header().number();
     if (!consensus.position().equals(position)) {
-      enterRound(consensus, finalized);
+      enterRound(consensus, finalized, timerMillis);
     } else if (event instanceof Event.Tick || event instanceof Event.Received) {
       return; // The commonest events, and neither brings a checked vote.
     }
@@ -55,9 +68,9 @@ public final class Participation {
   }
 
   /** A new set drops the old one's votes before they are all in, so nobody is blamed for those. */
-  private void enterRound(Consensus consensus, long finalized) {
+  private void enterRound(Consensus consensus, long finalized, long timerMillis) {
     if (consensus.position().setId() == position.setId()) {
-      countRound(consensus);
+      countRound(consensus, timerMillis);
     } else {
       ownVotesAtNumber = finalized;
     }
@@ -66,9 +79,10 @@ public final class Participation {
     voters.clear();
   }
 
-  private void countRound(Consensus consensus) {
+  private void countRound(Consensus consensus, long timerMillis) {
     ValidatorSet set = consensus.checkpoint().set();
     if (voters.cardinality() >= set.threshold()) {
+      countedMillis = timerMillis;
       voted = voters.cardinality();
       spare = voted - set.threshold();
       missedVotes += consensus.isCaughtUp() ? missingKeys(consensus) : 0;

@@ -3,9 +3,11 @@ package kestrel.node.monitor;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import kestrel.chain.Blockchain;
 import kestrel.crypto.Key;
@@ -27,6 +29,7 @@ import kestrel.protocol.Version;
 import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
 import kestrel.txpool.TransactionPool;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +44,8 @@ public record StatusCollector(
     Clock clock,
     Activity activity,
     Warnings warnings,
-    Participation participation) {
+    Participation participation,
+    List<Key> retiredKeys) {
 
   private static final int SLOTS_LOOKED_AHEAD = 1_000;
 
@@ -58,7 +62,7 @@ public record StatusCollector(
 
   /** Call on the consensus thread, after the engine has handled the event. */
   public void count(Event event, Consensus consensus) {
-    participation.follow(event, consensus);
+    participation.follow(event, consensus, clock.timerMillis());
     switch (event) {
       case Event.Executed(var block, boolean valid, _) ->
           activity.executed(valid, chain.times().importMillis(block));
@@ -97,13 +101,15 @@ public record StatusCollector(
     Reading now = loop.ask(Reading::new);
     long slot = slot(now);
     List<PeerSummary> peers = now.peers();
-    Condition condition = condition(now.status(), peers);
+    List<Condition> conditions = conditions(now.status(), peers);
+    Condition condition = conditions.getFirst();
     return new Overview(
         config.name(),
         Version.NUMBER,
         condition,
         condition.advice(),
-        participation.report(),
+        conditions,
+        votes(),
         slot,
         params().slotMillis(),
         warnings.clockReport(),
@@ -136,55 +142,72 @@ public record StatusCollector(
   }
 
   Condition condition(ConsensusStatus status, List<PeerSummary> peers) {
-    if (status.diverged()) {
-      return Condition.DIVERGED;
+    return conditions(status, peers).getFirst();
+  }
+
+  /**
+   * All that hold, worst first, so that one which leaves the node ready hides none that does not.
+   */
+  private List<Condition> conditions(ConsensusStatus status, List<PeerSummary> peers) {
+    Set<Condition> holding = EnumSet.noneOf(Condition.class);
+    noteFaults(status, holding);
+    if (!status.diverged() && chain.isCaughtUp(status)) {
+      noteProgress(status, peers, holding);
     }
-    if (activity.hasMetLocalFault()) {
-      return Condition.LOCAL_FAULT;
-    }
-    if (!status.signing()) {
-      return Condition.NOT_SIGNING;
-    }
-    if (hasLostSigner()) {
-      return Condition.NO_SIGNER;
-    }
-    if (status.keys().stream().anyMatch(KeyState::contested)) {
-      return Condition.CONTESTED;
-    }
-    if (pair() instanceof PairReport pair && pair.dispute() != null) {
-      return Condition.DISPUTE;
-    }
+    return holding.isEmpty() ? List.of(Condition.HEALTHY) : List.copyOf(holding);
+  }
+
+  private void noteFaults(ConsensusStatus status, Set<Condition> holding) {
+    note(holding, Condition.DIVERGED, status.diverged());
+    note(holding, Condition.LOCAL_FAULT, activity.hasMetLocalFault());
+    note(holding, Condition.NOT_SIGNING, !status.signing() && !status.diverged());
+    note(holding, Condition.NO_SIGNER, hasLostSigner());
+    note(holding, Condition.CONTESTED, status.keys().stream().anyMatch(KeyState::contested));
+    note(holding, Condition.DISPUTE, pair() instanceof PairReport pair && pair.dispute() != null);
     if (conditionOf(status.expiry()) instanceof Condition expired) {
-      return expired;
+      holding.add(expired);
     }
-    if (warnings.mustJoin()) {
-      return Condition.MUST_JOIN;
-    }
-    if (!chain.isCaughtUp(status)) {
-      return Condition.CATCHING_UP;
-    }
-    if (divergences.conflict() != null) {
-      return Condition.CONFLICT;
-    }
-    if (isAlarmed()) {
-      return Condition.ALARM;
-    }
-    if (warnings.clockReport().differsFromPeers() || warnings.clockReport().isSatOut()) {
-      return Condition.WRONG_CLOCK;
-    }
+    note(holding, Condition.MUST_JOIN, warnings.mustJoin());
+    note(holding, Condition.CATCHING_UP, !chain.isCaughtUp(status));
+  }
+
+  private void noteProgress(
+      ConsensusStatus status, List<PeerSummary> peers, Set<Condition> holding) {
+    note(holding, Condition.CONFLICT, divergences.conflict() != null);
+    note(holding, Condition.ALARM, divergences.isAlarmed());
+    ClockReport ownClock = warnings.clockReport();
+    boolean isClockWrong = ownClock.differsFromPeers() || ownClock.isSatOut();
+    note(holding, Condition.WRONG_CLOCK, isClockWrong);
+
     Header finalized = status.finalized().header();
-    if (status.slot() - finalized.slot() >= Condition.STALL_SLOTS) {
-      return causeOfStall(finalized, PeerSummary.mostCredible(peers));
+    long slotsOld =
+        isClockWrong
+            ? participation.millisSinceFinality(clock.timerMillis()) / params().slotMillis()
+            : status.slot() - finalized.slot();
+    if (slotsOld >= Condition.STALL_SLOTS) {
+      holding.add(causeOfStall(finalized, PeerSummary.mostCredible(peers)));
     }
-    Participation.Report votes = participation.report();
-    if (votes.blocksWithoutOwnVote() >= Condition.STALL_SLOTS) {
-      return Condition.NOT_VOTING;
+    ValidatorSet set = status.finalized().set();
+    Participation.Report votes = votes();
+    boolean lacksOwnVotes = votes.blocksWithoutOwnVote() >= Condition.STALL_SLOTS;
+    note(
+        holding,
+        Condition.NOT_VOTING,
+        lacksOwnVotes || retiredKeys.stream().anyMatch(set::contains));
+    note(holding, Condition.ONE_CLIENT, pair() instanceof PairReport pair && pair.oneClient());
+    boolean someAreMissing = votes.voted() > 0 && votes.voted() < set.size();
+    note(holding, Condition.NO_MARGIN, someAreMissing && votes.spare() == 0);
+  }
+
+  private static void note(Set<Condition> holding, Condition condition, boolean holds) {
+    if (holds) {
+      holding.add(condition);
     }
-    if (pair() instanceof PairReport pair && pair.oneClient()) {
-      return Condition.ONE_CLIENT;
-    }
-    boolean someAreMissing = votes.voted() > 0 && votes.voted() < status.finalized().set().size();
-    return someAreMissing && votes.spare() == 0 ? Condition.NO_MARGIN : Condition.HEALTHY;
+  }
+
+  Participation.Report votes() {
+    return participation.reportSince(
+        clock.timerMillis() - Condition.STALL_SLOTS * params().slotMillis());
   }
 
   private static @Nullable Condition conditionOf(Expiry.Standing expiry) {
