@@ -3,6 +3,7 @@
 import type { Hex } from "../../history/scale.js";
 import { Code } from "../common/answers.js";
 import { getOrAdd } from "../common/maps.js";
+import { Call } from "../common/program.js";
 import type { Line } from "../common/record.js";
 import type { Block } from "./blocks.js";
 import type { Evidence } from "./evidence.js";
@@ -30,7 +31,7 @@ const UNTOLD_MILLIS = 3000;
 /** A block may be a node's head this long before the recorder sees it. */
 const UNSEEN_MILLIS = 5000;
 const DEEP_REORG_BLOCKS = 50;
-const UNKNOWN_FORK = "reads of a fork whose body is not in the record";
+const UNKNOWN_FORK = "reads of a fork that the model cannot follow";
 
 /** A line, with what was known of its node when it was asked. */
 interface Read {
@@ -115,6 +116,17 @@ export class Reads {
     this.evidence.verdicts.hold(promises, isKept, kind, read.line, read.show);
   }
 
+  /** A node with the planted bug may author the batch that shows it, and takes that fork for valid. */
+  private canJudge(block: Block, line: Line): boolean {
+    const { runs, blocks, finality } = this.evidence;
+    if (!block.state) return false;
+    if (!runs.of(line).plant) return true;
+    for (let it = block; !finality.isFinal(it); it = blocks.get(it.parent)!) {
+      if (it.body!.some(({ call }) => call === Call.Batch)) return false;
+    }
+    return true;
+  }
+
   /** P17 is at stake too if an earlier run of the node had finalized the block. */
   private survivalOf({ line, number, wasFinal }: Read): number[] {
     const { runs, finality } = this.evidence;
@@ -192,7 +204,8 @@ export class Reads {
 
     const isFinal = finality.isFinal(block);
     const promises = [isFinal ? 25 : 26, ...alsoAtStake, ...this.survivalOf(read)];
-    if (block.state) this.hold(promises, this.right.gives(block, line), "wrong-read", read);
+    if (this.canJudge(block, line))
+      this.hold(promises, this.right.gives(block, line), "wrong-read", read);
     else verdicts.note(UNKNOWN_FORK);
     if (wasFinal) this.hold(29, true, "pruned-too-soon", read);
 
@@ -219,7 +232,7 @@ export class Reads {
     const pairs = getOrAdd(this.pairsOfFeed, feed, () => new Map());
     for (const [key, value] of result.changes) pairs.set(key, value);
     const head = this.evidence.blocks.get(result.block);
-    if (!head?.state) return;
+    if (!head || !this.canJudge(head, read.line)) return;
     const isRight = this.right.hasPairs(head, [...pairs]) && head.number >= read.least;
     this.hold([32, ...read.alsoAtStake], isRight, "wrong-storage-notice", read);
   }
@@ -235,12 +248,12 @@ export class Reads {
       const isRight =
         head.number >= least &&
         (isNotice || this.mayDescendFrom(least, head)) &&
-        (!head.state || this.right.gives(head, line));
+        (!this.canJudge(head, line) || this.right.gives(head, line));
       return this.hold(promises, isRight, "wrong-or-old-head-read", read);
     }
     let hasUnknownFork = false;
     for (const block of this.possibleHeads(read)) {
-      if (!block.state) hasUnknownFork = true;
+      if (!this.canJudge(block, line)) hasUnknownFork = true;
       else if (this.right.gives(block, line)) return this.hold(promises, true, "right", read);
     }
     if (hasUnknownFork) verdicts.note(UNKNOWN_FORK);

@@ -10,8 +10,8 @@ import { MEMBERS, present, real, site, SPARE } from "./scene.js";
 import * as field from "./values.js";
 import { byteBelow, hash, noise, optional, requestId, round, setId } from "./values.js";
 
-/** Prevotes, precommits, proposals, and the two passes. */
-const KINDS_OF_VOTE = 3;
+/** Prevotes, precommits and proposals, and less often the two kinds after them (spec E8). */
+const KINDS_OF_VOTE = [0, 1, 2, 0, 1, 2, 3, 4];
 const REQUESTS = [
   Tag.GetBlocks,
   Tag.GetMissing,
@@ -50,7 +50,11 @@ function announce(): Buffer {
 }
 
 function votes(): Buffer {
-  const [set, inRound, choice] = [setId(), round(), concat(byteBelow(KINDS_OF_VOTE), blockId())];
+  const [set, inRound, choice] = [
+    setId(),
+    round(),
+    concat(uint(1, dice.pick(KINDS_OF_VOTE)), blockId()),
+  ];
   const signature = options.member ? spareKey.sign(concat(choice, inRound, set)) : dice.bytes(64);
   const isIncluded = dice.chance(options.member ? 0.8 : 0.01);
   const have = bytes(byteBelow(1 << MEMBERS));
