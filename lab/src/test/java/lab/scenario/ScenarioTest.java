@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import kestrel.crypto.KnownBug;
 import lab.Folders;
 import lab.Repository;
 import lab.network.Client;
@@ -26,6 +27,14 @@ class ScenarioTest {
       boolean isShort = file.startsWith(SCENARIOS.resolve("short"));
       assertThat(plan.members().size()).as("%s", file).isBetween(2, isShort ? 10 : 1_000);
     }
+  }
+
+  @Test
+  @KnownBug("excused-failures")
+  void floodsAndFaultsAreHeldToTheirBoundsOnPayments() {
+    assertThat(boundedFigures("floods/tipping-transfers.toml"))
+        .contains("streams.ordinary.latency_s.p99");
+    assertThat(boundedFigures("all-faults.toml")).contains("transactions.lost");
   }
 
   @Test
@@ -87,6 +96,10 @@ class ScenarioTest {
         .hasSize(100)
         .allSatisfy(nodes ->
             assertThat(nodes).hasSize(6).extracting(Member::client).contains(Client.values()));
+  }
+
+  private static List<String> boundedFigures(String file) {
+    return plan(file, 1, 1).scenario().pass().bounds().stream().map(Pass.Bound::figure).toList();
   }
 
   private static List<String> restarted(long seed) {

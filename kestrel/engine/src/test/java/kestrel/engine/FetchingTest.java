@@ -299,6 +299,21 @@ class FetchingTest {
     assertThat(asked(peer, false)).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"PROPOSAL", "PREVOTE", "PRECOMMIT"})
+  void aForgedVoteOfAnyKindCostsItsSenderTheConnection(VoteKind kind) {
+    Ballot ballot = new Ballot(story.firstRound, kind, story.genesis.id());
+    BitSet all = new BitSet();
+    all.set(0, story.members.size());
+    List<Signature> forged = story.members.stream().map(key -> key.sign(new byte[1])).toList();
+
+    story.hear(peer, Votes.of(ballot, story.members.size(), all, all, forged));
+    story.verify();
+
+    assertThat(story.punished()).containsExactly(peer);
+    assertThat(node.heldVotes(1)).isEmpty();
+  }
+
   @Test
   void aForgedHeartbeatIsNotHeldAndCostsItsSenderTheConnection() {
     SigningKey member = story.members.getFirst();
