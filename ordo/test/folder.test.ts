@@ -106,6 +106,16 @@ test("a second data folder that shares the mirror does not lower it", async (con
   assert.equal((await run()).allows(ballot(PREVOTE, 20)), false);
 });
 
+test("starting an exported log again does not retire its heir on the same machine", async (context) => {
+  const { run, folder, file } = await machine(context);
+  const heir = { folder: `${folder}-heir` };
+  await run((logs) => logs.exportTo(file));
+  await run((logs) => logs.importFrom(file), heir);
+  assert.equal((await run()).retired, true);
+  const { retired, trusted } = await run(undefined, heir);
+  assert.deepEqual([retired, trusted], [false, true]);
+});
+
 test("an export retires the log for good, and an import keeps all that it bars", async (context) => {
   const [old, heir] = [await machine(context), await machine(context)];
   await old.change((log) => {

@@ -14,7 +14,7 @@ import { Heartbeats } from "./heartbeats.js";
 import { isValidJustification } from "./justification.js";
 import { Rounds } from "./rounds.js";
 import { ValidatorSet, type Position } from "./set.js";
-import { Slots, STALL_SLOTS } from "./slots.js";
+import { LEASE_SLOTS, Slots, STALL_SLOTS } from "./slots.js";
 import { BlockTree, type Status, type TreeBlock } from "./tree.js";
 import { Turns } from "./turns.js";
 
@@ -282,7 +282,7 @@ export class Consensus {
     const { announcement } = block.header;
     const justification = this.tree.marks.get(block)!;
     const mark = { setId: this.set.id, round: justification.round };
-    if (announcement) this.listenIfMissed(block.header);
+    this.listenIfMissed(block.header);
     this.tree.finalize(block);
     this.caughtUp ||= block.isFresh;
     for (const signer of block.isFresh ? this.returning : []) signer.anchor ??= mark;
@@ -290,12 +290,14 @@ export class Consensus {
     if (announcement) this.changeSet(new ValidatorSet(mark.setId + 1, announcement));
   }
 
-  /** S6.2: a change block that ends a stall, with no vote of the key's, may end a cut. */
-  private listenIfMissed(change: Header): void {
-    const age = Math.min(this.clock.finalityAge, this.slot - this.tree.finalized.header.slot);
-    if (age < STALL_AGE) return;
+  /** S6.2: a block that ends a stall with no vote of the key's may end a cut, and needs no jump. */
+  private listenIfMissed(next: Header): void {
+    const behind = this.slot - this.tree.finalized.header.slot;
+    const endsSet = !!next.announcement && Math.min(this.clock.finalityAge, behind) >= STALL_AGE;
+    const renewsLease = behind >= LEASE_SLOTS && this.slot < next.slot + LEASE_SLOTS;
+    if (!endsSet && !renewsLease) return;
     for (const signer of this.signers) {
-      const hasVoted = signer.log.votes.some(({ targetHash }) => targetHash === change.hash);
+      const hasVoted = signer.log.votes.some(({ targetHash }) => targetHash === next.hash);
       if (!hasVoted) signer.listenAgain();
     }
   }

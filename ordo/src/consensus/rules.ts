@@ -14,6 +14,7 @@ import type { Consensus, Duty } from "./consensus.js";
 import { justify } from "./justification.js";
 import { beat, contest, rejoin, resume, tellRejoined } from "./returning.js";
 import { comparePositions } from "./set.js";
+import { LEASE_SLOTS } from "./slots.js";
 import type { TreeBlock } from "./tree.js";
 
 export type Effect =
@@ -39,8 +40,7 @@ export type Effect =
 export type Firing = Iterable<Effect>;
 type Rule = (node: Consensus) => Firing | undefined;
 
-/** S4's `LEASE` and `LED_ALONE`. */
-const LEASE_SLOTS = 16;
+/** S4's `LED_ALONE`. */
 const LED_ALONE_SLOTS = 16;
 
 /** E4 */

@@ -5,6 +5,9 @@ import type { Params } from "../codec/block.js";
 /** F is stale, and the chain stalled, once F is this many slots old (N5). */
 export const STALL_SLOTS = 5;
 
+/** For how long after F a key may seal with nobody on its side (S4). */
+export const LEASE_SLOTS = 16;
+
 export class Slots {
   readonly millis: number;
   readonly half: number;

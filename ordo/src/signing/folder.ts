@@ -112,17 +112,17 @@ export class SigningFolder {
   }
 
   /** Steps 2 and 3 of S3. All keys share one file, so twenty keys cost one write. */
-  async save(): Promise<void> {
+  async save({ isExport = false } = {}): Promise<void> {
     const text = JSON.stringify(history(this.options.genesis, this.logs.values()));
     // A log may change during the wait, and no mirror may be ahead of what was saved.
     const copies = this.own.map((log) => log.toJSON());
     await replaceFile(this.file, withChecksum(FORMAT, Buffer.from(text)));
-    await Promise.all(copies.map((copy) => this.mirrors.write(copy)));
+    await Promise.all(copies.map((copy) => this.mirrors.write(copy, isExport)));
   }
 
   async exportTo(path: string): Promise<void> {
     for (const log of this.own) log.retired = true;
-    await this.save();
+    await this.save({ isExport: true });
     await replaceFile(path, JSON.stringify(history(this.options.genesis, this.own), null, 2));
   }
 

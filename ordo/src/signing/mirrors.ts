@@ -29,12 +29,15 @@ export class Mirrors {
   }
 
   /** Another data folder of this machine may have the same key, and share its mirror. */
-  async write(log: LogJson): Promise<void> {
+  async write(log: LogJson, isExport: boolean): Promise<void> {
     const { folder, genesis } = this.options;
     const text = JSON.stringify(log);
     if (text === this.written.get(log.key)) return;
+    const earlier = this.read(log.key);
+    // The key may since have been imported into that folder.
+    if (log.retired && !isExport && !earlier?.retired) return;
     const copy = SigningLog.fromJSON(log);
-    copy.absorb(this.read(log.key) ?? copy);
+    if (earlier) copy.absorb(earlier);
     const contents = withChecksum(genesis + log.key, Buffer.from(JSON.stringify(copy)));
     const suffix = `.new-${hashOf(Buffer.from(folder)).slice(2, 10)}`;
     await replaceFile(this.file(log.key), contents, suffix);

@@ -270,12 +270,12 @@ const LOCAL: Stories = {
   },
 
   "B1.3: F takes the confirmed clock to its own slot, and no further": (s, genesis) => {
-    const [a, b] = s.chain(genesis, 16, 2);
-    launchedSooner(s, s.author(20))
+    const [a, b] = s.chain(genesis, 6, 2);
+    launchedSooner(s, s.author(10))
       .valid(a, b)
-      .jump(20, 0, { signed: s.beats([s.author(20)], 20, { head: b }) })
+      .jump(10, 0, { signed: s.beats([s.author(10)], 10, { head: b }) })
       .finalize(a, 1);
-    return s.finalize(b, 2, authored(s.child(b, 20)));
+    return s.finalize(b, 2, authored(s.child(b, 10)));
   },
 
   "B1.3: F takes the confirmed clock back to now": (s, _, a, b) => {

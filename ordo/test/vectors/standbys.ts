@@ -51,6 +51,18 @@ function changedAt(soonerMillis: number, millis: number, listens: boolean): Stor
   };
 }
 
+/** Member 0 has stood at genesis until a slot. A justification alone then finalizes a block. */
+function justifiedIn(slot: number, blockSlot: number, listens: boolean): Stories[string] {
+  return (s, genesis) => {
+    const head = s.fresh(genesis, blockSlot);
+    s.start({ own: [0], log: { floor: 1 } }).tick(slot, 0, { signed: s.beats([0], slot) });
+    s.valid(head).finalize(head, 1, { finalized: head });
+    const showing = s.beats([0], slot + 1, { head, challenge: FIRST });
+    const renewal = slot + 1 >= blockSlot + 12 ? s.beats([0], slot + 1, { head }) : [];
+    return s.tick(slot + 1, 3 * T, { signed: listens ? showing : renewal });
+  };
+}
+
 export const STANDBYS: Stories = {
   "S4: a key whose floor is past the node's position seals nothing": ahead({ floor: 2 }),
   "S4: nor one with a vote there": ahead({ votes: [[PREVOTE, 2, unknown("lost")]], floor: 1 }),
@@ -110,6 +122,10 @@ export const STANDBYS: Stories = {
     s.votes(s.both(OTHERS, 3, genesis), { round: 4, voting: [0], contested: [] });
     return s.heartbeats(twin(2), { voting: [], contested: [0] });
   },
+
+  "S6.2: a justification that renews a lease has a key listen again": justifiedIn(16, 1, true),
+  "S6.2: but not if the lease had a slot left": justifiedIn(15, 14, false),
+  "S6.2: nor if the new F is too old to renew it": justifiedIn(17, 1, false),
 
   "S6.2: a change of set after a stall has a key listen again": changedAt(1, 3 * SLOT, true),
   "S6.2: unless it has voted for that change block": (s, genesis) => {
