@@ -241,6 +241,23 @@ const LIES: Record<string, Record<string, Doctor>> = {
     },
     "a log contradicts a vote that was heard": (story) =>
       (logAfterCut(story).votes[0].hash = OTHER),
+    "a key that has forgotten nothing passes beside its prevote": ({ lines }) =>
+      lines.vote.push({ t: time(9), vote: vote(voters[1], 3, main[8], positionOf(9)) }),
+    "a pass names less than an earlier round finalized": ({ lines }) =>
+      lines.vote.push({ t: time(LAST), vote: vote(voters[1], 3, main[1], positionOf(LAST + 1)) }),
+    "a pass names a block that the last round had not prevoted": (story) => {
+      const next = buildOn(story, main[LAST]);
+      for (const voter of voters) {
+        story.lines.vote.push({
+          t: time(LAST),
+          vote: vote(voter, 3, main[LAST], positionOf(LAST + 1)),
+        });
+      }
+      story.lines.vote.push({
+        t: time(LAST),
+        vote: vote(voters[1], 3, next, positionOf(LAST + 2)),
+      });
+    },
     "a precommit contradicts a justification": ({ lines }) =>
       lines.vote.push({ t: time(9), vote: vote(voters[1], 1, main[8], positionOf(9)) }),
   },
@@ -611,6 +628,8 @@ const LIES: Record<string, Record<string, Doctor>> = {
 const ALIBIS: Record<string, Doctor> = {
   "a second vote is forged": ({ lines }) =>
     lines.vote.push({ t: time(9), vote: forge(vote(voters[0], 0, main[8], positionOf(9))) }),
+  "a key passes for the last round's estimate": ({ lines }) =>
+    lines.vote.push({ t: time(LAST), vote: vote(voters[1], 3, main[LAST], positionOf(LAST + 1)) }),
   "a byzantine node equivocates": ({ lines, record }) => {
     record.manifest.nodes[3].byzantine = true;
     lines.vote.push({ t: time(9), vote: vote(voters[3], 0, main[8], positionOf(9)) });

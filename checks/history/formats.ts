@@ -12,6 +12,7 @@ export const SEED = item(4, "TSRS");
 const ANNOUNCEMENT = item(4, "FRNK");
 export const SEAL = item(5, "TSRA");
 
+export const PREVOTE = 0;
 export const PRECOMMIT = 1;
 const CHALLENGE_SIZE = 16;
 const MAX_ECHOES = 2000;

@@ -6,6 +6,7 @@ import { byTime, distinctBy, groupBy } from "../collections.js";
 import type { Check } from "../findings.js";
 import { isGenuine, readVote, type Vote } from "../formats.js";
 import type { History } from "../history.js";
+import { flawInPass, isPass, stageOf } from "../passes.js";
 import type { NodeEntry, SigningLog } from "../record.js";
 import { Cursor, type Hex, unhex } from "../scale.js";
 
@@ -31,7 +32,7 @@ export function seenVotes(history: History): Map<Hex, SeenVote[]> {
   );
   const votes = byTime([...alone, ...justifying]).filter(({ key }) => isHonestKey(history, key));
   const identity = (vote: Vote) =>
-    [duty(vote), target(vote), vote.signature.toString("base64")].join();
+    [duty(vote), vote.kind, target(vote), vote.signature.toString("base64")].join();
   return groupBy(distinctBy(votes, identity), ({ key }) => key);
 }
 
@@ -43,8 +44,8 @@ export function sealedBlocks(history: History): Map<Hex | undefined, Block[]> {
   );
 }
 
-function duty({ set, round, kind }: Pick<Vote, "set" | "round" | "kind">): string {
-  return `set ${set}, round ${round}, kind ${kind}`;
+function duty(vote: Pick<Vote, "set" | "round" | "kind">): string {
+  return `set ${vote.set}, round ${vote.round}, stage ${stageOf(vote)}`;
 }
 
 function target({ number, hash }: Pick<Vote, "number" | "hash">): string {
@@ -68,7 +69,7 @@ export const noDoubleBlock: Check = {
 
 export const noDoubleVote: Check = {
   name: "no-double-vote",
-  unit: "rounds and kinds in which an honest key voted",
+  unit: "rounds and stages in which an honest key voted",
   run(history, findings) {
     const logged = history.lines.signing_history.flatMap(({ history: { logs } }) =>
       logs.flatMap(({ key, votes }) =>
@@ -81,12 +82,27 @@ export const noDoubleVote: Check = {
       for (const [when, cast] of groupBy(votes, duty)) {
         const isContested = new Set(cast.map(target)).size > 1;
         const real = cast.filter((vote) => !isContested || !vote.signature || isGenuine(vote));
-        const targets = new Set(real.map(target));
+        const binding = real.filter((vote) => !isPass(vote) || !mayHaveForgotten(history, key));
+        const targets = new Set(binding.map(target));
         findings.expect(targets.size <= 1, () => `${key} voted for ${[...targets]} in ${when}`);
       }
     }
+    for (const pass of seen.filter(isPass)) {
+      const flaw = flawInPass(history, pass, seen);
+      findings.expect(
+        !flaw || !isGenuine(pass),
+        () => `${pass.key} passed for ${target(pass)} in ${duty(pass)}, though ${flaw}`,
+      );
+    }
   },
 };
+
+/** Spec S8.1. A record does not say what becomes of a signer's disks. */
+function mayHaveForgotten({ holders, timeline }: History, key: Hex): boolean {
+  const hasLostMirror = ({ name }: NodeEntry) =>
+    timeline.lastLoss(name, "mirror", Infinity) > -Infinity;
+  return holders.get(key)!.some((node) => node.signer !== undefined || hasLostMirror(node));
+}
 
 export const durableBeforeSent: Check = {
   name: "durable-before-sent",
@@ -166,7 +182,7 @@ export const keysVote: Check = {
   },
 };
 
-/** Spec S3: whether this log would refuse every other vote of that kind at that position. */
+/** Spec S3: whether this log would refuse every other vote of that stage at that position. */
 function barsConflicts(log: SigningLog, vote: Vote): boolean {
   const isPast = (a: Position, b: Position) => (a.set - b.set || a.round - b.round) > 0;
   const recorded = log.votes.find((logged) => duty(logged) === duty(vote));

@@ -58,11 +58,11 @@ final class Votes {
   void splitRound() {
     Position position = round(dice.oneOf(0, 0, 0, 0, 1, 1, 2, 5));
     Link main = plausible();
-    send(split(position, VoteKind.PREVOTE, main));
+    send(split(position, orItsPass(VoteKind.PREVOTE), main));
     if (dice.percent(30)) {
       stage.tick(stage.nowMillis() + dice.oneOf(2, 4) * stage.params.gossipMillis());
     }
-    send(split(position, VoteKind.PRECOMMIT, dice.percent(60) ? main : main.down(1)));
+    send(split(position, orItsPass(VoteKind.PRECOMMIT), dice.percent(60) ? main : main.down(1)));
   }
 
   /** A round that completes with an estimate but no finality, so that the next has a proposal. */
@@ -88,10 +88,14 @@ final class Votes {
     VoteKind kind = dice.percent(50) ? VoteKind.PREVOTE : VoteKind.PRECOMMIT;
     Position position = round(dice.oneOf(0, 0, 0, 0, 0, -1, -1, -2, 1, 2));
     List<Key> voters = some(stage.others());
-    send(votes(voters, new Ballot(position, kind, anyTarget())));
+    send(votes(voters, new Ballot(position, orItsPass(kind), anyTarget())));
     for (int again = dice.oneOf(0, 0, 0, 1, 1, 2); again > 0; again--) {
-      send(votes(some(voters), new Ballot(position, kind, anyTarget())));
+      send(votes(some(voters), new Ballot(position, orItsPass(kind), anyTarget())));
     }
+  }
+
+  private VoteKind orItsPass(VoteKind kind) {
+    return dice.percent(25) ? kind.passed() : kind;
   }
 
   void propose() {
@@ -101,7 +105,7 @@ final class Votes {
   /** Votes that F2 ignores, each of which would otherwise count. */
   void spoil() {
     Position position = stage.position();
-    VoteKind kind = VoteKind.fromTag(dice.nextInt(3));
+    VoteKind kind = dice.oneOf(List.of(VoteKind.values()));
     Ballot ballot = new Ballot(position, kind, expected().header().id());
     Position otherSet = new Position(position.setId() + dice.oneOf(-1, 1), position.round());
     List<Key> strangers = stage.cast.stream().filter(key -> !stage.set().contains(key)).toList();
@@ -119,7 +123,7 @@ final class Votes {
       send(List.of(dice.recent(stage.ownVotes, 5)));
     } else if (!stage.ownKeys.isEmpty()) {
       Position position = round(dice.oneOf(-1, 0, 0, 1, 3));
-      Ballot ballot = new Ballot(position, VoteKind.fromTag(dice.nextInt(3)), anyTarget());
+      Ballot ballot = new Ballot(position, dice.oneOf(List.of(VoteKind.values())), anyTarget());
       send(votes(List.of(dice.oneOf(stage.ownKeys)), ballot));
     }
   }

@@ -109,8 +109,7 @@ final class PairFaults {
       signer.mirror = backup.mirror().copy();
       signer.autoResume &= dice.percent(50);
       if (signer.autoResume) {
-        // The one case that the spec does not promise: nothing shows that the log is old.
-        signer.keys().forEach(world.promises::excuse);
+        signer.keys().forEach(world.promises::rolledBack);
       }
     }
   }

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class Promises {
   private record Turn(Key key, Position position, VoteKind kind) {
     static Turn of(Vote vote) {
-      return new Turn(vote.voter(), vote.ballot().position(), vote.ballot().kind());
+      return new Turn(vote.voter(), vote.ballot().position(), vote.ballot().kind().stage());
     }
   }
 
@@ -54,14 +54,14 @@ final class Promises {
 
   private final List<Header> chain = new ArrayList<>();
   private final Map<Long, ValidatorSet> sets = new HashMap<>();
-  private final Map<Turn, BlockId> votes = new HashMap<>();
+  private final Map<Turn, Ballot> votes = new HashMap<>();
   private final Map<Slot, UnsealedHeader> seals = new HashMap<>();
   private final Map<Machine, Record> records = new HashMap<>();
   private final NavigableSet<Long> forgottenSlots = new TreeSet<>();
   private final Set<Slot> forgottenSeals = new HashSet<>();
   private final Set<Slot> excusedSeals = new HashSet<>();
   private final Set<Slot> resealed = new HashSet<>();
-  private final Set<Turn> excusedTurns = new HashSet<>();
+  private final Set<Key> rolledBack = new HashSet<>();
   private final Set<Key> excused = new HashSet<>();
 
   Promises(Header genesis) {
@@ -100,9 +100,9 @@ final class Promises {
     forgottenSeals.stream().filter(seal -> keys.contains(seal.key())).forEach(excusedSeals::add);
   }
 
-  /** The key may vote once more in that round, and as it likes. */
-  void excuse(Key key, Ballot forgotten) {
-    excusedTurns.add(new Turn(key, forgotten.position(), forgotten.kind()));
+  /** Its log and mirror are both old, so it may pass where it has forgotten a vote (S8.1). */
+  void rolledBack(Key key) {
+    rolledBack.add(key);
   }
 
   /** The key may seal that slot once more. */
@@ -172,9 +172,10 @@ final class Promises {
 
   void voted(Object who, Vote vote) {
     Ballot ballot = vote.ballot();
-    BlockId earlier = votes.put(Turn.of(vote), ballot.target());
-    boolean isOnly = earlier == null || earlier.equals(ballot.target());
-    require(isOnly || isExcused(vote), "no double vote", who, ballot);
+    Ballot first = votes.computeIfAbsent(Turn.of(vote), _ -> ballot);
+    boolean mayPass = ballot.kind().isPass() && rolledBack.contains(vote.voter());
+    boolean isOnly = first.target().equals(ballot.target());
+    require(isOnly || mayPass || isExcused(vote), "no double vote", who, ballot);
   }
 
   void sealed(Object who, Key author, UnsealedHeader header) {
@@ -330,7 +331,7 @@ final class Promises {
   }
 
   private boolean isExcused(Vote vote) {
-    return excused.contains(vote.voter()) || excusedTurns.contains(Turn.of(vote));
+    return excused.contains(vote.voter());
   }
 
   /** Counted here too, so that a wrong threshold cannot vouch for itself. */

@@ -389,6 +389,7 @@ final class SimulatedNode {
       case Effect.Sign(List<SigningRequest> orders) -> {
         world.twinPromises.ordered(this, orders);
         world.rollbacks.ordered(this, orders);
+        world.passPromises.ordered(this, orders);
         after(workMillis(), () -> sign(orders));
       }
       case Effect.Diverged diverged -> {
@@ -493,6 +494,7 @@ final class SimulatedNode {
   private void finalizeBy(Effect.Finalize finalize) {
     int known = world.promises.chain().size();
     world.promises.finalized(machine, finalize);
+    world.passPromises.finalized(machine, finalize);
     machine.highestFinalized =
         Math.max(machine.highestFinalized, finalize.checkpoint().header().number());
     if (world.stakers != null) {

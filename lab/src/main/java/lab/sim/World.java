@@ -30,6 +30,7 @@ final class World {
   final Promises promises;
   final ClockPromises clockPromises = new ClockPromises(this);
   final TwinPromises twinPromises = new TwinPromises(this);
+  final PassPromises passPromises = new PassPromises(this);
   final Rollbacks rollbacks = new Rollbacks(this);
   final List<Machine> machines = new ArrayList<>();
   final @Nullable PairPlan pairs;

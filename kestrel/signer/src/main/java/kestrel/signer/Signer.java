@@ -15,6 +15,8 @@ import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
@@ -146,7 +148,8 @@ public final class Signer implements StatementSigner, AutoCloseable {
       byte[] start = new ScaleWriter().ascii(kind.getKey()).hash(genesisHash()).toBytes();
       if (logOf(key) != null
           && message.length == start.length + kind.getValue()
-          && Arrays.equals(message, 0, start.length, start, 0, start.length)) {
+          && Arrays.equals(message, 0, start.length, start, 0, start.length)
+          && !(Beat.isMessage(message) && vouchesFalsely(key, message, start.length))) {
         return sign(key, message);
       }
     }
@@ -157,6 +160,17 @@ public final class Signer implements StatementSigner, AutoCloseable {
   public void close() throws SignerException {
     failure = new SignerException("the signer is closed");
     logs.close();
+  }
+
+  /** S8.1: a node may not yet have been told how far the key has voted. */
+  private boolean vouchesFalsely(Key key, byte[] message, int offset) {
+    try {
+      Beat beat = ScaleReader.decode(Arrays.copyOfRange(message, offset, message.length), Beat::read);
+      return beat.standing() != Beat.Standing.UNTRUSTED
+          && logs.entry(key).log().isAheadOf(beat.position());
+    } catch (DecodeException noHeartbeat) {
+      return true;
+    }
   }
 
   private void requireWorking() throws SignerException {
@@ -198,7 +212,7 @@ public final class Signer implements StatementSigner, AutoCloseable {
   private static boolean isNew(Ballot vote, SigningLog log) {
     for (Ballot earlier : log.votes()) {
       int order = vote.position().compareTo(earlier.position());
-      if (order < 0 || (order == 0 && vote.kind() == earlier.kind())) {
+      if (order < 0 || (order == 0 && vote.kind().stage() == earlier.kind().stage())) {
         return false;
       }
     }

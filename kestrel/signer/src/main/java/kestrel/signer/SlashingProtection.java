@@ -215,6 +215,10 @@ public final class SlashingProtection implements AutoCloseable {
       log = log.withTrust(false);
       warnings.add("the signing log of key " + key.brief() + " is now untrusted: " + doubt);
     }
+    if (entry != null && copy != null && isBehind(log, copy)) {
+      warnings.add(
+          "the signing log of key " + key.brief() + " was an old copy, and takes up its mirror");
+    }
     SigningLog whole = copy == null ? log : log.joining(copy.log());
     entries.put(key, new SigningHistory.Entry(whole, isRetired));
   }
@@ -230,10 +234,14 @@ public final class SlashingProtection implements AutoCloseable {
     if (log.conflictWith(copy.log()) != null) {
       return "its mirror has another vote in the place of one of its own";
     }
-    if (!log.joining(copy.log()).equals(log)) {
-      return "its mirror is ahead of it, so it is an old copy";
+    if (mirror.isTorn() && isBehind(log, copy)) {
+      return "it is an old copy, and its mirror has lost its last change";
     }
     return autoResume ? null : "auto_resume is off";
+  }
+
+  private static boolean isBehind(SigningLog log, SigningHistory.Entry copy) {
+    return !log.joining(copy.log()).equals(log);
   }
 
   private static SigningLog merge(SigningLog ours, SigningHistory.Entry imported)

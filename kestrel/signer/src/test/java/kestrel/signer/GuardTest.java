@@ -182,7 +182,7 @@ class GuardTest {
   }
 
   @Test
-  void aMirrorThatIsOnlyOneStageAheadShowsAnOldLog() throws Exception {
+  void aMirrorThatIsOnlyOneStageAheadGivesThatVoteBack() throws Exception {
     Machine machine = Machine.trusted();
     Signer signer = machine.start();
     signer.carryOut(List.of(CAST));
@@ -192,7 +192,30 @@ class GuardTest {
     machine.logDisk.write(SlashingProtection.FILE, old);
     machine.logDisk.sync(SlashingProtection.FILE);
 
-    assertThat(machine.logAtStart().trusted()).isFalse();
+    assertThat(machine.logAtStart()).isEqualTo(signer.logs().getFirst());
+  }
+
+  @Test
+  void aPassAndAVoteTakeTheSamePlace() throws SignerException {
+    SigningRequest pass = new SigningRequest.Cast(KEY, ballot(5, VoteKind.PASSED_PREVOTE, 1));
+    for (List<SigningRequest> both : List.of(List.of(CAST, pass), List.of(pass, CAST))) {
+      Signer signer = Machine.trusted().start();
+      signer.carryOut(List.of(both.getFirst()));
+
+      assertThat(signer.allows(both.getLast())).isFalse();
+    }
+  }
+
+  @Test
+  void aNodeThatIsBehindTheLogGetsNoHeartbeatThatVouches() throws SignerException {
+    Signer signer = Machine.trusted().start();
+    signer.carryOut(prevote(6, 1));
+
+    for (Beat.Standing standing : Beat.Standing.values()) {
+      Beat beat = new Beat(VOTE.position(), 1, GENESIS, Challenge.NONE, standing);
+      assertThat(signer.signStatement(KEY, beat.message(GENESIS)) != null)
+          .isEqualTo(standing == Beat.Standing.UNTRUSTED);
+    }
   }
 
   @Test

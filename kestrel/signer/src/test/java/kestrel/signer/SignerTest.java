@@ -71,14 +71,13 @@ class SignerTest {
   }
 
   @Test
-  void anOldLogThatLacksOnlyASealIsUntrusted() throws Exception {
+  void anOldLogThatLacksOnlyASealGetsItBack() throws Exception {
     Machine machine = Machine.trusted();
     MemoryDisk old = machine.logDisk.copy();
     machine.start().carryOut(seal(9, 0));
 
     SigningLog log =
         Signer.open(GENESIS, List.of(SEED), old, machine.mirrorDisk, true).logs().getFirst();
-    assertThat(log.trusted()).isFalse();
     assertThat(log.maySeal(9)).isFalse();
   }
 
@@ -188,16 +187,16 @@ class SignerTest {
   }
 
   @Test
-  void anOldLogIsCaughtByItsMirrorAndStaysUntrusted() throws Exception {
+  void anOldLogTakesUpItsMirrorAndIsAsGoodAsTheLatest() throws Exception {
     Machine machine = Machine.trusted();
     MemoryDisk backup = machine.logDisk.copy();
     machine.start().carryOut(prevote(3, 1));
+    SigningLog latest = machine.logAtStart();
     machine.logDisk = backup;
     assertThat(machine.start().warnings()).singleElement().asString().contains("old copy");
 
     Signer signer = machine.start();
-    assertThat(signer.logs().getFirst().trusted()).isFalse();
-    signer.carryOut(List.of(new SigningRequest.Trust(KEY, Position.ZERO, 0)));
+    assertThat(signer.logs()).containsExactly(latest);
     assertThatThrownBy(() -> signer.carryOut(prevote(3, 2))).hasMessageContaining("(S3)");
   }
 
@@ -249,7 +248,7 @@ class SignerTest {
       machine.logDisk.write(SlashingProtection.FILE, damaged);
       machine.logDisk = machine.logDisk.copy();
       try {
-        assertThat(machine.logAtStart().trusted()).isFalse();
+        assertThat(machine.logAtStart()).isEqualTo(signer.logs().getFirst());
       } catch (SignerException refusal) {
         assertThat(refusal).hasMessageContaining("is damaged");
       }

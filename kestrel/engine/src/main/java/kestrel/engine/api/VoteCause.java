@@ -4,6 +4,8 @@ package kestrel.engine.api;
 public enum VoteCause {
   /** The key is the round's primary, and the last round's estimate is not final yet. */
   PRIMARY,
+  /** The key has resumed, and passes this round (S8.1). */
+  RESUMED,
   /** The round can be completed already, so there is nothing to wait for. */
   COMPLETABLE,
   /** Finality is advancing, and there is a new block to vote for. */

@@ -418,6 +418,7 @@ public final class Consensus {
         || keys.rejoin()
         || beating.beat()
         || keys.resume()
+        || keys.clearResumed()
         || authoring.author(clock.nowMillis(), holder)
         || voting.wake(clock.timerMillis())
         || voting.propose()

@@ -2,6 +2,7 @@ package kestrel.engine.consensus;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.forkchoice.BlockTree;
@@ -55,17 +56,18 @@ public record ConsensusStatus(
   public record RoundTally(VoteKind kind, List<Backing> targets, List<Key> missing) {
     static RoundTally of(VotePool votes, VoteKind kind) {
       Tally tally = votes.tally(votes.position().round(), kind);
+      Tally passes = votes.tally(votes.position().round(), kind.passed());
       ValidatorSet set = votes.set();
       return new RoundTally(
           kind,
-          tally.targets().stream()
+          Stream.concat(tally.targets().stream(), passes.targets().stream())
               .map(target ->
                   new Backing(
                       target.ballot().target(),
                       target.members().stream().mapToObj(set::member).toList()))
               .sorted(Comparator.comparingInt(Backing::members).reversed())
               .toList(),
-          set.members().stream().filter(key -> !tally.hasVoted(set.indexOf(key))).toList());
+          set.members().stream().filter(key -> !tally.hasVoted(set.indexOf(key)) && !passes.hasVoted(set.indexOf(key))).toList());
     }
   }
 

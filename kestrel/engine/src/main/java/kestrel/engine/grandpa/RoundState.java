@@ -23,10 +23,10 @@ public record RoundState(
   }
 
   static RoundState of(
-      VoteGraph prevotes, VoteGraph precommits, LiveBlock finalized, ValidatorSet set) {
+      VoteGraph prevotes, VoteGraph precommits, @Nullable Decision decision, LiveBlock finalized, ValidatorSet set) {
     LiveBlock ghost = prevotes.bestSupported();
     if (ghost == null) {
-      return withoutGhost(finalized, precommits.bestDecided());
+      return withoutGhost(finalized, decision);
     }
     boolean prevotesSettled = areSettled(prevotes, ghost);
     // Settled precommits alone would not last: F may move to a rival of the ghost, whose child a
@@ -36,10 +36,16 @@ public record RoundState(
     return new RoundState(
         ghost,
         precommits.highestPossibleBelow(ghost),
-        precommits.bestDecided(),
+        decision,
         prevotesSettled,
         ghost.votableChildren().stream().allMatch(c -> prevotes.opposing(c) > set.tolerated()),
         completable);
+  }
+
+  /** G3.2: a node with fewer precommits has a higher estimate, but none above the ghost. */
+  public boolean mayHaveEstimated(LiveBlock block) {
+    return block == estimate
+        || (ghost != null && ghost.isAtOrAbove(block) && block.isAtOrAbove(estimate));
   }
 
   private static boolean areSettled(VoteGraph votes, LiveBlock ghost) {

@@ -51,10 +51,6 @@ public final class Tally {
     return voters.cardinality();
   }
 
-  BitSet equivocators() {
-    return (BitSet) equivocators.clone();
-  }
-
   private Vote firstVoteOf(int member) {
     return targets().stream()
         .filter(target -> target.has(member))

@@ -1,19 +1,22 @@
 package kestrel.engine.grandpa;
 
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.HeaderAdmission;
 import kestrel.engine.forkchoice.LiveBlock;
+import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.ValidatorSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * F3: one tally read against the tree. Members are bits, and the work grows with the number of
+ * F3: tallies of one stage read against the tree. Members are bits, and the work grows with the number of
  * different targets, which is nearly always one or two, not with the number of votes.
  */
 final class VoteGraph {
@@ -23,19 +26,35 @@ final class VoteGraph {
   private final BitSet equivocators;
   private final BitSet seen;
 
-  VoteGraph(Tally tally, HeaderAdmission placement, BlockTree tree, ValidatorSet set) {
+  VoteGraph(List<Tally> tallies, HeaderAdmission placement, BlockTree tree, ValidatorSet set) {
     this.tree = tree;
     this.set = set;
-    this.equivocators = tally.equivocators();
-    this.seen = tally.equivocators();
-    for (TargetVotes votes : tally.targets()) {
-      LiveBlock block = placement.standIn(votes.ballot().target());
-      if (block != null) {
-        BitSet members = votes.members();
+    Map<BlockId, BitSet> naming = new LinkedHashMap<>();
+    for (Tally tally : tallies) {
+      for (TargetVotes votes : tally.targets()) {
+        naming.computeIfAbsent(votes.ballot().target(), _ -> new BitSet()).or(votes.members());
+      }
+    }
+    this.equivocators = inSeveral(naming.values());
+    this.seen = (BitSet) equivocators.clone();
+    naming.forEach((target, members) -> {
+      if (placement.standIn(target) instanceof LiveBlock block) {
         seen.or(members);
         standing.computeIfAbsent(block, _ -> new BitSet()).or(members);
       }
+    });
+  }
+
+  private static BitSet inSeveral(Collection<BitSet> groups) {
+    BitSet once = new BitSet();
+    BitSet twice = new BitSet();
+    for (BitSet group : groups) {
+      BitSet again = (BitSet) group.clone();
+      again.and(once);
+      twice.or(again);
+      once.or(group);
     }
+    return twice;
   }
 
   boolean hasSeenQuorum() {

@@ -14,6 +14,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Drop;
 import kestrel.engine.api.Effect;
@@ -156,7 +157,7 @@ public final class VotePool {
       placement.needed().addForVote(ballot.target());
     }
     outbox.tell(new News.VoteHeld(vote, own));
-    if (earlier != null) {
+    if (earlier != null && !ballot.kind().isPass()) {
       outbox.ask(new Effect.Equivocated(new Equivocation.DoubleVote(earlier, vote)));
     }
     return true;
@@ -263,12 +264,17 @@ public final class VotePool {
       return RoundState.withoutGhost(tree.finalized(), null);
     }
     if (round.view == null || round.viewedAtVersion != placement.version()) {
-      VoteGraph prevotes = new VoteGraph(round.tally(VoteKind.PREVOTE), placement, tree, set);
-      VoteGraph precommits = new VoteGraph(round.tally(VoteKind.PRECOMMIT), placement, tree, set);
-      round.view = RoundState.of(prevotes, precommits, tree.finalized(), set);
+      VoteGraph prevotes = graphOf(round, VoteKind.PREVOTE, VoteKind.PASSED_PREVOTE);
+      VoteGraph precommits = graphOf(round, VoteKind.PRECOMMIT, VoteKind.PASSED_PRECOMMIT);
+      Decision decision = graphOf(round, VoteKind.PRECOMMIT).bestDecided();
+      round.view = RoundState.of(prevotes, precommits, decision, tree.finalized(), set);
       round.viewedAtVersion = placement.version();
     }
     return round.view;
+  }
+
+  private VoteGraph graphOf(Round round, VoteKind... kinds) {
+    return new VoteGraph(Stream.of(kinds).map(round::tally).toList(), placement, tree, set);
   }
 
   public void enterRound(long round) {

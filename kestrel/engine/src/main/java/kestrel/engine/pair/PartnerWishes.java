@@ -192,6 +192,8 @@ final class PartnerWishes {
     }
     return switch (ballot.kind()) {
       case PROPOSAL -> Reply.CONSENT;
+      case PASSED_PREVOTE, PASSED_PRECOMMIT ->
+          votes.view(here.round() - 1).mayHaveEstimated(target) ? Reply.CONSENT : Reply.Wait.VOTES;
       case PREVOTE -> {
         if (!target.isVotable()) {
           yield Reply.Wait.VOTES;

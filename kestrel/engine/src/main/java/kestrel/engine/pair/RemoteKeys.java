@@ -152,7 +152,12 @@ public final class RemoteKeys implements KeyHolder {
         }
       }
       case Answer(Hash id, Reply.Refusal refusal) -> refused(id, refusal);
-      case Voted(Vote vote) -> arrivals.cast().add(vote);
+      case Voted(Vote vote) -> {
+        arrivals.cast().add(vote);
+        if (keys.get(vote.voter()) instanceof SharedValidator key) {
+          key.noteReached(vote.ballot().position());
+        }
+      }
       case Sealed(Header header) -> sealed(header);
       case Signed(long id, Signature signature) -> {
         if (unanswered.remove(id) instanceof Consumer<Signature> waiter && signature != null) {

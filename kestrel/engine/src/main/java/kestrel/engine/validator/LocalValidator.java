@@ -24,6 +24,12 @@ public sealed class LocalValidator permits SharedValidator {
   /** S5. */
   @Nullable Position anchor;
 
+  /** S8.1: where it resumed, if that is how it came to be voting. */
+  @Nullable Position resumedAt;
+
+  /** S8.1: it has resumed, and an earlier run may have voted in the next set. */
+  boolean mayHaveLeftSet;
+
   /** Negative until its first heartbeat. */
   long lastBeatSlot = -1;
 
@@ -33,7 +39,11 @@ public sealed class LocalValidator permits SharedValidator {
     this.twins = new TwinWatch(params);
   }
 
-  Beat.Standing standing() {
+  /** A key that is ahead of its node must not vouch that it has voted no further (S8.1). */
+  Beat.Standing standingAt(Position position) {
+    if (isAheadOf(position)) {
+      return Beat.Standing.UNTRUSTED;
+    }
     if (voting) {
       return Beat.Standing.VOTING;
     }
@@ -43,6 +53,22 @@ public sealed class LocalValidator permits SharedValidator {
   void setVoting(boolean nowVoting) {
     voting = nowVoting;
     anchor = null;
+    resumedAt = null;
+    mayHaveLeftSet = false;
+  }
+
+  /** S8. */
+  void resume(Position position) {
+    setVoting(true);
+    resumedAt = position;
+    mayHaveLeftSet = true;
+  }
+
+  /** S8.1: an earlier run may have voted here, and a restored log would not show it. */
+  boolean passesAt(Position position) {
+    return resumedAt != null
+        && position.setId() == resumedAt.setId()
+        && position.round() <= resumedAt.round() + 1;
   }
 
   /** S1. */

@@ -2,19 +2,20 @@ package kestrel.engine.validator;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import kestrel.crypto.Key;
 import kestrel.engine.api.StartState;
 import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.HeaderAdmission;
-import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
+import kestrel.engine.grandpa.RoundState;
 import kestrel.engine.grandpa.VotePool;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.ChainParams;
@@ -27,7 +28,7 @@ import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
-import kestrel.protocol.vote.VoteKind;
+import org.jspecify.annotations.Nullable;
 
 /** This node's keys: whether each is silent or voting, and how it comes back (S2 to S8). */
 public final class LocalValidators {
@@ -111,24 +112,22 @@ public final class LocalValidators {
     }
   }
 
-  /** Casts a vote with every key that may, and that the rule applies to. */
-  boolean cast(VoteKind kind, LiveBlock target, Predicate<SigningLog> applies) {
-    Position position = votes.position();
-    Ballot ballot = new Ballot(position, kind, target.header.id());
-    boolean any = false;
+  /** Has each key cast the vote that a rule chooses for it, if it may. Gives those that were. */
+  List<Ballot> cast(Function<LocalValidator, @Nullable Ballot> rule) {
+    List<Ballot> cast = new ArrayList<>();
     for (LocalValidator own : active()) {
       if (own.voting
           && hasListened(own)
           && clock.slot() >= 0
+          && rule.apply(own) instanceof Ballot ballot
           && own.mayCast(ballot)
           && isMember(own)
-          && isRoundOpen()
-          && applies.test(own.log)) {
+          && isRoundOpen()) {
         order(own, new SigningRequest.Cast(own.key, ballot));
-        any = true;
+        cast.add(ballot);
       }
     }
-    return any;
+    return cast;
   }
 
   /** S12: the last round has ended, or a quorum has skipped to this one. */
@@ -196,9 +195,12 @@ public final class LocalValidators {
     ownSeals.add(header);
   }
 
-  /** S6.2: the current set has replaced this one. */
+  /** S6.2 and S8.1: the current set has replaced this one. */
   public void noteSetChanged(ValidatorSet before) {
     for (LocalValidator own : keys.values()) {
+      if (own.mayHaveLeftSet) {
+        own.setVoting(false);
+      }
       if (!before.contains(own.key) || !isMember(own)) {
         own.twins.startOver(votes.position().setId(), clock.timerMillis());
       }
@@ -238,6 +240,7 @@ public final class LocalValidators {
   public void noteMark(Position mark) {
     ownSeals.removeIf(header -> header.number() <= tree.finalized().number());
     for (LocalValidator own : active()) {
+      own.mayHaveLeftSet &= !tree.finalized().isFresh;
       if (!own.voting && own.anchor == null && tree.finalized().isFresh) {
         own.anchor = mark;
       }
@@ -308,11 +311,34 @@ public final class LocalValidators {
     boolean any = false;
     for (LocalValidator own : active()) {
       if (!own.voting && own.log.trusted() && heartbeats.hasQuorum(this::vouches)) {
-        own.setVoting(true);
+        own.resume(votes.position());
         any = true;
       }
     }
     return any;
+  }
+
+  /**
+   * S8.1: had the set ended before this start, its change block would be the estimate of every round
+   * since the one in which a key resumed. Says whether it has cleared a key.
+   */
+  public boolean clearResumed() {
+    boolean any = false;
+    for (LocalValidator own : keys.values()) {
+      if (own.mayHaveLeftSet
+          && votes.position().isAfter(requireNonNull(own.resumedAt))
+          && hasLastRoundKeptTheSet()) {
+        own.mayHaveLeftSet = false;
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  private boolean hasLastRoundKeptTheSet() {
+    RoundState last = votes.view(votes.position().round() - 1);
+    return last.completable()
+        && (last.estimate().isFinalized() || last.estimate().header.announcement() == null);
   }
 
   /** When S8 may first apply in the current slot: its heartbeats have had 2T to arrive. */

@@ -56,11 +56,12 @@ public final class ShadowVoter {
     }
   }
 
-  /** Proposals depend on timing alone, and are not compared. */
+  /** Proposals depend on timing alone, and passes on a restart. Neither is compared. */
   public void noteHeld(Vote vote) {
     Ballot ballot = vote.ballot();
     if (logs.containsKey(vote.voter())
         && ballot.kind() != VoteKind.PROPOSAL
+        && !ballot.kind().isPass()
         && ballot.position().round() <= votes.position().round() + 1) {
       open.compute(
           new Turn(vote.voter(), ballot.position(), ballot.kind()),

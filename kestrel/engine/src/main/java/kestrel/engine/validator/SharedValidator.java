@@ -10,6 +10,7 @@ import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
+import kestrel.protocol.vote.Position;
 
 /**
  * A key that a signer holds (G2). An order to sign is only a wish, so the log here changes when the
@@ -21,6 +22,9 @@ public final class SharedValidator extends LocalValidator {
 
   /** Only the signer can tell a twin's heartbeat from the partner's (G8.1). */
   private final Predicate<Beat> isStrangers;
+
+  /** Of the highest vote that the signer has told of, which the log here may not have yet. */
+  private Position reached = Position.ZERO;
 
   public SharedValidator(Key key, ChainParams params, Predicate<Beat> isStrangers) {
     super(SigningLog.empty(key, false), params);
@@ -36,6 +40,7 @@ public final class SharedValidator extends LocalValidator {
     if (isNewRun) {
       setVoting(false);
       listenAgain();
+      reached = Position.ZERO;
     }
     log = log.withTrust(isTrusted);
   }
@@ -49,6 +54,10 @@ public final class SharedValidator extends LocalValidator {
     log = log.after(new SigningRequest.Cast(key, ballot));
   }
 
+  public void noteReached(Position position) {
+    reached = position.isAfter(reached) ? position : reached;
+  }
+
   public void noteSealed(long slot, long finalizedSlot) {
     log = log.withSlots(finalizedSlot, List.of(slot));
   }
@@ -60,6 +69,11 @@ public final class SharedValidator extends LocalValidator {
   /** Whether S5 has made it voting, and the signer has yet to agree (G8). */
   public boolean awaitsTrust() {
     return voting && !log.trusted();
+  }
+
+  @Override
+  boolean isAheadOf(Position position) {
+    return reached.isAfter(position) || super.isAheadOf(position);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package kestrel.engine.validator;
 
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Outbox;
@@ -90,10 +92,11 @@ public final class Voter {
         && !estimate.isFinalized()
         && estimate.isEligible()
         && castByOwnKeys(
-            VoteKind.PROPOSAL,
-            estimate,
             VoteCause.PRIMARY,
-            log -> log.key().equals(primary) && !hasPrevoted(log));
+            own ->
+                own.key.equals(primary) && !hasPrevoted(own.log) && !own.passesAt(votes.position())
+                    ? ballotFor(VoteKind.PROPOSAL, estimate)
+                    : null);
   }
 
   /** Prevotes at once while finality is advancing, and otherwise on the timer (F9, Prevote). */
@@ -102,8 +105,7 @@ public final class Voter {
     if (candidate == null) {
       return false;
     }
-    VoteCause cause = whyPrevote(candidate, nowMillis);
-    return cause != null && cast(VoteKind.PREVOTE, candidate, cause, _ -> true);
+    return cast(VoteKind.PREVOTE, candidate, whyPrevote(candidate, nowMillis), _ -> true);
   }
 
   private @Nullable VoteCause whyPrevote(LiveBlock candidate, long nowMillis) {
@@ -157,19 +159,29 @@ public final class Voter {
     return nowMillis < precommitMillis() ? precommitMillis() : Long.MAX_VALUE;
   }
 
+  /** With no cause the vote is not due yet. A key that passes does not wait for one (S8.1). */
   private boolean cast(
-      VoteKind kind, LiveBlock target, VoteCause cause, Predicate<SigningLog> applies) {
-    shadow.cast(kind, target, applies);
-    return castByOwnKeys(kind, target, cause, applies);
+      VoteKind kind, LiveBlock target, @Nullable VoteCause cause, Predicate<SigningLog> applies) {
+    if (cause != null) {
+      shadow.cast(kind, target, applies);
+    }
+    Ballot vote = cause == null ? null : ballotFor(kind, target);
+    Ballot pass = ballotFor(kind.passed(), lastRound().estimate());
+    return castByOwnKeys(
+        cause == null ? VoteCause.RESUMED : cause,
+        own -> !applies.test(own.log) ? null : own.passesAt(votes.position()) ? pass : vote);
   }
 
-  private boolean castByOwnKeys(
-      VoteKind kind, LiveBlock target, VoteCause cause, Predicate<SigningLog> applies) {
-    boolean any = keys.cast(kind, target, applies);
-    if (any) {
-      outbox.reasons().voting(new Ballot(votes.position(), kind, target.header.id()), cause);
+  private boolean castByOwnKeys(VoteCause cause, Function<LocalValidator, @Nullable Ballot> rule) {
+    List<Ballot> cast = keys.cast(rule);
+    for (Ballot ballot : cast.stream().distinct().toList()) {
+      outbox.reasons().voting(ballot, ballot.kind().isPass() ? VoteCause.RESUMED : cause);
     }
-    return any;
+    return !cast.isEmpty();
+  }
+
+  private Ballot ballotFor(VoteKind kind, LiveBlock target) {
+    return new Ballot(votes.position(), kind, target.header.id());
   }
 
   /** F5. */

@@ -43,8 +43,8 @@ public sealed interface Wish extends SignerMessage {
     public Kind kind() {
       return switch (ballot.kind()) {
         case PROPOSAL -> Kind.PROPOSAL;
-        case PREVOTE -> Kind.PREVOTE;
-        case PRECOMMIT -> Kind.PRECOMMIT;
+        case PREVOTE, PASSED_PREVOTE -> Kind.PREVOTE;
+        case PRECOMMIT, PASSED_PRECOMMIT -> Kind.PRECOMMIT;
       };
     }
 

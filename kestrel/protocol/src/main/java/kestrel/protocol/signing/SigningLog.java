@@ -62,9 +62,10 @@ public record SigningLog(
     return slot > slotFloor && !slots.contains(slot);
   }
 
+  /** Whether that place is taken, by a vote or by its pass. */
   public boolean has(Position position, VoteKind kind) {
     for (Ballot vote : votes) {
-      if (vote.kind() == kind && vote.position().equals(position)) {
+      if (vote.kind().stage() == kind.stage() && vote.position().equals(position)) {
         return true;
       }
     }

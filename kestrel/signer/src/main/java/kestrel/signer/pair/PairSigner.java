@@ -197,7 +197,7 @@ public final class PairSigner {
   private static boolean isInPlaceOf(Wish wish, Ballot signed) {
     return wish instanceof Wish.ToVote(Ballot wished, _)
         && wished.position().equals(signed.position())
-        && wished.kind() == signed.kind();
+        && wished.kind().stage() == signed.kind().stage();
   }
 
   // Coming back (G8).

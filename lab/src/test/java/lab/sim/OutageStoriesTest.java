@@ -1,0 +1,170 @@
+package lab.sim;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.LongStream;
+import kestrel.protocol.block.ChainParams;
+import lab.Dice;
+import org.junit.jupiter.api.Test;
+
+/** Outages that random runs seldom meet. No key signs twice, and finality returns by itself. */
+class OutageStoriesTest {
+  private static final int TELLINGS = 12;
+
+  /** {@link CheapSignatures} loads this afresh. It gives the slots that finality took to return. */
+  public static final class Stories implements BiFunction<String, Long, Long> {
+    @Override
+    public Long apply(String name, Long number) {
+      Story story = new Story(number, name.equals("waiting sets") ? 1 : 0);
+      switch (name) {
+        case "restored machine" -> story.restoreAMachineThatVotedUnheard();
+        case "old folders" -> story.restoreOldFoldersOnOverAThird();
+        case "rolling outage" -> story.bringBackTheFirstToFail();
+        default -> story.restartAllAfterALongStall();
+      }
+      return story.slotsUntilFinality();
+    }
+  }
+
+  private static final class Story {
+    private final World world;
+    private final Run run;
+    private final List<Machine> members;
+    private final int tolerated;
+
+    Story(long number, int changeEvery) {
+      Dice dice = new Dice(1, number);
+      int size = dice.oneOf(4, 7);
+      Scenario scenario =
+          new Scenario(
+              ChainParams.preset(4000, dice.oneOf(1200, 6000)),
+              Collections.nCopies(size, Scenario.Role.SOUND),
+              size,
+              size,
+              changeEvery,
+              0,
+              List.of(),
+              25,
+              10,
+              true,
+              false);
+      world = new World(dice, scenario, null);
+      world.isHealed = true;
+      run = new Run(world, number);
+      members = dice.shuffled(world.machines);
+      tolerated = (size - 1) / 3;
+      run.boot();
+      pass(8);
+    }
+
+    void restoreAMachineThatVotedUnheard() {
+      Machine restored = members.getLast();
+      stop(members.subList(0, tolerated + 1));
+      restored.backUp(world.agenda.now());
+      cut(List.of(restored), members);
+      pass(4);
+      stop(members);
+      restoreFolder(restored);
+      restored.mirror = requireNonNull(restored.backup).mirror().copy();
+      world.rollbacks.struck(restored, restored.backup.takenMillis());
+      world.wires.mend();
+      pass(1);
+      members.forEach(world::start);
+    }
+
+    void restoreOldFoldersOnOverAThird() {
+      List<Machine> restored = members.subList(0, tolerated + 1);
+      restored.forEach(machine -> machine.backUp(world.agenda.now()));
+      pass(5);
+      stop(world.dice.percent(50) ? restored : members);
+      restored.forEach(Story::restoreFolder);
+      pass(1);
+      members.forEach(world::start);
+    }
+
+    void bringBackTheFirstToFail() {
+      stop(members.subList(0, tolerated));
+      pass(10);
+      stop(members.subList(tolerated, tolerated + 1));
+      pass(4);
+      members.subList(0, tolerated).forEach(world::start);
+    }
+
+    /** Every block of the stall announces a set. */
+    void restartAllAfterALongStall() {
+      stop(members.subList(0, tolerated + 1));
+      pass(60);
+      stop(members);
+      members.forEach(world::start);
+    }
+
+    long slotsUntilFinality() {
+      long slot = world.params.slotAt(world.agenda.now());
+      run.await(
+          "finality resumes",
+          members.stream().filter(machine -> machine.process != null).toList(),
+          machine -> machine.chain.checkpoint().header().slot() > slot);
+      return world.params.slotAt(world.agenda.now()) - slot;
+    }
+
+    private static void restoreFolder(Machine machine) {
+      Machine.Backup backup = requireNonNull(machine.backup);
+      machine.chain = backup.chain().copy();
+      machine.log = backup.log().copy();
+      machine.hasLostChain = true;
+      machine.hasLostLog = true;
+    }
+
+    private void cut(List<Machine> some, List<Machine> others) {
+      for (Machine one : some) {
+        for (Machine other : others) {
+          world.wires.cut(one, other);
+          world.wires.cut(other, one);
+        }
+      }
+    }
+
+    private static void stop(List<Machine> machines) {
+      for (Machine machine : machines) {
+        if (machine.process != null) {
+          machine.process.cutPower();
+        }
+      }
+    }
+
+    /** And part of one more, so that an outage may begin anywhere in a round. */
+    private void pass(int slots) {
+      long millis = world.dice.between(world.slots(slots), world.slots(slots + 1));
+      world.agenda.runUntil(world.agenda.now() + millis);
+    }
+  }
+
+  private static List<Long> tell(String name) {
+    BiFunction<String, Long, Long> stories = CheapSignatures.create(Stories.class);
+    return LongStream.range(0, TELLINGS).mapToObj(number -> stories.apply(name, number)).toList();
+  }
+
+  @Test
+  void aMachineThatIsRestoredWithItsMirrorInAStallDoesNotVoteTwice() {
+    assertThat(tell("restored machine")).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void oldDataFoldersBesideIntactMirrorsDoNotHaltTheChain() {
+    assertThat(tell("old folders")).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void keysThatWereDownLongBeforeTheStallCanEndIt() {
+    assertThat(tell("rolling outage")).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void resumedKeysDoNotPassAgainInEachSetThatIsWaiting() {
+    assertThat(tell("waiting sets")).allMatch(slots -> slots <= 30);
+  }
+}
