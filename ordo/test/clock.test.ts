@@ -217,7 +217,7 @@ test("a key whose process was frozen shows itself again", async (context) => {
   await node.finalizesMore();
 });
 
-test("an old log that lacks only a seal is untrusted, and learns of that slot", async (context) => {
+test("an old log that lacks only a seal learns of that slot", async (context) => {
   const net = testnet(context, 4);
   const node = net.addTrusted([0, 1]);
   net.add([2]).start();
@@ -231,5 +231,5 @@ test("an old log that lacks only a seal is untrusted, and learns of that slot", 
   const { logs } = await node.call("tessera_signingHistory");
   const restored = logs.filter(({ slots }: { slots: number[] }) => slots.length > 0);
   assert.ok(restored.length > 0);
-  for (const { trusted, votes } of restored) assert.deepEqual([trusted, votes], [false, []]);
+  for (const { trusted, votes } of restored) assert.deepEqual([trusted, votes], [true, []]);
 });

@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { ZERO_HASH } from "../src/codec/block.js";
 import { toHex } from "../src/codec/scale.js";
-import { PRECOMMIT, PREVOTE } from "../src/codec/votes.js";
+import { PASSED_PREVOTE, PRECOMMIT, PREVOTE } from "../src/codec/votes.js";
 import type { ChainStore } from "../src/chain/store.js";
 import type { Consensus } from "../src/consensus/consensus.js";
 import { RoundsStore } from "../src/signing/rounds.js";
@@ -57,19 +57,26 @@ test("a log stays trusted, unless its mirror is gone or auto_resume is off", asy
   assert.deepEqual([(await first.run()).trusted, (await second.run()).trusted], [false, false]);
 });
 
-test("a backup that lacks any one signature is untrusted, however often it is restored", async (context) => {
+test("a backup that lacks any one signature takes it from its mirror, however often it is restored", async (context) => {
   for (const sign of [
     (log: SigningLog) => log.record(ballot(PRECOMMIT, 7)),
     (log: SigningLog) => log.record(ballot(PREVOTE, 8)),
     (log: SigningLog) => log.recordSlots([9]),
   ]) {
     const { run, change, restore } = await machine(context);
-    await change(sign);
+    const latest = await change(sign);
     for (const _ of [1, 2]) {
       restore();
-      assert.equal((await run()).trusted, false);
+      assert.deepEqual((await run()).toJSON(), { ...latest.toJSON(), trusted: true });
     }
   }
+});
+
+test("a log is untrusted if its mirror has a pass where it has a vote", async (context) => {
+  const { run, change, restore } = await machine(context);
+  await change((log) => (log.votes = [ballot(PASSED_PREVOTE, 7)]));
+  restore();
+  assert.equal((await run()).trusted, false);
 });
 
 test("an old or lost log takes up all that its mirror shows, even if it is then trusted", async (context) => {

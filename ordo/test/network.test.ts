@@ -27,6 +27,28 @@ async function fourNodes(context: TestContext, plant = "") {
   return net;
 }
 
+/** The last two of four are stopped, and the very last has an old data folder again. */
+async function rolledBack(context: TestContext) {
+  const net = await fourNodes(context);
+  const [, , third, last] = net.nodes;
+  const [data, backup] = ["data", "backup"].map((name) => join(last.folder, name));
+  await last.stop();
+  cpSync(data, backup, { recursive: true });
+  const votes = async () =>
+    JSON.stringify((await last.call("tessera_signingHistory")).logs[0].votes);
+  await last.start().votes();
+  // A voting key may still be listening, and the backup is old only once it has signed.
+  for (const _ of [1, 2]) {
+    const earlier = await votes();
+    await until("it signs a vote", async () => ![earlier, "[]"].includes(await votes()));
+  }
+  await last.finalizesMore(4);
+  await Promise.all([third.stop(), last.stop()]);
+  rmSync(data, { recursive: true });
+  cpSync(backup, data, { recursive: true });
+  return net;
+}
+
 async function assertAgreement(nodes: TestNode[]): Promise<void> {
   const { finalized } = await nodes[0].finalizesMore();
   for (const node of nodes) {
@@ -97,24 +119,16 @@ describe("a network of four", { concurrency }, () => {
     await assertAgreement([first, second, last]);
   });
 
-  it("does not let a rolled-back log end a stall, but recovers from a long one", async (context) => {
-    const net = await fourNodes(context);
+  it("ends a stall with a rolled-back log whose mirror is intact", async (context) => {
+    const [first, second, , last] = (await rolledBack(context)).nodes;
+    await first.reaches("it is stalled", isStalled(5));
+    await assertAgreement([first, second, last.start()]);
+  });
+
+  it("does not let one with no mirror end a stall, but recovers from a long one", async (context) => {
+    const net = await rolledBack(context);
     const [first, , third, last] = net.nodes;
-    const [data, backup] = ["data", "backup"].map((name) => join(last.folder, name));
-    await last.stop();
-    cpSync(data, backup, { recursive: true });
-    const votes = async () =>
-      JSON.stringify((await last.call("tessera_signingHistory")).logs[0].votes);
-    await last.start().votes();
-    // A voting key may still be listening, and the backup is old only once it has signed.
-    for (const _ of [1, 2]) {
-      const earlier = await votes();
-      await until("it signs a vote", async () => ![earlier, "[]"].includes(await votes()));
-    }
-    await last.finalizesMore(4);
-    await Promise.all([third.stop(), last.stop()]);
-    rmSync(data, { recursive: true });
-    cpSync(backup, data, { recursive: true });
+    rmSync(join(last.folder, "mirror"), { recursive: true });
     await first.reaches("it is stalled", isStalled(5));
     const stalled = await last.start().reaches("the stall is long", isStalled(30));
     assert.deepEqual([stalled.keys[0].trusted, stalled.keys[0].voting], [false, false]);

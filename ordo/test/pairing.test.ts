@@ -14,7 +14,13 @@ import { bodyRoot, draftHeader, sealHeader, ZERO_HASH } from "../src/codec/block
 import type { Body, Hash, Header, UnsealedHeader } from "../src/codec/block.js";
 import { decode, encode, fromHex, toHex } from "../src/codec/scale.js";
 import { heartbeatMessage, PRECOMMIT, PREVOTE, PROPOSAL, TRUSTED } from "../src/codec/votes.js";
-import { voteMessage, type Ballot, type Beat } from "../src/codec/votes.js";
+import {
+  PASSED_PRECOMMIT,
+  PASSED_PREVOTE,
+  voteMessage,
+  type Ballot,
+  type Beat,
+} from "../src/codec/votes.js";
 import { hashOf } from "../src/crypto.js";
 import { identityOf, newIdentityKey, remoteIdentity } from "../src/network/identity.js";
 import { inFrames, Link } from "../src/network/link.js";
@@ -205,6 +211,17 @@ test("a banned block gets no consent until the ban is lifted", async (context) =
   signer.tell({});
   await signer.answers(id, CONSENT);
   await node.reaches("the alarm ends", ({ alarm }) => !alarm);
+});
+
+test("a pass gets consent only if it names the last round's estimate", async (context) => {
+  const { net, signer, node, empty, ballotFor } = await inOneSlot(context);
+  const header = sealHeader(empty, own);
+  signer.send({ type: "sealed", header });
+  await node.reaches("it is the head", ({ progress }) => progress.head.hash === header.hash);
+  for (const kind of [PASSED_PREVOTE, PASSED_PRECOMMIT]) {
+    await signer.answers(signer.wishVote(ballotFor(header, kind)), waitFor("votes"));
+    await signer.answers(signer.wishVote(ballotFor(net.genesis, kind)), CONSENT);
+  }
 });
 
 test("a draft is conceded once, when the head ties with it", async (context) => {

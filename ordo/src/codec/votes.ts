@@ -17,13 +17,21 @@ import {
 export const PREVOTE = 0;
 export const PRECOMMIT = 1;
 export const PROPOSAL = 2;
+export const PASSED_PREVOTE = 3;
+export const PASSED_PRECOMMIT = 4;
+export const KINDS = [PREVOTE, PRECOMMIT, PROPOSAL, PASSED_PREVOTE, PASSED_PRECOMMIT];
+
+/** A pass takes the place of a prevote or a precommit, and finalizes nothing (S8.1). */
+export const isPass = (kind: number) => kind >= PASSED_PREVOTE;
+export const passOf = (stage: number) => stage + PASSED_PREVOTE;
+export const stageOf = (kind: number) => (isPass(kind) ? kind - PASSED_PREVOTE : kind);
 
 /** A key's standing, as its heartbeat gives it. A trusted one is still silent. */
 export const UNTRUSTED = 0;
 export const TRUSTED = 1;
 export const VOTING = 2;
 
-export const Kind = ranged(u8, PREVOTE, PROPOSAL);
+export const Kind = ranged(u8, PREVOTE, PASSED_PRECOMMIT);
 export const Round = ranged(u64, 1, 2 ** 48 - 1);
 export const SetId = ranged(u64, 0, 2 ** 49 - 1);
 

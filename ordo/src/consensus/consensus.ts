@@ -286,6 +286,8 @@ export class Consensus {
     this.tree.finalize(block);
     this.caughtUp ||= block.isFresh;
     for (const signer of block.isFresh ? this.returning : []) signer.anchor ??= mark;
+    for (const { resumed } of block.isFresh ? this.signers : [])
+      if (resumed) resumed.isCleared = true;
     this.justifications = [announcement ? justification : this.justifications[0], justification];
     if (announcement) this.changeSet(new ValidatorSet(mark.setId + 1, announcement));
   }
@@ -306,6 +308,8 @@ export class Consensus {
     this.turns.noteSetChange();
     const joined = { setId: next.id, atTimer: this.clock.timer };
     for (const signer of this.signers) {
+      // An earlier run may have voted in the new set (S8.1).
+      if (signer.resumed?.isCleared === false) signer.fallSilent();
       if (!next.has(signer.key)) signer.beginAgain(undefined);
       else if (!this.set.has(signer.key)) signer.beginAgain(joined);
     }

@@ -1,5 +1,5 @@
 /**
- * The held votes of one round and kind (F2), and their count (F3). Votes are grouped by target, so
+ * The held votes of one round and kind (F2), and the count of a stage (F3). Votes are grouped by target, so
  * counting costs as much for 600 members as for 4.
  */
 
@@ -52,8 +52,9 @@ export class Poll {
   readonly targets = new Map<string, Target>();
   /** Each member's one or two votes, in the order of arrival. */
   readonly byMember = new Map<number, Vote[]>();
+  /** The members that have two. */
   readonly equivocators: number[] = [];
-  private counted?: { treeVersion: number; tally: Tally; decided?: Decision | null };
+  private decided?: { treeVersion: number; best: Decision | undefined };
 
   constructor(private readonly tree: BlockTree) {}
 
@@ -76,31 +77,24 @@ export class Poll {
     const earlier = this.byMember.get(member) ?? [];
     this.byMember.set(member, [...earlier, vote]);
     if (earlier.length > 0) this.equivocators.push(member);
-    this.counted = undefined;
+    this.decided = undefined;
   }
 
-  get tally(): Tally {
-    if (this.counted?.treeVersion !== this.tree.version) {
-      const tally = new Tally(this.equivocators.length);
-      for (const { hash, number, votes } of this.targets.values()) {
-        const block = this.tree.standsFor(hash, number);
-        const equivocators = this.equivocators.filter((member) => votes.has(member)).length;
-        if (block) tally.add(block, votes.size - equivocators);
-      }
-      this.counted = { treeVersion: this.tree.version, tally };
-    }
-    return this.counted.tally;
+  get size(): number {
+    return this.byMember.size + this.equivocators.length;
   }
 
   /** F9's Mark, with the votes that show it. They are on one chain, and equivocating is not enough. */
   bestDecidedBy(t: number): Decision | undefined {
-    const { tally } = this;
-    if (tally.seen < t) return undefined;
-    const counted = this.counted!;
-    counted.decided ??= this.decisions(t).reduce<Decision | null>((best, next) => {
-      return best && !this.tree.isBetter(next.block.header, best.block.header) ? best : next;
-    }, null);
-    return counted.decided ?? undefined;
+    const { tree } = this;
+    if (this.byMember.size < t) return undefined;
+    if (this.decided?.treeVersion !== tree.version) {
+      const best = this.decisions(t).reduce<Decision | undefined>((best, next) => {
+        return best && !tree.isBetter(next.block.header, best.block.header) ? best : next;
+      }, undefined);
+      this.decided = { treeVersion: tree.version, best };
+    }
+    return this.decided.best;
   }
 
   /** For each target above F, the highest block that the votes on its chain decide. */
@@ -118,6 +112,45 @@ export class Poll {
       }
       return [];
     });
+  }
+}
+
+const countOf = (members: bigint) => members.toString(2).replaceAll("0", "").length;
+
+/** The prevotes or the precommits of a round, with the passes that count as those (F2). */
+export class Stage {
+  private counted?: { treeVersion: number; size: number; tally: Tally };
+
+  constructor(
+    private readonly tree: BlockTree,
+    private readonly polls: Poll[],
+  ) {}
+
+  get tally(): Tally {
+    const size = this.polls.reduce((sum, poll) => sum + poll.size, 0);
+    if (this.counted?.treeVersion !== this.tree.version || this.counted.size !== size) {
+      this.counted = { treeVersion: this.tree.version, size, tally: this.count() };
+    }
+    return this.counted.tally;
+  }
+
+  /** A member that has voted and passed for the same target has named one, and counts once. */
+  private count(): Tally {
+    const targets = new Map<string, Omit<Target, "votes">>();
+    for (const [name, { hash, number, members }] of this.polls.flatMap((it) => [...it.targets])) {
+      targets.set(name, { hash, number, members: members | (targets.get(name)?.members ?? 0n) });
+    }
+    let [voters, equivocators] = [0n, 0n];
+    for (const { members } of targets.values()) {
+      equivocators |= voters & members;
+      voters |= members;
+    }
+    const tally = new Tally(countOf(equivocators));
+    for (const { hash, number, members } of targets.values()) {
+      const block = this.tree.standsFor(hash, number);
+      if (block) tally.add(block, countOf(members & ~equivocators));
+    }
+    return tally;
   }
 
   /** The best votable block that `t` members support. */

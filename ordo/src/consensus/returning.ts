@@ -98,7 +98,7 @@ export function beat(node: Consensus): Firing | undefined {
   return due.map(({ signer, challenge }) => {
     const slot = slotToBeatFor(node, signer);
     const view = { ...node.position, slot, head: tree.head.header.hash };
-    const beat = { ...view, challenge: challenge!, standing: signer.standing };
+    const beat = { ...view, challenge: challenge!, standing: signer.standingAt(node.position) };
     signer.lastBeatSlot = slot;
     if (challenge === signer.fold) signer.fold = undefined;
     signer.noteBeat(beat, tree.head.isFresh, clock.timer);
@@ -117,6 +117,22 @@ export function resume(node: Consensus): Firing | undefined {
   const reassures = (beat: Heartbeat) =>
     beat.standing !== UNTRUSTED && tree.isFresh(beat.head) && comparePositions(beat, position) <= 0;
   if (node.heartbeats.members(reassures) < node.set.t) return undefined;
-  for (const signer of due) signer.startVoting();
+  for (const signer of due) {
+    signer.startVoting();
+    signer.resumed = { at: position, isCleared: false };
+  }
+  return [];
+}
+
+/** S8.1: a change block that an earlier run had finalized would be every later round's estimate. */
+export function clear({ signers, position, rounds, tree }: Consensus): Firing | undefined {
+  const last = position.round - 1;
+  const due = signers.filter(
+    ({ resumed }) => resumed?.isCleared === false && resumed.at.round <= last,
+  );
+  if (due.length === 0 || !rounds.isCompletable(last)) return undefined;
+  const estimate = rounds.estimate(last);
+  if (estimate !== tree.finalized && estimate.header.announcement) return undefined;
+  for (const { resumed } of due) resumed!.isCleared = true;
   return [];
 }

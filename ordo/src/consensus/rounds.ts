@@ -1,7 +1,7 @@
 /** The held votes of the current set (F2), and what each round shows (F4, F5). */
 
-import { PRECOMMIT, PREVOTE, PROPOSAL, type Vote } from "../codec/votes.js";
-import { Poll } from "./poll.js";
+import { KINDS, passOf, PRECOMMIT, PREVOTE, PROPOSAL, type Vote } from "../codec/votes.js";
+import { Poll, Stage } from "./poll.js";
 import type { ValidatorSet } from "./set.js";
 import type { BlockTree, TreeBlock } from "./tree.js";
 
@@ -9,6 +9,8 @@ export class Rounds {
   /** For each round with a held vote, a poll for each kind. */
   readonly polls = new Map<number, Poll[]>();
   private readonly emptyPoll: Poll;
+  /** By the poll of the kind that names the stage. */
+  private readonly stages = new WeakMap<Poll, Stage>();
 
   constructor(
     private readonly tree: BlockTree,
@@ -20,6 +22,14 @@ export class Rounds {
 
   poll(round: number, kind: number): Poll {
     return this.polls.get(round)?.[kind] ?? this.emptyPoll;
+  }
+
+  private stage(round: number, kind: number): Stage {
+    const votes = this.poll(round, kind);
+    if (!this.stages.has(votes)) {
+      this.stages.set(votes, new Stage(this.tree, [votes, this.poll(round, passOf(kind))]));
+    }
+    return this.stages.get(votes)!;
   }
 
   /** Ascending. */
@@ -44,7 +54,7 @@ export class Rounds {
 
   hold(vote: Vote): void {
     if (!this.polls.has(vote.round)) {
-      const polls = [PREVOTE, PRECOMMIT, PROPOSAL].map(() => new Poll(this.tree));
+      const polls = KINDS.map(() => new Poll(this.tree));
       this.polls.set(vote.round, polls);
     }
     this.poll(vote.round, vote.kind).hold(this.set.indexOf(vote.key)!, vote);
@@ -56,11 +66,11 @@ export class Rounds {
   }
 
   ghost(round: number): TreeBlock | undefined {
-    return this.poll(round, PREVOTE).bestSupportedBy(this.set.t);
+    return this.stage(round, PREVOTE).bestSupportedBy(this.set.t);
   }
 
   estimate(round: number): TreeBlock {
-    const precommits = this.poll(round, PRECOMMIT).tally;
+    const precommits = this.stage(round, PRECOMMIT).tally;
     for (const block of this.ghost(round)?.chain() ?? []) {
       if (precommits.opposing(block) < this.set.t) return block;
     }
@@ -69,18 +79,18 @@ export class Rounds {
 
   /** Whether at least `members` oppose each votable child of `block`. */
   childrenOpposed(block: TreeBlock, round: number, kind: number, members: number): boolean {
-    const { tally } = this.poll(round, kind);
+    const { tally } = this.stage(round, kind);
     return block.children.every((child) => !child.isVotable || tally.opposing(child) >= members);
   }
 
   isSettled(round: number, kind: number): boolean {
     const { t } = this.set;
-    const ghost = this.poll(round, kind).tally.seen >= t && this.ghost(round);
+    const ghost = this.stage(round, kind).tally.seen >= t && this.ghost(round);
     return !!ghost && this.childrenOpposed(ghost, round, kind, t);
   }
 
   isCompletable(round: number): boolean {
-    if (this.poll(round, PRECOMMIT).tally.seen < this.set.t) return false;
+    if (this.stage(round, PRECOMMIT).tally.seen < this.set.t) return false;
     return this.isSettled(round, PREVOTE) || this.isSettled(round, PRECOMMIT);
   }
 

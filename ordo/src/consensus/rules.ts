@@ -5,14 +5,14 @@
  */
 
 import { sealHeader, type Header, type Key } from "../codec/block.js";
-import { PRECOMMIT, PREVOTE, PROPOSAL } from "../codec/votes.js";
+import { passOf, PRECOMMIT, PREVOTE, PROPOSAL } from "../codec/votes.js";
 import type { UnsealedHeader } from "../codec/block.js";
 import type { Ballot, Beat, Heartbeat, Justification, Vote } from "../codec/votes.js";
 import type { Signer } from "../signing/signer.js";
 import { CLOCK_SPREAD_MILLIS, STALL_AGE } from "./clock.js";
 import type { Consensus, Duty } from "./consensus.js";
 import { justify } from "./justification.js";
-import { beat, contest, rejoin, resume, tellRejoined } from "./returning.js";
+import { beat, clear, contest, rejoin, resume, tellRejoined } from "./returning.js";
 import { comparePositions } from "./set.js";
 import { LEASE_SLOTS } from "./slots.js";
 import type { TreeBlock } from "./tree.js";
@@ -38,6 +38,7 @@ export type Effect =
   | { type: "rejoined" };
 
 export type Firing = Iterable<Effect>;
+type Cast = { signer: Signer; ballot: Ballot };
 type Rule = (node: Consensus) => Firing | undefined;
 
 /** S4's `LED_ALONE`. */
@@ -49,7 +50,7 @@ const MAX_ECHOED = 2000;
 const FIRED: Firing = [];
 /** Rules 1 to 4. No other fires while F has expired (F12). */
 const FINALITY: Rule[] = [contest, confirm, mark, diverge, finalize];
-const COMING_BACK: Rule[] = [rejoin, beat, resume];
+const COMING_BACK: Rule[] = [rejoin, beat, resume, clear];
 const RULES = [
   ...FINALITY,
   jump,
@@ -253,7 +254,8 @@ function wake(node: Consensus): Firing | undefined {
 function propose(node: Consensus): Firing | undefined {
   const { rounds, tree } = node;
   const primary = voters(node, PROPOSAL).filter((signer) => {
-    return signer.key === node.set.primary(rounds.current) && !hasPrevoted(node, signer);
+    const isPrimary = signer.key === node.set.primary(rounds.current);
+    return isPrimary && !hasPrevoted(node, signer) && !signer.passesAt(node.position);
   });
   if (primary.length === 0 || node.wakeTimer === undefined) return undefined;
   const estimate = rounds.estimate(rounds.current - 1);
@@ -271,7 +273,8 @@ function prevote(node: Consensus): Firing | undefined {
     rounds.isCompletable(rounds.current) ||
     hasWaited(node, 2) ||
     (isAdvancing && candidate !== rounds.estimate(rounds.current - 1));
-  return isDue ? vote(node, signers, PREVOTE, candidate) : undefined;
+  const due = signers.filter((signer) => isDue || signer.passesAt(node.position));
+  return due.length > 0 ? vote(node, due, PREVOTE, candidate) : undefined;
 }
 
 function precommit(node: Consensus): Firing | undefined {
@@ -321,30 +324,50 @@ function hasWaited({ clock, wakeTimer, slots }: Consensus, periods: number): boo
   return wakeTimer !== undefined && clock.timer >= wakeTimer + periods * slots.T;
 }
 
-function vote(node: Consensus, signers: Signer[], kind: number, target: TreeBlock) {
-  const { hash: targetHash, number: targetNumber } = target.header;
-  const ballot = { kind, targetHash, targetNumber, ...node.position };
-  if (signers[0].pair) return sign(node, signers, ballot);
+function ballotFor({ position }: Consensus, kind: number, { header }: TreeBlock): Ballot {
+  return { kind, targetHash: header.hash, targetNumber: header.number, ...position };
+}
+
+/** A key that passes here names the last round's estimate instead (S8.1). */
+function vote(node: Consensus, signers: Signer[], stage: number, target: TreeBlock) {
+  const { position, rounds } = node;
+  const ballot = ballotFor(node, stage, target);
+  const pass = ballotFor(node, passOf(stage), rounds.estimate(position.round - 1));
+  const casts = signers.map((signer) => ({
+    signer,
+    ballot: signer.passesAt(position) ? pass : ballot,
+  }));
+  // The target is at least the estimate, so what is saved for it serves a pass too.
+  const saved = casts.some((it) => it.ballot === ballot) ? ballot : pass;
+  if (signers[0].pair) return sign(node, casts, saved);
+  const wishes = [pass, ballot].flatMap((it) => wishFor(node, casts, it) ?? []);
+  return wishes.length > 0
+    ? [{ type: "saveRounds" as const, ballot: saved }, ...wishes]
+    : undefined;
+}
+
+/** G2, with the keys that have not just wished the same. */
+function wishFor({ wishes }: Consensus, casts: Cast[], ballot: Ballot): Effect | undefined {
   const wishOf = (key: Key) => [key, ...Object.values(ballot)].join();
-  const keys = signers.map(({ key }) => key).filter((key) => !node.wishes.has(wishOf(key)));
-  for (const key of keys) node.wishes.add(wishOf(key));
-  const firing: Firing = [
-    { type: "saveRounds", ballot },
-    { type: "wishVote", keys, ballot },
-  ];
-  return keys.length > 0 ? firing : undefined;
+  const keys = casts
+    .filter((it) => it.ballot === ballot && !wishes.has(wishOf(it.signer.key)))
+    .map(({ signer }) => signer.key);
+  for (const key of keys) wishes.add(wishOf(key));
+  return keys.length > 0 ? { type: "wishVote", keys, ballot } : undefined;
 }
 
 /** S3.1, in its order. During either wait, S6 may silence a key or have it listen again. */
-function* sign(node: Consensus, signers: Signer[], ballot: Ballot): Firing {
-  yield { type: "saveRounds", ballot };
-  const recorded = signers.filter((signer) => signer.voting && signer.hasListened(node.clock));
-  for (const signer of recorded) {
+function* sign(node: Consensus, casts: Cast[], saved: Ballot): Firing {
+  yield { type: "saveRounds", ballot: saved };
+  const recorded = casts.filter(({ signer }) => signer.voting && signer.hasListened(node.clock));
+  for (const { signer, ballot } of recorded) {
     signer.log.record(ballot);
     signer.noteSigning();
   }
   yield* saveLogs(node);
-  const votes = recorded.filter(({ voting }) => voting).map((signer) => signer.sign(ballot));
+  const votes = recorded
+    .filter(({ signer }) => signer.voting)
+    .map(({ signer, ballot }) => signer.sign(ballot));
   for (const signed of votes) {
     node.turns.hear(signed.key);
     node.hold(signed);

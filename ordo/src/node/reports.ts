@@ -3,7 +3,7 @@
 import { periodIn, Presence, PresenceMessage, TwoSeals, TwoVotes } from "../chain/stake.js";
 import type { Header, Key, Transaction } from "../codec/block.js";
 import { encode, fromHex } from "../codec/scale.js";
-import type { Vote } from "../codec/votes.js";
+import { isPass, type Vote } from "../codec/votes.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import { Recent } from "../recent.js";
 import { report } from "../report.js";
@@ -62,7 +62,7 @@ export class Reports {
   }
 
   private noteVotes([first, second]: Vote[]): void {
-    if (this.shown.has(second)) return;
+    if (isPass(second.kind) || this.shown.has(second)) return;
     const firstTarget = this.node.blocks.header(first.targetHash);
     const secondTarget = this.node.blocks.header(second.targetHash);
     if (!firstTarget || !secondTarget) return;

@@ -2,7 +2,7 @@
 
 import { fitsOn, authors } from "../chain/schedule.js";
 import { bodyRoot, type Hash, type Header } from "../codec/block.js";
-import { PRECOMMIT, PROPOSAL, voteMessage, type Ballot } from "../codec/votes.js";
+import { isPass, PRECOMMIT, PROPOSAL, stageOf, voteMessage, type Ballot } from "../codec/votes.js";
 import { comparePositions } from "../consensus/set.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import { hashOf } from "../crypto.js";
@@ -56,7 +56,8 @@ export class Judge {
   takeBallot({ ballot }: SignerMessage<"wishVote">): void {
     const base = { hash: ballot.targetHash, number: ballot.targetNumber };
     const judge = (target: TreeBlock) => this.judgeBallot(ballot, target);
-    this.wishes.set(ballot.kind, { id: hashOf(voteMessage(ballot)), base, judge, ballot });
+    const id = hashOf(voteMessage(ballot));
+    this.wishes.set(stageOf(ballot.kind), { id, base, judge, ballot });
   }
 
   takeDraft(wish: SignerMessage<"wishSeal">): void {
@@ -133,6 +134,11 @@ export class Judge {
     if (order < 0) return target === tree.finalized ? CONSENT : wait("better");
     if (order > 0 || !target.reaches(rounds.estimate(position.round - 1))) return wait("votes");
     if (ballot.kind === PROPOSAL) return CONSENT;
+    if (isPass(ballot.kind)) {
+      const last = position.round - 1;
+      const isEstimate = target === rounds.estimate(last) || rounds.ghost(last)?.reaches(target);
+      return isEstimate ? CONSENT : wait("votes");
+    }
     if (ballot.kind === PRECOMMIT) {
       return target === rounds.ghost(position.round) ? CONSENT : wait("votes");
     }

@@ -37,7 +37,7 @@ function parseHistory(text: string, genesis: Hash, path: string): SigningLog[] {
 function doubtOf(log: SigningLog, mirror: SigningLog | undefined): string | undefined {
   if (!mirror) return "is missing or unreadable";
   if (!mirror.trusted) return "is untrusted";
-  if (!log.accountsFor(mirror) || mirror.slotFloor > log.slotFloor) return "is ahead of it";
+  if (log.conflictWith(mirror)) return "has another vote in the place of one of its own";
 }
 
 export interface FolderOptions {

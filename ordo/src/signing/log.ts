@@ -2,7 +2,7 @@
 
 import { hashIn, type Hash, type Key } from "../codec/block.js";
 import { natural } from "../codec/scale.js";
-import { PROPOSAL, type Ballot } from "../codec/votes.js";
+import { KINDS, stageOf, type Ballot } from "../codec/votes.js";
 import { comparePositions, type Position } from "../consensus/set.js";
 
 export interface LogJson {
@@ -26,14 +26,17 @@ export class SigningLog {
 
   constructor(readonly key: Key) {}
 
-  /** The vote of that position and kind. */
+  /** The vote of that position and stage. */
   find(vote: Position & { kind: number }): Ballot | undefined {
-    return this.votes.find((own) => own.kind === vote.kind && comparePositions(own, vote) === 0);
+    const stage = stageOf(vote.kind);
+    return this.votes.find(
+      (own) => stageOf(own.kind) === stage && comparePositions(own, vote) === 0,
+    );
   }
 
-  holds(vote: Ballot): boolean {
-    const own = this.find(vote);
-    return own?.targetHash === vote.targetHash && own.targetNumber === vote.targetNumber;
+  holds({ kind, targetHash, targetNumber, ...position }: Ballot): boolean {
+    const own = this.find({ ...position, kind });
+    return own?.kind === kind && own.targetHash === targetHash && own.targetNumber === targetNumber;
   }
 
   isAboveFloor(position: Position): boolean {
@@ -121,7 +124,7 @@ export class SigningLog {
     log.recordSlots(slots, natural(json.last_slot, 2 ** 48));
     log.votes = json.votes.map((vote) => ({
       ...position(vote),
-      kind: natural(vote.kind, PROPOSAL + 1),
+      kind: natural(vote.kind, KINDS.length),
       targetHash: hashIn(vote.hash),
       targetNumber: natural(vote.number, 2 ** 32),
     }));

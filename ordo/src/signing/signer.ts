@@ -23,6 +23,8 @@ export class Signer {
   voting = false;
   contested = false;
   anchor?: Position;
+  /** Where S8 made it voting. It is cleared once no earlier run can have been in a later set. */
+  resumed?: { at: Position; isCleared: boolean };
   lastBeatSlot?: number;
   /** When it first signed a heartbeat that names a fresh head, which a twin would see (S6.2). */
   shownAtTimer?: number;
@@ -51,8 +53,15 @@ export class Signer {
     this.key = log.key;
   }
 
-  get standing(): number {
+  /** A key that is ahead must not tell others that it has got no further than its node (S8.1). */
+  standingAt(position: Position): number {
+    if (this.log.isAheadOf(position)) return UNTRUSTED;
     return this.voting ? VOTING : this.log.trusted ? TRUSTED : UNTRUSTED;
+  }
+
+  /** S8.1: a machine that was restored may have voted in these two rounds, and forgotten it. */
+  passesAt({ setId, round }: Position): boolean {
+    return this.resumed?.at.setId === setId && round <= this.resumed.at.round + 1;
   }
 
   sign(ballot: Ballot): Vote {
@@ -144,18 +153,23 @@ export class Signer {
     if (!this.pair || !this.log.isAboveFloor(vote) || this.log.holds(vote)) return false;
     if (!this.log.find(vote)) this.log.record(vote);
     this.unknownVotes.push(vote);
-    this.silence();
+    this.doubt();
     return true;
   }
 
   contest(): void {
     this.contested = true;
-    this.silence();
+    this.doubt();
   }
 
-  private silence(): void {
-    if (this.pair) this.log.trusted = false;
+  /** Its log stays as it is. */
+  fallSilent(): void {
     this.voting = false;
-    this.anchor = undefined;
+    this.anchor = this.resumed = undefined;
+  }
+
+  private doubt(): void {
+    if (this.pair) this.log.trusted = false;
+    this.fallSilent();
   }
 }

@@ -230,8 +230,8 @@ function* signed() {
   );
   for (const standing of [1, 2, 3])
     yield decodes("heartbeat", standing < 3, `E8 standing ${standing}`, beat(0, 1, 0, standing));
-  for (const kind of [1, 2, 3])
-    yield decodes("vote", kind < 3, `E8 kind ${kind}`, vote(kind, 1, 0));
+  for (const kind of [1, 2, 3, 4, 5])
+    yield decodes("vote", kind < 5, `E8 kind ${kind}`, vote(kind, 1, 0));
   for (const round of [0, 2 ** 48 - 1, 2 ** 48, 2 ** 63]) {
     const valid = round === 2 ** 48 - 1;
     yield decodes("vote", valid, `E8 round ${round}`, vote(0, round, 0));

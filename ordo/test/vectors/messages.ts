@@ -119,7 +119,7 @@ const LIMITS: Record<string, [Buffer, Buffer]> = {
     join(2, block.bytes, 1, vec([[2, 0]])),
   ],
   "Votes' round": [votes(1, 1, 0), votes(0, 1, 0)],
-  "Votes' kind": [votes(1, 2), votes(1, 3)],
+  "Votes' kind": [votes(1, 4), votes(1, 5)],
   "HaveTransactions' count": [join(5, many(4096, shortId)), join(5, many(4097, shortId))],
   "WantTransactions' count": [join(6, many(4096, shortId)), join(6, many(4097, shortId))],
   "Transactions' count": [join(7, many(4096, 0)), join(7, many(4097, 0))],
@@ -149,7 +149,7 @@ const LIMITS: Record<string, [Buffer, Buffer]> = {
   "Wants' option": [join(22, 0, 0, 1, filled(8), 0), join(22, 0, 0, 2, filled(8), 0)],
   "Wants' members": [join(22, 0, 0, 0, bytes(filled(125))), join(22, 0, 0, 0, bytes(filled(126)))],
   "WantVotes' round": [wantVotes(1, 0, 0), wantVotes(0, 0, 0)],
-  "WantVotes' kind": [wantVotes(1, 2), wantVotes(1, 3)],
+  "WantVotes' kind": [wantVotes(1, 4), wantVotes(1, 5)],
   "WantVotes' members": [wantVotes(1, 0, 125), wantVotes(1, 0, 126)],
   "the tag": [join(24, hash), join(25, hash)],
 };

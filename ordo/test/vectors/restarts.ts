@@ -3,6 +3,7 @@
 import { authored, authorOnly, SKEW, SLOT } from "./story.js";
 import { byKey, FIRST, PRECOMMIT, PREVOTE, SECOND, Story, T, tell, timeOf } from "./story.js";
 import { TRUSTED, unknown, UNTRUSTED, type Block, type Log, type Stories } from "./story.js";
+import { PASSES } from "./passes.js";
 import { STANDBYS } from "./standbys.js";
 import { H, type Vector } from "./vector.js";
 
@@ -103,7 +104,7 @@ const STARTS: Stories = {
     s.valid(head).heartbeats(s.beats(OTHERS, 2, { head }), VOTING);
     s.votes(s.prevotes([1, 2], 1, head));
     s.tick(3, 3 * T, { signed: s.beats([0], 3, { head, challenge: SECOND }) });
-    return s.tick(3, 5 * T, { signed: s.precommits([0], 1, a) });
+    return s.tick(3, 5 * T, { signed: s.passedPrecommits([0], 1, s.genesis) });
   },
 
   "C5: a restart keeps F, the round and the votes, and loses waiting headers": (s, _, a, b, c) => {
@@ -215,7 +216,8 @@ const REJOINING: Stories = {
 
   "S3: a contested key's logged votes are held on entering their set": (s, genesis) => {
     const change = s.fresh(genesis, 1, { announce: [0, 1] });
-    silent(s, { votes: [PREVOTE, PRECOMMIT].map((kind) => [kind, 1, change, 1]) });
+    const log: Log = { votes: [PREVOTE, PRECOMMIT].map((kind) => [kind, 1, change, 1]) };
+    s.start({ own: [0], now: timeOf(1), log }, { signed: s.asks([0], 1, LOST) });
     s.heartbeats(s.beats([0], 2, { head: change })).give(change, "valid", CONTESTED);
     s.finalize(change, 1, { set: 1, round: 1 });
     return s.votes(s.both([1], 1, change, 1), { ...CONTESTED, round: 2 });
@@ -225,7 +227,7 @@ const REJOINING: Stories = {
     const head = waiting(s);
     s.heartbeats(s.beats(OTHERS, 1, { head }), VOTING);
     s.tick(2, 3 * T, { signed: s.beats([0], 2, { head, challenge: FIRST }) });
-    s.tick(2, 5 * T, { signed: s.prevotes([0], 1, head) });
+    s.tick(2, 5 * T, { signed: s.passedPrevotes([0], 1, s.genesis) });
     return s.heartbeats(s.asks([0], 2, { head, challenge: SECOND }), VOTING);
   },
 };
@@ -334,7 +336,7 @@ const SAVED_ROUNDS: Stories = {
     s.give(change, "valid", { signed: s.prevotes([0], 1, change) }).valid(next);
     s.votes(s.prevotes([1, 2], 1, change), { signed: s.precommits([0], 1, change) });
     s.votes(s.precommits([1, 2], 1, change), { set: 1, signed: s.prevotes([0], 1, next, 1) });
-    s.restart(timeOf(2), EMPTY, { set: 0, signed: s.asks([0], 2, { challenge: SECOND }) });
+    s.restart(timeOf(2), EMPTY, { set: 0, signed: s.asks([0], 2, { ...LOST, challenge: SECOND }) });
     s.give(change, "whole", { finalized: genesis });
     return s.give(change, "valid", { finalized: change, set: 1 });
   },
@@ -425,7 +427,7 @@ function shownBeforeTwin(millis: number, twinSlot: number, votes: boolean): Stor
     const atOnce = { ...VOTING, signed: isAhead ? beat(3) : [] };
     s.heartbeats(s.beats([0], twinSlot, { challenge: SECOND }), atOnce);
     const answer = twinSlot === 3 && !isAhead ? beat(3) : [];
-    const signed = [...answer, ...(votes ? s.prevotes([0], 1, head) : [])];
+    const signed = [...answer, ...(votes ? s.passedPrevotes([0], 1, s.genesis) : [])];
     return s.tick(2, millis + 2 * T, { signed });
   };
 }
@@ -437,7 +439,7 @@ function shownAfterSetBack(slot: number, votes: boolean): Stories[string] {
     s.start({ own: [0], now: timeOf(slot) }, { signed: s.asks([0], slot) }).jump(1, 2 * T);
     s.give(head, "valid", { signed: s.asks([0], 1, { head }) });
     s.heartbeats(s.beats(OTHERS, 1, { head }), VOTING);
-    return s.tick(1, 4 * T, { signed: votes ? s.prevotes([0], 1, head) : [] });
+    return s.tick(1, 4 * T, { signed: votes ? s.passedPrevotes([0], 1, s.genesis) : [] });
   };
 }
 
@@ -454,7 +456,7 @@ const TWINS: Stories = {
     const head = waiting(s);
     s.heartbeats(s.beats(OTHERS, 1, { head }), VOTING).tick(2, 3 * T - 1);
     s.tick(2, 3 * T, { signed: s.beats([0], 2, { head, challenge: FIRST }) }).tick(2, 5 * T - 1);
-    return s.tick(2, 5 * T, { signed: s.prevotes([0], 1, head) });
+    return s.tick(2, 5 * T, { signed: s.passedPrevotes([0], 1, s.genesis) });
   },
 
   "S6.2: twins that are elected hear each other before either votes": (s) => {
@@ -633,7 +635,11 @@ const BEATING: Stories = {
       .tick(2)
       .give(head, "valid", { signed: s.asks([0], 2, { head }) });
     s.heartbeats(s.beats([1, 2], 2, { head, standing: TRUSTED })).tick(2, 2 * T - 1, SILENT);
-    return s.tick(2, 2 * T, { ...VOTING, caught_up: false, signed: s.prevotes([0], 1, head) });
+    return s.tick(2, 2 * T, {
+      ...VOTING,
+      caught_up: false,
+      signed: s.passedPrevotes([0], 1, s.genesis),
+    });
   },
 
   "S8: heartbeats that do not count": (s, genesis) => {
@@ -668,12 +674,9 @@ const BEATING: Stories = {
     s.start({ own: [0], now: timeOf(1), log: { lastSlot: 0 } }, { signed: s.asks([0], 1) });
     s.tick(1, 5 * T, SILENT);
     s.tick(2, 0, { ...SILENT, signed: [{ header: a.bytes }, ...s.asks([0], 2, { head: a })] });
-    return s.tick(2, 2 * T, {
-      ...VOTING,
-      finalized: a,
-      caught_up: true,
-      signed: s.both([0], 1, a),
-    });
+    const passes = [1, 2].flatMap((round) => s.passes([0], round, s.genesis));
+    s.tick(2, 2 * T, { ...VOTING, round: 3, caught_up: false, signed: passes }).tick(2, 4 * T - 1);
+    return s.tick(2, 4 * T, { finalized: a, caught_up: true, signed: s.both([0], 3, a) });
   },
 
   "S8: three of four restart together, seal, resume and finalize": (s, genesis) => {
@@ -681,8 +684,9 @@ const BEATING: Stories = {
     const a = s.fresh(genesis, 2);
     s.start({ own, now: timeOf(1), log: { lastSlot: 0 } }, { signed: s.asks(own, 1) });
     s.tick(2, 0, { ...SILENT, signed: [{ header: a.bytes }, ...s.asks(own, 2, { head: a })] });
-    s.tick(2, 2 * T - 1, SILENT).tick(2, 2 * T, { finalized: a, signed: s.both(own, 1, a) });
-    return s.tick(2, 5 * T, { voting: own });
+    const passes = [1, 2].flatMap((round) => s.passes(own, round, genesis));
+    s.tick(2, 2 * T - 1, SILENT).tick(2, 2 * T, { voting: own, round: 3, signed: passes });
+    return s.tick(2, 4 * T, { finalized: a, signed: s.both(own, 3, a) });
   },
 
   "S10: with auto_resume off, only a fresh block ends the silence": (s, genesis) => {
@@ -695,5 +699,13 @@ const BEATING: Stories = {
 };
 
 export function restarts(): Iterable<Vector> {
-  return tell({ ...STARTS, ...SAVED_ROUNDS, ...REJOINING, ...TWINS, ...BEATING, ...STANDBYS });
+  return tell({
+    ...STARTS,
+    ...SAVED_ROUNDS,
+    ...REJOINING,
+    ...TWINS,
+    ...BEATING,
+    ...STANDBYS,
+    ...PASSES,
+  });
 }

@@ -25,6 +25,7 @@ export const SLOT = FULL_PRESET.slot_millis;
 export const T = SLOT / 6;
 export const SKEW = 1000;
 export const [PREVOTE, PRECOMMIT, PROPOSAL] = [0, 1, 2];
+export const [PASSED_PREVOTE, PASSED_PRECOMMIT] = [3, 4];
 export const [UNTRUSTED, TRUSTED, VOTING] = [0, 1, 2];
 
 /** The challenge of a story's first process, and of every later one. */
@@ -210,6 +211,19 @@ export class Story {
   /** Both votes of a round. */
   both(...args: Parameters<Story["prevotes"]>) {
     return [...this.prevotes(...args), ...this.precommits(...args)];
+  }
+
+  passedPrevotes(members: number[], round: number, target: Named, set = 0) {
+    return this.cast(PASSED_PREVOTE, members, round, target, set);
+  }
+
+  passedPrecommits(members: number[], round: number, target: Named, set = 0) {
+    return this.cast(PASSED_PRECOMMIT, members, round, target, set);
+  }
+
+  /** Both passes of a round (S8.1). */
+  passes(...args: Parameters<Story["prevotes"]>) {
+    return [...this.passedPrevotes(...args), ...this.passedPrecommits(...args)];
   }
 
   /** The heartbeats of silent keys in the first process. */
