@@ -114,7 +114,8 @@ final class Duties {
   private void countRound(ValidatorSet set, List<History.Heard> votes) {
     Map<Cast, Long> heard = new HashMap<>();
     votes.forEach(vote ->
-        heard.merge(new Cast(vote.voter(), vote.ballot().kind().stage()), vote.atMillis(), Math::min));
+        heard.merge(
+            new Cast(vote.voter(), vote.ballot().kind().stage()), vote.atMillis(), Math::min));
     long first =
         votes.stream()
             .filter(vote -> vote.ballot().kind() != VoteKind.PROPOSAL)

@@ -165,7 +165,8 @@ public final class Signer implements StatementSigner, AutoCloseable {
   /** S8.1: a node may not yet have been told how far the key has voted. */
   private boolean vouchesFalsely(Key key, byte[] message, int offset) {
     try {
-      Beat beat = ScaleReader.decode(Arrays.copyOfRange(message, offset, message.length), Beat::read);
+      Beat beat =
+          ScaleReader.decode(Arrays.copyOfRange(message, offset, message.length), Beat::read);
       return beat.standing() != Beat.Standing.UNTRUSTED
           && logs.entry(key).log().isAheadOf(beat.position());
     } catch (DecodeException noHeartbeat) {

@@ -67,7 +67,10 @@ public record ConsensusStatus(
                       target.members().stream().mapToObj(set::member).toList()))
               .sorted(Comparator.comparingInt(Backing::members).reversed())
               .toList(),
-          set.members().stream().filter(key -> !tally.hasVoted(set.indexOf(key)) && !passes.hasVoted(set.indexOf(key))).toList());
+          set.members().stream()
+              .filter(
+                  key -> !tally.hasVoted(set.indexOf(key)) && !passes.hasVoted(set.indexOf(key)))
+              .toList());
     }
   }
 

@@ -23,7 +23,11 @@ public record RoundState(
   }
 
   static RoundState of(
-      VoteGraph prevotes, VoteGraph precommits, @Nullable Decision decision, LiveBlock finalized, ValidatorSet set) {
+      VoteGraph prevotes,
+      VoteGraph precommits,
+      @Nullable Decision decision,
+      LiveBlock finalized,
+      ValidatorSet set) {
     LiveBlock ghost = prevotes.bestSupported();
     if (ghost == null) {
       return withoutGhost(finalized, decision);

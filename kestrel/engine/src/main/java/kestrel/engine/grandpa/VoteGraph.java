@@ -16,8 +16,8 @@ import kestrel.protocol.block.ValidatorSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * F3: tallies of one stage read against the tree. Members are bits, and the work grows with the number of
- * different targets, which is nearly always one or two, not with the number of votes.
+ * F3: tallies of one stage read against the tree. Members are bits, and the work grows with the
+ * number of different targets, which is nearly always one or two, not with the number of votes.
  */
 final class VoteGraph {
   private final BlockTree tree;

@@ -61,7 +61,12 @@ public final class HeartbeatSender {
       Challenge carried = own.lastBeatSlot == slot ? null : dueChallenge(own, members.getFirst());
       if (carried != null) {
         Beat beat =
-            new Beat(votes.position(), slot, tree.head().header.hash(), carried, own.standingAt(votes.position()));
+            new Beat(
+                votes.position(),
+                slot,
+                tree.head().header.hash(),
+                carried,
+                own.standingAt(votes.position()));
         keys.order(own, new SigningRequest.SignBeat(own.key, beat));
         own.twins.noteBeat(beat, tree.head().isFresh, clock.timerMillis());
         any = true;

@@ -319,8 +319,8 @@ public final class LocalValidators {
   }
 
   /**
-   * S8.1: had the set ended before this start, its change block would be the estimate of every round
-   * since the one in which a key resumed. Says whether it has cleared a key.
+   * S8.1: had the set ended before this start, its change block would be the estimate of every
+   * round since the one in which a key resumed. Says whether it has cleared a key.
    */
   public boolean clearResumed() {
     boolean any = false;
