@@ -3,8 +3,10 @@ package lab.sim;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Effect;
 import kestrel.engine.consensus.Consensus;
@@ -61,7 +63,7 @@ final class PassPromises {
     Consensus consensus = process.engine.consensus();
     long number = pass.target().number();
     Promises.require(
-        pass.target().equals(consensus.checkpoint().header().id()) || wasPrevoted(consensus, pass),
+        number <= consensus.checkpoint().header().number() || wasPrevoted(process, pass),
         "a pass names an estimate",
         process.machine,
         pass);
@@ -80,12 +82,19 @@ final class PassPromises {
     }
   }
 
-  /** F3's support in the round before, worked out apart from the engine. */
-  private static boolean wasPrevoted(Consensus consensus, Ballot pass) {
+  /**
+   * F3's support in the round before, worked out apart from the engine. A pair's node may leave the
+   * round in the step in which it wishes, so the votes that it saved for the pass count too.
+   */
+  private static boolean wasPrevoted(SimulatedNode process, Ballot pass) {
+    Consensus consensus = process.engine.consensus();
+    Position last = new Position(pass.position().setId(), pass.position().round() - 1);
     Map<Key, Set<BlockId>> named =
-        consensus.allHeldRounds().votes().stream()
+        Stream.of(consensus.allHeldRounds(), process.rounds.rounds())
+            .filter(Objects::nonNull)
+            .flatMap(rounds -> rounds.votes().stream())
             .filter(vote -> vote.ballot().kind().stage() == VoteKind.PREVOTE)
-            .filter(vote -> vote.ballot().position().round() == pass.position().round() - 1)
+            .filter(vote -> vote.ballot().position().equals(last))
             .collect(
                 Collectors.groupingBy(
                     Vote::voter,

@@ -124,7 +124,10 @@ class PassesTest {
     assertThat(castInThisSet(story)).containsExactly(PASSED_PREVOTE);
   }
 
+  /** Once it has had the time to listen again (S6.2). */
   private static List<VoteKind> castInThisSet(Story story) {
+    story.nextBlock();
+    story.at(story.now + 2 * Story.T);
     return story.cast.stream()
         .map(Vote::ballot)
         .filter(ballot -> ballot.position().setId() == story.node.position().setId())
