@@ -11,3 +11,18 @@
 | `accepted-is-kept` can miss a loss | Open, and not worked on. `bin/promises` looks up every accepted payment |
 
 **Test.** `ScenarioTest.floodsAndFaultsAreHeldToTheirBoundsOnPayments` is expected to fail. It shows only that the bounds are missing.
+## In the simulator
+
+It excused second signatures in 5 of 500 runs. These excuses are gone, each with the way that it hid:
+
+- a second vote of a machine that was restored with its mirror, and anything at all that such a signer signed (`restored-machine`);
+- twins that were launched together, or whose first seal came in a stall or before catching up (`other-ways-to-sign-twice`).
+
+These are left, and [the guide](../docs/simulation.md#what-is-excused) lists them:
+
+| Excused | Why it stays |
+|---|---|
+| Twins that both began with a trusted log, and could not hear each other | Each sees just what a lone process would. A standby with no log gets no such excuse in `OutageStoriesTest` |
+| Twins that seal for a set which has yet to take over | Open, with an expected failure |
+| A restored machine's seal, within six slots of one by a fast clock | Open, with an expected failure |
+| A lost log's seal, after a quorum's time went back by over 12 slots | Nothing anywhere remembers the first seal |

@@ -15,7 +15,7 @@ A node that wakes beside its standby gives the key up until it is restarted.
 
 **What is left.** Faulty members can beat for the old process while they vote with the standby. And a standby that starts from a copy of both log and mirror does not wait for the lease to end.
 
-**Test.** `FailoverTest`. Three older tests sealed alone for over 16 slots, to test other limits; they now hear one more member, and expect what they did.
+**Test.** `FailoverTest`, and `OutageStoriesTest` on whole networks. Three older tests sealed alone for over 16 slots, to test other limits; they now hear one more member, and expect what they did.
 
 ## In Ordo
 

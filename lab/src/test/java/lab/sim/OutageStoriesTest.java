@@ -3,11 +3,13 @@ package lab.sim;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import kestrel.protocol.block.ChainParams;
+import kestrel.signer.MemoryDisk;
 import lab.Dice;
 import org.junit.jupiter.api.Test;
 
@@ -19,9 +21,10 @@ class OutageStoriesTest {
   public static final class Stories implements BiFunction<String, Long, Long> {
     @Override
     public Long apply(String name, Long number) {
-      Story story = new Story(number, name.equals("waiting sets") ? 1 : 0);
+      Story story = new Story(number, name.equals("waiting sets") ? 1 : 0, name.equals("failover"));
       switch (name) {
         case "restored machine" -> story.restoreAMachineThatVotedUnheard();
+        case "failover" -> story.failOver();
         case "old folders" -> story.restoreOldFoldersOnOverAThird();
         case "rolling outage" -> story.bringBackTheFirstToFail();
         default -> story.restartAllAfterALongStall();
@@ -36,18 +39,22 @@ class OutageStoriesTest {
     private final List<Machine> members;
     private final int tolerated;
 
-    Story(long number, int changeEvery) {
+    Story(long number, int changeEvery, boolean hasStandby) {
       Dice dice = new Dice(1, number);
       int size = dice.oneOf(4, 7);
+      List<Scenario.Role> roles = new ArrayList<>(Collections.nCopies(size, Scenario.Role.SOUND));
+      if (hasStandby) {
+        roles.set(size - 1, Scenario.Role.TWIN);
+      }
       Scenario scenario =
           new Scenario(
               ChainParams.preset(4000, dice.oneOf(1200, 6000)),
-              Collections.nCopies(size, Scenario.Role.SOUND),
+              roles,
               size,
               size,
               changeEvery,
               0,
-              List.of(),
+              hasStandby ? List.of(Fault.TWINS) : List.of(),
               25,
               10,
               true,
@@ -57,8 +64,29 @@ class OutageStoriesTest {
       run = new Run(world, number);
       members = dice.shuffled(world.machines);
       tolerated = (size - 1) / 3;
+      world.machines.getLast().isRetired = hasStandby;
       run.boot();
       pass(8);
+    }
+
+    /** The first machine is cut off or frozen for longer than a lost log waits, and comes back. */
+    void failOver() {
+      Machine first = world.machinesOf(Scenario.Role.TWIN).getFirst();
+      Machine standby = world.machines.getLast();
+      SimulatedNode process = requireNonNull(first.process);
+      if (world.dice.percent(50)) {
+        cut(List.of(first), members);
+      } else {
+        process.pause();
+      }
+      standby.log = new MemoryDisk();
+      standby.mirror = new MemoryDisk();
+      standby.isRetired = false;
+      world.start(standby);
+      pass(60);
+      world.wires.mend();
+      process.resume();
+      pass(20);
     }
 
     void restoreAMachineThatVotedUnheard() {
@@ -146,6 +174,11 @@ class OutageStoriesTest {
   private static List<Long> tell(String name) {
     BiFunction<String, Long, Long> stories = CheapSignatures.create(Stories.class);
     return LongStream.range(0, TELLINGS).mapToObj(number -> stories.apply(name, number)).toList();
+  }
+
+  @Test
+  void aMachineThatIsCutOffOrFrozenSignsNothingThatItsStandbyDoes() {
+    assertThat(tell("failover")).allMatch(slots -> slots <= 10);
   }
 
   @Test

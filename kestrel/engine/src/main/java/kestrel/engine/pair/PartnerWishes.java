@@ -144,7 +144,7 @@ final class PartnerWishes {
       return Reply.Wait.BETTER;
     }
     return switch (asked.wish) {
-      case Wish.ToVote(Ballot ballot, _) -> judgeBallot(ballot, base, voter);
+      case Wish.ToVote wish -> judgeBallot(wish, base, voter);
       case Wish.ToSeal wish -> judgeDraft(asked, wish, base);
     };
   }
@@ -181,7 +181,8 @@ final class PartnerWishes {
   }
 
   /** G3.2. */
-  private Reply judgeBallot(Ballot ballot, LiveBlock target, Voter voter) {
+  private Reply judgeBallot(Wish.ToVote wish, LiveBlock target, Voter voter) {
+    Ballot ballot = wish.ballot();
     Position here = votes.position();
     if (here.isAfter(ballot.position())) {
       return target.isFinalized() ? Reply.CONSENT : Reply.Wait.BETTER;
@@ -192,8 +193,14 @@ final class PartnerWishes {
     }
     return switch (ballot.kind()) {
       case PROPOSAL -> Reply.CONSENT;
-      case PASSED_PREVOTE, PASSED_PRECOMMIT ->
-          votes.view(here.round() - 1).mayHaveEstimated(target) ? Reply.CONSENT : Reply.Wait.VOTES;
+      case PASSED_PREVOTE, PASSED_PRECOMMIT -> {
+        if (parts.keys().anyVotesInEarnest(wish.keys())) {
+          // Or a partner whose bug is to pass always would win each race, and finalize nothing.
+          yield Reply.Wait.BETTER;
+        }
+        boolean isEstimate = votes.view(here.round() - 1).mayHaveEstimated(target);
+        yield isEstimate ? Reply.CONSENT : Reply.Wait.VOTES;
+      }
       case PREVOTE -> {
         if (!target.isVotable()) {
           yield Reply.Wait.VOTES;

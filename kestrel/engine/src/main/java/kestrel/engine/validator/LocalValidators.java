@@ -341,6 +341,12 @@ public final class LocalValidators {
         && (last.estimate().isFinalized() || last.estimate().header.announcement() == null);
   }
 
+  /** G3.2: whether any of these keys would cast a vote in this round, and not a pass. */
+  public boolean anyVotesInEarnest(List<Key> named) {
+    return active().stream()
+        .anyMatch(own -> own.voting && !own.passesAt(votes.position()) && named.contains(own.key));
+  }
+
   /** When S8 may first apply in the current slot: its heartbeats have had 2T to arrive. */
   public long resumeMillis() {
     return params.slotStartMillis(clock.slot()) + 2 * params.gossipMillis();

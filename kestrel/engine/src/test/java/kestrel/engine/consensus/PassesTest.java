@@ -10,6 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.pair.Reply;
+import kestrel.protocol.pair.SignerMessage;
+import kestrel.protocol.pair.Wish;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Vote;
@@ -122,6 +125,24 @@ class PassesTest {
 
     assertThat(story.finalized()).isEqualTo(change);
     assertThat(castInThisSet(story)).containsExactly(PASSED_PREVOTE);
+  }
+
+  @Test
+  void aPairsNodeConsentsToAPassOnlyWhileItWouldNotVoteItself() {
+    Story story = new Story(4);
+    story.restartBehindSigner(0);
+    assertThat(answerToAPass(story)).isEqualTo(Reply.CONSENT);
+
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+
+    assertThat(story.isVoting()).isTrue();
+    assertThat(answerToAPass(story)).isEqualTo(Reply.Wait.BETTER);
+  }
+
+  private static Reply answerToAPass(Story story) {
+    Ballot pass = new Ballot(story.node.position(), PASSED_PREVOTE, story.finalized().id());
+    story.fromSigner(new Wish.ToVote(pass, List.of(story.set.member(0))));
+    return story.toSigner(SignerMessage.Answer.class).getLast().reply();
   }
 
   /** Once it has had the time to listen again (S6.2). */
