@@ -10,6 +10,9 @@ A key that is ahead of its node says `untrusted`, so that it vouches for nobody,
 An earlier run may also have entered the next set, so a resumed key falls silent at a change of set. The first design did so at every change until F was fresh. With a set in every block, finality then never caught up.
 Now one completed round whose estimate is no change block shows that the set had not ended, and clears the key for all later sets.
 
+The two nodes of a pair may resume in different rounds, so that one passes while the other votes. The simulator showed that this could halt a chain whose estimate was of a future slot: each node told the other to wait (G3.1).
+And a second reader saw that a client whose bug is to pass always would win every race, so a node now holds a pass back for 3T if it would vote itself.
+
 Turning `auto_resume` off would need operators after every restart of over a third. Resuming only from recent logs halts the chain after a rolling outage.
 
 **Cost.** Two new kinds of vote, which all nodes must count at once. Two more rounds after a restart of over a third; passes wait for no timer.

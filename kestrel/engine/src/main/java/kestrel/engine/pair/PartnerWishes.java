@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
@@ -38,12 +39,14 @@ final class PartnerWishes {
   private static final class Asked {
     final Wish wish;
     final Hash id;
+    final long cameMillis;
     @Nullable Reply told;
 
     /** Whether a draft's header and body have been checked, which is too slow to repeat. */
     boolean isWellFormed;
 
-    Asked(Wish wish) {
+    Asked(Wish wish, long cameMillis) {
+      this.cameMillis = cameMillis;
       this.wish = wish;
       this.id = wish.id();
     }
@@ -78,7 +81,7 @@ final class PartnerWishes {
   }
 
   void receive(Wish wish) {
-    wishes.put(wish.kind(), new Asked(wish));
+    wishes.put(wish.kind(), new Asked(wish, parts.clock().timerMillis()));
   }
 
   void forgetAll() {
@@ -131,7 +134,9 @@ final class PartnerWishes {
       return objection;
     }
     LiveBlock base = requireNonNull(tree.find(id.hash()));
-    if (base.header.slot() > parts.clock().slot() + 1 && !base.isFinalized()) {
+    if (base.header.slot() > parts.clock().slot() + 1
+        && !base.isFinalized()
+        && !(asked.wish instanceof Wish.ToVote && isPrevoted(base))) {
       return Reply.Wait.TIME;
     }
     if (!base.isValid()) {
@@ -144,7 +149,7 @@ final class PartnerWishes {
       return Reply.Wait.BETTER;
     }
     return switch (asked.wish) {
-      case Wish.ToVote wish -> judgeBallot(wish, base, voter);
+      case Wish.ToVote wish -> judgeBallot(asked, wish, base, voter);
       case Wish.ToSeal wish -> judgeDraft(asked, wish, base);
     };
   }
@@ -180,8 +185,15 @@ final class PartnerWishes {
     return Reply.Wait.BLOCK;
   }
 
+  /** By a quorum, in this round or the last. The round must then go on with it, however early. */
+  private boolean isPrevoted(LiveBlock block) {
+    long round = votes.position().round();
+    return Stream.of(votes.view(round - 1), votes.view(round))
+        .anyMatch(view -> view.ghost() instanceof LiveBlock ghost && ghost.isAtOrAbove(block));
+  }
+
   /** G3.2. */
-  private Reply judgeBallot(Wish.ToVote wish, LiveBlock target, Voter voter) {
+  private Reply judgeBallot(Asked asked, Wish.ToVote wish, LiveBlock target, Voter voter) {
     Ballot ballot = wish.ballot();
     Position here = votes.position();
     if (here.isAfter(ballot.position())) {
@@ -194,7 +206,9 @@ final class PartnerWishes {
     return switch (ballot.kind()) {
       case PROPOSAL -> Reply.CONSENT;
       case PASSED_PREVOTE, PASSED_PRECOMMIT -> {
-        if (parts.keys().anyVotesInEarnest(wish.keys())) {
+        long waitedMillis = parts.clock().timerMillis() - asked.cameMillis;
+        if (waitedMillis < 3 * parts.genesis().params().gossipMillis()
+            && parts.keys().anyVotesInEarnest(wish.keys())) {
           // Or a partner whose bug is to pass always would win each race, and finalize nothing.
           yield Reply.Wait.BETTER;
         }

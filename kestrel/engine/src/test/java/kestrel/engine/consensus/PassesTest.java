@@ -128,20 +128,39 @@ class PassesTest {
   }
 
   @Test
-  void aPairsNodeConsentsToAPassOnlyWhileItWouldNotVoteItself() {
+  void aPairsNodeConsentsToAPassOnlyOnceItsOwnVoteHasHadItsChance() {
     Story story = new Story(4);
     story.restartBehindSigner(0);
-    assertThat(answerToAPass(story)).isEqualTo(Reply.CONSENT);
+    assertThat(answerToAPass(story, story.genesis)).isEqualTo(Reply.CONSENT);
 
     story.finalizeBy(story.nextBlock(), 1, 2, 3);
 
     assertThat(story.isVoting()).isTrue();
-    assertThat(answerToAPass(story)).isEqualTo(Reply.Wait.BETTER);
+    assertThat(answerToAPass(story, story.finalized())).isEqualTo(Reply.Wait.BETTER);
+    story.at(story.now + 3 * Story.T);
+    assertThat(lastAnswer(story)).isEqualTo(Reply.CONSENT);
   }
 
-  private static Reply answerToAPass(Story story) {
-    Ballot pass = new Ballot(story.node.position(), PASSED_PREVOTE, story.finalized().id());
+  @Test
+  void itConsentsToAPassForAnEstimateOfAFutureSlot() {
+    Story story = new Story(4);
+    story.restartBehindSigner(0);
+    story.atSlot(1);
+    Header early = story.valid(story.block(story.genesis, story.slotWhere(1, 0, 50)));
+    story.prevote(early, 1, 2, 3);
+    story.precommit(early, 1, 2);
+    story.precommit(story.genesis, 3);
+
+    assertThat(answerToAPass(story, early)).isEqualTo(Reply.CONSENT);
+  }
+
+  private static Reply answerToAPass(Story story, Header target) {
+    Ballot pass = new Ballot(story.node.position(), PASSED_PREVOTE, target.id());
     story.fromSigner(new Wish.ToVote(pass, List.of(story.set.member(0))));
+    return lastAnswer(story);
+  }
+
+  private static Reply lastAnswer(Story story) {
     return story.toSigner(SignerMessage.Answer.class).getLast().reply();
   }
 
