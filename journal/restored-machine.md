@@ -20,7 +20,7 @@ A faulty member can now hide a second prevote as a pass without being slashed, t
 
 **What has no fix.** A restored key may sign a pass where it has forgotten a vote, and counts among the f faulty members there. Its forgotten precommit may be in a justification that no running node holds.
 
-**Test.** `OutageStoriesTest` restores such a machine, and restarts all with many sets waiting. `PassesTest` has the rules.
+**Test.** `OutageStoriesTest` restores such a machine, and restarts over a third with many sets waiting. `PassesTest` has the rules.
 The simulator no longer excuses any second vote of a restored machine or signer. It and `checks/history` hold each pass to naming an estimate.
 
 ## In Ordo

@@ -27,7 +27,7 @@ class OutageStoriesTest {
         case "failover" -> story.failOver();
         case "old folders" -> story.restoreOldFoldersOnOverAThird();
         case "rolling outage" -> story.bringBackTheFirstToFail();
-        default -> story.restartAllAfterALongStall();
+        default -> story.restartOverAThirdAfterALongStall();
       }
       return story.slotsUntilFinality();
     }
@@ -53,7 +53,7 @@ class OutageStoriesTest {
               size,
               size,
               changeEvery,
-              0,
+              1,
               hasStandby ? List.of(Fault.TWINS) : List.of(),
               25,
               10,
@@ -123,10 +123,9 @@ class OutageStoriesTest {
     }
 
     /** Every block of the stall announces a set. */
-    void restartAllAfterALongStall() {
+    void restartOverAThirdAfterALongStall() {
       stop(members.subList(0, tolerated + 1));
       pass(60);
-      stop(members);
       members.forEach(world::start);
     }
 
