@@ -47,6 +47,7 @@ class FakeSigner {
   keys = [own.key];
   trusted = true;
   isGranting = false;
+  grantsVotes = true;
   drafts = true;
   caller?: string;
   link!: Link;
@@ -106,7 +107,7 @@ class FakeSigner {
     if (message.type === "sign") {
       this.send({ type: "signed", id: message.id, signature: own.sign(message.message) });
     } else if (this.isGranting && message.type === "wishVote" && hasKeys(message)) {
-      this.send({ type: "voted", vote: voteFor(message.ballot) });
+      if (this.grantsVotes) this.send({ type: "voted", vote: voteFor(message.ballot) });
     } else if (this.isGranting && message.type === "wishSeal") {
       this.send({ type: "sealed", header: sealHeader(message.draft.header, own) });
     }
@@ -222,6 +223,20 @@ test("a pass gets consent only if it names the last round's estimate", async (co
     await signer.answers(signer.wishVote(ballotFor(header, kind)), waitFor("votes"));
     await signer.answers(signer.wishVote(ballotFor(net.genesis, kind)), CONSENT);
   }
+});
+
+test("a pass gets no consent for a key that would vote here", async (context) => {
+  const { signer, node } = await start(context, 300);
+  signer.isGranting = true;
+  await node.start().finalizesMore(3);
+  signer.grantsVotes = false;
+  const { finalized } = await node.reaches("it is stalled", ({ head, finalized }) => {
+    return head.number > finalized.number + 3;
+  });
+  const { setId, round } = signer.heard.findLast((it) => it.type === "progress")!;
+  const pass = { setId, round, targetHash: finalized.hash, targetNumber: finalized.number };
+  await signer.answers(signer.wishVote({ ...pass, kind: PASSED_PREVOTE }, []), CONSENT);
+  await signer.answers(signer.wishVote({ ...pass, kind: PASSED_PREVOTE }), waitFor("better"));
 });
 
 test("a draft is conceded once, when the head ties with it", async (context) => {

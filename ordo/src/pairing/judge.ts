@@ -1,13 +1,14 @@
 /** Answering the partner's wishes (G3). Each function here is one of the spec's lists. */
 
 import { fitsOn, authors } from "../chain/schedule.js";
-import { bodyRoot, type Hash, type Header } from "../codec/block.js";
+import { bodyRoot, type Hash, type Header, type Key } from "../codec/block.js";
 import { isPass, PRECOMMIT, PROPOSAL, stageOf, voteMessage, type Ballot } from "../codec/votes.js";
 import { comparePositions } from "../consensus/set.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
 import { report } from "../report.js";
+import type { Signer } from "../signing/signer.js";
 import type { Drafts, PartnerDraft } from "./drafts.js";
 import type { SignerLine } from "./line.js";
 import type { Answer, SignerMessage } from "./messages.js";
@@ -53,9 +54,10 @@ export class Judge {
     this.wishes.clear();
   }
 
-  takeBallot({ ballot }: SignerMessage<"wishVote">): void {
+  takeBallot({ ballot, keys }: SignerMessage<"wishVote">): void {
     const base = { hash: ballot.targetHash, number: ballot.targetNumber };
-    const judge = (target: TreeBlock) => this.judgeBallot(ballot, target);
+    const passers = new Set(isPass(ballot.kind) ? keys : []);
+    const judge = (target: TreeBlock) => this.judgeBallot(ballot, passers, target);
     const id = hashOf(voteMessage(ballot));
     this.wishes.set(stageOf(ballot.kind), { id, base, judge, ballot });
   }
@@ -128,12 +130,15 @@ export class Judge {
   }
 
   /** G3.2 */
-  private judgeBallot(ballot: Ballot, target: TreeBlock): Answer {
-    const { position, rounds, tree } = this.node.consensus;
+  private judgeBallot(ballot: Ballot, passers: Set<Key>, target: TreeBlock): Answer {
+    const { position, rounds, signers, tree } = this.node.consensus;
     const order = comparePositions(ballot, position);
     if (order < 0) return target === tree.finalized ? CONSENT : wait("better");
     if (order > 0 || !target.reaches(rounds.estimate(position.round - 1))) return wait("votes");
     if (ballot.kind === PROPOSAL) return CONSENT;
+    // A partner that always passed would otherwise keep the pair from finalizing anything.
+    const wouldVote = (it: Signer) => passers.has(it.key) && it.voting && !it.passesAt(position);
+    if (signers.some(wouldVote)) return wait("better");
     if (isPass(ballot.kind)) {
       const last = position.round - 1;
       const isEstimate = target === rounds.estimate(last) || rounds.ghost(last)?.reaches(target);
