@@ -11,7 +11,6 @@ export const WHOLE_RECORD = 0;
 const KNOWN_BUGS: Record<string, string> = {
   "lost-with-its-journal": "one-copy",
   "forgot-with-its-mirror": "unseen-rollback",
-  "signed-twice-with-an-old-mirror": "restored-machine",
 };
 const EXAMPLES = 3;
 const MAX_EXAMPLE_LENGTH = 700;

@@ -105,21 +105,7 @@ export const LOST_DISKS: Record<string, Act> = {
     await slots(30, 80);
     heal();
   },
-};
 
-/** Each stages a bug that is still open (docs/known-issues.md). */
-export const OPEN_BUGS: Record<string, Act> = {
-  // one-copy
-  "journal-lost-while-cut-off": async () => {
-    const list = oneOfEach();
-    cut(apart(list));
-    await slots(1);
-    await stop(list);
-    empty(list, "journal");
-    heal();
-  },
-
-  // restored-machine
   "old-machine-in-a-stall": async () => {
     const list = oneOfEach();
     const down = overAThird(...list);
@@ -132,10 +118,22 @@ export const OPEN_BUGS: Record<string, Act> = {
     heal();
   },
 
-  // old-folders-halt-the-chain
   "old-data-on-over-a-third": async () => {
     const list = overAThird();
     await age(list, 6);
     await bounce(list, () => restore(list, "data"));
+  },
+};
+
+/** Each stages a bug that is still open (docs/known-issues.md). */
+export const OPEN_BUGS: Record<string, Act> = {
+  // one-copy
+  "journal-lost-while-cut-off": async () => {
+    const list = oneOfEach();
+    cut(apart(list));
+    await slots(1);
+    await stop(list);
+    empty(list, "journal");
+    heal();
   },
 };
