@@ -225,7 +225,7 @@ test("a pass gets consent only if it names the last round's estimate", async (co
   }
 });
 
-test("a pass gets no consent for a key that would vote here", async (context) => {
+test("a pass waits for a while if its key would vote here", async (context) => {
   const { signer, node } = await start(context, 300);
   signer.isGranting = true;
   await node.start().finalizesMore(3);
@@ -235,8 +235,21 @@ test("a pass gets no consent for a key that would vote here", async (context) =>
   });
   const { setId, round } = signer.heard.findLast((it) => it.type === "progress")!;
   const pass = { setId, round, targetHash: finalized.hash, targetNumber: finalized.number };
-  await signer.answers(signer.wishVote({ ...pass, kind: PASSED_PREVOTE }, []), CONSENT);
-  await signer.answers(signer.wishVote({ ...pass, kind: PASSED_PREVOTE }), waitFor("better"));
+  const id = signer.wishVote({ ...pass, kind: PASSED_PREVOTE });
+  await signer.answers(id, waitFor("better"));
+  await signer.answers(id, CONSENT);
+});
+
+test("a ballot for a block of a far slot waits for the clock, unless that is the ghost", async (context) => {
+  const { signer, node, empty, ballotFor } = await inOneSlot(context);
+  const far = sealHeader(empty, own);
+  signer.send({ type: "sealed", header: far });
+  const id = signer.wishVote(ballotFor(far, PRECOMMIT));
+  await signer.answers(id, waitFor("votes"));
+  node.setClock(-3 * 600_000);
+  await signer.answers(id, waitFor("time"));
+  signer.send({ type: "voted", vote: voteFor(ballotFor(far)) });
+  await signer.answers(id, CONSENT);
 });
 
 test("a draft is conceded once, when the head ties with it", async (context) => {

@@ -56,8 +56,14 @@ export class Judge {
 
   takeBallot({ ballot, keys }: SignerMessage<"wishVote">): void {
     const base = { hash: ballot.targetHash, number: ballot.targetNumber };
+    const { clock, slots } = this.node.consensus;
     const passers = new Set(isPass(ballot.kind) ? keys : []);
-    const judge = (target: TreeBlock) => this.judgeBallot(ballot, passers, target);
+    const untilTimer = clock.timer + 3 * slots.T;
+    const judge = (target: TreeBlock) => {
+      // The node's own vote goes first only for a while, or each could wait for the other.
+      if (clock.timer >= untilTimer) passers.clear();
+      return this.judgeBallot(ballot, passers, target);
+    };
     const id = hashOf(voteMessage(ballot));
     this.wishes.set(stageOf(ballot.kind), { id, base, judge, ballot });
   }
@@ -123,10 +129,17 @@ export class Judge {
     if (isBaseOld || chain.some(isPast)) return wait("better");
     if (lacking.length > 0) return wait("block");
     const block = tree.get(base.hash);
-    if (block && block.header.slot > consensus.slot + 1) return wait("time");
+    const isEarly = block && block.header.slot > consensus.slot + 1;
+    if (isEarly && !(ballot && this.isUnderGhost(block))) return wait("time");
     if (block?.status !== "valid") return wait("work");
     if (ballot && block.header.number !== base.number) return refuse(id, "F3");
     return tree.isBanned(block) ? wait("better") : judge(block);
+  }
+
+  /** A quorum has prevoted for it, so the rounds cannot go on without it, whatever its slot. */
+  private isUnderGhost(block: TreeBlock): boolean {
+    const { rounds } = this.node.consensus;
+    return [rounds.current - 1, rounds.current].some((it) => rounds.ghost(it)?.reaches(block));
   }
 
   /** G3.2 */
