@@ -17,6 +17,9 @@ A node that wakes beside its standby gives the key up until it is restarted.
 
 **Test.** `FailoverTest`, and `OutageStoriesTest` on whole networks. Three older tests sealed alone for over 16 slots, to test other limits; they now hear one more member, and expect what they did.
 
+**A second reader** found that any peer could give the old process its lease back, by sending it a recent justification and no votes. It then made no Jump, and sealed without listening.
+A key now also listens again when its lease comes back by a block that it did not vote for (`aJustificationAloneDoesNotLetAKeySealBeforeItHasListened`).
+
 ## In Ordo
 
 Ordo had the same rules, and follows the new ones: the lease, `RENEW`, and listening again after a jump, a missed change of set or a frozen process.

@@ -11,6 +11,9 @@ Kestrel's mirror also missed signatures that were made out of order, and one tha
 
 **Test.** `MirrorTest`, and `SignerTest`, where the vote is now refused by the log itself, which consensus knows of.
 
+**A second reader** found a new halt. Data folders on one machine share a mirror. If a key was moved between two, and the first was started again, it retired the mirror, and the second signed nothing after its next start.
+Now only an export retires a mirror (`aFolderThatAKeyHasLeftDoesNotRetireItInAnotherWithTheSameMirror`).
+
 ## In Ordo
 
 Ordo's mirror held only a position and a slot, and served only to make a log untrusted. A launch overrode that, `history trust` lowered the mirror to the log, and a key that rejoined kept its old floor.

@@ -38,6 +38,9 @@ public final class SlashingProtection implements AutoCloseable {
   private final Map<Key, SigningHistory.Entry> entries = new TreeMap<>();
   private final List<String> warnings = new ArrayList<>();
 
+  /** The mirror's copies of keys that are retired here, and at work in another data folder. */
+  private final Map<Key, SigningHistory.Entry> movedOn = new TreeMap<>();
+
   private SlashingProtection(Hash genesisHash, Set<Key> keys, Disk disk, Disk mirrorDisk)
       throws IOException {
     this.genesisHash = genesisHash;
@@ -86,6 +89,7 @@ public final class SlashingProtection implements AutoCloseable {
 
   /** Durably retires the keys, and then gives their history. */
   public SigningHistory export() throws SignerException {
+    movedOn.clear();
     replace(own().map(entry -> new SigningHistory.Entry(entry.log(), true)).toList());
     return history();
   }
@@ -163,7 +167,7 @@ public final class SlashingProtection implements AutoCloseable {
     put(changed);
     try {
       file.append(new SigningHistory(genesisHash, changed).encode(), this::snapshot);
-      mirror.append(changed, own().toList());
+      mirror.append(changed, mirrored());
     } catch (IOException e) {
       throw writeFailure(e);
     }
@@ -210,6 +214,9 @@ public final class SlashingProtection implements AutoCloseable {
     }
     if (isRetired) {
       warnings.add("key " + key.brief() + " was exported, and signs nothing here");
+    }
+    if (isRetired && copy != null && !copy.retired()) {
+      movedOn.put(key, copy);
     }
     if (log.trusted() && doubtAbout(log, copy, autoResume) instanceof String doubt) {
       log = log.withTrust(false);
@@ -263,6 +270,12 @@ public final class SlashingProtection implements AutoCloseable {
     return keys.stream().map(this::entry);
   }
 
+  private List<SigningHistory.Entry> mirrored() {
+    return own()
+        .map(entry -> entry.retired() ? movedOn.getOrDefault(entry.log().key(), entry) : entry)
+        .toList();
+  }
+
   private void put(Collection<SigningHistory.Entry> changed) {
     changed.forEach(entry -> entries.put(entry.log().key(), entry));
   }
@@ -278,7 +291,7 @@ public final class SlashingProtection implements AutoCloseable {
 
   private void rewrite() throws IOException {
     file.rewrite(snapshot());
-    mirror.rewrite(own().toList());
+    mirror.rewrite(mirrored());
   }
 
   private byte[] snapshot() {

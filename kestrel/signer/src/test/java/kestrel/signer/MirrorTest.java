@@ -59,6 +59,19 @@ class MirrorTest {
   }
 
   @Test
+  void aFolderThatAKeyHasLeftDoesNotRetireItInAnotherWithTheSameMirror() throws SignerException {
+    Machine left = Machine.trusted();
+    Machine taken = new Machine();
+    taken.mirrorDisk = left.mirrorDisk;
+    SigningHistory history = left.openLogs().export();
+    taken.openLogs().importHistory(history);
+
+    assertThat(left.start().logs()).isEmpty();
+
+    assertThat(taken.start().logs()).singleElement().matches(SigningLog::trusted);
+  }
+
+  @Test
   void anOldDataFolderDoesNotBringBackTrust() throws SignerException {
     Machine machine = Machine.trusted();
     MemoryDisk backup = machine.logDisk.copy();

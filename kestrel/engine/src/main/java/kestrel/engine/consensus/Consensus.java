@@ -335,7 +335,7 @@ public final class Consensus {
     Justification mark = finalizing.finish(placement);
     writes.finalized();
     Header block = checkpoint().header();
-    if (block.announcement() != null && progress.hasMissedFinality()) {
+    if ((block.announcement() != null && progress.hasMissedFinality()) || keys.renewsLease(block)) {
       keys.listenAgainUnlessVotedFor(block.id());
     }
     clock.follow(block);

@@ -212,6 +212,12 @@ public final class LocalValidators {
     keys.values().forEach(own -> own.twins.listenAfterAbsence());
   }
 
+  /** S6.2: whether the lease had run out, and F's move to this block brings it back. */
+  public boolean renewsLease(Header block) {
+    long oldestSlot = clock.slot() - LEASE_SLOTS;
+    return clock.finalizedSlot() <= oldestSlot && block.slot() > oldestSlot;
+  }
+
   /** S6.2: a key that voted for the block that ends a stall has not been away. */
   public void listenAgainUnlessVotedFor(BlockId block) {
     for (LocalValidator own : keys.values()) {

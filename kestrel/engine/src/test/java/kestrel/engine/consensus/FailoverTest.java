@@ -8,6 +8,8 @@ import java.util.List;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Heartbeat;
+import kestrel.protocol.vote.Justification;
+import kestrel.protocol.vote.ValidJustification;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -88,6 +90,33 @@ class FailoverTest {
     story.settle();
 
     assertThat(story.node.status().keys().getFirst().contested()).isFalse();
+  }
+
+  @Test
+  void aJustificationAloneDoesNotLetAKeySealBeforeItHasListened() {
+    passSlots(40);
+    story.sealed.clear();
+    long ownSlot = story.slotWhere(0, 0, story.node.clock().slot() + 1);
+    story.at(Story.PARAMS.slotStartMillis(ownSlot) - Story.T);
+    Header recent =
+        story.valid(story.block(story.finalized(), story.slotWhere(1, 0, ownSlot - 12)));
+    justify(recent);
+
+    story.atSlot(ownSlot);
+
+    assertThat(story.finalized()).isEqualTo(recent);
+    assertThat(story.sealed).isEmpty();
+  }
+
+  private void justify(Header block) {
+    List<Justification.Precommit> precommits =
+        story.votes(PRECOMMIT, 40, block, 1, 2, 3).stream()
+            .map(Justification.Precommit::of)
+            .toList();
+    Justification proof = new Justification(40, block.id(), precommits, List.of());
+    story.node.justification(
+        ValidJustification.check(proof, story.node.position().setId(), story.set).orElseThrow());
+    story.settle();
   }
 
   private void comeBackFrom(Absence absence) {
