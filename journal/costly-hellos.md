@@ -18,5 +18,6 @@
 
 ## In Ordo
 
-After 14,608 such hellos an Ordo first greeted a newcomer 5.5 s later, on a busy machine. It charged only for handshakes that ended. It now takes only X25519 from callers, charges half of each handshake in advance, and gives handshakes their turns by subnet. The wait was then 0.1 s.
+After 14,608 such hellos an Ordo first greeted a newcomer 5.5 s later, on a busy machine. It charged only for handshakes that ended. It now takes only X25519 from callers, and gives handshakes their turns by subnet. The wait was then 0.1 s.
+At first it charged a fixed price for each. After a second reader's attacks, [all that TLS does is timed](key-updates.md#in-ordo).
 The test is in `ordo/test/tls.test.ts`. So is that of a twin: each stranger that was dropped cost a line of the log, with an address of its choosing. Now 100 a minute are logged, and only well-formed addresses.

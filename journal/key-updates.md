@@ -14,7 +14,14 @@ A record is judged once it has been opened, so each connection can have one reco
 
 ## In Ordo
 
-The same 30 MiB stopped an Ordo's finality for 6.2 s on a busy machine. It now closes a connection after 64 key updates or tickets, and one more a second, and with it the other callers of that subnet that have no place yet. Finality then stood still for 0.8 s, which is under a slot.
-The test is in `ordo/test/tls.test.ts`.
+The same 30 MiB stopped an Ordo's finality for 6.2 s on a busy machine. It now closes a connection after 64 key updates or tickets, and one more a second.
 
-This is not the whole kind. Node's TLS works through all that one read gives it, which we reckon at 40 ms, and outside every share. So attackers in hundreds of subnets could still take some seconds at once, and then each address is barred for a minute. Padding and records of one byte are not charged for either.
+That was not the whole kind, since Node's TLS works through all that one read gives it, outside every share. A second reader staged what was left, on a busy machine. 100 callers in as many subnets, with one read of key updates each, stopped the node for 6.4 s.
+30 callers that sent a frame in records of one byte stopped it for 5.2 s, and broke no rule.
+
+So TLS now reads through `intake.ts`, as the RPC parsers do: 4 KiB at a time, in a turn of the sender's, which for a stranger is its subnet's. That holds for dialled connections too. Handshakes, padding and records are timed, whatever they hold.
+The longest wait for an RPC answer under those two attacks was then 15 and 23 ms.
+
+**The cost.** Decrypting counts toward the peers' shares, and every byte passes through JavaScript once more. The effect on throughput was not measured. A caller has 5 s for its handshake, and more while its bytes wait for their turn.
+
+The tests are in `ordo/test/tls.test.ts`. "TLS works through little more of them than it takes to drop their sender" counted 2,000 before. Records of one byte have no test of their own.

@@ -21,3 +21,6 @@ Ordo kept two such headers for each slot and rank, however long the stall. Its l
 A large header that is dropped still counts among its author's rivals, so the same ones cannot go round for ever. A node that catches up through large headers may have to fetch some twice.
 The test is "headers with no bodies have a budget, and keep no block out" in `ordo/test/trust.test.ts`.
 The attack itself is too short to tell the two versions apart: Ordo survived it before and after, even with 160 MB of heap. While 830 MB of headers came, the process levelled off between 400 and 500 MB, which we take to be garbage and have not traced.
+
+A second reader found a way round Ordo's budget: whole blocks above one whose body never comes were not counted, though they can never be executed. An empty body costs their author nothing.
+They count now, and F10 says so. The test is "whole blocks above one with no body are within that budget". The budget is still of headers alone, so the bodies of such blocks are bounded only by their number.

@@ -5,7 +5,7 @@
 **Cause.** Each chunk was kept as a buffer of its own, and the clients' budget counted only the bytes. Parsing them was outside every share of the thread too, since Node parses as fast as bytes come.
 
 **Fix.** Each piece of an unfinished request is charged 256 bytes, and each HTTP exchange its headers and 4 KiB. A WebSocket message may have 4,096 fragments.
-The HTTP and WebSocket parsers now read through `rpc/intake.ts`, which gives them 4 KiB at a time, in the client's turn. So chunks, frames, pings and pipelined requests are paid for by their address, however they are cut.
+The HTTP and WebSocket parsers now read through `intake.ts`, which gives them 4 KiB at a time, in the client's turn. So chunks, frames, pings and pipelined requests are paid for by their address, however they are cut.
 
 **Cost.** Reading requests counts toward an address's share, and gives way to blocks and votes as answering does. The effect on throughput was not measured.
 

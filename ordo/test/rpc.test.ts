@@ -58,8 +58,11 @@ test("a client follows a transfer to finality, and can prove its effect", async 
   assert.deepEqual(updates, ["future", "ready", { inBlock: at }, { finalized: at }]);
   assert.deepEqual(cheap, ["future", { usurped: hashOf(fromHex(dear)) }]);
   assert.equal((await submit(dear)).result, hashOf(fromHex(dear)));
-  const { code, data } = (await submit(net.transfer(alice, bob, 1, 2e9))).error;
-  assert.deepEqual([code === 1010 || code === 4005, data], [true, "stale"]);
+  const refusal = await until("it is not behind", async () => {
+    const { error = {} } = await submit(net.transfer(alice, bob, 1, 2e9));
+    return error.code !== 4005 && error;
+  });
+  assert.deepEqual(refusal, { code: 1010, message: "Invalid Transaction", data: "stale" });
   const value = await node.call("state_getStorage", key, at);
   assert.equal(fromHex(value).readBigUInt64LE(16), 10n ** 18n + 2_000_000n);
   const { proof } = await node.call("state_getReadProof", [key], at);

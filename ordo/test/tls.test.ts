@@ -5,7 +5,7 @@ import { createCipheriv, createHmac } from "node:crypto";
 import { once } from "node:events";
 import { createConnection } from "node:net";
 import { Duplex } from "node:stream";
-import { after, before, test } from "node:test";
+import { after, before, test, type TestContext } from "node:test";
 import { connect } from "node:tls";
 import { parseAddress } from "../src/network/addresses.js";
 import { identityOf, newIdentityKey } from "../src/network/identity.js";
@@ -40,24 +40,70 @@ test("a caller cannot choose a costly key exchange", async () => {
   await assert.rejects(once(socket, "secureConnect").finally(() => socket.destroy()));
 });
 
-test("a caller that sends key updates without end is dropped", async (context) => {
-  // Node cannot send them, so they are written past it.
-  const plain = createConnection(endpoint).on("error", () => {});
+/** Node cannot send odd records, so they are written past it, on the plain socket. */
+async function call(context: TestContext, to = endpoint) {
+  const plain = createConnection(to).on("error", () => {});
   context.after(() => plain.destroy());
   const through = new Duplex({ read() {}, write: (data, _, done) => plain.write(data, done) });
   plain.on("data", (data) => through.push(data));
   let secret: Buffer = Buffer.alloc(0);
   const socket = connect({ ...tls, socket: through, ciphers: "TLS_AES_128_GCM_SHA256" });
+  socket.on("error", () => {});
   socket.on("keylog", (line) => {
     const [label, , hex] = String(line).trim().split(" ");
     if (label === "CLIENT_TRAFFIC_SECRET_0") secret = Buffer.from(hex, "hex");
   });
   await once(socket, "data");
-  for (let count = 0; count < 1000; count++, secret = expand(secret, "traffic upd", 32)) {
-    plain.write(keyUpdate(secret));
+  function sendUpdates(count: number): void {
+    const updates = [];
+    for (; updates.length < count; secret = expand(secret, "traffic upd", 32)) {
+      updates.push(keyUpdate(secret));
+    }
+    plain.write(Buffer.concat(updates));
   }
+  return { plain, socket, sendUpdates };
+}
+
+test("a caller that sends key updates without end is dropped", async (context) => {
+  (await call(context)).sendUpdates(1000);
   await until("it is dropped", () => node.output.includes("dropped"));
   assert.match(node.output, /dropped .* TLS records with no data/);
+});
+
+test("TLS works through little more of them than it takes to drop their sender", async (context) => {
+  const counting = net.add([], { boot_nodes: [] });
+  const preload = new URL("./count-secrets.js", import.meta.url);
+  counting.environment = { NODE_OPTIONS: `--import ${preload}` };
+  await counting.start().reaches("it answers", () => true);
+  (await call(context, parseAddress(counting.address)!)).sendUpdates(2000);
+  const [, secrets] = await until("it is dropped", () => /(\d+) secrets/.exec(counting.output));
+  assert.ok(Number(secrets) < 500, `${secrets} secrets`);
+});
+
+test("a record that does not open ends the connection at once", async (context) => {
+  const { plain } = await call(context);
+  const earlier = node.output;
+  plain.write(keyUpdate(Buffer.alloc(32)));
+  await until("it is closed", () => plain.destroyed);
+  assert.doesNotMatch(node.output.slice(earlier.length), /fell silent/);
+});
+
+test("so does a caller's goodbye, though its socket stays open", async (context) => {
+  const { plain, socket } = await call(context);
+  const earlier = node.output;
+  socket.end();
+  await until("it is closed", () => plain.destroyed);
+  assert.doesNotMatch(node.output.slice(earlier.length), /fell silent/);
+});
+
+test("a caller may resume a session", async () => {
+  const first = connect({ ...tls, ...endpoint }).resume();
+  const [session] = await once(first, "session");
+  first.destroy();
+  const second = connect({ ...tls, ...endpoint, session });
+  await once(second, "data");
+  assert.ok(second.isSessionReused());
+  second.destroy();
 });
 
 test("strangers that are dropped can neither fill the log nor forge a line of it", async () => {

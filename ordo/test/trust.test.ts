@@ -13,7 +13,7 @@ import type { Duty } from "../src/consensus/consensus.js";
 import { ValidatorSet } from "../src/consensus/set.js";
 import { Executor } from "../src/node/executor.js";
 import type { Node } from "../src/node/node.js";
-import { dialler } from "./stranger.js";
+import { dialler, type Caller } from "./stranger.js";
 import { member, Testnet, until, type TestNode } from "./testnet.js";
 
 const members = [0, 1, 2, 3].map(member);
@@ -152,23 +152,43 @@ test("one peer that proves finality, and has no block, shows that the node is st
   });
 });
 
+/** What makes a header as large as can be. 300 of them pass the budget. */
+const BULK = {
+  echo: Array.from({ length: 2000 }, () => toHex(randomBytes(16))).sort(),
+  announcement: Array.from({ length: 1000 }, () => toHex(randomBytes(32))),
+};
+
+async function held({ peer }: Caller, { hash: from }: Header, bodies = false) {
+  return (await peer.request({ type: "getBlocks", from, count: 1, bodies }))!.blocks.at(0);
+}
+
 test("headers with no bodies have a budget, and keep no block out", async (context) => {
   const { genesis, childOf, caller } = await stalled(context);
-  const echo = Array.from({ length: 2000 }, () => toHex(randomBytes(16))).sort();
-  const announcement = Array.from({ length: 1000 }, () => toHex(randomBytes(32)));
-  const odd = { echo, announcement, bodyRoot: genesis.hash };
   const headers: Header[] = [];
   for (let slot = 1; slot <= 301; slot++) {
-    headers.push(childOf(genesis, slot, slot <= 300 ? odd : { bodyRoot: genesis.hash }));
+    headers.push(childOf(genesis, slot, { ...(slot <= 300 && BULK), bodyRoot: genesis.hash }));
     caller.peer.send({ type: "announce", header: headers.at(-1)!, entries: null });
     await caller.isRead();
   }
-  async function isHeld({ hash: from }: Header): Promise<boolean> {
-    const answer = await caller.peer.request({ type: "getBlocks", from, count: 1, bodies: false });
-    return answer!.blocks.length > 0;
+  await until("the oldest is dropped", async () => !(await held(caller, headers[0])));
+  assert.ok(await held(caller, headers[300]));
+});
+
+test("whole blocks above one with no body are within that budget", async (context) => {
+  const { genesis, childOf, caller } = await stalled(context);
+  const bare = childOf(genesis, 1, { bodyRoot: genesis.hash });
+  caller.peer.send({ type: "announce", header: bare, entries: null });
+  await caller.isRead();
+  const headers: Header[] = [];
+  for (let slot = 2; slot <= 301; slot++) {
+    headers.push(childOf(bare, slot, { ...BULK, bodyRoot: bodyRoot([]) }));
+    caller.peer.send({ type: "announce", header: headers.at(-1)!, entries: [] });
+    await caller.isRead();
   }
-  await until("the oldest is dropped", async () => !(await isHeld(headers[0])));
-  assert.ok(await isHeld(headers[300]));
+  assert.deepEqual((await held(caller, headers[0], true))?.body, []);
+  await until("one is dropped", async () => {
+    for (const header of headers.toReversed()) if (!(await held(caller, header))) return true;
+  });
 });
 
 test("an author more than 1,024 blocks above F takes no transactions", async () => {

@@ -35,13 +35,14 @@ export function surplus(node: Consensus): TreeBlock[] {
     .flatMap(({ block }) => ((left -= bytesOf(block)) < 0 ? [block] : []));
 }
 
-/** Those that are not whole, or are rejected or above a rejected one. Parents come first. */
+/** Those that are not whole, or are rejected, and all above those. Parents come first. */
 function doubtfulBlocks({ tree }: Consensus): TreeBlock[] {
-  const spoilt = new Set<TreeBlock>();
-  return [...tree.live.values()].filter((block) => {
-    if (block.status === "rejected" || spoilt.has(block.parent!)) spoilt.add(block);
-    return block.status === "header" || spoilt.has(block);
-  });
+  const doubtful = new Set<TreeBlock>();
+  for (const block of tree.live.values()) {
+    const { status, parent } = block;
+    if (status === "header" || status === "rejected" || doubtful.has(parent!)) doubtful.add(block);
+  }
+  return [...doubtful];
 }
 
 /** Those that votes, marks or the node's own disks need, with their ancestors. */

@@ -1,5 +1,6 @@
 /** One connection, what is known of the node at its other end, and the requests put to it. */
 
+import type { Socket } from "node:net";
 import type { TLSSocket } from "node:tls";
 import type { Hash, Header, Key } from "../codec/block.js";
 import { byteLength, decode } from "../codec/scale.js";
@@ -103,6 +104,8 @@ export class Peer extends Link {
     /** Set if this node dialled. */
     readonly dialled: string | undefined,
     receive: (peer: Peer, message: Message) => void,
+    /** What carries it, and knows the addresses. */
+    plain: Socket = socket,
   ) {
     super(socket, (bytes) => {
       const id = answerId(bytes);
@@ -110,9 +113,9 @@ export class Peer extends Link {
       if (id === undefined) receive(this, decode(Message, bytes, mostItems(bytes)));
       else this.outstanding.get(id)?.(decodeAnswer(bytes));
     });
-    const { remoteAddress: host = "", remotePort: port } = socket;
+    const { remoteAddress: host = "", remotePort: port } = plain;
     this.origin = originOf(host);
-    const isHere = host === socket.localAddress || this.origin === "127.0.0.1";
+    const isHere = host === plain.localAddress || this.origin === "127.0.0.1";
     this.remote = { host, port, isPrivate: isPrivate(host), isHere };
     this.isVetted = !!dialled;
     this.peersDue = dialled ? 1 : 0;

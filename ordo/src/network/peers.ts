@@ -1,8 +1,8 @@
 /** Making connections (N1, N3), and choosing which to keep (N5). */
 
 import { EventEmitter, once } from "node:events";
-import { createServer as createTcpServer, type Socket } from "node:net";
-import { connect, createSecureContext, createServer, type TLSSocket } from "node:tls";
+import { createConnection, createServer as createTcpServer, type Socket } from "node:net";
+import { connect, createSecureContext, TLSSocket } from "node:tls";
 import { largestCrowd, overBudget } from "../budget.js";
 import type { Header, Key } from "../codec/block.js";
 import { ensure } from "../codec/scale.js";
@@ -10,6 +10,7 @@ import { peerMessage } from "../codec/votes.js";
 import { comparePositions } from "../consensus/set.js";
 import { STALL_SLOTS } from "../consensus/slots.js";
 import { verify } from "../crypto.js";
+import { inTurns } from "../intake.js";
 import { CLIENT, type Node } from "../node/node.js";
 import { report } from "../report.js";
 import { attentiveMillis, SHARES } from "../steps.js";
@@ -22,12 +23,8 @@ import { Ledger, Peer } from "./peer.js";
 const HANDSHAKE_MILLIS = 5000;
 /** The cheapest. Others can cost a hundred times as much, and the caller chooses (N1). */
 const KEY_EXCHANGE = "X25519";
-/** Roughly what the thread spends on each half of one, outside any job that could be timed. */
-const HANDSHAKE_COST_MILLIS = 1;
 /** N1: of key updates and tickets, and one more for each second. */
 const MAX_IDLE_RECORDS = 64;
-/** Roughly what one read of key updates costs, which cannot be stopped half way. */
-const IDLE_READ_MILLIS = 40;
 /** Anyone can have itself dropped, so only this many strangers are logged in a minute. */
 const MAX_DROPS_LOGGED = 100;
 /** As N7 asks. The oldest count, so that coming back anew gains nothing. */
@@ -50,6 +47,11 @@ const isLikely = (it: Contact) => it.isBoot || (it.isReached && isHinted(it));
 /** N5: where a node that is ignored looks for a member, slot by slot. */
 const DRAWS_WHEN_IGNORED = [isLikely, isHinted, isLikely, isAny];
 
+/** A subnet's unanswered callers wait apart, or in a crowd all would begin before any could finish. */
+function queueOf({ remoteAddress = "", bytesWritten }: Socket): string {
+  return `${GROUPINGS[1](originOf(remoteAddress))}/${bytesWritten > 0}`;
+}
+
 /** Each message from a connected peer, and the times that the parts of the protocol act at. */
 type Events = { [T in Exclude<MessageType, "status">]: [Peer, Message<T>] } & {
   /** With the Status before it, unless the peer has just joined. */
@@ -71,7 +73,8 @@ export class Peers extends EventEmitter<Events> {
   private readonly barred = new Set<string>();
   private readonly book = new AddressBook();
   private readonly server;
-  private readonly secureContext;
+  private readonly dialling;
+  private readonly answering;
   private readonly proofs = new Map<Key, Buffer>();
   private readonly madeRoomInSlot = { caller: -1, dial: -1 };
   /** N5: the chain shows that its peers pass on nothing of its own. The network keeps this. */
@@ -88,13 +91,7 @@ export class Peers extends EventEmitter<Events> {
     super();
     const { config } = node;
     node.peers = this.connected;
-    const options = { ...identity.tls, requestCert: true, handshakeTimeout: HANDSHAKE_MILLIS };
-    const tls = createServer({ ...options, ecdhCurve: KEY_EXCHANGE }, (socket) =>
-      this.open(socket),
-    );
-    tls.on("secureConnection", () => SHARES.strangers.charge(HANDSHAKE_COST_MILLIS));
-    tls.on("tlsClientError", (_, socket) => socket.destroy());
-    this.server = createTcpServer({ pauseOnConnect: true }, (socket) => {
+    this.server = createTcpServer({ pauseOnConnect: true, noDelay: true }, (socket) => {
       const { remoteAddress: host = "", remotePort: port } = socket;
       const origin = originOf(host);
       if (this.barred.has(origin)) return void socket.destroy();
@@ -108,14 +105,12 @@ export class Peers extends EventEmitter<Events> {
           crowd[0].socket.destroy();
         }
       }
-      // A caller may hang up half way, so the first half is paid for in advance, by its subnet.
-      SHARES.strangers.run(() => {
-        if (socket.destroyed) return;
-        tls.emit("connection", socket);
-        SHARES.strangers.charge(HANDSHAKE_COST_MILLIS);
-      }, GROUPINGS[1](origin));
+      SHARES.strangers.run(() => socket.destroyed || this.secure(socket), queueOf(socket));
     });
-    this.secureContext = createSecureContext(identity.tls);
+    this.dialling = createSecureContext(identity.tls);
+    // Without a name for its sessions, it would refuse a caller that resumes one.
+    const choices = { ecdhCurve: KEY_EXCHANGE, sessionIdContext: CLIENT.name };
+    this.answering = createSecureContext({ ...identity.tls, ...choices });
     this.proveKeys();
     node.on("keys", () => this.proveKeys());
     for (const address of config.bootNodes) {
@@ -303,24 +298,47 @@ export class Peers extends EventEmitter<Events> {
     contact.isDialling = true;
     const { host } = this.node.config.listen;
     const source = host === "0.0.0.0" || host === "::" ? {} : { localAddress: host };
-    const options = { secureContext: this.secureContext, rejectUnauthorized: false, ...source };
-    const socket = connect({ ...options, ...parseAddress(contact.address)! });
-    const startMillis = performance.now();
-    const timer = setTimeout(() => socket.destroy(), HANDSHAKE_MILLIS);
-    socket.on("error", () => socket.destroy());
-    socket.on("lookup", (_, ip = "") => !contact.mayBePrivate && isPrivate(ip) && socket.destroy());
-    socket.on("secureConnect", () => {
-      clearTimeout(timer);
-      this.open(socket, contact);
+    const socket = createConnection({
+      ...parseAddress(contact.address)!,
+      ...source,
+      noDelay: true,
     });
+    const startMillis = performance.now();
+    socket.on("lookup", (_, ip = "") => !contact.mayBePrivate && isPrivate(ip) && socket.destroy());
     socket.on("close", () => {
-      clearTimeout(timer);
       contact.isDialling = false;
       contact.backOff(performance.now() - startMillis > 3 * HANDSHAKE_MILLIS);
     });
+    this.secure(socket, contact);
   }
 
-  private open(socket: TLSSocket, dialled?: Contact): void {
+  /** N4: TLS reads only in the sender's turns, so handshakes and records are paid for too. */
+  private secure(plain: Socket, dialled?: Contact): void {
+    let peer: Peer | undefined;
+    const intake = inTurns(plain, (turn) => {
+      const isVetted = peer?.isVetted ?? !!dialled;
+      if (isVetted) SHARES.vetted.run(turn, peer?.origin ?? queueOf(plain));
+      else SHARES.strangers.run(turn, queueOf(plain));
+    });
+    const options = { requestCert: true, rejectUnauthorized: false };
+    const socket = dialled
+      ? connect({ ...options, secureContext: this.dialling, socket: intake })
+      : new TLSSocket(intake, { ...options, secureContext: this.answering, isServer: true });
+    const timer = setTimeout(() => {
+      // A caller whose bytes wait for their turn is not the one that is slow.
+      if (!dialled && plain.readableLength > 0) timer.refresh();
+      else plain.destroy();
+    }, HANDSHAKE_MILLIS);
+    plain.on("close", () => clearTimeout(timer));
+    // A socket that no TLS server has made tells of a bad record only by the last of these.
+    for (const event of ["end", "error", "_tlsError"]) socket.on(event, () => plain.destroy());
+    socket.once(dialled ? "secureConnect" : "secure", () => {
+      clearTimeout(timer);
+      peer = this.open(socket, plain, dialled);
+    });
+  }
+
+  private open(socket: TLSSocket, plain: Socket, dialled?: Contact): Peer | undefined {
     const { config, store } = this.node;
     const identity = remoteIdentity(socket);
     if (dialled) dialled.identity = identity;
@@ -329,8 +347,7 @@ export class Peers extends EventEmitter<Events> {
     if (!identity || identity === this.identity.key || !this.server.listening) {
       return void socket.destroy();
     }
-    socket.setNoDelay();
-    const peer = new Peer(socket, identity, dialled?.address, this.take.bind(this));
+    const peer = new Peer(socket, identity, dialled?.address, this.take.bind(this), plain);
     this.all.add(peer);
     this.limitIdleRecords(socket, peer);
     socket.on("close", () => {
@@ -342,7 +359,7 @@ export class Peers extends EventEmitter<Events> {
       this.barred.add(peer.origin);
       setTimeout(() => this.barred.delete(peer.origin), BARRED_MILLIS);
     });
-    const address = config.advertise || formatAddress(socket.localAddress!, config.listen.port);
+    const address = config.advertise || formatAddress(plain.localAddress!, config.listen.port);
     peer.send({
       type: "hello",
       version: VERSION,
@@ -352,21 +369,16 @@ export class Peers extends EventEmitter<Events> {
       proofs: [...this.proofs].map(([key, signature]) => ({ key, signature })),
     });
     peer.send(this.status());
+    return peer;
   }
 
-  /** TLS deals with these as it reads, outside every share. A key update shows only as a new secret. */
+  /** Each may ask for an answer, which is held outside every budget. A key update shows only as a new secret. */
   private limitIdleRecords(socket: TLSSocket, peer: Peer): void {
     let count = 0;
     const note = () => {
       const seconds = (attentiveMillis() - peer.openedMillis) / 1000;
       if (peer.closedBy || ++count <= MAX_IDLE_RECORDS + seconds) return;
       peer.close("it sent too many TLS records with no data");
-      SHARES.strangers.charge(IDLE_READ_MILLIS);
-      // Its neighbours may have as much waiting, and would be read before anything else is done.
-      const subnet = GROUPINGS[1](originOf(peer.remote.host));
-      for (const { origin, socket } of this.callers.values()) {
-        if (GROUPINGS[1](origin) === subnet) socket.destroy();
-      }
     };
     socket.on("keylog", note).on("session", note);
   }

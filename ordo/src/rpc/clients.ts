@@ -4,10 +4,10 @@ import type { Socket } from "node:net";
 import type { Duplex } from "node:stream";
 import { largestCrowd, overBudget, Room } from "../budget.js";
 import { DiskFault } from "../disk.js";
+import { Intake } from "../intake.js";
 import { originOf } from "../network/addresses.js";
 import { report } from "../report.js";
 import { FairQueue, inSlices, SHARES, type Steps } from "../steps.js";
-import { Intake } from "./intake.js";
 
 const MAX_CONNECTIONS = 1024;
 const BUDGET_BYTES = 2 ** 27;

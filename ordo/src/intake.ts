@@ -1,12 +1,13 @@
 /**
- * A client's connection, as the HTTP and WebSocket parsers see it. What it costs to parse a byte
- * depends on how the sender frames it, so they get a little at a time, in the client's turn (R4).
+ * A connection, as the parsers of HTTP, WebSocket and TLS see it. What it costs to parse a byte
+ * depends on how the sender frames it, so they get a little at a time, in the sender's turn (R4, N4).
  */
 
 import type { Socket } from "node:net";
 import { Duplex } from "node:stream";
 
 const PIECE_BYTES = 4096;
+const TURN_MILLIS = 1;
 
 export class Intake extends Duplex {
   /** How much the parsers have been given. */
@@ -67,4 +68,24 @@ export class Intake extends Duplex {
     this.socket.destroy();
     done();
   }
+}
+
+/** An intake that feeds itself, in the turns that `run` gives it. */
+export function inTurns(socket: Socket, run: (turn: () => void) => void): Intake {
+  let isDue = false;
+  function wake(): void {
+    if (isDue) return;
+    isDue = true;
+    // What is pushed from within a read waits in the stream, and would be parsed after the turn.
+    queueMicrotask(() => run(turn));
+  }
+  function turn(): void {
+    isDue = false;
+    const endMillis = performance.now() + TURN_MILLIS;
+    while (!socket.destroyed && !intake.isPaused() && intake.feed()) {
+      if (performance.now() > endMillis) return wake();
+    }
+  }
+  const intake = new Intake(socket, wake).on("resume", wake);
+  return intake;
 }
