@@ -18,3 +18,5 @@ The headers above such a one never connect, so once any has failed the node also
 
 Ordo had both faults. It now takes a backed body that breaks the limits, and rejects it. Once some header has failed B3 while a valid justification's target is not live, it follows the headers down from that target, keeping none, and diverges if the one on a live parent does not pass.
 A stranger can thus make a node that is catching up fetch headers twice. `ordo/test/trust.test.ts` has both rules, the second also 600 blocks below the target.
+
+A second reader looked in Ordo's code for a way to cause a false `header` divergence, by an old justification, a change block or an F that moves during the search, and found none. Nothing was run beyond its tests.

@@ -16,3 +16,5 @@ With over a third of the keys in that state, a new network never finalizes.
 There were two faults. LevelDB names its first manifest in `CURRENT` without syncing that manifest, so after a cut Ordo took a new, empty database for a damaged one, and never started.
 It now removes a `CURRENT` that names only that first manifest, which no database with any data has. And Ordo claimed the launch before it saved the logs' trust.
 It now saves the trust first, and takes it back if the claim fails. That costs one more write at a launch. `ordo/test/launch.test.ts` stages each, and the node came through a real cut before each of the 94 syncs of its first start.
+
+A second reader followed a crash through each step of Ordo's launch, by reading alone, and found none that uses the statement up and leaves a log untrusted.

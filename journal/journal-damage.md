@@ -20,3 +20,5 @@ The first page holds the saved length, so that a cut at the end of a line is not
 
 That costs twice the bytes, a second sync when deletions wait, and a pause in answers to submissions while the file is written anew. A cut can still take a deletion with it; of two kept rivals the better is then offered first.
 `ordo/test/journal.test.ts` flips bits and cuts the file.
+
+A second reader simulated 37 power cuts in and around rewrites of Ordo's journal, while 30 senders replaced their records. Each image had only what had been synced. None lost a confirmed record.

@@ -9,3 +9,5 @@
 **Cost.** After an ordinary restart, such blocks that never had one get 4002 too.
 
 **Test.** "a node that lags refuses nothing for good, and denies no justification that it may have lost" in `ordo/test/rpc.test.ts`.
+
+A second reader read Ordo's change against R3, and found no fault. Nothing was run beyond its test.

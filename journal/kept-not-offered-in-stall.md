@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** "a node that restarts in a stall offers what it keeps once its head is recent" in `ordo/test/accepted.test.ts`.
+
+A second reader checked, by reading alone, that an Ordo which is not caught up lets nothing go that could still be finalized.

@@ -15,3 +15,5 @@ An old F alone would let a liar do so in any stall. "Not yet caught up" would mi
 ## In Ordo
 
 An Ordo that is far behind now says `work` for a block that it lacks (G3), and so goes absent. `ordo/test/pairing.test.ts` shows that, and that one which was present when the stall began still says `block`.
+
+A second reader read Ordo's `away` against G3, and found no difference. Nothing was run beyond its test.

@@ -14,3 +14,5 @@ A signer has no rounds, so the command now says to run it on each of the signer'
 ## In Ordo
 
 Ordo's keys now vote only in a round that is open (S12). No script can skip, so there is no vector: `ordo/test/skip.test.ts` gives the state machine such saved rounds.
+
+A second reader read Ordo's open rounds against S12, and found no difference. Nothing was run beyond its test.

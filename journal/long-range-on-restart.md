@@ -20,3 +20,5 @@ The lab's default lock is now a full network's, and runs that need a short one g
 Ordo never looked at the lock. `consensus/expiry.ts` now judges F before each rule (F12). Given a checkpoint, it follows the headers down from that block by their hashes, and admits no other header while F has expired. It drops other justifications too, or a forged one would keep it from asking for the true one.
 That costs 32 to 64 bytes for each block on the way, and fetching those headers twice. It needs a peer that keeps every block.
 The tests are `spec/vectors/expiry.jsonl`, and "a node whose F has expired finalizes only the chain of its checkpoint" in `ordo/test/trust.test.ts`.
+
+A second reader read Ordo's expiry for a checkpoint on another chain, a peer that lies about the headers below it, and a node behind a signer, and found no way to finalize a forged block. Nothing was run beyond its tests.

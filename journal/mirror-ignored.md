@@ -22,3 +22,5 @@ A launch is refused if a log then shows any signature, or ten minutes after slot
 
 It costs one more sync for each key and vote, since the file is replaced and no longer overwritten. A mirror of the older form is unreadable, so its key rejoins once as untrusted.
 `ordo/test/folder.test.ts` and `launch.test.ts` show it.
+
+A second reader read Ordo's mirror against S10, for a crash between log and mirror, a lost mirror and an old data folder, and found no way to a second signature. Nothing was run beyond its tests.

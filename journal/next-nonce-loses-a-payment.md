@@ -17,3 +17,5 @@ The nonce of one that the program refuses now is still given out, since a paymen
 
 Ordo asked only its pool, which lacks kept transactions after a restart, a reorg, a flood or an import. It now steps over those too, as R1.1 says, and first learns the senders of imported ones, which it keeps whatever room there is.
 That costs one validation at each head for each of the sender's that the pool lacks, in the asking client's time. The tests are those of the next nonce in `ordo/test/accepted.test.ts`.
+
+A second reader read Ordo's next nonce against R1.1, for a reorg, an import and a head that moves during the answer, and found no fault. Nothing was run beyond its tests.

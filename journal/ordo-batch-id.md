@@ -10,3 +10,5 @@ Only the first such failure is logged, so that nobody can fill the log with them
 **Cost.** None.
 
 **Tests.** "an id that cannot be written back ends nothing" in `ordo/test/rpc.test.ts`, and `bin/attack nested-id`. No known request reaches the second guard, so no test does.
+
+A second reader looked for other places where a client's nested value is written back or turned to text, by reading alone, and found none.

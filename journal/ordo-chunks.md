@@ -10,3 +10,5 @@ The HTTP and WebSocket parsers now read through `intake.ts`, which gives them 4 
 **Cost.** Reading requests counts toward an address's share, and gives way to blocks and votes as answering does. The effect on throughput was not measured.
 
 **Tests.** "a body in chunks of one byte is charged for each" in `ordo/test/rpc.test.ts`, and `bin/attack tiny-chunks`.
+
+A second reader sent mixed and broken HTTP and WebSocket requests for 12 s, on connections that were half closed, reset or never read, and then pings without reading. The node kept finalizing and leaked no descriptor, and the pinger was dropped at 120 MiB of process memory.

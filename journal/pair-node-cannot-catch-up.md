@@ -8,3 +8,5 @@ So at every event it checked the seal and the body of each such block again, and
 **The fix.** A shown block whose header is already placed is taken again only when its body would be stored. It costs nothing.
 
 **The test** is `ordo/test/showing.test.ts`.
+
+A second reader read the change, and found no fault. Nothing was run beyond its test.

@@ -16,3 +16,6 @@ Kestrel makes one exception, for a restored transaction whose nonce is used. It 
 Sending an accepted payment again got 1014 while it was pooled, and 1010 once a block held it, although it was then finalized. Ordo gave every submission to its pool, which knows neither what is kept nor what is in a block.
 It now answers with the hash for one that is kept or pooled, or is among the last 65,536 of the head's chain. After a start it knows those of 32 blocks below the head, and 32 below F. A new watch begins with where the transaction stands.
 That costs up to about 20 MB. Of an older one the node still says 1010, "stale" (spec R2). The test is "sending again is no error, wherever the transaction stands" in `ordo/test/accepted.test.ts`.
+
+A second reader made Ordo's test insist on 1010 for a rival of a finalized transaction again, where it had come to take 4005 too.
+By reading, one case is left: Ordo judges a transaction that it does not keep, and that an unfinalized block holds, by that block's parent. If only that block funded its sender, the answer is 1010 until the block is final.

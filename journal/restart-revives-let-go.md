@@ -15,3 +15,5 @@
 
 Ordo did save what it let go. But it noticed a replacement only in its pool, so a kept payment that the pool lacked, as after a restart, outlived its replacement and could be finalized instead.
 A client's transaction is now held to X11 against kept rivals too, and their end is saved before it is answered. The test is "a kept one that the pool lacks is replaced only by a better, and then for good" in `ordo/test/accepted.test.ts`.
+
+A second reader's [power cuts](journal-damage.md#in-ordo) in Ordo's journal brought back no record whose replacement had been confirmed.

@@ -17,3 +17,5 @@ That second signer does not give the key up for good. It cannot tell a twin's vo
 ## In Ordo
 
 Behind a signer, Ordo already answered a twin and gave way to one (G8.1). Its keys now also listen again on each new connection, and in the cases of S6.2. `ordo/test/pairing.test.ts` cuts the connection.
+
+A second reader read Ordo's part against G8.1, and found no fault. Nothing was run beyond its tests.

@@ -15,3 +15,5 @@ A node that lags by fewer slots, or is on a fork, can still answer 1010 for what
 
 Ordo had both faults. Its status now gives `head` and `finalized` only once it is caught up, and `progress` always. With a head that is 8 slots old it answers 4005 in place of 1010.
 It already refused every submission until it was caught up. The last two tests in `ordo/test/rpc.test.ts` show these.
+
+A second reader read Ordo's status against R1, and found no fault. Nothing was run beyond its test.

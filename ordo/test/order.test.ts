@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { ZERO_HASH } from "../src/codec/block.js";
-import { isPass, PREVOTE, type Ballot } from "../src/codec/votes.js";
+import { isPass, PREVOTE, stageOf, type Ballot } from "../src/codec/votes.js";
 import { runScript, type Observer } from "../src/conform/script.js";
 import type { Consensus } from "../src/consensus/consensus.js";
 import type { Position } from "../src/consensus/set.js";
@@ -48,8 +48,11 @@ class Disk {
       this.saveLogs();
     } else if (effect?.type === "voted") {
       const { key, signature: _, ...ballot } = effect.vote;
-      // A pass names the estimate, which is saved with any vote of its round.
-      const saved = isPass(ballot.kind) ? { ...ballot, round: this.ballot?.round } : this.ballot;
+      // A pass may rest on the save for another key's vote of that stage, which is at or above it.
+      const isAbove = tree.get(this.ballot!.targetHash)?.reaches(tree.get(ballot.targetHash)!);
+      const { kind, targetHash, targetNumber } = ballot;
+      const isCovered = isPass(kind) && isAbove && this.ballot!.kind === stageOf(kind);
+      const saved = isCovered ? { ...this.ballot, kind, targetHash, targetNumber } : this.ballot;
       assert.deepEqual(saved, ballot, `${name}: the rounds are not saved for a vote`);
       assert.ok(this.logs.find((log) => log.key === key)!.holds(ballot), `${name}: no log has it`);
     } else if (effect?.type === "sealed") {

@@ -74,6 +74,15 @@ export const STANDBYS: Stories = {
     return s.heartbeats(s.beats([other], 15), authored(s.child(a, 17)));
   },
 
+  "S4: a silent key that has listened seals only once t members agree": (s, genesis) => {
+    const [own, head] = [s.author(2), s.fresh(genesis, 1)];
+    s.start({ own: [own], now: timeOf(0), log: { lastSlot: 1 } }, { signed: s.asks([own], 0) });
+    s.valid(head).tick(1, 0, { signed: s.asks([own], 1, { head }) });
+    const block = s.fresh(head, 2);
+    const signed = [{ header: block.bytes }, ...s.asks([own], 2, { head: block })];
+    return s.tick(2).heartbeats(s.beats(othersThan(own), 2), { signed });
+  },
+
   "S4: the 2T begin again once t members have ceased to agree": (s, genesis) => {
     const own = s.author(4);
     const [x, y] = othersThan(own);
