@@ -20,6 +20,10 @@ A node that wakes beside its standby gives the key up until it is restarted.
 **A second reader** found that any peer could give the old process its lease back, by sending it a recent justification and no votes. It then made no Jump, and sealed without listening.
 A key now also listens again when its lease comes back by a block that it did not vote for (`aJustificationAloneDoesNotLetAKeySealBeforeItHasListened`).
 
+**Still open.** After a cut of under 16 slots, the missed rounds may reach the old process one by one. It then leaves each with no Jump, and votes beside a standby that has rejoined meanwhile.
+Listening again whenever F moves after a stall closes that in a trial. But three older tests that expect a vote at once then fail, and it needs both clients and new vectors, so it is not in yet.
+`aKeyThatIsGivenTheRoundsThatItMissedInOrderListensBeforeItVotes` is expected to fail.
+
 ## In Ordo
 
 Ordo had the same rules, and follows the new ones: the lease, `RENEW`, and listening again after a jump, a missed change of set or a frozen process.

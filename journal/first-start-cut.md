@@ -11,6 +11,8 @@ With over a third of the keys in that state, a new network never finalizes.
 
 **Tests.** `LaunchedLogsTest.noPowerCutUsesTheWordUpAndLeavesTheLogUntrusted` and `aStartThatFindsTheWordGoneLeavesNoLogTrusted`.
 
+A second reader went through a cut after each step, by reading. One between the trust and the claim leaves an empty log trusted, but only where the launch was still open to that key.
+
 ## In Ordo
 
 There were two faults. LevelDB names its first manifest in `CURRENT` without syncing that manifest, so after a cut Ordo took a new, empty database for a damaged one, and never started.

@@ -14,6 +14,8 @@ The second start does not look at the folder, so a folder that cannot be written
 
 **Test.** `KestrelNodeTest.aLaunchThatEndsWhileTheNodeStartsIsNoLaunchAndNoFailure` removes the folder at exactly that moment.
 
+A second reader followed the second start through the code, for a log left trusted or a signature made before it, and found neither.
+
 ## In Ordo
 
 Ordo looked for the statement early in its start, built its state as a launch, and threw when the claim found the folder gone.

@@ -11,6 +11,8 @@ A signer has no rounds, so the command now says to run it on each of the signer'
 
 **Test.** `ComingBackTest.inASkippedRoundAKeyVotesOnlyOnceAQuorumHasSkippedToo`. `TroubleTest` skips with both clients.
 
+A second reader looked for a way to open a round with fewer than t members, and for a round that stays shut after a restart, and found neither. That was by reading alone.
+
 ## In Ordo
 
 Ordo's keys now vote only in a round that is open (S12). No script can skip, so there is no vector: `ordo/test/skip.test.ts` gives the state machine such saved rounds.

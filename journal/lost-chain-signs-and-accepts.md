@@ -5,6 +5,7 @@
 Several validators that restarted without their chains sealed blocks on genesis, far below what they had finalized. A quorum's heartbeats let any trusted key seal (S4), and no line asked where its node was.
 Now a key seals nothing while its log's floor or last vote is past its node's position. Such a key cannot vote, and no new block would move its node there, so this costs nothing.
 The test is `ComingBackTest.aKeyThatIsAheadOfItsNodeSealsNothing`.
+A second reader looked for a key that stays ahead for ever while a quorum needs it, and found none with at most f members faulty, by reading and in simulated restarts with old and lost chains.
 
 ## Accepting, in Kestrel
 

@@ -14,6 +14,8 @@ A vote for a block that only the lost folders held still needs `history skip`.
 
 **Test.** `OutageStoriesTest.oldDataFoldersBesideIntactMirrorsDoNotHaltTheChain`, and `SignerTest`. Four tests that expected an old log to be untrusted now expect it to equal the latest.
 
+A second reader tried old folders and old mirrors in the runs of `restored-machine`, with no halt and no second vote, and found those four tests as strict as before.
+
 ## In Ordo
 
 An old log now takes up its mirror and stays trusted, unless the two have different votes in one place. `ordo/test/folder.test.ts` shows both. Two tests that expected such a log to be untrusted now expect all that it had signed to be back.

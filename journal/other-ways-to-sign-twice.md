@@ -23,6 +23,8 @@ A restored machine could wait for `AHEAD` + `NEAR` slots before it seals. But it
 That cure is left to build, in both clients and in every vector with a restart. Tried in Kestrel alone, it broke no promise in 150 simulated runs, and the p99 of recovery was 9.5 slots, where the bound after wrong clocks is 10.
 Until then, `auto_resume = false` closes it for those who prefer that.
 
+A second reader tried, on paper, to keep keys from sealing by replaying their old heartbeats to a led chain. That bars at most f of them, since more would move the chain's clock to those slots.
+
 ## In Ordo
 
 Ordo follows S4's waits after `agreed_at` and `foreign_at`, the heartbeat of slot 0, and S5's slot floor from the confirmed clock. Each has vectors, in `restarts.jsonl` and `clocks.jsonl`.

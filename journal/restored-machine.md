@@ -23,6 +23,9 @@ A faulty member can now hide a second prevote as a pass without being slashed, t
 **Test.** `OutageStoriesTest` restores such a machine, and restarts over a third with many sets waiting. `PassesTest` has the rules.
 The simulator no longer excuses any second vote of a restored machine or signer. It and `checks/history` hold each pass to naming an estimate.
 
+**A second reader** went through the proofs, and ran 867 networks of single nodes and 200 of pairs, in which most losses restored a whole machine, and traitors answered passes with votes and votes with passes. Nothing broke.
+The simulator caught each of three planted bugs in its first run: passes that finalize, that name the candidate, and that always name F.
+
 ## In Ordo
 
 Ordo holds passes under their own kinds, and counts each stage over both of its kinds (`consensus/poll.ts`). Marks, justifications and reports see only real votes.

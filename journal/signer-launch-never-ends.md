@@ -11,3 +11,5 @@ We did not count that time in slots: with short slots, a slow start would miss t
 **Cost.** A network whose validators first start more than ten minutes late needs `history trust`, unless `keys generate` made their keys. `init --launch` says so.
 
 **Tests.** `KestrelNodeTest.aSignerEndsTheLaunchOnceItsNodeTellsOfAFinalBlock` and `LaunchedLogsTest.theWordCountsOnlyNearSlotZero`.
+
+A second reader checked that a mirror's signatures also bar a launch, and that the two older tests whose genesis is now dated at their start would otherwise test no launch at all.

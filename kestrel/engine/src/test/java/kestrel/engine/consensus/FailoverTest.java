@@ -5,6 +5,7 @@ import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Heartbeat;
@@ -106,6 +107,20 @@ class FailoverTest {
 
     assertThat(story.finalized()).isEqualTo(recent);
     assertThat(story.sealed).isEmpty();
+  }
+
+  @Test
+  @KnownBug("failover")
+  void aKeyThatIsGivenTheRoundsThatItMissedInOrderListensBeforeItVotes() {
+    passSlots(15);
+
+    for (int round = 1; round <= 3; round++) {
+      story.cast.clear();
+      long slot = story.slotWhere(1, 0, story.finalized().slot());
+      story.finalizeBy(story.valid(story.block(story.finalized(), slot)), 1, 2, 3);
+    }
+
+    assertThat(story.cast).isEmpty();
   }
 
   private void justify(Header block) {
