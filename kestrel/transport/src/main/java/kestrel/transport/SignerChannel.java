@@ -63,6 +63,9 @@ public final class SignerChannel implements AutoCloseable {
       peer = AnyEd25519Key.identityOf(tls.getSession().getPeerCertificates());
     } catch (CertificateException e) {
       throw new IOException(e.getMessage(), e);
+    } catch (StackOverflowError _) {
+      // The JDK parses by recursion, before the other end has proved anything.
+      throw new IOException("its certificate is nested too deeply");
     }
     if (!pinned.contains(peer)) {
       throw new IOException("its identity is " + peer + ", which is not in the settings");

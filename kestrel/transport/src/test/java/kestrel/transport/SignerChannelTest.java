@@ -72,6 +72,15 @@ class SignerChannelTest {
   }
 
   @Test
+  void aCertificateThatOverflowsTheStackIsRefusedLikeAnyOther() throws Exception {
+    Future<SignerChannel> accepted = accept();
+    try (Socket socket = new Socket(listener.getInetAddress(), listener.getLocalPort())) {
+      NestedCertificate.showOn(socket);
+      assertThatThrownBy(accepted::get).hasCauseInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
   void aNodeRefusesAnotherSigner() {
     var _ = accept();
     assertThatThrownBy(() -> dial(node, node.key())).hasMessageContaining("not in the settings");
@@ -88,7 +97,8 @@ class SignerChannelTest {
           Socket socket = listener.accept();
           return SignerChannel.accept(signer, socket, List.of(node.key()), params);
         });
-    Thread.startVirtualThread(task);
+    // Small enough to overflow whether or not the JDK's parser has been compiled.
+    Thread.ofPlatform().daemon().stackSize(192 << 10).start(task);
     return task;
   }
 }
