@@ -1,13 +1,19 @@
 package kestrel.node.keys;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -73,7 +79,7 @@ public final class Keystore {
   public void add(List<byte[]> seeds) throws IOException {
     prepareToAdd();
     if (config.keys() == null) {
-      writePlain(Stream.concat(plainSeeds().stream(), seeds.stream()));
+      changePlain(held -> Stream.concat(held, seeds.stream()));
       return;
     }
     for (byte[] seed : seeds) {
@@ -90,7 +96,7 @@ public final class Keystore {
       }
     }
     if (config.seedFile() != null) {
-      writePlain(plainSeeds().stream().filter(seed -> !keys.contains(Signer.keyOf(seed))));
+      changePlain(held -> held.filter(seed -> !keys.contains(Signer.keyOf(seed))));
     }
   }
 
@@ -107,10 +113,24 @@ public final class Keystore {
     return file == null ? List.of() : SecretInput.seeds(SecretInput.read(file, "seed file"), file);
   }
 
-  private void writePlain(Stream<byte[]> seeds) throws IOException {
-    String text =
-        seeds.map(seed -> Hex.encode(seed) + "\n").distinct().collect(Collectors.joining());
-    DurableFiles.writePrivate(requireNonNull(config.seedFile()), text);
+  /** Under a lock, or of two commands at once the later would write the file without a new key. */
+  private void changePlain(UnaryOperator<Stream<byte[]>> change) throws IOException {
+    Path file = requireNonNull(config.seedFile());
+    var ownerOnly =
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+    try (FileChannel lock =
+        FileChannel.open(Path.of(file + ".lock"), Set.of(CREATE, WRITE), ownerOnly)) {
+      if (lock.tryLock() == null) {
+        throw new OperatorError("another command is changing " + file + ". Try again.");
+      }
+      String text =
+          change
+              .apply(plainSeeds().stream())
+              .map(seed -> Hex.encode(seed) + "\n")
+              .distinct()
+              .collect(Collectors.joining());
+      DurableFiles.writePrivate(file, text);
+    }
   }
 
   private List<Key> encryptedKeys() {

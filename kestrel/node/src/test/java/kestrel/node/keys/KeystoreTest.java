@@ -9,6 +9,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
@@ -34,6 +37,24 @@ class KeystoreTest {
     assertThat(keystore(PLAIN).seeds()).containsExactly(FIRST, SECOND);
     keystore(PLAIN).remove(List.of(Signer.keyOf(FIRST)));
     assertThat(keystore(PLAIN).keys()).containsExactly(Signer.keyOf(SECOND));
+  }
+
+  @Test
+  void commandsThatAddSeedsTogetherLoseNoneThatTheyReportAsKept() throws Exception {
+    Keystore keystore = keystore(PLAIN);
+    keystore.prepareToAdd();
+    List<byte[]> kept = new CopyOnWriteArrayList<>();
+    try (ExecutorService commands = Executors.newFixedThreadPool(8)) {
+      for (int i = 0; i < 200; i++) {
+        byte[] seed = Hash.of(new byte[i]).toBytes();
+        var _ =
+            commands.submit(() -> {
+              keystore.add(List.of(seed));
+              return kept.add(seed);
+            });
+      }
+    }
+    assertThat(keystore.seeds()).isNotEmpty().containsExactlyInAnyOrderElementsOf(kept);
   }
 
   @Test
