@@ -11,6 +11,8 @@ It now also excuses one for 100 slots after a wrong clock, and only if the slot 
 
 **Left as it is.** Tests of real nodes still have deadlines in wall time, since what they test is a deadline. `RunnerTest` gives a relay half a second to see a byte. We have seen neither fail for that reason on a machine that ran only the tests.
 
+**A second reader** traced the "starved rotation" of the elections' fuzzer, on seed 2032, to its own world. A candidate had run out of money, so its bond failed, and undid the new key in the same batch. Candidates are now richer, and that seed is a test.
+
 ## In Ordo
 
 The test of millions of items already encodes its answer before it dials, on a network whose slots last an hour, so nothing drops its peer as silent.

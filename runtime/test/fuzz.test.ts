@@ -3,7 +3,8 @@ import { test } from "node:test";
 import { Run } from "./fuzz/run.js";
 
 // On earlier rules, seeds 1 and 4 handed over to a dead set, and 5 and 30 starved candidates.
-for (const seed of [1, 4, 5, 30]) {
+// In 2032 a candidate bonds again and again.
+for (const seed of [1, 4, 5, 30, 2032]) {
   test(`elections keep their promises through random run ${seed}`, () => {
     const run = new Run(seed, "small");
     run.play();

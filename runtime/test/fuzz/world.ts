@@ -67,7 +67,8 @@ export class World {
 
   stand(stake: bigint): void {
     const validator = new Validator(new Operator(`candidate ${this.validators.length}`), 0n);
-    this.network.fund(validator.operator, 2n * stake + STAKE);
+    // It may bond more later, and a bond that failed would undo the calls in its batch.
+    this.network.fund(validator.operator, stake + 1000n * STAKE);
     this.validators.push(validator);
     this.bond(validator, stake);
     this.register(validator);
