@@ -10,3 +10,5 @@ A member's answer ranks one above an offence, so that reports which do succeed c
 **Cost.** A block needs 24,000,000 of fuel to spare for a report, though only what is used counts. Each liable key can still put one large report in a block for free, and loses its seat by it.
 
 **Tests.** In `runtime/test/slashing.test.ts`, "no report runs out of fuel, though there is a branch at every nibble of its paths", and the priorities in "two precommits conflict too".
+
+**A second reader** read the fix, found no fault in it, and staged no new attack on it.

@@ -10,3 +10,5 @@ The advice after a fault, and that of `db verify`, is to move a damaged chain fo
 **Cost.** One more flag, for an operator who does mean it.
 
 **Tests.** `TroubleTest.aJoinDeletesAnArchiveOnlyIfToldTo`, and `MainTest` for the advice.
+
+**A second reader** read the fix, found no fault in it, and staged no new attack on it.

@@ -10,6 +10,8 @@
 
 **The tests.** `BuffersTest`, `TransportTest.strangersThatFillTheirBuffersTakeNothingFromAVettedPeer`, and `bin/attack buffer-squat`.
 
+**A second reader** read the fix, found no fault in it, and staged no new attack on it.
+
 ## In Ordo
 
 Ordo already had separate budgets for strangers and vetted peers, and withstood this: it caught up in 0.9 s.

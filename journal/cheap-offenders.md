@@ -9,3 +9,5 @@
 **Cost.** `Staking.Incidents` grows by 16 bytes, so every genesis must be made again. One great stake that offends together with many small ones now loses at most what those staked.
 
 **Test.** `runtime/test/slashing.test.ts`, "cheap offenders raise a lone offender's penalty by no more than they staked".
+
+**A second reader** found that the bound holds for a lone slip, [but not for two](cheap-heads.md).

@@ -16,6 +16,8 @@
 
 **The tests.** `InflowTest.subnetsTakeTurnsAtHandshakesAndThoseOfClosedConnectionsAreSkipped` and `nothingIsReadDuringAStepOfTheHandshake`; `TransportTest.aCallerCannotChooseACostlyKeyExchange`; and `bin/attack costly-hellos`.
 
+**A second reader** read the fix, found no fault in it, and staged no new attack on it.
+
 ## In Ordo
 
 After 14,608 such hellos an Ordo first greeted a newcomer 5.5 s later, on a busy machine. It charged only for handshakes that ended. It now takes only X25519 from callers, and gives handshakes their turns by subnet. The wait was then 0.1 s.

@@ -10,3 +10,5 @@ A process that has not stopped 60 s after a signal now exits anyway ([memory-spi
 **Cost.** The logs are read once more at each start.
 
 **Tests.** `RocksDatabaseTest.aDamagedTypeDoesNotHangTheStart`, and `LifetimeTest`.
+
+**A second reader** read the fix, found no fault in it, and staged no new attack on it.

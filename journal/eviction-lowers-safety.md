@@ -11,3 +11,5 @@ Any candidate can take a silent member's seat, so the assumption about faulty me
 
 **Tests.** In `runtime/test/elections.test.ts`, "cutting members off never shrinks the set" and the test after it. The fuzzer of elections holds every handover to that.
 The tests that wait for an eviction now have a candidate, and the simulator and the fuzzer no longer wait for one without.
+
+**A second reader** read the fix, found no fault in it, and staged no new attack on it.

@@ -9,3 +9,5 @@
 **The cost.** None beyond those two.
 
 **The tests.** `HttpTurnsTest.nothingIsTakenAfterARefusal` and `aClientThatExpectsLeaveToSendItsBodyGetsIt`.
+
+**A second reader** read the fix, found no fault in it, and staged no new attack on it.

@@ -11,6 +11,8 @@ Every response that needs no worker could overtake as well: that to `OPTIONS`, a
 
 **The tests.** `HttpTurnsTest`, and `bin/attack pipelined-posts`.
 
+**A second reader** read the fix, found no fault in it, and staged no new attack on it.
+
 ## In Ordo
 
 Ordo did not have this bug, since Node binds each response to its request. "pipelined requests are answered in their order" in `ordo/test/rpc.test.ts` now holds it to that.

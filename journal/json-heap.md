@@ -11,6 +11,8 @@ What a closed connection had waiting, or half answered, is let go at once.
 
 **The tests.** `RpcServerTest.aRequestOfTooManyValuesIsRefusedBeforeItIsParsed` and `aHalfAnsweredBatchIsChargedForItsParsedFormAndNotOnlyItsText`.
 
+**A second reader** read the fix, found no fault in it, and staged no new attack on it.
+
 ## In Ordo
 
 Ordo charged a request for its text, but parsed up to 16 MiB in one step and kept the tree while the batch took turns.

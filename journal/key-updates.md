@@ -12,6 +12,8 @@ A record is judged once it has been opened, so each connection can have one reco
 
 **The tests.** `TransportTest.aKeyUpdateIsTakenButARunOfThemEndsTheConnection`, and `bin/attack key-updates`.
 
+**A second reader** packed 3,276 updates into each record, and sent them from 1, 32 and 200 subnets. Every vote was on time, but from 32 on [callers were kept out](packed-key-updates.md) until the attacker left.
+
 ## In Ordo
 
 The same 30 MiB stopped an Ordo's finality for 6.2 s on a busy machine. It now closes a connection after 64 key updates or tickets, and one more a second.

@@ -15,3 +15,5 @@ We did not count the finalized blocks at each start, as first proposed: that gro
 **Cost.** Two more tiny records in each write, and one more reading of the logs at the start. A manifest that is cut exactly between records is noticed only after RocksDB has deleted the tables that it forgot.
 
 **Tests.** `RocksDatabaseTest` cuts a manifest at every record, flips every length, and takes `CURRENT` away. `StoreTest.aFinalizedBlockWhoseBodyIsLostIsAFaultAndNotAnAbsence`.
+
+**A second reader** read the fix for a sound database that it would refuse, and found none. One kind of power cut does [have a database refused](log-gap.md) that could have been recovered.

@@ -13,3 +13,5 @@ The longest wait under any of the three is now 0.2 s, and 30 ms once the attacke
 **The cost.** Each read waits for a turn of its thread's loop.
 
 **The test.** `IntakeTest`.
+
+**A second reader** read the fix, found no fault in it, and staged no new attack on it.

@@ -9,3 +9,5 @@
 **Cost.** After any offence, an election that stalls reads each seat's owner, as one that succeeds always did. An incident lasts an epoch or two longer.
 
 **Tests.** `runtime/test/slashing.test.ts`, "members that offend one by one, and keep their seats by a stall, are one incident", and the test after it.
+
+**A second reader** read the fix, found no fault in it, and staged no new attack on it.

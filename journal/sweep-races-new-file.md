@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `DiskRowsTest.aFileThatTheDatabaseDoesNotNameYetIsNotMoved`.
+
+**A second reader** read the fix, found no fault in it, and staged no new attack on it.

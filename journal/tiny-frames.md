@@ -21,6 +21,8 @@ A member that calls from an attacker's subnet waits with that subnet until its H
 
 **The tests.** `InflowTest`, on a clock that only the test moves; `PricesTest.theTransportIsToldOfACallerThatProvesAMembersKeyAndOfNoOther`; and `bin/attack tiny-frames`.
 
+**A second reader** read the fix, found no fault in it, and staged no new attack on it.
+
 ## In Ordo
 
 Ordo already read frames in its strangers' share, and withstood this: finality stood still for 0.8 s, with slots of 1 s.

@@ -9,3 +9,5 @@
 **The cost.** A client must connect again after a request that was too large. JSON-RPC errors have status 200, and close nothing.
 
 **The test.** `HttpTurnsTest.nothingIsTakenAfterARefusal`.
+
+**A second reader** read the fix, found no fault in it, and staged no new attack on it.

@@ -255,6 +255,27 @@ test("cheap offenders raise a lone offender's penalty by no more than they stake
   assert.equal(STAKE - network.stake(victim), STAKE / 100n + 4n * little);
 });
 
+test(
+  "cheap offenders add no more than they staked, though another member has slipped too",
+  { todo: "known bug cheap-heads" },
+  () => {
+    const lossOfTheSecond = (heads: number) => {
+      const network = new Network(10);
+      const [first, second, ...others] = network.members;
+      network.block();
+      network.block([doubleSeal(first.voter)]);
+      for (const { id, voter } of others.slice(0, heads)) {
+        const staker = network.read("staking.stakers", id).toJSON();
+        network.write("staking.stakers", { ...staker, stake: STAKE / 1000n }, id);
+        network.block([doubleSeal(voter)]);
+      }
+      network.block([doubleSeal(second.voter)]);
+      return STAKE - network.stake(second);
+    };
+    assert.ok(lossOfTheSecond(2) - lossOfTheSecond(0) <= (2n * STAKE) / 1000n);
+  },
+);
+
 test("members that offend one by one, and keep their seats by a stall, are one incident", () => {
   const network = new Network(10);
   const offenders = network.members.slice(0, 4);

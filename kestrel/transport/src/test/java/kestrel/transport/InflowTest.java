@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.wire.Origin;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,7 @@ class InflowTest {
     final EmbeddedChannel channel = EmbeddedChannel.builder().ticker(clock).build();
     final Inflow inflow;
     int recordsRead;
+    int recordMillis = RECORD_MILLIS;
 
     Caller(int subnet, int machine) {
       Origin origin = new Origin(subnet + "." + machine, "" + subnet, false);
@@ -48,7 +50,7 @@ class InflowTest {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf record) {
       recordsRead++;
-      clock.advanceMillis(RECORD_MILLIS);
+      clock.advanceMillis(recordMillis);
     }
   }
 
@@ -72,6 +74,21 @@ class InflowTest {
     passUntil(10_000 + 20 * RECORD_MILLIS);
     assertThat(quiet.recordsRead).isOne();
     assertThat(quiet.channel.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  @KnownBug("packed-key-updates")
+  void aQuietStrangerGoesFirstThoughManySubnetsEachSendACostlyRecordNowAndThen() {
+    for (int subnet = 0; subnet < 32; subnet++) {
+      Caller attacker = new Caller(subnet, 1);
+      attacker.recordMillis = 130;
+      attacker.send(500);
+    }
+    passUntil(30_000);
+
+    Caller quiet = new Caller(100, 1).send(1);
+    passUntil(32_000);
+    assertThat(quiet.recordsRead).isOne();
   }
 
   @Test

@@ -3,6 +3,7 @@ package kestrel.store.disk;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static kestrel.store.disk.RocksDatabase.Table.RECORDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.LocalFault;
 import kestrel.store.TestChain;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,6 +89,25 @@ class RocksDatabaseTest {
     assertThatThrownBy(this::open).hasMessageContaining("CURRENT is missing");
     Files.move(aside, current);
     assertIsWhole();
+  }
+
+  @Test
+  @KnownBug("log-gap")
+  void aPowerCutThatKeepsANewLogButNotTheEndOfTheOldOneCostsOnlyUnsyncedWrites(@TempDir Path disk)
+      throws IOException {
+    Path cut = disk.resolve("cut");
+    try (RocksDatabase database = open()) {
+      database.writeDurably(batch -> batch.putNumber('s', 1));
+      copyTo(cut);
+      // This fills the table's buffer, so the next write begins a new log.
+      byte[] large = new byte[TestChain.SMALL.bufferBytes()];
+      database.write(batch -> batch.put(RECORDS, DatabaseKeys.of('l'), large));
+      database.write(batch -> batch.putNumber('s', 2));
+    }
+    Files.copy(file(".log"), cut.resolve(file(".log").getFileName()));
+
+    assertThatCode(() -> new RocksDatabase(cut, TestChain.SMALL).close())
+        .doesNotThrowAnyException();
   }
 
   private RocksDatabase open() {
