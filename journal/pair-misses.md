@@ -16,3 +16,6 @@ In the second the builder had run out of time, and the partner said `time`. G3.3
 **Cost.** A true alarm of this kind comes T/4 later. A clock that is under 2T further off than the 500 ms allowed raises none.
 
 **Tests.** In `PairSignerTest`: `aConcessionThatFollowsTheProgressWhichEndsItsDraftStillCounts` and `aPartnerMayWaitForTWithAShortDraftAndThenLoseTheSlotToItsWork`.
+
+**A third false alarm is open.** Under one-way cuts, one node had a better block than its partner's draft, and rightly said `better` for half a turn. The partner got that block late, both finalized another, and the alarm was raised for 16 slots.
+The signer cannot tell that from a node that lies, unless the wisher concedes. It was seen once, on real processes, and has no test of its own.

@@ -1,0 +1,9 @@
+# `unseen-rollback`: rollbacks that a node alone cannot notice (open)
+
+**How it shows.** A validator's log and mirror are both restored, its operator runs `history trust`, and no peer holds its later signatures. It signs again. A resumed snapshot of a running process does the same, and `history skip` gives up a finalized block that every node has lost.
+
+**Cause.** Such a node has the same disks, memory and messages as one that never signed, so no rule of its own can treat the two differently.
+
+**What was done.** A restored machine that starts as usual no longer votes twice ([restored-machine](restored-machine.md)). The rest needs a record that is kept off the machine, such as a mirror on another volume.
+
+**Test.** `checks/bugs/cases/unseen-rollback.ts` is expected to fail, for both clients.
