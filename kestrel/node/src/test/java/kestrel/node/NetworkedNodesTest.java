@@ -15,6 +15,7 @@ import kestrel.chain.Blockchain;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
+import kestrel.crypto.KnownBug;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
 import kestrel.execution.Scribe;
@@ -113,6 +114,19 @@ class NetworkedNodesTest {
     network.runUntil(() -> full.durable().number() == 2);
     full.wires().cut();
     network.runSlots(8);
+    String refused = Hex.encode(Scribe.REFUSED.encode());
+    assertThat(full.rpc().errorOf("author_submitExtrinsic", refused)).isEqualTo(4005);
+  }
+
+  /** The node cannot tell this one from a payment that the blocks it lacks have made valid. */
+  @Test
+  @KnownBug("status-goes-back")
+  void aNodeThatIsOnlyAFewSlotsBehindSaysSoToo() {
+    network.start(0, 1, 2, 3);
+    TestNode full = network.start();
+    network.runUntil(() -> full.durable().number() == 2);
+    full.wires().cut();
+    network.runSlots(5);
     String refused = Hex.encode(Scribe.REFUSED.encode());
     assertThat(full.rpc().errorOf("author_submitExtrinsic", refused)).isEqualTo(4005);
   }

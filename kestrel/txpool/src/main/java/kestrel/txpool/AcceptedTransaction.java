@@ -42,6 +42,9 @@ final class AcceptedTransaction {
   /** Unsigned. */
   long lastBlock = Validity.Valid.NO_EXPIRY;
 
+  /** As it was in the pool, so that rivals are held to it while it is outside. */
+  Bid bid = Bid.NONE;
+
   /** If so, it only holds its room, or replacements would be a way to write without end (R4). */
   boolean isReplaced;
 
@@ -132,6 +135,6 @@ final class AcceptedTransaction {
   }
 
   SavedTransaction saved() {
-    return new SavedTransaction(transaction, claim, lastBlock);
+    return new SavedTransaction(transaction, claim, lastBlock, bid);
   }
 }

@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import kestrel.crypto.Hash;
 import kestrel.execution.Validity;
@@ -31,8 +30,11 @@ final class AcceptedTransactions {
   private final Map<Hash, AcceptedTransaction> byHash = new LinkedHashMap<>();
   private final Map<Claim, List<AcceptedTransaction>> byClaim = new HashMap<>();
 
-  /** Those with no claim, about which the program has not been asked since they began to wait. */
-  private final SequencedSet<AcceptedTransaction> unexamined = new LinkedHashSet<>();
+  /** Those with no claim, about which the program has not been asked at this head. */
+  private final Set<AcceptedTransaction> unexamined = new LinkedHashSet<>();
+
+  /** Those with no claim that it has refused at this head. The next block may fund them. */
+  private final Set<AcceptedTransaction> refusedUnclaimed = new LinkedHashSet<>();
 
   /** Those that were kept or let go since the journal last asked. */
   private final Set<Hash> unsaved = new LinkedHashSet<>();
@@ -73,8 +75,8 @@ final class AcceptedTransactions {
         .orElse(null);
   }
 
-  @Nullable AcceptedTransaction firstUnexamined() {
-    return unexamined.isEmpty() ? null : unexamined.getFirst();
+  List<AcceptedTransaction> unexamined() {
+    return List.copyOf(unexamined);
   }
 
   /** Whether sending it again is no error, whatever the pool and the program say of it now (R2). */
@@ -140,6 +142,7 @@ final class AcceptedTransactions {
     AcceptedTransaction entry = add(saved.transaction(), room.forRestored(saved.transaction()));
     entry.mayBeFinal = true;
     entry.lastBlock = saved.lastBlock();
+    entry.bid = saved.bid();
     if (saved.claim() instanceof Claim claim) {
       setClaim(entry, claim);
     } else {
@@ -154,12 +157,18 @@ final class AcceptedTransactions {
       identified(entry, valid);
     } else if (isWaiting(entry)) {
       entry.meet(Obstacle.REFUSED);
+      if (entry.claim == null) {
+        refusedUnclaimed.add(entry);
+      }
     }
   }
 
   /** The program has called it valid, at a block from which the pool has seen all that followed. */
   void identified(AcceptedTransaction entry, Validity.Valid valid) {
     if (isKept(entry)) {
+      if (entry.claim == null) {
+        entry.bid = new Bid(valid.priority(), List.of());
+      }
       setClaim(entry, new Claim(valid.sender(), valid.nonce()));
       entry.lastBlock = valid.lastBlock();
       entry.mayBeFinal = false;
@@ -174,6 +183,7 @@ final class AcceptedTransactions {
     if (get(pooled.transaction.hash()) instanceof AcceptedTransaction entry && isWaiting(entry)) {
       setClaim(entry, new Claim(pooled.sender, pooled.nonce));
       entry.lastBlock = pooled.lastBlock;
+      entry.bid = pooled.bid;
       entry.mayBeFinal = false;
       entry.meet(pooled.ready ? Obstacle.NONE : Obstacle.GAP);
       entry.tell(pooled.ready ? new TransactionStatus.Ready() : new TransactionStatus.Future());
@@ -190,6 +200,8 @@ final class AcceptedTransactions {
   }
 
   void enact(Block block) {
+    unexamined.addAll(refusedUnclaimed);
+    refusedUnclaimed.clear();
     for (Transaction transaction : block.body().transactions()) {
       if (get(transaction.hash()) instanceof AcceptedTransaction entry) {
         included(entry, block.header());
@@ -282,6 +294,7 @@ final class AcceptedTransactions {
 
   private void clearClaim(AcceptedTransaction entry) {
     unexamined.remove(entry);
+    refusedUnclaimed.remove(entry);
     if (byClaim.get(entry.claim) instanceof List<AcceptedTransaction> rivals) {
       rivals.remove(entry);
       if (rivals.isEmpty()) {

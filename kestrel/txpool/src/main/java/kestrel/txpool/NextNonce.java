@@ -1,5 +1,6 @@
 package kestrel.txpool;
 
+import java.util.List;
 import kestrel.crypto.Key;
 import kestrel.txpool.AcceptedTransaction.Obstacle;
 import kestrel.txpool.SavedTransaction.Claim;
@@ -34,14 +35,12 @@ final class NextNonce {
 
   /** Any of them may be the account's. One caller does the work, and the others wait for it. */
   private synchronized void examineUnclaimed() {
-    while (firstUnexamined() instanceof AcceptedTransaction entry) {
-      pool.examine(entry);
-    }
+    unexamined().forEach(pool::examine);
   }
 
-  private @Nullable AcceptedTransaction firstUnexamined() {
+  private List<AcceptedTransaction> unexamined() {
     synchronized (pool) {
-      return accepted.firstUnexamined();
+      return accepted.unexamined();
     }
   }
 

@@ -2,8 +2,6 @@ package kestrel.txpool;
 
 import java.math.BigInteger;
 import java.util.List;
-import java.util.stream.Stream;
-import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.RankedTransaction;
@@ -34,8 +32,7 @@ final class PooledTransaction {
   /** As it was when the transaction last became ready, or stopped being so. */
   RankedTransaction rank;
 
-  /** The others that have held this sender and nonce, each replaced by the next. */
-  private List<Hash> replaced = List.of();
+  Bid bid;
 
   PooledTransaction(
       Transaction transaction, Validity.Valid valid, long weight, long arrival, long now) {
@@ -44,6 +41,7 @@ final class PooledTransaction {
     this.sender = valid.sender();
     this.nonce = valid.nonce();
     this.priority = valid.priority();
+    this.bid = new Bid(priority, List.of());
     this.lastBlock = valid.lastBlock();
     this.weight = weight;
     this.arrival = arrival;
@@ -53,23 +51,6 @@ final class PooledTransaction {
 
   static BigInteger unsigned(long priority) {
     return new BigInteger(Long.toUnsignedString(priority));
-  }
-
-  /**
-   * Each replacement must add twice as much as the last, so one fee buys only a few dozen (X11).
-   */
-  BigInteger priorityToReplace() {
-    return unsigned(priority).add(BigInteger.ONE.shiftLeft(replaced.size()));
-  }
-
-  /** Anyone can send a replaced transaction again, and it may rank higher by then (X7). */
-  boolean mayReplace(PooledTransaction rival) {
-    return unsigned(priority).compareTo(rival.priorityToReplace()) >= 0
-        && !rival.replaced.contains(transaction.hash());
-  }
-
-  void replace(PooledTransaction rival) {
-    replaced = Stream.concat(rival.replaced.stream(), Stream.of(rival.transaction.hash())).toList();
   }
 
   /** Puts it first in line for the next check. */

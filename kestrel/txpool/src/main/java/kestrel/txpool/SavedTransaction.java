@@ -14,28 +14,36 @@ import org.jspecify.annotations.Nullable;
  * @param claim null if the program has never called the transaction valid on this node
  * @param lastBlock unsigned
  */
-public record SavedTransaction(Transaction transaction, @Nullable Claim claim, long lastBlock) {
+public record SavedTransaction(
+    Transaction transaction, @Nullable Claim claim, long lastBlock, Bid bid) {
   /** What a transaction would use up. */
   public record Claim(Key sender, long nonce) {}
 
   /** For one that another client had accepted. */
   public static SavedTransaction unclaimed(Transaction transaction) {
-    return new SavedTransaction(transaction, null, Validity.Valid.NO_EXPIRY);
+    return new SavedTransaction(transaction, null, Validity.Valid.NO_EXPIRY, Bid.NONE);
   }
 
   public static SavedTransaction read(ScaleReader in) {
-    return new SavedTransaction(Transaction.read(in), readClaim(in), in.u64());
+    return new SavedTransaction(Transaction.read(in), readClaim(in), in.u64(), readBid(in));
   }
 
   /** As earlier versions wrote it. */
   public static SavedTransaction readWithoutExpiry(ScaleReader in) {
-    return new SavedTransaction(Transaction.read(in), readClaim(in), Validity.Valid.NO_EXPIRY);
+    return new SavedTransaction(
+        Transaction.read(in), readClaim(in), Validity.Valid.NO_EXPIRY, Bid.NONE);
   }
 
   public void writeTo(ScaleWriter out) {
     out.put(transaction)
         .option(claim, (to, each) -> to.key(each.sender).u64(each.nonce))
-        .u64(lastBlock);
+        .u64(lastBlock)
+        .u64(bid.priority())
+        .list(bid.replaced(), ScaleWriter::hash);
+  }
+
+  private static Bid readBid(ScaleReader in) {
+    return new Bid(in.u64(), in.list(ScaleReader::hash));
   }
 
   private static @Nullable Claim readClaim(ScaleReader in) {

@@ -68,14 +68,14 @@ final class SenderQueues {
     SenderQueue known = queues.get(entry.sender);
     SenderQueue queue = known != null ? known : new SenderQueue(accountNonce, entry.arrival);
     PooledTransaction rival = queue.entries.get(entry.nonce);
-    if (rival != null && !entry.mayReplace(rival)) {
-      return new SubmitResult.Outbid(rival.priorityToReplace());
+    if (rival != null && !rival.bid.yieldsTo(entry)) {
+      return new SubmitResult.Outbid(rival.bid.priorityToReplace());
     }
     order.remove(queue);
     String noRoom = makeRoom(queue, entry, rival);
     if (noRoom == null) {
       if (rival != null) {
-        entry.replace(rival);
+        entry.bid = entry.bid.afterReplacing(rival.transaction.hash(), rival.bid);
         unlink(queue, rival);
         tell.accept(rival.transaction, new TransactionStatus.Usurped(entry.transaction.hash()));
       }

@@ -20,6 +20,8 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.store.api.StateGone;
+import kestrel.txpool.AcceptedTransaction.Obstacle;
+import kestrel.txpool.SavedTransaction.Claim;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -440,14 +442,43 @@ public final class TransactionPool {
         PooledTransaction entry =
             new PooledTransaction(
                 transaction, valid, limits.weightOf(transaction), arrivals++, now);
-        entry.isLocal = local || accepted.get(transaction.hash()) != null;
-        SubmitResult result = queues.add(entry, valid.accountNonce());
+        entry.isLocal = local;
+        if (accepted.get(transaction.hash()) instanceof AcceptedTransaction kept) {
+          entry.isLocal = true;
+          entry.bid = new Bid(entry.priority, kept.bid.replaced());
+        }
+        SubmitResult result = addAgainstKept(entry, valid.accountNonce());
         if (result instanceof SubmitResult.Added) {
           doubts.pooled(transaction);
         }
         yield result;
       }
     };
+  }
+
+  /**
+   * A kept rival that a flood, a reorg or a restart has taken out of the pool holds its nonce as a
+   * pooled one does (X11). Otherwise the one that entered last would win, since it may rank higher.
+   */
+  private SubmitResult addAgainstKept(PooledTransaction entry, long accountNonce) {
+    AcceptedTransaction rival = accepted.claimant(new Claim(entry.sender, entry.nonce), head);
+    if (rival == null
+        || rival.transaction.equals(entry.transaction)
+        || queues.get(rival.transaction.hash()) != null) {
+      return queues.add(entry, accountNonce);
+    }
+    if (!rival.bid.yieldsTo(entry)) {
+      // The nonce of one that is refused is given out again (R1.1).
+      return rival.obstacle == Obstacle.REFUSED && !rival.bid.hasReplaced(entry)
+          ? queues.add(entry, accountNonce)
+          : new SubmitResult.Outbid(rival.bid.priorityToReplace());
+    }
+    entry.bid = entry.bid.afterReplacing(rival.transaction.hash(), rival.bid);
+    SubmitResult result = queues.add(entry, accountNonce);
+    if (result instanceof SubmitResult.Added) {
+      accepted.replaced(rival.transaction, new TransactionStatus.Usurped(entry.transaction.hash()));
+    }
+    return result;
   }
 
   /** Lets go of what has waited too long, and returns the doubtful transactions to try again. */

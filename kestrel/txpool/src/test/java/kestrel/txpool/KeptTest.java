@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import kestrel.crypto.KnownBug;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
@@ -16,6 +17,7 @@ class KeptTest extends PoolFixture {
   private static final int PLACES = 32;
 
   private final Transaction first = sentBy(1, 0, 0);
+  private final Transaction replacement = sentBy(1, 0, 1);
   private final Transaction second = sentBy(1, 1, 0);
 
   KeptTest() {
@@ -51,11 +53,64 @@ class KeptTest extends PoolFixture {
 
   @Test
   void theNextNonceCountsAKeptTransactionWhoseRivalHasExpired() {
-    pool.restore(new SavedTransaction(first, claimOf(0), Validity.Valid.NO_EXPIRY));
-    pool.restore(new SavedTransaction(sentBy(1, 0, 5), claimOf(0), 1));
+    pool.restore(new SavedTransaction(first, claimOf(0), Validity.Valid.NO_EXPIRY, Bid.NONE));
+    pool.restore(new SavedTransaction(sentBy(1, 0, 5), claimOf(0), 1, Bid.NONE));
     fillThePool();
     finalizeEmptyBlocks(1);
     assertThat(nextNonce()).isOne();
+  }
+
+  @Test
+  void theNextNonceCountsARefusedImportAsSoonAsABlockFundsIt() {
+    pool.restore(SavedTransaction.unclaimed(first));
+    chain.broke.add(1);
+    assertThat(nextNonce()).isZero();
+    chain.broke.clear();
+    pool.enact(chain.child(pool.head()));
+    assertThat(nextNonce()).isOne();
+  }
+
+  @Test
+  void whatWasReplacedCannotComeBackWhileAFloodKeepsItsReplacementOut() {
+    watch(first);
+    List<TransactionStatus> fates = watch(replacement);
+    fillThePool();
+    assertThat(candidates()).doesNotContain(replacement);
+    chain.date = 50;
+    assertThat(pool.offer(first)).isInstanceOf(SubmitResult.Outbid.class);
+    extend();
+    chain.date = 99;
+    assertThat(pool.offer(first)).isInstanceOf(SubmitResult.Outbid.class);
+    assertThat(candidates()).contains(replacement);
+    assertThat(fates).containsExactly(new TransactionStatus.Ready());
+  }
+
+  @Test
+  void aKeptTransactionThatThePoolLacksIsReplacedForGood() {
+    List<TransactionStatus> fates = watch(first);
+    fillThePool();
+    chain.date = 50;
+    watch(replacement);
+    chain.date = 99;
+    extend();
+    assertThat(candidates()).contains(replacement);
+    assertThat(fates).endsWith(new TransactionStatus.Usurped(replacement.hash()));
+  }
+
+  @Test
+  void aKeptTransactionThatThePoolLacksStillOutbidsAWorseRival() {
+    watch(replacement);
+    pool.retract(extend(replacement), chain.genesis);
+    assertThat(pool.accept(first, "client", null)).isInstanceOf(SubmitResult.Outbid.class);
+  }
+
+  @Test
+  void aNonceThatARefusedTransactionLeftFreeCanBeUsedAtAnyPriority() {
+    watch(replacement);
+    chain.broke.add(1);
+    finalizeEmptyBlocks(4);
+    chain.broke.clear();
+    assertThat(pool.accept(first, "client", null)).isEqualTo(new SubmitResult.Added());
   }
 
   @Test
@@ -93,7 +148,7 @@ class KeptTest extends PoolFixture {
   void whatMayHaveBeenFinalizedBeforeARestartIsNeverCalledInvalid() {
     // The pool has not seen which transaction used the nonce.
     pool.finalized(extend(sentBy(1, 0, 0, 4)).header());
-    pool.restore(new SavedTransaction(first, claimOf(0), Validity.Valid.NO_EXPIRY));
+    pool.restore(new SavedTransaction(first, claimOf(0), Validity.Valid.NO_EXPIRY, Bid.NONE));
     List<TransactionStatus> fates = watch(first);
     finalizeEmptyBlocks(1);
     assertThat(fates).isEmpty();
@@ -106,6 +161,17 @@ class KeptTest extends PoolFixture {
     extend(first);
     assertThat(fates)
         .containsExactly(new TransactionStatus.Future(), new TransactionStatus.Ready());
+  }
+
+  @Test
+  @KnownBug("outage-drops-accepted-payments")
+  void whatWaitsForAnotherNodesTransactionIsKeptHoweverShortRoomIs() {
+    List<TransactionStatus> fates = watch(second);
+    for (int sender = 2; sender < 2 + PLACES; sender++) {
+      pool.accept(sentBy(sender, 0, 0), "stranger " + sender, null);
+    }
+    finalizeEmptyBlocks(1_000);
+    assertThat(fates).doesNotContain(new TransactionStatus.Dropped());
   }
 
   @Test

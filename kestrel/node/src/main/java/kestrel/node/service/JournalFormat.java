@@ -35,6 +35,9 @@ final class JournalFormat {
   private static final int LET_GO = 1;
   private static final byte NEWLINE = '\n';
 
+  /** So that one damaged record does not bring back a payment that its sender has cancelled. */
+  private static final int LET_GO_COPIES = 2;
+
   private JournalFormat() {}
 
   /** A replacement goes first, so that a torn write cannot lose both it and what it replaced. */
@@ -45,7 +48,9 @@ final class JournalFormat {
       saved.writeTo(record);
       writeLine(record.toBytes(), out);
     }
-    letGo.forEach(hash -> writeLine(new ScaleWriter().u8(LET_GO).hash(hash).toBytes(), out));
+    for (int copy = 0; copy < LET_GO_COPIES; copy++) {
+      letGo.forEach(hash -> writeLine(new ScaleWriter().u8(LET_GO).hash(hash).toBytes(), out));
+    }
     return out.toByteArray();
   }
 

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.crypto.KnownBug;
 import kestrel.crypto.Signature;
 import kestrel.execution.Validity;
 import kestrel.node.loop.NodeThread;
@@ -46,6 +47,10 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   private final MemoryDisk disk = new MemoryDisk();
   private final Set<Transaction> pooled = new HashSet<>();
   private long lastBlock = Validity.Valid.NO_EXPIRY;
+
+  /** Added to each priority, as the shipped program does once the price has changed. */
+  private long date;
+
   private SteppedThreads threads;
   private TransactionPool pool;
   private TransactionJournal journal;
@@ -126,6 +131,27 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   }
 
   @Test
+  void afterARestartNoPeerCanBringBackWhatWasReplaced() {
+    save(small(1, 1));
+    save(small(1, 2));
+    restartAfterAPowerCut();
+    date = 50;
+    assertThat(pool.offer(small(1, 1))).isInstanceOf(SubmitResult.Outbid.class);
+    assertThat(pooled).containsExactly(small(1, 2));
+  }
+
+  @Test
+  void noFlippedBitBringsBackWhatWasReplaced() throws IOException {
+    save(small(1, 1));
+    save(small(1, 2));
+    byte[] intact = requireNonNull(disk.read("journal"));
+    for (int bit = 0; bit < Byte.SIZE * intact.length; bit++) {
+      assertThat(JournalFormat.decode(flipped(intact, bit)).kept())
+          .noneMatch(saved -> saved.transaction().equals(small(1, 1)));
+    }
+  }
+
+  @Test
   void aRestartDoesNotBringBackWhatHasExpired() {
     lastBlock = 1;
     save(small(1, 1));
@@ -153,12 +179,30 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     List<SavedTransaction> saved = pool.toSave();
     byte[] intact = requireNonNull(disk.read("journal"));
     for (int bit = 0; bit < Byte.SIZE * intact.length; bit++) {
-      byte[] damaged = intact.clone();
-      damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
-      JournalFormat.Contents read = JournalFormat.decode(damaged);
+      JournalFormat.Contents read = JournalFormat.decode(flipped(intact, bit));
       assertThat(read.kept()).isSubsetOf(saved).hasSizeGreaterThanOrEqualTo(3);
       assertThat(read.kept().equals(saved) || read.damage() != JournalFormat.Damage.NONE).isTrue();
     }
+  }
+
+  @Test
+  @KnownBug("journal-damage")
+  void aFlippedBitCostsNoTransaction() throws IOException {
+    save(small(1, 1));
+    byte[] intact = requireNonNull(disk.read("journal"));
+    disk.write("journal", flipped(intact, Byte.SIZE * (intact.length / 2)));
+    assertThat(new JournalFile(disk).transactions()).containsExactly(small(1, 1));
+  }
+
+  @Test
+  @KnownBug("journal-damage")
+  void aCutBetweenTwoRecordsIsNoticed() throws IOException {
+    save(small(1, 1));
+    int length = requireNonNull(disk.read("journal")).length;
+    save(small(2, 1));
+    disk.write("journal", Arrays.copyOf(requireNonNull(disk.read("journal")), length));
+    start();
+    assertThat(disk.names()).contains("journal.damaged");
   }
 
   @Test
@@ -187,7 +231,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   public Validity validate(Header at, Transaction transaction) {
     byte[] bytes = transaction.encode();
     return transaction.isSmall()
-        ? new Validity.Valid(senderOf(large(bytes[1])), 0, 0, bytes[2], lastBlock)
+        ? new Validity.Valid(senderOf(large(bytes[1])), 0, 0, date + bytes[2], lastBlock)
         : new Validity.Valid(senderOf(transaction), 0, 0, 1, lastBlock);
   }
 
@@ -207,7 +251,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
 
   @Override
   public void refused(SubmitResult result) {
-    throw new AssertionError(result);
+    assertThat(date).as("only a replay is refused, and not %s", result).isPositive();
   }
 
   @Override
@@ -243,6 +287,12 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
             .seal(Signature.fromBytes(new byte[Signature.BYTES]));
     pool.enact(new Block(header, body));
     return header;
+  }
+
+  private static byte[] flipped(byte[] intact, int bit) {
+    byte[] damaged = intact.clone();
+    damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+    return damaged;
   }
 
   private static Transaction small(int sender, int priority) {
