@@ -183,8 +183,13 @@ public final class Watcher {
   public JsonNode askStatus(RpcClient rpc) {
     long sent = System.currentTimeMillis();
     ObjectNode answer = (ObjectNode) rpc.call("tessera_status").join();
-    // The checker must see how far a node has got even while it is not caught up.
+    // The checker must see how far a node has got even while it is not caught up. It then cannot
+    // tell what the node showed (spec R1), so that is judged here.
     for (String block : List.of("head", "finalized")) {
+      if (answer.hasNonNull(block) != answer.path("caughtUp").asBoolean()) {
+        record.problem(
+            "%s must show %s just when it is caught up: %s".formatted(node, block, answer));
+      }
       if (!answer.hasNonNull(block)) {
         answer.set(block, answer.path("progress").get(block));
       }
