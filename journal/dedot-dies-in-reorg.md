@@ -10,3 +10,5 @@
 A wallet can still get the error if the node takes 16 more unfinalized blocks before it asks, as after a long cut. So can one whose block is deleted in the moment between the pool's reading it and its events.
 
 **Test.** `NetworkedNodesTest.aWalletCanStillAskAboutTheBlockThatHeldItsTransactionOnceFinalityHasDeletedIt`.
+
+**A second reader** read the fix, and found nothing more.

@@ -10,6 +10,8 @@
 
 **Test.** `KeptTest.whatHasExpiredHoldsNoNonce`.
 
+**A second reader** read the fix, and found no way round it.
+
 ## In Ordo
 
 Ordo's pool drops a transaction as soon as it has expired at the head, so it did not have this bug. "one that has expired at the head, or cannot pay, leaves its nonce to another" in `ordo/test/accepted.test.ts` now holds it to that.

@@ -9,3 +9,5 @@
 **Cost.** One validation. If the program refuses it there too, as when the same block funded it, the watch still ends `dropped`, which is true but says less.
 
 **Test.** `WatchTest.aWatchBegunInALostBlockSaysInvalidOnceTheTransactionHasExpired`.
+
+**A second reader** read the fix, and found nothing more.

@@ -11,3 +11,5 @@ A count of voters is dropped after five slots. While the clock is wrong, a stall
 **Cost.** `kestrel_condition` can be 1 for several conditions at once.
 
 **Tests.** `HealthTest`: `aWrongClockHidesNothingThatMakesANodeUnready`, `aNodeWhoseSeatedKeyWasExportedSaysThatItIsNotVoting`, and the count of voters in the stall of its first test. The first line of `kestrel status` has no test of its own.
+
+**A second reader** ran both cases that first showed it, on real processes. They failed before the fix, and hold with it.

@@ -11,6 +11,9 @@ Damage is logged with the folder and what to do, and the file is copied to `jour
 
 **Test.** `TransactionJournalTest.aFlippedBitCostsAtMostItsOwnRecordAndNeverGoesUnnoticed` flips every bit of a file in turn. See also `aDamagedFileIsCopiedBeforeItIsWrittenAnew`.
 
+**A second reader** damaged the record of a letting go, which [brought a cancelled payment back](restart-revives-let-go.md), and is mended.
+What is still open has two expected failures, `TransactionJournalTest.aFlippedBitCostsNoTransaction` and `aCutBetweenTwoRecordsIsNoticed`. No fix was tried for them. Writing each record twice, and saving the file's length, would narrow both.
+
 ## In Ordo
 
 Ordo kept them in LevelDB, which drops the rest of a 32 KiB block of its log after a bad record. With one bit flipped in each file of the folder, Ordo would not start, and its advice was to delete them all.

@@ -14,3 +14,4 @@ Now every submission gets 4001 until the node is caught up. The pool follows the
 
 That costs wallets a slot or two after a restart, and a node that restarts in a stall accepts nothing until the stall ends. It still offers what it had kept.
 The tests are `NetworkedNodesTest.aRestartedNodeNeitherAcceptsNorRefusesUntilItIsCaughtUp` and `aPoolThatIsBehindFinalityCatchesUpBeforeItJudgesAClientsTransaction`.
+A second reader read this half, and found no way round it.

@@ -13,6 +13,9 @@ The nonce of one that the program refuses now is still given out, since a paymen
 
 **Test.** The four `KeptTest.theNextNonceCounts…`.
 
+**A second reader** found a fifth way, now mended: an imported payment that could not pay was not asked about again between the block that funded it and the pool's next check.
+So the first answer at each head now waits for one validation of each refused import, for at most 64 blocks. The test is `KeptTest.theNextNonceCountsARefusedImportAsSoonAsABlockFundsIt`.
+
 ## In Ordo
 
 Ordo asked only its pool, which lacks kept transactions after a restart, a reorg, a flood or an import. It now steps over those too, as R1.1 says, and first learns the senders of imported ones, which it keeps whatever room there is.

@@ -11,6 +11,8 @@ A payment is still let go after 8,192 blocks, or after 256 in a flood. Only refu
 
 **Test.** `KeptTest.whatWaitsForAnotherNodesTransactionIsKeptWhileThereIsRoom` and `whatCannotPayIsKeptWhileThereIsRoom`.
 
+**A second reader** showed what is still open, with strangers who hold a quarter of the room. The expected failure is `KeptTest.whatWaitsForAnotherNodesTransactionIsKeptHoweverShortRoomIs`. No fix was tried: keeping them longer would let strangers hold that room for free.
+
 ## In Ordo
 
 Ordo let one go after 256 blocks behind a gap, or 64 of refusals, however much room it had. It now does so only when room is short (R5). That costs a look at each such transaction at each head, for up to 8,192 blocks.

@@ -11,6 +11,8 @@ Kestrel makes one exception, for a restored transaction whose nonce is used. It 
 
 **Test.** The two `KeptTest.sendingAgainIsNoError…`, and `whatMayHaveBeenFinalizedBeforeARestartIsNeverCalledInvalid`.
 
+**A second reader** read the fix, and noted that a kept transaction still gets 4001 while its node is catching up, as R3 says.
+
 ## In Ordo
 
 Sending an accepted payment again got 1014 while it was pooled, and 1010 once a block held it, although it was then finalized. Ordo gave every submission to its pool, which knows neither what is kept nor what is in a block.

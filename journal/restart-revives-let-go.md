@@ -11,6 +11,13 @@
 
 **Test.** `TransactionJournalTest.aRestartDoesNotBringBackWhatWasReplaced` and `aRestartDoesNotBringBackWhatHasExpired`.
 
+**A second reader** broke it in three ways, all now mended. Only the pool knew what a transaction had replaced, so after a restart or a flood a peer could send the cancelled payment again, at its higher priority of that day, and oust the cancellation.
+A kept payment that the pool lacked was not replaced at all, and later ousted its replacement in the same way. And one flipped bit in the record of a letting go brought the payment back.
+
+A kept transaction now has a `Bid`: its priority and what it replaced. That is saved, and rivals are held to it whether or not the pool has it. Each letting go is written twice.
+That costs about 12 bytes more in each record, 43 for each transaction that it replaced, and 54 for each that is let go.
+The tests are `TransactionJournalTest.afterARestartNoPeerCanBringBackWhatWasReplaced` and `noFlippedBitBringsBackWhatWasReplaced`, and `KeptTest.whatWasReplacedCannotComeBack…` and the two `aKeptTransactionThatThePoolLacks…`.
+
 ## In Ordo
 
 Ordo did save what it let go. But it noticed a replacement only in its pool, so a kept payment that the pool lacked, as after a restart, outlived its replacement and could be finalized instead.

@@ -11,6 +11,9 @@ A node that lags by fewer slots, or is on a fork, can still answer 1010 for what
 
 **Test.** `DurabilityTest.aNodeWhoseChainFolderWasLostAnswersNothingUntilItHasCaughtUp` and `NetworkedNodesTest.aNodeThatHasFallenBehindSaysSoInPlaceOfARefusal`.
 
+**A second reader** showed what is still open, with a node that was cut off for five slots. The expected failure is `NetworkedNodesTest.aNodeThatIsOnlyAFewSlotsBehindSaysSoToo`. No fix was tried, since R3 would have to change.
+The lab recorded `progress` in place of a null, and so could not have seen `finalized` shown too early. That now voids a run.
+
 ## In Ordo
 
 Ordo had both faults. Its status now gives `head` and `finalized` only once it is caught up, and `progress` always. With a head that is 8 slots old it answers 4005 in place of 1010.

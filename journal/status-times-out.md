@@ -9,3 +9,5 @@
 **Cost.** None. A thread that is really stuck for ten seconds still gives that error.
 
 **Test.** `SystemThreadsTest.aQuestionIsStillAnsweredWhenAPauseHasOutlastedTheFirstTimer`.
+
+**A second reader** read the fix, and found nothing more.

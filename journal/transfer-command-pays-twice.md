@@ -13,3 +13,5 @@ Reading found a twin: a call that failed was reported as done if its event was o
 **Cost.** Two commands of one account cannot run at once without the flag. Someone who interrupts a command, ignores its advice, and runs it again after the first is final, still pays twice: nothing tells that from a second payment.
 
 **Test.** `SubmissionTest`.
+
+**A second reader** read the command for a lost answer, a restart and a second run through another node, and found no new way to pay twice.
