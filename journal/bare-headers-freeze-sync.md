@@ -9,3 +9,5 @@
 **Cost.** The attack still costs up to 5 slots. A node that is over 4,096 blocks behind, and finalizes less often than that, fetches some headers again.
 
 **Test.** `CatchingUpTest.aMembersBareHeadersPastTheHorizonDoNotFreezeTheSync`.
+
+**A second reader** read the fix, and found no way to freeze the sync again. Nothing more was run.

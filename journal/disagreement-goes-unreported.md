@@ -14,6 +14,9 @@ The headers above such a one never connect, so once any has failed the node also
 
 **Tests.** `CatchingUpTest.aBodyOverTheLimitsIsExecutedOnlyIfAQuorumHasFinalizedIt` and `aFinalizedHeaderThatDoesNotPassIsADivergenceHoweverDeepItLies`; `TrustTest.aDivergenceOnAHeaderIsReportedAndOutlastsARestart`.
 
+**A second reader** looked for a way in which f members or a stranger could make a node diverge, and by reading found none: a header's hash covers its seal, a body has one root, and both rules need a quorum's mark.
+The block that does not decode is now an expected failure for both clients, `checks/bugs/cases/disagreement-goes-unreported.ts`.
+
 ## In Ordo
 
 Ordo had both faults. It now takes a backed body that breaks the limits, and rejects it. Once some header has failed B3 while a valid justification's target is not live, it follows the headers down from that target, keeping none, and diverges if the one on a live parent does not pass.

@@ -10,3 +10,5 @@ Otherwise the join goes on at the latest block, and keeps the trie nodes that it
 **Cost.** One more check of a justification.
 
 **Test.** `StateSyncTest.aBlockThatAnEarlierAttemptSavedIsGivenUpUnlessTheCheckpointProvesIt`.
+
+**A second reader** read the fix for a saved block that is below, among or above the proven ones, and found no way past it. Nothing was run.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `StateSyncTest.aCheckpointIsTakenFromAPeerThatKeepsNoJustificationOfIt` and `aJoinThatProvesNothingFailsIfPeersAreInLaterSets`.
+
+**A second reader** read the fix against a lying peer, and found only that a majority of strangers can make a join that proves nothing fail. Nothing was run.

@@ -11,3 +11,7 @@ We did not make such a node absent after a wait. A liar could then send Rejoined
 **Cost.** The key comes back 16 slots late. Only the sound node has then saved the rounds, as when its partner is down.
 
 **Tests.** In `PairSignerTest`: `aNodeThatFollowsTheChainUnheardKeepsNoLogUntrustedForLong`, `failingOverALostLogIsTrustedOnTheWordOfEitherNode` and `noWaitLetsOneNodeSetFloorsThatItsPartnerDoesNotBearOut`.
+
+**A second reader** broke the first form of this fix. A node that was still finalizing old blocks, as a lying partner could feed them to it, bore out floors in rounds that the key had already voted in.
+Now only rises past the slot in which the run began count, by the signer's wall clock (`PairSignerTest.aNodeThatFollowsBlocksFromBeforeTheRunBearsNoFloorOut`).
+A clock that is fast delays the key by as much, and one that is slow weakens the rule by as much. The simulator's excuse for G8.6 counted rises from before the run too, and no longer does.

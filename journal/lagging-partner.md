@@ -12,6 +12,9 @@ An old F alone would let a liar do so in any stall. "Not yet caught up" would mi
 **Cost.** After such a restart the pair waits about 3 s, once. A node that restarts in a long stall can be made absent by a partner that names a block and does not show it; that partner had signed alone during the restart too.
 
 **Tests.** The first three of `PartnerTest`, and `PairSignerTest.aNodeThatIsFarBehindStaysAbsentHoweverLongItIsConnected`.
+
+**Still open.** A second reader confirmed the last cost, which lasts for as long as the stall does: `PartnerTest.aNodeThatRestartsInALongStallIsStillWaitedFor` is expected to fail.
+
 ## In Ordo
 
 An Ordo that is far behind now says `work` for a block that it lacks (G3), and so goes absent. `ordo/test/pairing.test.ts` shows that, and that one which was present when the stall began still says `block`.

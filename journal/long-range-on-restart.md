@@ -15,6 +15,9 @@ The lab's default lock is now a full network's, and runs that need a short one g
 
 **Tests.** `ExpiryTest`, `TrustTest`, and `CatchingUpTest.anExpiredNodeFinalizesOnlyWhatLeadsToItsCheckpoint`, in which the forger's chain is the longer and comes first. The simulator has no lock.
 
+**A second reader** tried an expired node behind a signer, which answers its partner nothing (`ExpiryTest`), and by reading found no way to finalize a block off the checkpoint's chain.
+Also by reading: a clock that crosses the lock three times during the way down can make a true checkpoint look wrong until a restart, and old keys can still raise D4's alarm on a node that has not expired.
+
 ## In Ordo
 
 Ordo never looked at the lock. `consensus/expiry.ts` now judges F before each rule (F12). Given a checkpoint, it follows the headers down from that block by their hashes, and admits no other header while F has expired. It drops other justifications too, or a forged one would keep it from asking for the true one.

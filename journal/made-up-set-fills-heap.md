@@ -15,6 +15,8 @@ A dropped block frees its author's allowance, so its body is deleted too. The fi
 
 **Tests.** `LongStallTest.rejectedBlocksThatAreDroppedLeaveTheDiskToo`, `LongStallTest.aMembersBareHeadersStayWithinTheBudgetAndDisplaceNobodyElses` and `aLongChainOfBareHeadersLosesItsTopAndKeepsWhatIsExecutedNext`.
 
+**A second reader** tried whole blocks above one whose body never comes. They are dropped and deleted (`LongStallTest`). The budget counts only headers, so it bounds their bodies only by their number.
+
 ## In Ordo
 
 Ordo kept two such headers for each slot and rank, however long the stall. Its live headers with no body, or at or above a rejected block, now have a budget of 16 MiB (`consensus/surplus.ts`). Past it, those of unproven authors go first, and then those of the authors that hold most, from memory and from disk.

@@ -14,6 +14,9 @@ That second signer does not give the key up for good. It cannot tell a twin's vo
 **Cost.** After a new connection, a node wishes nothing until it has sent a heartbeat and listened for a third of a slot. Its partner's wishes go on meanwhile.
 
 **Tests.** In `TwinsTest`, the three whose names begin with `aPair`. `PairSignerTest.aTwinsVotesAreReportedAlsoWhileTheLogIsUntrusted`.
+
+**A second reader** read the fix, and ran nothing against it. By reading, a signer that wakes still signs the wishes that wait in its sockets, from the three slots after it froze. A standby that was trusted within that time was not tried.
+
 ## In Ordo
 
 Behind a signer, Ordo already answered a twin and gave way to one (G8.1). Its keys now also listen again on each new connection, and in the cases of S6.2. `ordo/test/pairing.test.ts` cuts the connection.

@@ -10,6 +10,8 @@
 
 **Test.** `LongStallTest.anAuthorFillsNoBlockThatIsMoreThan1024AboveF`.
 
+**Still open.** A second reader had one member seal a valid block on a losing fork for each of its slots in a stall. All are kept: `LongStallTest.aMembersValidBlocksOnLosingForksStayWithinTheBudget` is expected to fail.
+
 ## In Ordo
 
 Ordo's authors follow the same rule of B7. The test is "an author more than 1,024 blocks above F takes no transactions" in `ordo/test/trust.test.ts`. Empty blocks, and faulty authors' blocks, still add to the disk.

@@ -1,5 +1,6 @@
 import type { Case } from "../harness/case.js";
 import { badGhost } from "./bad-ghost-outlasts-the-patch.js";
+import { unreportedDisagreement } from "./disagreement-goes-unreported.js";
 import { oneCopy } from "./one-copy.js";
 import { prunedPeers } from "./pruned-peers.js";
 import { subsquidDates } from "./subsquid-dates-1970.js";
@@ -14,6 +15,7 @@ export const CASES: Case[] = [
   prunedPeers,
   tableSquat,
   unseenRollback,
+  unreportedDisagreement,
   oneCopy,
   subsquidDates,
 ];

@@ -2,6 +2,7 @@ package lab.sim;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,10 +14,12 @@ import kestrel.engine.consensus.Consensus;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
+import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.pair.SignerMessage.Answer;
+import kestrel.protocol.pair.SignerMessage.Keys;
 import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Progress;
 import kestrel.protocol.pair.SignerMessage.Rejoined;
@@ -70,6 +73,9 @@ final class PairPromises {
   private final long[] finalizedSlots = new long[2];
 
   private final int[] risesUnheard = new int[2];
+
+  /** The signer's run, before which no rise counts. */
+  private Challenge run = Challenge.NONE;
 
   /** As they were before the signer's step. */
   private final Map<Key, SigningLog> logs = new HashMap<>();
@@ -166,6 +172,13 @@ final class PairPromises {
     }
   }
 
+  private void beginRun(Challenge next) {
+    run = next;
+    Arrays.fill(followedTo, Position.ZERO);
+    Arrays.fill(finalizedSlots, 0);
+    Arrays.fill(risesUnheard, 0);
+  }
+
   private static Position later(Position one, Position other) {
     return one.isAfter(other) ? one : other;
   }
@@ -249,6 +262,7 @@ final class PairPromises {
     }
     for (Delivery delivery : deliveries) {
       switch (delivery.message()) {
+        case Keys keys when !keys.run().equals(run) -> beginRun(keys.run());
         case Voted(Vote vote) when letOut.add(vote) ->
             voted(
                 vote,

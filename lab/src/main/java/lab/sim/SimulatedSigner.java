@@ -138,8 +138,9 @@ final class SimulatedSigner {
       Signer opened = Signer.open(world.genesis.hash(), seeds, log, mirror, autoResume);
       boolean failsOver = shape == PairPlan.Shape.FAILOVER;
       SplittableRandom random = new SplittableRandom(world.dice.hash().w0());
-      Life born =
-          new Life(opened, new PairSigner(world.params, opened, nodes.size(), failsOver, random));
+      PairSigner rules =
+          new PairSigner(world.params, opened, nodes.size(), failsOver, random, world.agenda::now);
+      Life born = new Life(opened, rules);
       life = born;
       isPaused = false;
       promises.started(opened.logs());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.protocol.block.Header;
@@ -54,6 +55,36 @@ class LongStallTest {
         .flatExtracting(Effect.Forget::blocks)
         .isNotEmpty()
         .containsExactlyInAnyOrderElementsOf(stored.stream().map(Header::id).toList());
+  }
+
+  @Test
+  @KnownBug("stall-fills-disk")
+  void aMembersValidBlocksOnLosingForksStayWithinTheBudget() {
+    Story story = new Story(new EngineLimits(BUDGET_BYTES, 4, 4), 4);
+    story.atSlot(2000);
+    story.chainOn(story.genesis, 3);
+    story.echoFromNowOn(100);
+
+    for (long slot = story.slotWhere(0, 0, 3); slot < 2000; slot = story.slotWhere(0, 0, slot)) {
+      story.valid(story.block(story.genesis, slot));
+    }
+
+    assertThat(story.node.liveAndDeadHeaders().stream().mapToLong(Header::size).sum())
+        .isLessThan(4 * BUDGET_BYTES);
+  }
+
+  @Test
+  void wholeBlocksAboveOneWhoseBodyNeverComesStayWithinTheBudget() {
+    Story story = new Story(new EngineLimits(BUDGET_BYTES, 4, 4), 4);
+    story.atSlot(2000);
+    story.echoFromNowOn(100);
+    Header first = story.headerOnly(story.block(story.genesis, 1));
+    for (Header tip = first; tip.number() < 100; ) {
+      tip = story.whole(story.block(tip, tip.slot() + 1));
+    }
+
+    assertThat(story.node.liveAndDeadHeaders()).hasSizeLessThan(50).contains(first);
+    assertThat(story.effects(Effect.Forget.class)).isNotEmpty();
   }
 
   @Test

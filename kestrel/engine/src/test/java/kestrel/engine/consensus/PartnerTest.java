@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.crypto.Hash;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.pair.Reply;
@@ -59,6 +60,17 @@ class PartnerTest {
 
     story.finalizeBy(story.nextBlock(), 1, 2, 3);
     assertThat(answerTo(story.node.position(), UNKNOWN)).isEqualTo(Reply.Wait.BLOCK);
+  }
+
+  @Test
+  @KnownBug("lagging-partner")
+  void aNodeThatRestartsInALongStallIsStillWaitedFor() {
+    story.atSlot(17);
+    story.restartBehindSigner(0);
+    story.beat(1, 2, 3);
+
+    assertThat(answerTo(story.node.position(), new BlockId(UNKNOWN.hash(), 1)))
+        .isEqualTo(Reply.Wait.BLOCK);
   }
 
   @Test

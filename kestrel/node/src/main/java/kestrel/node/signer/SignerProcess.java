@@ -79,7 +79,9 @@ public final class SignerProcess {
     this.signer = ValidatorKeys.openSigner(config);
     signer.warnings().forEach(log::warn);
     boolean failsOver = config.serving().failOver();
-    this.rules = new PairSigner(params, signer, nodes.size(), failsOver, new SecureRandom());
+    this.rules =
+        new PairSigner(
+            params, signer, nodes.size(), failsOver, new SecureRandom(), System::currentTimeMillis);
     this.launch = new Launch(config.genesis());
     this.status = rules.status();
   }

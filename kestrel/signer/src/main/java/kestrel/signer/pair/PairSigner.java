@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
@@ -27,18 +28,22 @@ import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.signing.SigningResult;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
+import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 
 /**
  * Signs what the {@link Scheduler} approves, as far as the {@link Signer} allows, and brings an
- * untrusted log back (G8). It touches no clock or socket, and one thread owns it.
+ * untrusted log back (G8). It touches no timer or socket, and one thread owns it.
  *
  * <p>A driver calls {@link #begin}, gives what has arrived, and calls {@link #finish}, at least
  * four times in each T. Messages leave only from there, after the log has been synced.
  */
 public final class PairSigner {
+  /** No chain has so many sets, and the ids of two chains all but never come so close (F1). */
+  private static final long MAX_SETS = 1L << 32;
+
   private final Signer signer;
   private final RandomGenerator random;
   private final Attendance attendance;
@@ -52,14 +57,19 @@ public final class PairSigner {
   private long lackedVotes;
 
   public PairSigner(
-      ChainParams params, Signer signer, int nodes, boolean failsOver, RandomGenerator random) {
+      ChainParams params,
+      Signer signer,
+      int nodes,
+      boolean failsOver,
+      RandomGenerator random,
+      LongSupplier wallMillis) {
     this.signer = signer;
     this.random = random;
     this.attendance = new Attendance(params, nodes);
     this.scheduler =
         new Scheduler(
             params, attendance, failsOver, wish -> wish.isKeyless() || !ordersFor(wish).isEmpty());
-    this.rejoining = new Rejoining(params, failsOver);
+    this.rejoining = new Rejoining(params, failsOver, wallMillis);
     this.run = Challenge.draw(random);
   }
 
@@ -205,6 +215,7 @@ public final class PairSigner {
   /** A vote that the log lacks shows that the log is old, or that the key is in use elsewhere. */
   private void compareWithLog(Vote vote) {
     if (signer.logOf(vote.voter()) instanceof SigningLog log
+        && isOfThisChain(vote.ballot())
         && log.misses(vote.ballot())
         && vote.isValidlySigned()) {
       SigningRequest order = new SigningRequest.Distrust(log.key(), vote.ballot());
@@ -212,10 +223,16 @@ public final class PairSigner {
         distrusted.add(order);
         lackedVotes++;
         run = Challenge.draw(random);
-        attendance.seats().forEach(rejoining::forget);
+        rejoining.beginRun(attendance.seats());
         haveKeysChanged = true;
       }
     }
+  }
+
+  /** Only its set's id ties a vote to a chain, and the key may have voted on others. */
+  private boolean isOfThisChain(Ballot ballot) {
+    long sets = ballot.position().setId() - Position.first(signer.genesisHash()).setId();
+    return sets >= 0 && sets < MAX_SETS;
   }
 
   private boolean isStrangers(Beat beat) {

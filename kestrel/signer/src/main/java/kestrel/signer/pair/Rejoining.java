@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.pair.SignerMessage.Progress;
@@ -28,6 +29,7 @@ final class Rejoining {
 
   private final long unheardMillis;
   private final boolean failsOver;
+  private final LongSupplier wallSlot;
 
   /** Where each node has sent Rejoined for a key, in this run and on this connection. */
   private final List<Map<Key, Rejoins>> rejoined = List.of(new TreeMap<>(), new TreeMap<>());
@@ -35,9 +37,19 @@ final class Rejoining {
   /** Where each node has been since it had followed the chain for that long. */
   private final Map<Seat, Rejoins> followed = new HashMap<>();
 
-  Rejoining(ChainParams params, boolean failsOver) {
+  /** A node that finalizes older blocks than this may be in rounds that the key has voted in. */
+  private long runSlot;
+
+  Rejoining(ChainParams params, boolean failsOver, LongSupplier wallMillis) {
     this.unheardMillis = UNHEARD_SLOTS * params.slotMillis();
     this.failsOver = failsOver;
+    this.wallSlot = () -> params.slotAt(wallMillis.getAsLong());
+    this.runSlot = wallSlot.getAsLong();
+  }
+
+  void beginRun(List<Seat> seats) {
+    runSlot = wallSlot.getAsLong();
+    seats.forEach(this::forget);
   }
 
   void rejoined(Seat seat, Key key) {
@@ -47,6 +59,9 @@ final class Rejoining {
   }
 
   void progressed(Seat seat) {
+    if (seat.finalizedSlot() <= runSlot) {
+      seat.followedMillis = 0;
+    }
     if (seat.followedMillis >= unheardMillis && seat.progress instanceof Progress told) {
       followed.merge(seat, Rejoins.at(told.position()), Rejoins::then);
     }

@@ -92,7 +92,7 @@ final class Seat {
   /** When its F last rose. */
   long finalizedMillis;
 
-  /** For how long its F has been rising, in this run and on this connection. */
+  /** For how long its F has been rising, past the slot of this run's start, on this connection. */
   long followedMillis;
 
   /** For how long it has been absent, on this connection. */

@@ -808,6 +808,31 @@ class PairSignerTest {
   }
 
   @Test
+  void aNodeThatFollowsBlocksFromBeforeTheRunBearsNoFloorOut() throws SignerException {
+    timerMillis = PARAMS.slotStartMillis(1000);
+    disk = new MemoryDisk();
+    signer = restart();
+    for (int slot = 11; slot < 60; slot++) {
+      progress[A] = at(slot, slot);
+      progress[B] = at(slot, slot);
+      pass(6000, A, B);
+      say(A, new Rejoined(last(A, Keys.class).run(), KEY));
+    }
+
+    assertThat(signer.status().untrustedKeys()).isOne();
+  }
+
+  @Test
+  void aVoteThatTheKeyCastOnAnotherChainIsIgnored() throws SignerException {
+    Ballot ballot = new Ballot(new Position(1L << 47, 1), VoteKind.PREVOTE, prevote(5, 1).base());
+    say(A, new Voted(new Vote(ballot, KEY, SigningKey.fromSeed(SEED).sign(ballot.encode()))));
+
+    agree(prevote(5, 2));
+
+    assertThat(votes()).containsExactly(prevote(5, 2).base());
+  }
+
+  @Test
   void failingOverALostLogIsTrustedOnTheWordOfEitherNode() throws SignerException {
     failsOver = true;
     disk = new MemoryDisk();
@@ -998,7 +1023,7 @@ class PairSignerTest {
     disk.cutPower(0);
     mirror.cutPower(0);
     Signer guard = Signer.open(GENESIS, seeds, disk, mirror, true);
-    signer = new PairSigner(PARAMS, guard, 2, failsOver, random);
+    signer = new PairSigner(PARAMS, guard, 2, failsOver, random, () -> timerMillis);
     connect(A);
     connect(B);
     return signer;
