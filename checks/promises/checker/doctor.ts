@@ -91,6 +91,15 @@ function chainLies(runs: Runs): Lie[] {
       tell: saying(() => old),
     },
     {
+      promise: 16,
+      name: "lower progress, on a whole disk",
+      fits: answerTo("tessera_status", isIntact),
+      tell: saying((status) => {
+        const progress = { ...status.progress, finalized: { hash: old } };
+        return { ...status, caughtUp: false, head: null, finalized: null, progress };
+      }),
+    },
+    {
       promise: 17,
       name: "catching up, for a finalized block that a joined node holds",
       fits: answerTo("state_getStorage", (line) => isLongAfterJoin(line) && isIntact(line)),
@@ -226,6 +235,15 @@ function otherLies(runs: Runs): Lie[] {
       name: "invalid, for one that was finalized",
       fits: isReceipt,
       tell: saying(() => "invalid"),
+    },
+    {
+      promise: 39,
+      name: "a refusal of a payment that is within its era",
+      fits: ({ type, error, lastBlock }) => type === "submit" && !error && lastBlock,
+      tell: (line) => {
+        const terms = { hash: flipped(line.hash), nonce: 1e6, birth: 0, lastBlock: 1e6 };
+        return [line, { ...line, ...terms, error: { code: Code.Behind } }];
+      },
     },
     {
       promise: 42,

@@ -124,7 +124,8 @@ export class Finality {
     const isEarly = line.method === "tessera_status" && !line.result.caughtUp;
     const kind = isEarly && hasLost ? "status-shows-lower-block" : "finalized-height-fell";
     // Such a status names no finalized block, and its progress is that of the old disk (spec R1).
-    const isOnlyProgress = isEarly && hasLost && !line.result.finalized;
+    const hasLostChain = run.lost.some((part) => /chain|data|switched/.test(part));
+    const isOnlyProgress = isEarly && hasLostChain && !line.result.finalized && !line.result.head;
     const isKept = isOnlyProgress || block.number >= least;
     this.verdicts.hold(hasLost ? [16, 18] : 16, isKept, kind, line, detail);
 

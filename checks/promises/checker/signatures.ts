@@ -51,13 +51,17 @@ export class Signatures {
     const hasLost = (part: RegExp, since?: Heard) =>
       runs.hasLost(node?.name, part, since?.time ?? 0, signed.time);
     // A key that was restored with its mirror passes where it may have forgotten a vote (spec S8.1).
-    const rival = earlier.find((it) => !(isPass(signed) && hasLost(/old-mirror/, it)));
+    const mayBeForgotten = (it: Heard) => isPass(signed) && hasLost(/old-mirror/, it);
+    const second = earlier.find((it) => !mayBeForgotten(it));
+    const rival = second ?? earlier.find(isPass);
+    if (!rival && earlier.length > 0) verdicts.note("passes beside a forgotten vote");
     earlier.push(signed);
 
     const promises = [signed.slot ? 9 : 10];
     if (node?.isPaired) promises.push(45);
     if (hasLost(/switched/, rival)) promises.push(14);
-    const kind = hasLost(/old-mirror/, rival) ? "signed-twice-with-an-old-mirror" : "signed-twice";
+    const deed = second ? "signed-twice" : "passed-twice";
+    const kind = hasLost(/old-mirror/, rival) ? `${deed}-with-an-old-mirror` : deed;
     const detail = () => `${key} ${placeOf(signed)}: ${choiceOf(rival!)} and ${choiceOf(signed)}`;
     verdicts.hold(promises, !rival, kind, { node: node?.name, time: signed.time }, detail);
     return true;

@@ -121,14 +121,22 @@ export class Transactions {
     this.hold(28, REFUSALS.includes(error.code) || isHalted, "wrong-error", submission);
     if (!JUDGEMENTS.includes(error.code)) return;
 
-    // A node that lacks the block in which a payment was born refuses it, and a head may lag.
-    if (error.code === Code.Invalid && lastBlock) {
-      verdicts.note(`payments with an era that were refused as ${error.data}`);
+    if (lastBlock) {
+      verdicts.note(`payments with an era that were refused with ${error.code}, ${error.data}`);
     }
     const hasRival = this.rivals
       .get(placeOf(submission))!
       .some((it) => it !== submission && it.sent < time && !(it.error?.code > Code.NoAnswer));
-    this.hold(39, isForged || !!lastBlock || hasRival, "refused-a-valid-one", submission);
+    const isTrue = isForged || hasRival || this.mayBeOutOfEra(submission);
+    this.hold(39, isTrue, "refused-a-valid-one", submission);
+  }
+
+  /** A head may lag as far as the node's finalized block, and so lack the block of its birth. */
+  private mayBeOutOfEra({ node, sent, time, birth, lastBlock }: Line): boolean {
+    const { blocks, finality } = this.evidence;
+    if (!lastBlock) return false;
+    const hasEnded = blocks.byNumber[lastBlock]?.some(({ seen }) => seen < time + UNTOLD_MILLIS);
+    return !!hasEnded || !(finality.heightOf(node, sent) >= birth);
   }
 
   private checkAccepted(submission: Line): void {

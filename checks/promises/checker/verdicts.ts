@@ -11,6 +11,7 @@ export const WHOLE_RECORD = 0;
 const KNOWN_BUGS: Record<string, string> = {
   "lost-with-its-journal": "one-copy",
   "forgot-with-its-mirror": "unseen-rollback",
+  "passed-twice-with-an-old-mirror": "unseen-rollback",
 };
 const EXAMPLES = 3;
 const MAX_EXAMPLE_LENGTH = 700;

@@ -76,7 +76,7 @@ export async function submit(
 
   const isWatched = luck.chance(0.7);
   const method = isWatched ? "author_submitAndWatchExtrinsic" : "author_submitExtrinsic";
-  const facts = { hash, sender: user.id, nonce, isForged, lastBlock, isWatched };
+  const facts = { hash, sender: user.id, nonce, isForged, birth: era?.birth, lastBlock, isWatched };
   await send(node, method, [encoded], (asked, { result: feed, error }, connection) => {
     record("submit", { ...asked, ...facts, connection: connection.number, error });
     attempt.state = error ? "refused" : "accepted";
