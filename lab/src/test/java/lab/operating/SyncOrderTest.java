@@ -50,8 +50,6 @@ class SyncOrderTest {
 
   private static final int ENOUGH_OF_EACH = 4;
   private static final byte[] SEED = Accounts.validators(1, 1).secret(0);
-  private static final List<VoteKind> MIRROR_STAGES =
-      List.of(VoteKind.PROPOSAL, VoteKind.PREVOTE, VoteKind.PRECOMMIT);
 
   private final Map<Ballot, Instant> votes = new ConcurrentHashMap<>();
   private final Map<Header, Instant> blocks = new ConcurrentHashMap<>();
@@ -75,7 +73,7 @@ class SyncOrderTest {
       assertThat(disk.isDurable(log, vote.encode(), heard))
           .as("S3: %s is logged before it is sent", vote)
           .isTrue();
-      assertThat(disk.isDurable(mirror, mirrored(vote), heard))
+      assertThat(disk.isDurable(mirror, vote.encode(), heard))
           .as("S10: %s is mirrored before it is sent", vote)
           .isTrue();
       // A precommit rests on the prevote of its round, and that on the round itself.
@@ -93,8 +91,9 @@ class SyncOrderTest {
                   .isTrue());
     });
     blocks.forEach((block, heard) -> {
-      assertThat(disk.isDurable(log, new ScaleWriter().u64(block.slot()).toBytes(), heard))
-          .as("S4: the slot of %s is logged before it is sent", block)
+      byte[] slot = new ScaleWriter().u64(block.slot()).toBytes();
+      assertThat(disk.isDurable(log, slot, heard) && disk.isDurable(mirror, slot, heard))
+          .as("S4: the slot of %s is logged and mirrored before it is sent", block)
           .isTrue();
       Instant told = finality.get(block.id());
       if (told != null) {
@@ -110,10 +109,6 @@ class SyncOrderTest {
             .isTrue();
       }
     });
-  }
-
-  private static byte[] mirrored(Ballot vote) {
-    return new ScaleWriter().put(vote.position()).u8(MIRROR_STAGES.indexOf(vote.kind())).toBytes();
   }
 
   /** The store's record of a finalized block: a big-endian number, and a hash with its length. */
