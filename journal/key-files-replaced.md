@@ -13,7 +13,7 @@ A folder of keys that cannot be examined is now an error, and no longer taken fo
 **Tests.** `AccountFileTest` and `IdentityTest`. No test in the project sees the sync of the identity's folder.
 
 **A second reader** found a twin. Of eight `keys import` commands, run four at a time on one seed file, all reported success, and three of the keys were not in the file. It had also become readable by others.
-Each had read the file and written it anew. That is now done under a lock, in a file beside it, and a command that finds the lock taken is refused. See `KeystoreTest.commandsThatAddSeedsTogetherLoseNoneThatTheyReportAsKept`.
+Each had read the file and written it anew. That is now done under a lock, in a file beside it, and a command that finds the lock taken is refused. See `KeystoreTest.aSeedFileIsNotChangedWhileAnotherCommandIsChangingIt`.
 
 ## In Ordo
 

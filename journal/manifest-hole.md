@@ -16,4 +16,4 @@ We did not count the finalized blocks at each start, as first proposed: that gro
 
 **Tests.** `RocksDatabaseTest` cuts a manifest at every record, flips every length, and takes `CURRENT` away. `StoreTest.aFinalizedBlockWhoseBodyIsLostIsAFaultAndNotAnAbsence`.
 
-**A second reader** read the fix for a sound database that it would refuse, and found none. One kind of power cut does [have a database refused](log-gap.md) that could have been recovered.
+**A second reader** read the fix for a sound database that it would refuse, and found none. One kind of power cut does [have a database refused](log-gap.md) that could have been recovered. On real nodes, `bin/promises power-cuts --minutes 2 --seed 5511` held.

@@ -1,17 +1,18 @@
 package kestrel.node.keys;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
@@ -40,21 +41,15 @@ class KeystoreTest {
   }
 
   @Test
-  void commandsThatAddSeedsTogetherLoseNoneThatTheyReportAsKept() throws Exception {
+  void aSeedFileIsNotChangedWhileAnotherCommandIsChangingIt() throws IOException {
     Keystore keystore = keystore(PLAIN);
-    keystore.prepareToAdd();
-    List<byte[]> kept = new CopyOnWriteArrayList<>();
-    try (ExecutorService commands = Executors.newFixedThreadPool(8)) {
-      for (int i = 0; i < 200; i++) {
-        byte[] seed = Hash.of(new byte[i]).toBytes();
-        var _ =
-            commands.submit(() -> {
-              keystore.add(List.of(seed));
-              return kept.add(seed);
-            });
-      }
+    keystore.add(List.of(FIRST));
+    try (FileChannel other = FileChannel.open(folder.resolve("seeds.lock"), CREATE, WRITE);
+        var _ = other.lock()) {
+      assertThatException().isThrownBy(() -> keystore.add(List.of(SECOND)));
+      assertThatException().isThrownBy(() -> keystore.remove(List.of(Signer.keyOf(FIRST))));
     }
-    assertThat(keystore.seeds()).isNotEmpty().containsExactlyInAnyOrderElementsOf(kept);
+    assertThat(keystore.seeds()).containsExactly(FIRST);
   }
 
   @Test
