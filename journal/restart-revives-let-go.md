@@ -24,3 +24,6 @@ Ordo did save what it let go. But it noticed a replacement only in its pool, so 
 A client's transaction is now held to X11 against kept rivals too, and their end is saved before it is answered. The test is "a kept one that the pool lacks is replaced only by a better, and then for good" in `ordo/test/accepted.test.ts`.
 
 A second reader's [power cuts](journal-damage.md#in-ordo) in Ordo's journal brought back no record whose replacement had been confirmed.
+
+**Still open in Ordo.** Only its pool remembers which transactions one has replaced. So after a restart, or once the replacement has been pushed out of the pool, a peer can send the replaced one again, and it takes the place back if it ranks higher by then (X11).
+The cure is to save those hashes with the kept record, which was found too late to try. The expected failure is "one that was replaced before a restart does not come back when it ranks higher" in `ordo/test/accepted.test.ts`.

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import type { Validation } from "../src/chain/chain.js";
 import { Random } from "./random.js";
 import { Testnet, until, type TestNode } from "./testnet.js";
 import { newPool, run, transaction } from "./toy-pool.js";
@@ -230,6 +231,21 @@ test("a kept one that the pool lacks is replaced only by a better, and then for 
   await move({}, [], []);
   assert.deepEqual([ready(), validated.includes("a 0 5")], [["a 0 6"], false]);
 });
+
+test(
+  "one that was replaced before a restart does not come back when it ranks higher",
+  { todo: "known bug restart-revives-let-go" },
+  async () => {
+    const records = new Map<string, unknown>();
+    const earlier = newPool(100, records);
+    for (const text of ["a 0 5", "a 0 6"]) earlier.accept(text);
+    const { pool, move, ready } = newPool(100, records);
+    await move({}, [], []);
+    const replaced = transaction("a 0 5");
+    pool.submit(replaced, false, { ...(pool.validate(replaced) as Validation), priority: 9n });
+    assert.deepEqual(ready(), ["a 0 6"]);
+  },
+);
 
 test("sending again is no error, wherever the transaction stands", async () => {
   const { accept, watch, move, finalize } = newPool();
