@@ -7,6 +7,11 @@ Now a key seals nothing while its log's floor or last vote is past its node's po
 The test is `ComingBackTest.aKeyThatIsAheadOfItsNodeSealsNothing`.
 A second reader looked for a key that stays ahead for ever while a quorum needs it, and found none with at most f members faulty, by reading and in simulated restarts with old and lost chains.
 
+**One form is open.** The check of the promises saw Kestrels seal below what they had finalized, while others sent heartbeats. Headers are enough to follow the rounds, so a node that is still executing old blocks can be back in its key's round, and no longer ahead.
+Those blocks are orphans, and no slot is sealed twice. `ComingBackTest.aKeyThatIsBackInItsRoundSealsNothingBelowWhatItHadFinalized` is expected to fail.
+It showed in 4 of 21 returns on a crowded machine: with an empty chain, an old data folder, an old machine, and after a change of client. The hole is in S4, so Ordo is likely to have it too.
+We have not tried a cure. One is that a node which is not caught up seals nothing while the last round's estimate has no verdict, or while over f members' heartbeats are past its position. It must not keep every node from making the fresh block that a restart needs.
+
 ## Accepting, in Kestrel
 
 A node with an old chain accepted a payment whose nonce it had finalized, and said `inBlock`. R3 let a node accept before it was caught up, if its head was recent, and its own block on genesis passed for that.

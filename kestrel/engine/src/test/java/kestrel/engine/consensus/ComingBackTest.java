@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
@@ -87,6 +88,29 @@ class ComingBackTest {
     story.at(story.now + 2 * Story.T);
 
     assertThat(story.sealed).isEmpty();
+  }
+
+  @Test
+  @KnownBug("lost-chain-signs-and-accepts")
+  void aKeyThatIsBackInItsRoundSealsNothingBelowWhatItHadFinalized() {
+    Story story = new Story(4, 0);
+    List<Header> chain = new ArrayList<>();
+    for (int round = 1; round <= 3; round++) {
+      chain.add(story.nextBlock());
+      story.finalizeBy(chain.getLast(), 1, 2, 3);
+    }
+    story.restartFromGenesis(null);
+    story.sealed.clear();
+    // Headers are enough to follow the rounds, and come long before their bodies.
+    chain.forEach(story.node::header);
+    story.send(story.votes(PREVOTE, 3, chain.getLast(), 1, 2, 3));
+    story.send(story.votes(PRECOMMIT, 3, chain.getLast(), 1, 2, 3));
+
+    story.atSlot(story.slotWhere(0, 0, story.node.clock().slot()));
+    story.beat(1, 2, 3);
+    story.at(story.now + 2 * Story.T);
+
+    assertThat(story.sealed).extracting(Header::number).isEmpty();
   }
 
   @Test

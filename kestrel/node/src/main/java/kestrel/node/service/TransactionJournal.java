@@ -28,6 +28,9 @@ public final class TransactionJournal implements Journal {
   /** Votes are synced to the same disk, so it rests for twice as long as it has just worked. */
   private static final int REST_FACTOR = 2;
 
+  /** A write that took much longer was one during which the whole process stood still. */
+  private static final long MAX_REST_MILLIS = 1000;
+
   private final JournalFile file;
   private final TransactionPool pool;
   private final Threads threads;
@@ -81,7 +84,7 @@ public final class TransactionJournal implements Journal {
     } catch (IOException e) {
       throw new LocalFault("cannot save clients' transactions in " + file.disk() + ": " + e, e);
     }
-    long restMillis = REST_FACTOR * (clock.timerMillis() - beganMillis);
+    long restMillis = Math.min(REST_FACTOR * (clock.timerMillis() - beganMillis), MAX_REST_MILLIS);
     threads.after(NodeThread.JOURNAL, restMillis, this::saveBatch);
     synced.complete(true);
   }

@@ -11,12 +11,14 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.KnownBug;
 import kestrel.crypto.Signature;
 import kestrel.execution.Validity;
+import kestrel.node.loop.Clock;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.SteppedThreads;
 import kestrel.protocol.LocalFault;
@@ -76,6 +78,31 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
       assertThat(IntStream.range(first, next[0] - 1).mapToObj(TransactionJournalTest::large))
           .allMatch(this::isPooled);
     }
+  }
+
+  @Test
+  void aPauseOfTheProcessDuringAWriteDelaysTheNextByASecondAtMost() {
+    AtomicLong readings = new AtomicLong();
+    Clock pausing =
+        new Clock() {
+          @Override
+          public long timerMillis() {
+            return 15_000 * readings.incrementAndGet();
+          }
+
+          @Override
+          public long wallMillis() {
+            return 0;
+          }
+        };
+    journal = new TransactionJournal(disk, pool, threads, pausing);
+    save(large(1));
+
+    submit(large(2));
+    threads.advance(1000);
+    threads.runAll();
+
+    assertThat(journal.whenSafe()).isDone();
   }
 
   @Test

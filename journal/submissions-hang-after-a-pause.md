@@ -1,0 +1,13 @@
+# `submissions-hang-after-a-pause`: a node that woke up held all submissions for 30 s
+
+Found by the check of the promises (P22). It is of rank 2: nothing was lost, and no answer was wrong.
+
+**How it showed.** A Kestrel was frozen for 15 s under load. Awake again, it answered reads and finalized blocks, but held 68 submissions for up to 30.1 s, and then accepted them all at once.
+
+**Cause.** The journal of accepted transactions rests for twice as long as its last write took, to leave the disk to votes. By the figures, the freeze fell within a write.
+
+**Fix.** It rests for a second at most.
+
+**Cost.** On a disk whose syncs take over half a second, the journal may take more than a third of its time.
+
+**Test.** `TransactionJournalTest.aPauseOfTheProcessDuringAWriteDelaysTheNextByASecondAtMost`.
