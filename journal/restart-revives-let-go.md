@@ -25,5 +25,7 @@ A client's transaction is now held to X11 against kept rivals too, and their end
 
 A second reader's [power cuts](journal-damage.md#in-ordo) in Ordo's journal brought back no record whose replacement had been confirmed.
 
-**Still open in Ordo.** Only its pool remembers which transactions one has replaced. So after a restart, or once the replacement has been pushed out of the pool, a peer can send the replaced one again, and it takes the place back if it ranks higher by then (X11).
-The cure is to save those hashes with the kept record, which was found too late to try. The expected failure is "one that was replaced before a restart does not come back when it ranks higher" in `ordo/test/accepted.test.ts`.
+Only its pool remembered which transactions one had replaced. So after a restart, or once the replacement had been pushed out of the pool, a peer could send the replaced one again, and it took the place back if it ranked higher by then (X11).
+A kept record now ends with the hashes of the last 64 that it replaced, directly or through others. The pool refuses those whether or not it has the replacement, and hands them on to the next.
+That costs a byte in each record, and 32 for each that it replaced. Earlier records are still read, but an earlier Ordo cannot read the new ones. `accepted export` does not carry the hashes to another node.
+The tests are "one that was replaced before a restart does not come back when it ranks higher" and the two after it, in `ordo/test/accepted.test.ts`.

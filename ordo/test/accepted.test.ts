@@ -5,6 +5,9 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import type { Validation } from "../src/chain/chain.js";
+import { decode, encode } from "../src/codec/scale.js";
+import { hashOf } from "../src/crypto.js";
+import { Stored } from "../src/pool/accepted.js";
 import { Random } from "./random.js";
 import { Testnet, until, type TestNode } from "./testnet.js";
 import { newPool, run, transaction } from "./toy-pool.js";
@@ -232,20 +235,38 @@ test("a kept one that the pool lacks is replaced only by a better, and then for 
   assert.deepEqual([ready(), validated.includes("a 0 5")], [["a 0 6"], false]);
 });
 
-test(
-  "one that was replaced before a restart does not come back when it ranks higher",
-  { todo: "known bug restart-revives-let-go" },
-  async () => {
-    const records = new Map<string, unknown>();
-    const earlier = newPool(100, records);
-    for (const text of ["a 0 5", "a 0 6"]) earlier.accept(text);
-    const { pool, move, ready } = newPool(100, records);
-    await move({}, [], []);
-    const replaced = transaction("a 0 5");
-    pool.submit(replaced, false, { ...(pool.validate(replaced) as Validation), priority: 9n });
-    assert.deepEqual(ready(), ["a 0 6"]);
-  },
-);
+test("one that was replaced before a restart does not come back when it ranks higher", async () => {
+  const records = new Map<string, unknown>();
+  const earlier = newPool(100, records);
+  for (const text of ["a 0 5", "a 0 6"]) earlier.accept(text);
+  const { pool, move, ready } = newPool(100, records);
+  await move({}, [], []);
+  const replaced = transaction("a 0 5");
+  pool.submit(replaced, false, { ...(pool.validate(replaced) as Validation), priority: 9n });
+  assert.deepEqual(ready(), ["a 0 6"]);
+});
+
+test("nor does one that was replaced through others, while the pool lacks them all", async () => {
+  const records = new Map<string, unknown>();
+  for (const text of ["a 0 5", "a 0 6", "a 0 8"]) newPool(100, records).accept(text);
+  const { submit, move, ready } = newPool(100, records);
+  assert.deepEqual(submit("a 0 5", "a 0 6"), ["pooled", "pooled"]);
+  await move({}, [], []);
+  assert.deepEqual(submit("a 0 20"), [undefined]);
+  await move({ bonus: 100 }, [], []);
+  assert.deepEqual([submit("a 0 5", "a 0 8"), ready()], [["pooled", "pooled"], ["a 0 20"]]);
+});
+
+test("a record holds what it replaced, and one of the earlier form is still read", () => {
+  const [hash, other] = ["a", "b"].map((text) => hashOf(transaction(text)));
+  const record = {
+    ...{ hash, sender: hash, nonce: 0, priority: 1n, lastBlock: 9, origin: "client", room: 0 },
+    ...{ acceptedAt: 0, transaction: transaction("a"), replaced: [other] },
+  };
+  const saved = encode(Stored, record);
+  assert.deepEqual(decode(Stored, saved), record);
+  assert.deepEqual(decode(Stored, saved.subarray(0, -33)), { ...record, replaced: [] });
+});
 
 test("sending again is no error, wherever the transaction stands", async () => {
   const { accept, watch, move, finalize } = newPool();

@@ -6,7 +6,7 @@
 import { EventEmitter } from "node:events";
 import type { Validation } from "../chain/chain.js";
 import { Hash, Key, type Header, type Transaction } from "../codec/block.js";
-import { bytes, struct, text, u32, u64, u8 } from "../codec/scale.js";
+import { bytes, struct, text, u32, u64, u8, vec, type Codec } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
@@ -20,11 +20,19 @@ import { Rooms } from "./rooms.js";
 export const REFUSED_BLOCKS = 64;
 const GAP_BLOCKS = 256;
 const LIFETIME_BLOCKS = 8192;
+/** As many as the price of replacing allows (X11). */
+const MAX_REPLACED = 64;
 
 const TOO_FAST: Refusal = { why: "full", reason: "this address sends too fast" };
 const NO_ROOM: Refusal = {
   why: "full",
   reason: "this address has too many transactions that are not final",
+};
+
+/** A record of an earlier version ends before this. */
+const Replaced: Codec<Hash[]> = {
+  read: (reader) => (reader.remaining > 0 ? vec(Hash).read(reader) : []),
+  write: vec(Hash).write,
 };
 
 export const Stored = struct({
@@ -38,6 +46,7 @@ export const Stored = struct({
   /** F's number when it was accepted. */
   acceptedAt: u32,
   transaction: bytes(),
+  replaced: Replaced,
 });
 
 /** What a watch is told (R2). */
@@ -55,6 +64,8 @@ interface Kept {
   readonly room: number;
   readonly acceptedAt: number;
   readonly weight: number;
+  /** Those that held its nonce here before it, and may not come back (X11). */
+  readonly replaced: Hash[];
   /** This node first had it from that address, which gains credit if it is finalized (R5.1). */
   readonly earnsCredit?: boolean;
   /** The block of the head's chain that holds it, if that is known. */
@@ -97,6 +108,8 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     this.noteCatchingUp();
     this.included = new Included(node.store);
     this.rooms = new Rooms(capacity);
+    node.pool.replacedByKept = (validation) =>
+      this.rivalsOf(validation).flatMap(({ replaced }) => replaced);
     node.pool.on("status", (hash, status) => {
       const kept = this.byHash.get(hash);
       if (!kept || kept.block || status === "dropped") return;
@@ -245,8 +258,10 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     if (better)
       return { why: "pooled", reason: `replacing needs priority ${better.priority + 1n}` };
     const refusal = pool.submit(transaction, true, validation);
-    for (const rival of refusal ? [] : rivals) this.letGo(rival, { usurped: hash });
-    return refusal;
+    if (refusal) return refusal;
+    pool.entry(hash)!.replaced.push(...rivals.map((rival) => rival.hash));
+    for (const rival of rivals) this.letGo(rival, { usurped: hash });
+    return undefined;
   }
 
   private rivalsOf({ sender, nonce }: Validation): Kept[] {
@@ -258,12 +273,14 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     { sender, nonce, priority, lastBlock = Infinity }: Validation,
     place: Pick<Kept, "origin" | "room" | "earnsCredit" | "block">,
   ): void {
+    const hash = hashOf(transaction);
     const fields = {
-      ...{ hash: hashOf(transaction), sender, nonce, priority, ...place },
+      ...{ hash, sender, nonce, priority, ...place },
+      replaced: this.node.pool.entry(hash)?.replaced.slice(-MAX_REPLACED) ?? [],
       acceptedAt: this.node.told.finalized.number,
       lastBlock: Math.min(lastBlock, 2 ** 32 - 1),
     };
-    this.disk.write(Stored, `kept/${fields.hash}`, { ...fields, transaction });
+    this.disk.write(Stored, `kept/${hash}`, { ...fields, transaction });
     this.insert({ ...fields, weight: weightOf(transaction) });
   }
 

@@ -42,7 +42,7 @@ interface Entry {
   /** As it was when this came. A later `validate` may say otherwise (X7). */
   readonly priority: Priority;
   readonly lastBlock: number;
-  /** Those that held this nonce here before it. The price of replacing keeps them under 65. */
+  /** Those that held this nonce here before it. The price of replacing keeps them few. */
   readonly replaced: Hash[];
   /** How many came to the pool before it. */
   readonly arrival: number;
@@ -74,6 +74,8 @@ export class Pool extends EventEmitter<{
   /** By short id, oldest first. */
   readonly entries = new Map<string, Entry>();
   readonly arrivals: Arrivals;
+  /** What the kept transactions with that sender and nonce have replaced, pooled or not (R5). */
+  replacedByKept: (validation: Validation) => Hash[] = () => [];
   private readonly accounts = new Map<Key, Account>();
   private weight = 0;
   private bytes = 0;
@@ -160,13 +162,14 @@ export class Pool extends EventEmitter<{
     const { sender: key, nonce, accountNonce, priority, lastBlock = Infinity } = result;
     const account: Account = this.accounts.get(key) ?? { key, run: [], nonce, weight: 0, bytes: 0 };
     const rival = account.run.find((other) => other.nonce === nonce);
+    const replaced = new Set([...this.replacedByKept(result), ...(rival?.replaced ?? [])]);
     // X11: anyone can send it again, and it may rank higher by now.
-    if (rival?.replaced.includes(hash)) return { why: "pooled", reason: "it has been replaced" };
+    if (replaced.has(hash)) return { why: "pooled", reason: "it has been replaced" };
     const least = rival ? priorityToReplace(rival) : 0n;
     if (priority < least) return { why: "pooled", reason: `replacing needs priority ${least}` };
 
     const standing = {
-      replaced: rival ? [...rival.replaced, rival.hash] : [],
+      replaced: [...(rival ? replaced.add(rival.hash) : replaced)],
       arrival: this.submitted++,
       pooledMillis: performance.now(),
       rank: NOT_READY,
