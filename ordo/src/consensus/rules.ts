@@ -205,6 +205,7 @@ function maySeal(node: Consensus, { signer, slot }: Duty): boolean {
   if (clock.timer < CLOCK_SPREAD_MILLIS + clock.millisIntoSlot) return false;
   if (!signer.log.trusted || signer.contested) return false;
   if (signer.log.isAheadOf(node.position)) return false;
+  if (!caughtUp && isKnownBehind(node)) return false;
   if (!hasListened && clock.timer < signer.foreignAtTimer + 2 * slots.T) return false;
   if (!hasListened && caughtUp && clock.finalityAge < STALL_AGE) return false;
   // No head can be fresh before somebody seals, so a twin gets this time to answer instead.
@@ -218,6 +219,13 @@ function maySeal(node: Consensus, { signer, slot }: Duty): boolean {
   if (clock.isLed && clock.finalityAge >= LED_ALONE_SLOTS) return false;
   if (tree.finalized.header.number === 0 && slot > LED_ALONE_SLOTS) return false;
   return !clock.isAheadOfConfirmed;
+}
+
+/** S4: headers are enough to follow the rounds, so the position alone does not show it. */
+function isKnownBehind({ rounds, heartbeats, position, set }: Consensus): boolean {
+  if (rounds.estimate(rounds.current - 1).status !== "valid") return true;
+  const isPast = (beat: Heartbeat) => comparePositions(beat, position) > 0;
+  return [...heartbeats.byMember.values()].filter((held) => held.every(isPast)).length > set.f;
 }
 
 function* seal(node: Consensus, duty: Duty): Firing {

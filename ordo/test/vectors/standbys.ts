@@ -15,6 +15,24 @@ function ahead(log: Log): Stories[string] {
   };
 }
 
+/** The first author of slot 2 has restarted, and asks in it. Returns the other members. */
+function restarted(s: Story): number[] {
+  const own = s.author(2);
+  s.start({ own: [own], now: timeOf(1), log: { lastSlot: 1 } }, { signed: s.asks([own], 1) });
+  s.tick(2, 3 * T, { signed: s.asks([own], 2) });
+  return othersThan(own);
+}
+
+/** Two of them agree on the time, at those positions. Its 2T then end. */
+function amid(first: object[], second: object[], seals: boolean): Stories[string] {
+  return (s, genesis) => {
+    const [x, y] = restarted(s);
+    s.heartbeats(first.flatMap((beat) => s.beats([x], 2, beat)));
+    s.heartbeats(second.flatMap((beat) => s.beats([y], 2, beat)));
+    return s.tick(2, 5 * T, seals ? authored(s.fresh(genesis, 2)) : { head: genesis });
+  };
+}
+
 /** F is in slot 1 when the first author of a later slot comes to it, alone. */
 function cutOff(s: Story, a: Block, slot: number, seals: boolean): Story {
   const own = s.author(slot);
@@ -66,6 +84,28 @@ function justifiedIn(slot: number, blockSlot: number, listens: boolean): Stories
 export const STANDBYS: Stories = {
   "S4: a key whose floor is past the node's position seals nothing": ahead({ floor: 2 }),
   "S4: nor one with a vote there": ahead({ votes: [[PREVOTE, 2, unknown("lost")]], floor: 1 }),
+
+  "S4: a node that is not caught up seals only once the last estimate is valid": (s, _, a) => {
+    const others = restarted(s);
+    s.give(a, "header").votes(s.both(others, 1, a), { round: 2, caught_up: false });
+    s.heartbeats(s.beats(others, 2, { round: 2 })).tick(2, 5 * T);
+    return s.give(a, "valid", { finalized: a, ...authored(s.fresh(a, 2)) });
+  },
+  "S4: and not while more than f members are past it": amid([{ round: 2 }], [{ round: 9 }], false),
+  "S4: nor while they are in a later set": amid([{ set: 1 }], [{ set: 1 }], false),
+  "S4: but f members do not stop it": amid([{ round: 2 }], [{}], true),
+  "S4: nor does one with a heartbeat that is not past it": amid(
+    [{ round: 2 }],
+    [{ round: 2 }, {}],
+    true,
+  ),
+  "S4: a node that is caught up seals though it is behind": (s, genesis, a) => {
+    const others = othersThan(s.author(2));
+    s.start({ own: [s.author(2)], log: { floor: 2, lastSlot: 1 } }).tick(1);
+    s.give(a, "header").votes(s.both(others, 1, a), { round: 2, caught_up: true });
+    s.heartbeats(s.beats(others, 1, { round: 9 }));
+    return s.tick(2, 5 * T, authored(s.child(genesis, 2)));
+  },
 
   "S4: a key seals alone up to 15 slots past F": (s, _, a) => cutOff(s, a, 16, true),
   "S4: and then only with more than f members' heartbeats": (s, _, a) => {
