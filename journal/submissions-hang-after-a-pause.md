@@ -11,3 +11,8 @@ Found by the check of the promises (P22). It is of rank 2: nothing was lost, and
 **Cost.** On a disk whose syncs take over half a second, the journal may take more than a third of its time.
 
 **Test.** `TransactionJournalTest.aPauseOfTheProcessDuringAWriteDelaysTheNextByASecondAtMost`.
+
+## In Ordo
+
+Its journal does not rest, and its shares of the thread rest for 200 ms at most. But reading showed a twin: a freeze within a job was charged in full to that job's peer or client, which then waited until every other busy one had had as long.
+A job now counts for a second at most, so one that truly takes longer is charged too little. The test is "a pause of the process within a job costs its origin a second at most" in `ordo/test/peer.test.ts`.

@@ -5,6 +5,8 @@ import { setImmediate as breathe } from "node:timers/promises";
 const SLICE_MILLIS = 8;
 /** On a crowded machine a job can seem long only because the process had to wait for a core. */
 const MAX_REST_MILLIS = 200;
+/** A job that seems longer was probably paused with the process, which is not its origin's doing. */
+const MAX_CHARGE_MILLIS = 1000;
 
 const YIELDING_FRACTION = 1 / 16;
 /** Everyone waits out the rest that follows a slice, and it is then fifteen times as long. */
@@ -59,8 +61,9 @@ export class FairQueue {
     next.jobs.shift()!();
     const millis = performance.now() - waivedMillis - startMillis;
     this.length--;
-    next.usedMillis += millis;
-    const dueMillis = millis / this.origins.size;
+    const chargedMillis = Math.min(millis, MAX_CHARGE_MILLIS);
+    next.usedMillis += chargedMillis;
+    const dueMillis = chargedMillis / this.origins.size;
     for (const [origin, queue] of this.origins) {
       queue.usedMillis -= dueMillis;
       if (queue.usedMillis <= 0 && queue.jobs.length === 0) this.origins.delete(origin);

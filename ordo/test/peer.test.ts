@@ -162,6 +162,18 @@ test("small messages that waited for a turn are read in it, and not one to a tur
   assert.equal(read, 20);
 });
 
+test("a pause of the process within a job costs its origin a second at most", (context) => {
+  let millis = 0;
+  context.mock.method(performance, "now", () => millis);
+  const queue = new FairQueue();
+  let hasRun = false;
+  queue.add("paused", () => (millis += 15_000));
+  queue.add("paused", () => (hasRun = true));
+  for (let job = 0; job < 2000; job++) queue.add("busy", () => (millis += 10));
+  while (!hasRun) queue.runNext();
+  assert.ok(millis <= 15_000 + 1000, `it waited for ${millis - 15_000} ms`);
+});
+
 test("a share that has given way goes on as soon as the urgent work is done", async (context) => {
   context.mock.timers.enable({ apis: ["setTimeout"] });
   const share = new Share(1 / 2);
