@@ -20,3 +20,9 @@ Now every submission gets 4001 until the node is caught up. The pool follows the
 That costs wallets a slot or two after a restart, and a node that restarts in a stall accepts nothing until the stall ends. It still offers what it had kept.
 The tests are `NetworkedNodesTest.aRestartedNodeNeitherAcceptsNorRefusesUntilItIsCaughtUp` and `aPoolThatIsBehindFinalityCatchesUpBeforeItJudgesAClientsTransaction`.
 A second reader read this half, and found no way round it.
+
+## In Ordo
+
+A second reader compared Ordo with S4's two lines for a node that is not caught up, and found no difference. They also looked, by reading alone, for a mass restart that the lines halt, with f liars, wrong clocks, a signer or a waiting change of set.
+They found one. The members skip (S12) while the head is above a change block, and none of them is in the set that it announces. The authors (B2) are then all behind the members, so those that have restarted seal nothing, and nobody resumes.
+It ends once an author runs `history skip` too. No test shows it yet.

@@ -29,3 +29,7 @@ Only its pool remembered which transactions one had replaced. So after a restart
 A kept record now ends with the hashes of the last 64 that it replaced, directly or through others. The pool refuses those whether or not it has the replacement, and hands them on to the next.
 That costs a byte in each record, and 32 for each that it replaced. Earlier records are still read, but an earlier Ordo cannot read the new ones. `accepted export` does not carry the hashes to another node.
 The tests are "one that was replaced before a restart does not come back when it ranks higher" and the two after it, in `ordo/test/accepted.test.ts`.
+
+A second reader saw those three tests fail without the fix, and tried 299 replacements across restarts (the record stays at 64 hashes) and an expired replacement (the first is accepted again once that expiry is final).
+A submission threw if a program admitted a used nonce, which is mended: "a program that admits a used nonce makes no submission throw".
+One cost remains. If a peer's rival, which this node never saw, reaches the pool before the kept one is back, it takes over the doubled price. It can then keep out a kept one that is better by less than that.

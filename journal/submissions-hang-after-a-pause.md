@@ -16,3 +16,4 @@ Found by the check of the promises (P22). It is of rank 2: nothing was lost, and
 
 Its journal does not rest, and its shares of the thread rest for 200 ms at most. But reading showed a twin: a freeze within a job was charged in full to that job's peer or client, which then waited until every other busy one had had as long.
 A job now counts for a second at most, so one that truly takes longer is charged too little. The test is "a pause of the process within a job costs its origin a second at most" in `ordo/test/peer.test.ts`.
+A second reader looked, by reading alone, for a way to starve an origin with this, and found none: one whose jobs take over a second gains time, but the others still get a second after each.

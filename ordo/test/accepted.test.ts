@@ -257,6 +257,12 @@ test("nor does one that was replaced through others, while the pool lacks them a
   assert.deepEqual([submit("a 0 5", "a 0 8"), ready()], [["pooled", "pooled"], ["a 0 20"]]);
 });
 
+test("a program that admits a used nonce makes no submission throw", () => {
+  const { pool, accept } = newPool();
+  pool.validate = () => ({ sender: "a", nonce: 0, accountNonce: 1, priority: 1n });
+  assert.equal(accept("a 0 1"), undefined);
+});
+
 test("a record holds what it replaced, and one of the earlier form is still read", () => {
   const [hash, other] = ["a", "b"].map((text) => hashOf(transaction(text)));
   const record = {

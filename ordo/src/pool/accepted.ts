@@ -259,7 +259,7 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
       return { why: "pooled", reason: `replacing needs priority ${better.priority + 1n}` };
     const refusal = pool.submit(transaction, true, validation);
     if (refusal) return refusal;
-    pool.entry(hash)!.replaced.push(...rivals.map((rival) => rival.hash));
+    pool.entry(hash)?.replaced.push(...rivals.map((rival) => rival.hash));
     for (const rival of rivals) this.letGo(rival, { usurped: hash });
     return undefined;
   }
