@@ -7,10 +7,15 @@ Now a key seals nothing while its log's floor or last vote is past its node's po
 The test is `ComingBackTest.aKeyThatIsAheadOfItsNodeSealsNothing`.
 A second reader looked for a key that stays ahead for ever while a quorum needs it, and found none with at most f members faulty, by reading and in simulated restarts with old and lost chains.
 
-**One form is open.** The check of the promises saw Kestrels seal below what they had finalized, while others sent heartbeats. Headers are enough to follow the rounds, so a node that is still executing old blocks can be back in its key's round, and no longer ahead.
-Those blocks are orphans, and no slot is sealed twice. `ComingBackTest.aKeyThatIsBackInItsRoundSealsNothingBelowWhatItHadFinalized` is expected to fail.
-It showed in 4 of 21 returns on a crowded machine: with an empty chain, an old data folder, an old machine, and after a change of client. The hole is in S4, so Ordo is likely to have it too.
-We have not tried a cure. One is that a node which is not caught up seals nothing while the last round's estimate has no verdict, or while over f members' heartbeats are past its position. It must not keep every node from making the fresh block that a restart needs.
+That was not enough. The check of the promises saw Kestrels seal below what they had finalized, while others sent heartbeats, in 4 of 21 returns on a crowded machine: with an empty chain, an old data folder, an old machine, and after a change of client.
+Headers are enough to follow the rounds, so a node that is still executing old blocks can be back in its key's round. And a key whose log is as old as its chain was never ahead.
+S4 now has two more lines, in both clients. Until a node is caught up, it seals nothing while the last round's estimate is not valid, or while over f members' heartbeats are all past its position.
+
+Neither stops a key that a restart needs: under the first it could sign no vote, and under the second it could not resume. f liars are too few for the second.
+The cost is that a restarted network whose estimate is lost or rejected everywhere makes no blocks until `history skip`. It could finalize none before either.
+The tests are `aKeyThatIsBackInItsRoundSealsNothingBelowWhatItHadFinalized` and the four after it, and six scripts in `restarts.jsonl`.
+
+A node goes by what it can see. If it has lost its chain and all record of it, and those that it hears are as far behind or lie, it can still seal an orphan. The simulator does not check this promise.
 
 ## Accepting, in Kestrel
 

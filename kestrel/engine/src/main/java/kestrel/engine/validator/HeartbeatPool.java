@@ -17,6 +17,7 @@ import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Heartbeat;
+import kestrel.protocol.vote.Position;
 import org.jspecify.annotations.Nullable;
 
 /** S7: the latest heartbeats of each member of the current set. */
@@ -152,6 +153,12 @@ public final class HeartbeatPool {
   /** S4: whether more than f do. */
   boolean anHonestMemberAgrees() {
     return countMembers(this::agrees) > votes.set().tolerated();
+  }
+
+  /** S4: whether more than f members give only later positions, so that S8 cannot apply here. */
+  boolean anHonestMemberIsPast(Position position) {
+    long past = byMember.size() - countMembers(beat -> !beat.position().isAfter(position));
+    return past > votes.set().tolerated();
   }
 
   boolean hasQuorum(Predicate<Beat> counts) {

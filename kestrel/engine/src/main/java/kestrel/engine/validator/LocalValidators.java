@@ -147,7 +147,7 @@ public final class LocalValidators {
     if (mayHaveBegunBeforeStart(slot)) {
       return false;
     }
-    if (own.isAheadOf(votes.position())) {
+    if (own.isAheadOf(votes.position()) || (!progress.isCaughtUp() && isKnownToBeBehind())) {
       return false;
     }
     if (!hasListened(own) && clock.timerMillis() < own.twins.quietMillis()) {
@@ -168,6 +168,13 @@ public final class LocalValidators {
         && !(clock.isLed() && progress.slotsSinceFinality() >= LED_ALONE_SLOTS)
         && !(tree.finalized().number() == 0 && slot > LED_ALONE_SLOTS)
         && isBorneOut(slot);
+  }
+
+  /** S4: it has followed the rounds by headers alone, or has yet to follow them. */
+  private boolean isKnownToBeBehind() {
+    Position here = votes.position();
+    return !votes.view(here.round() - 1).estimate().isValid()
+        || heartbeats.anHonestMemberIsPast(here);
   }
 
   /** S4: by when a twin would have answered, since a quorum has been within earshot. */

@@ -1,5 +1,6 @@
 package kestrel.engine.consensus;
 
+import static kestrel.protocol.vote.VoteKind.PASSED_PRECOMMIT;
 import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
 import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import kestrel.crypto.KnownBug;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
@@ -91,7 +91,6 @@ class ComingBackTest {
   }
 
   @Test
-  @KnownBug("lost-chain-signs-and-accepts")
   void aKeyThatIsBackInItsRoundSealsNothingBelowWhatItHadFinalized() {
     Story story = new Story(4, 0);
     List<Header> chain = new ArrayList<>();
@@ -111,6 +110,68 @@ class ComingBackTest {
     story.at(story.now + 2 * Story.T);
 
     assertThat(story.sealed).extracting(Header::number).isEmpty();
+  }
+
+  @Test
+  void aRestartedKeySealsOnceTheLastEstimateIsValid() {
+    Story story = new Story(4, 0);
+    story.restart();
+    Header estimate = story.block(story.genesis, story.slotWhere(1, 0, 0));
+    story.atSlot(estimate.slot());
+    story.node.header(estimate);
+    story.send(story.votes(PREVOTE, 1, estimate, 1, 2, 3));
+    story.send(story.votes(PASSED_PRECOMMIT, 1, estimate, 1, 2, 3));
+    story.atSlot(estimate.slot() + 2); // Or those who voted would go first (B8).
+    assertThat(story.node.position().round()).isEqualTo(2);
+    assertThat(sealsAmong(story, 2, 2, 2)).isEmpty();
+
+    story.valid(estimate);
+
+    assertThat(story.sealed).extracting(Header::parentHash).containsExactly(estimate.hash());
+  }
+
+  @Test
+  void aRestartedKeySealsNothingWhileAnHonestMemberIsInALaterRound() {
+    Story story = new Story(4, 0);
+    story.restart();
+
+    assertThat(sealsAmong(story, 1, 2, 2)).isEmpty();
+  }
+
+  @Test
+  void aFaultyMemberThatClaimsALaterRoundStopsNoSeal() {
+    Story story = new Story(4, 0);
+    story.restart();
+
+    assertThat(sealsAmong(story, 1, 1, 1000)).hasSize(1);
+  }
+
+  @Test
+  void aMemberThatAlsoGivesThisRoundDoesNotCountAsPast() {
+    Story story = new Story(4, 0);
+    story.restart();
+    assertThat(sealsAmong(story, 1, 2, 2)).isEmpty();
+
+    story.beat(2);
+
+    assertThat(story.sealed).hasSize(1);
+  }
+
+  /**
+   * What key 0 seals in its next slot, when members 1, 2 and 3 say that they are in these rounds.
+   */
+  private static List<Header> sealsAmong(Story story, long... rounds) {
+    long slot = story.slotWhere(0, 0, Math.max(story.node.clock().slot(), 0));
+    story.atSlot(slot);
+    for (int other = 1; other <= rounds.length; other++) {
+      Position position = new Position(story.node.position().setId(), rounds[other - 1]);
+      Beat beat =
+          new Beat(position, slot, story.node.head().hash(), Challenge.NONE, Beat.Standing.VOTING);
+      story.node.heartbeats(List.of(story.heartbeat(story.set.member(other), beat)));
+    }
+    story.settle();
+    story.at(story.now + 2 * Story.T);
+    return story.sealed;
   }
 
   @Test
