@@ -13,9 +13,9 @@ S4 now has two more lines, in both clients. Until a node is caught up, it seals 
 
 Neither stops a key that a restart needs: under the first it could sign no vote, and under the second it could not resume. f liars are too few for the second.
 The cost is that a restarted network whose estimate is lost or rejected everywhere makes no blocks until `history skip`. It could finalize none before either.
-The tests are `aKeyThatIsBackInItsRoundSealsNothingBelowWhatItHadFinalized` and the four after it, and six scripts in `restarts.jsonl`.
+The tests are `aKeyThatIsBackInItsRoundSealsNothingBelowWhatItHadFinalized` and the five after it, and scripts in `restarts.jsonl`.
 
-A node goes by what it can see. If it has lost its chain and all record of it, and those that it hears are as far behind or lie, it can still seal an orphan. The simulator does not check this promise.
+A node goes by what it can see. If it has lost its chain and all record of it, and those that it hears are as far behind or lie, it can still seal an orphan. So it can if its old head is at or above a change block that it has yet to finalize. The simulator does not check this promise.
 
 ## Accepting, in Kestrel
 
@@ -30,4 +30,4 @@ A second reader read this half, and found no way round it.
 
 A second reader compared Ordo with S4's two lines for a node that is not caught up, and found no difference. They also looked, by reading alone, for a mass restart that the lines halt, with f liars, wrong clocks, a signer or a waiting change of set.
 They found one. The members skip (S12) while the head is above a change block, and none of them is in the set that it announces. The authors (B2) are then all behind the members, so those that have restarted seal nothing, and nobody resumes.
-It ends once an author runs `history skip` too. No test shows it yet.
+So neither line now applies while the head is at or above a waiting change block.

@@ -147,7 +147,7 @@ public final class LocalValidators {
     if (mayHaveBegunBeforeStart(slot)) {
       return false;
     }
-    if (own.isAheadOf(votes.position()) || (!progress.isCaughtUp() && isKnownToBeBehind())) {
+    if (own.isAheadOf(votes.position()) || waitsToCatchUp()) {
       return false;
     }
     if (!hasListened(own) && clock.timerMillis() < own.twins.quietMillis()) {
@@ -170,8 +170,14 @@ public final class LocalValidators {
         && isBorneOut(slot);
   }
 
-  /** S4: it has followed the rounds by headers alone, or has yet to follow them. */
-  private boolean isKnownToBeBehind() {
+  /**
+   * S4: it has followed the rounds by headers alone, or has yet to follow them. The authors of a
+   * set that is yet to take over never wait, since the members may have skipped without them.
+   */
+  private boolean waitsToCatchUp() {
+    if (progress.isCaughtUp() || !tree.head().areChildrenInCurrentSet()) {
+      return false;
+    }
     Position here = votes.position();
     return !votes.view(here.round() - 1).estimate().isValid()
         || heartbeats.anHonestMemberIsPast(here);

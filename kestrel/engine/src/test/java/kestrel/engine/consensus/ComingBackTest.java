@@ -147,6 +147,17 @@ class ComingBackTest {
   }
 
   @Test
+  void anAuthorOfAWaitingSetSealsThoughTheMembersHaveSkippedWithoutIt() {
+    Story story = new Story(4, 0);
+    Header change = story.block(story.genesis, story.slotWhere(1, 0, 0), 0, story.set);
+    story.restart();
+    story.atSlot(change.slot());
+    story.valid(change);
+
+    assertThat(sealsAmong(story, 1000, 1000, 1000)).hasSize(1);
+  }
+
+  @Test
   void aMemberThatAlsoGivesThisRoundDoesNotCountAsPast() {
     Story story = new Story(4, 0);
     story.restart();
