@@ -205,7 +205,7 @@ function maySeal(node: Consensus, { signer, slot }: Duty): boolean {
   if (clock.timer < CLOCK_SPREAD_MILLIS + clock.millisIntoSlot) return false;
   if (!signer.log.trusted || signer.contested) return false;
   if (signer.log.isAheadOf(node.position)) return false;
-  if (!caughtUp && isKnownBehind(node)) return false;
+  if (isReturning(node) && isKnownBehind(node)) return false;
   if (!hasListened && clock.timer < signer.foreignAtTimer + 2 * slots.T) return false;
   if (!hasListened && caughtUp && clock.finalityAge < STALL_AGE) return false;
   // No head can be fresh before somebody seals, so a twin gets this time to answer instead.
@@ -219,6 +219,12 @@ function maySeal(node: Consensus, { signer, slot }: Duty): boolean {
   if (clock.isLed && clock.finalityAge >= LED_ALONE_SLOTS) return false;
   if (tree.finalized.header.number === 0 && slot > LED_ALONE_SLOTS) return false;
   return !clock.isAheadOfConfirmed;
+}
+
+/** S4: the members may have skipped (S12) without the authors of a set that is yet to take over. */
+function isReturning({ caughtUp, tree: { head, finalized } }: Consensus): boolean {
+  const isChangeWaiting = head !== finalized && (head.header.announcement || head.changeBelow);
+  return !caughtUp && !isChangeWaiting;
 }
 
 /** S4: headers are enough to follow the rounds, so the position alone does not show it. */

@@ -33,6 +33,19 @@ function amid(first: object[], second: object[], seals: boolean): Stories[string
   };
 }
 
+/** The members have skipped, and the one key of the next set restarts with that many blocks. */
+function waiting(length: number): Stories[string] {
+  return (s, genesis) => {
+    const change = s.child(genesis, 1, { announce: [4] });
+    const blocks = [change, ...s.chain(change, 2, length - 1)];
+    const slot = length + 1;
+    s.start({ own: [4], now: timeOf(length), log: { lastSlot: length } });
+    s.tick(slot, 3 * T).valid(...blocks);
+    s.heartbeats(s.beats(OTHERS, slot, { round: 9 }));
+    return s.tick(slot, 5 * T, authored(s.child(blocks.at(-1)!, slot)));
+  };
+}
+
 /** F is in slot 1 when the first author of a later slot comes to it, alone. */
 function cutOff(s: Story, a: Block, slot: number, seals: boolean): Story {
   const own = s.author(slot);
@@ -99,6 +112,8 @@ export const STANDBYS: Stories = {
     [{ round: 2 }, {}],
     true,
   ),
+  "S4: nor do any while its head is a change block": waiting(1),
+  "S4: or is above one": waiting(2),
   "S4: a node that is caught up seals though it is behind": (s, genesis, a) => {
     const others = othersThan(s.author(2));
     s.start({ own: [s.author(2)], log: { floor: 2, lastSlot: 1 } }).tick(1);
