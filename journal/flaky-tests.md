@@ -18,3 +18,11 @@ It now also excuses one for 100 slots after a wrong clock, and only if the slot 
 The test of millions of items already encodes its answer before it dials, on a network whose slots last an hour, so nothing drops its peer as silent.
 Test networks drew one of 65,536 loopback addresses at random, and all used the same ports. Each test process now has the address that its process id gives, and uses no port twice.
 Two tests slept for a fixed time, and now wait for what they needed. A wait on a node that has exited fails at once, with the end of its log. No limit or load of any test changed.
+
+**"Carries a transaction from a late joiner"** once gave up waiting for its transfer to be final, on a machine with a load above 100. The nodes' logs were not kept, so the cause is inferred.
+The test looked for the transfer from block 1, with two calls for each block. With five nodes on one core a call takes 200 to 400 ms, since clients give way to blocks, and a slot lasts 300 ms.
+There every node had the transfer's block long before the search reached it. The search also skipped a block for good if a call for it failed.
+
+It now begins above the block that was final before the transfer was submitted, and asks again after a failed call. It accepts nothing that it did not before, and its deadline and load are the same.
+On one core, with 170 blocks made first, the test took 169 s before and 103 s after. We did not get the old one to fail again.
+A call on such a core took about 130 ms at `eb5758e0` and 230 ms now, in one run of each. We did not trace that; requests are now parsed in their client's turn, which is the likely cause.

@@ -60,20 +60,19 @@ async function assertAgreement(nodes: TestNode[]): Promise<void> {
 /** Submits a transfer to one node, and waits until another has finalized it. */
 async function transfer(net: Testnet, from: TestNode, to: TestNode): Promise<void> {
   const [alice, bob] = net.users;
-  await from.reaches("it is caught up", ({ caughtUp }) => caughtUp);
+  const before = await from.reaches("it is caught up", ({ caughtUp }) => caughtUp);
   const nonce = await from.call("system_accountNextIndex", alice.key);
   const transaction = net.transfer(alice, bob, nonce);
   assert.equal(
     await from.call("author_submitExtrinsic", transaction),
     hashOf(fromHex(transaction)),
   );
-  let number = 0;
+  // No earlier block can hold it, and a crowded machine serves blocks slower than it makes them.
+  let number = before.finalized.number + 1;
   await until("the transfer is final", async () => {
-    for (
-      const { finalized } = (await to.call("tessera_status")).progress;
-      number < finalized.number;
-    ) {
-      const hash = await to.call("chain_getBlockHash", ++number);
+    const { finalized } = (await to.call("tessera_status")).progress;
+    for (; number <= finalized.number; number++) {
+      const hash = await to.call("chain_getBlockHash", number);
       if ((await to.call("chain_getBlock", hash)).block.extrinsics.includes(transaction))
         return true;
     }
