@@ -257,6 +257,20 @@ test("nor does one that was replaced through others, while the pool lacks them a
   assert.deepEqual([submit("a 0 5", "a 0 8"), ready()], [["pooled", "pooled"], ["a 0 20"]]);
 });
 
+test(
+  "after a restart, a peer's worse rival does not keep out the one that was accepted",
+  { todo: "known bug restart-revives-let-go" },
+  async () => {
+    const records = new Map<string, unknown>();
+    const earlier = newPool(100, records);
+    for (const text of ["a 0 5", "a 0 6", "a 0 8"]) earlier.accept(text);
+    const { submit, move, ready } = newPool(100, records);
+    submit("a 0 7");
+    await move({}, [], []);
+    assert.deepEqual(ready(), ["a 0 8"]);
+  },
+);
+
 test("a program that admits a used nonce makes no submission throw", () => {
   const { pool, accept } = newPool();
   pool.validate = () => ({ sender: "a", nonce: 0, accountNonce: 1, priority: 1n });
