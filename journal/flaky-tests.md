@@ -9,6 +9,8 @@ It now also excuses one for 100 slots after a wrong clock, and only if the slot 
 
 **`KestrelNodeTest`** took ports from the system, closed them and bound them again, while any other test's connection could be given one. It now takes them from below the system's range.
 
+**`tiny-frames`' short form** was void once, on a crowded machine: a starved Ordo finished none of 240 handshakes that one address began together, as it may. One more connection now goes ahead of the crowd, there and in `buffer-squat`. The load and the bounds are as they were.
+
 **Left as it is.** Tests of real nodes still have deadlines in wall time, since what they test is a deadline. `RunnerTest` gives a relay half a second to see a byte. We have seen neither fail for that reason on a machine that ran only the tests.
 
 **A second reader** traced the "starved rotation" of the elections' fuzzer, on seed 2032, to its own world. A candidate had run out of money, so its bond failed, and undid the new key in the same batch. Candidates are now richer, and that seed is a test.

@@ -40,6 +40,8 @@ export const bufferSquat: Attack = {
       socket?.write(held);
       if (socket) opened++;
     };
+    // A busy node may rightly refuse all of one address's crowd, so one connection goes ahead of it.
+    await squat(CONNECTIONS);
     await Promise.all(Array.from({ length: CONNECTIONS }, (_, index) => squat(index)));
     scene.mustHappen(opened > 0, "the attacker could not connect");
 

@@ -15,8 +15,10 @@ export const tinyFrames: Attack = {
   async run(scene: Scene) {
     const greeting = toFrames(hello(scene.network.genesis));
     const burst = Buffer.concat([greeting, unfinishedFrames(1, BYTES_EACH)]);
-    const opened = await Promise.all(Array.from({ length: CONNECTIONS }, () => scene.tlsSocket()));
-    const sockets = opened.filter((socket) => socket !== undefined);
+    // A busy node may rightly refuse all of one address's crowd, so one connection goes ahead of it.
+    const first = await scene.tlsSocket();
+    const crowd = await Promise.all(Array.from({ length: CONNECTIONS }, () => scene.tlsSocket()));
+    const sockets = [first, ...crowd].filter((socket) => socket !== undefined);
     scene.mustHappen(sockets.length > 0, "the attacker could not connect");
     sockets.forEach((socket) => socket.write(burst));
     await scene.sleepSlots(scene.slots);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
@@ -155,6 +156,22 @@ class ComingBackTest {
     story.valid(change);
 
     assertThat(sealsAmong(story, 1000, 1000, 1000)).hasSize(1);
+  }
+
+  @Test
+  @KnownBug("lost-chain-signs-and-accepts")
+  void aRestoredMachineSealsNothingOnAChangeBlockThatItHadFinalizedPast() {
+    Story story = new Story(4, 0);
+    Header change = story.block(story.genesis, story.slotWhere(1, 0, 0), 0, story.set);
+    story.atSlot(change.slot());
+    story.finalizeBy(story.valid(change), 1, 2, 3);
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    story.rollLogsBack();
+    story.restartFromGenesis(null);
+    story.sealed.clear();
+    story.valid(change);
+
+    assertThat(sealsAmong(story, 1000, 1000, 1000)).extracting(Header::number).isEmpty();
   }
 
   @Test
