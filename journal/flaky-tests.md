@@ -28,3 +28,7 @@ There every node had the transfer's block long before the search reached it. The
 It now begins above the block that was final before the transfer was submitted, and asks again after a failed call. It accepts nothing that it did not before, and its deadline and load are the same.
 On one core, with 170 blocks made first, the test took 169 s before and 103 s after. We did not get the old one to fail again.
 A call on such a core took about 130 ms at `eb5758e0` and 230 ms now, in one run of each. We did not trace that; requests are now parsed in their client's turn, which is the likely cause.
+
+**"Redials a boot node that comes back"** once waited in vain for Wants. Its four hand-driven peers share a process with tests that run commands and block it meanwhile.
+Holding that process for 5.8 s during a handshake gives the same picture: the peer thinks that it is connected, and the node has rightly closed it after 5 s. Without a hold, 1,320 of 1,320 such peers got Wants.
+Each of the four now dials again if it is closed. They only tell the test when the boot node has sent its Wants, and what it then checks is unchanged.

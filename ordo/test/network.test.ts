@@ -245,8 +245,9 @@ describe("a network of four", { concurrency }, () => {
     await full.start().reaches("it has the boot node", ({ peers }) => peers === 1);
     await boot.reaches("it has the full node", ({ peers }) => peers === 1);
     // Peers get Wants in four turns, so one of these shares the full node's.
-    const later = await Promise.all([1, 2, 3, 4].map(() => dialler(net.genesis)(boot)));
-    for (const { hears } of later) await hears("wants");
+    // A handshake times out if another test holds this process up, so each may dial again.
+    const isKept = async () => (await dialler(net.genesis)(boot)).isKept();
+    await Promise.all([1, 2, 3, 4].map(() => until("a later peer gets Wants", isKept)));
     await full.call("tessera_status");
     await boot.stop();
     caller.start();
