@@ -15,7 +15,7 @@ Neither stops a key that a restart needs: under the first it could sign no vote,
 The cost is that a restarted network whose estimate is lost or rejected everywhere makes no blocks until `history skip`. It could finalize none before either.
 The tests are `aKeyThatIsBackInItsRoundSealsNothingBelowWhatItHadFinalized` and the five after it, and scripts in `restarts.jsonl`.
 
-A node goes by what it can see. If it has lost its chain and all record of it, and those that it hears are as far behind or lie, it can still seal an orphan. So it can if its old head is at or above a change block that it has yet to finalize. The simulator does not check this promise.
+A node goes by what it can see. If it has lost its chain and all record of it, and those that it hears are as far behind or lie, it can still seal an orphan. So it can if its old head is at or above a change block that it has yet to finalize. `aRestoredMachineSealsNothingOnAChangeBlockThatItHadFinalizedPast` is expected to fail. The simulator does not check this promise.
 
 ## Accepting, in Kestrel
 
