@@ -17,10 +17,11 @@ export const tinyFrames: Attack = {
     const burst = Buffer.concat([greeting, unfinishedFrames(1, BYTES_EACH)]);
     // A busy node may rightly refuse all of one address's crowd, so one connection goes ahead of it.
     const first = await scene.tlsSocket();
+    first?.write(burst);
     const crowd = await Promise.all(Array.from({ length: CONNECTIONS }, () => scene.tlsSocket()));
     const sockets = [first, ...crowd].filter((socket) => socket !== undefined);
     scene.mustHappen(sockets.length > 0, "the attacker could not connect");
-    sockets.forEach((socket) => socket.write(burst));
+    crowd.forEach((socket) => socket?.write(burst));
     await scene.sleepSlots(scene.slots);
     return `sent ${megabytes(sockets.length * burst.length)} over ${sockets.length} connections`;
   },
