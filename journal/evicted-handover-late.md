@@ -7,4 +7,5 @@
 **Fix and cost.** The set no longer shrinks by eviction: see [eviction-lowers-safety](eviction-lowers-safety.md).
 
 **Tests.** `lab/scenarios/evicted-handover-late.toml` is the case as it was found. `evicted-handover.toml` adds two candidates, and fails unless two members are evicted. Both keep the bound of 13 blocks.
+Both passed on seed 1. A first run of `evicted-handover.toml`, at the lowest priority on an overloaded machine, missed its 20 s for a restarted node to vote, since that JVM took 13 s to start.
 The small form is "cutting members off never shrinks the set, so they can stand in for the next to fail", in `runtime/test/elections.test.ts`.

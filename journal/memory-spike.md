@@ -9,6 +9,6 @@ and when it has not closed 60 s after a signal, or after a node's failure.
 
 **Cost.** An error that one query could have borne now stops the node. A stop that takes over a minute becomes a crash, which loses nothing that was confirmed.
 
-**Test.** `LifetimeTest` has a process for each of the four ways.
+**Test.** `LifetimeTest` has a process for each of the four ways. The case as it was found passes with the JVM's flag alone.
 
 **A second reader** looked for input that kills a thread. Some 150,000 malformed addresses to dial threw nothing, but [a certificate did](nested-certificate.md).
