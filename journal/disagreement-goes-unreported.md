@@ -8,14 +8,19 @@
 A valid justification whose target is not live is remembered. If a header on its chain fails B3, the node diverges by the rule `header`, writes a report, and checks that header again at each start.
 The headers above such a one never connect, so once any has failed the node also takes the next justification from the same answer, and fetches its chain from the top down.
 
-**Cost.** A stranger's bad header can make a node that is catching up fetch some headers twice.
+A block that did not decode was never seen at all: the node dropped each peer that served it. It now reads a peer's headers and bodies by their outline first (D3.1), which is enough to hash them.
+A malformed header fails B3 like any other. A malformed body that has the root of a finalized block is a divergence by the rule `body`. Neither enters the tree or the block store.
 
-**Not covered.** A finalized block that does not decode, or fits in no message, is never seen, so the node only falls behind. Votes short of a quorum for a header that fails B3 raise no alarm.
+We did not settle for an alarm on an answer that does not decode. Any peer could raise that, whereas a hash under a quorum's signatures is proof.
+
+**Cost.** A stranger's bad header can make a node that is catching up fetch some headers twice. A peer that sends malformed blocks is no longer dropped, and pays as for any useless header.
+
+**Not covered.** Bytes that lack even the outline of a block, or fit in no message, cannot be told from garbage, so the node only says that it is behind. Votes short of a quorum for a header that fails B3 raise no alarm.
 
 **Tests.** `CatchingUpTest.aBodyOverTheLimitsIsExecutedOnlyIfAQuorumHasFinalizedIt` and `aFinalizedHeaderThatDoesNotPassIsADivergenceHoweverDeepItLies`; `TrustTest.aDivergenceOnAHeaderIsReportedAndOutlastsARestart`.
+For what does not decode, the tests beside those, with `aLiarsMalformedHeadersAndBodiesStopNothing`, and on real nodes `checks/bugs/cases/disagreement-goes-unreported.ts`.
 
 **A second reader** looked for a way in which f members or a stranger could make a node diverge, and by reading found none: a header's hash covers its seal, a body has one root, and both rules need a quorum's mark.
-The block that does not decode is now an expected failure for both clients, `checks/bugs/cases/disagreement-goes-unreported.ts`.
 
 ## In Ordo
 

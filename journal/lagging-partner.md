@@ -9,11 +9,15 @@
 That rests on the node's own record. Had we made a node absent whenever its partner cannot show a block, a liar could oust it by naming one that does not exist.
 An old F alone would let a liar do so in any stall. "Not yet caught up" would miss a node that had been, and was then paused for a day. And `votes` stays `votes`, since that is how a disagreement on the rules shows.
 
-**Cost.** After such a restart the pair waits about 3 s, once. A node that restarts in a long stall can be made absent by a partner that names a block and does not show it; that partner had signed alone during the restart too.
+That left a node which restarts in a long stall: its F is old, so a partner could keep it out by naming a block and not showing it. But every member beats in a long stall.
+So a node is not far behind while more than f members' heartbeats are of the current time, are not `untrusted`, and give no later position than its own. One of those is honest, and has not left it behind.
+This is judged anew each time, so that members which lag together cannot make a pair wait once they have moved on.
 
-**Tests.** The first three of `PartnerTest`, and `PairSignerTest.aNodeThatIsFarBehindStaysAbsentHoweverLongItIsConnected`.
+**Cost.** After such a restart the pair waits about 3 s, once. In a long stall the node may be absent until the next heartbeats come, which takes up to a slot.
 
-**Still open.** A second reader confirmed the last cost, which lasts for as long as the stall does: `PartnerTest.aNodeThatRestartsInALongStallIsStillWaitedFor` is expected to fail.
+**Not covered.** A node that restarts in a long stall and hears at most f members sees just what a deaf node sees that has been left behind. No rule can wait for the one and not for the other.
+
+**Tests.** The first five of `PartnerTest`, and `PairSignerTest.aNodeThatIsFarBehindStaysAbsentHoweverLongItIsConnected`.
 
 ## In Ordo
 

@@ -1,6 +1,6 @@
 import type { Case } from "../harness/case.js";
 import { badGhost } from "./bad-ghost-outlasts-the-patch.js";
-import { unreportedDisagreement } from "./disagreement-goes-unreported.js";
+import { unreportedBody, unreportedDisagreement } from "./disagreement-goes-unreported.js";
 import { oneCopy } from "./one-copy.js";
 import { prunedPeers } from "./pruned-peers.js";
 import { subsquidDates } from "./subsquid-dates-1970.js";
@@ -16,6 +16,7 @@ export const CASES: Case[] = [
   tableSquat,
   unseenRollback,
   unreportedDisagreement,
+  unreportedBody,
   oneCopy,
   subsquidDates,
 ];

@@ -283,9 +283,9 @@ final class Promises {
     require(hasCause, "no false halt", machine, diverged.rejected());
   }
 
-  /** All simulated nodes check headers alike. */
-  void diverged(Machine machine, Effect.DivergedOnHeader diverged) {
-    require(false, "no false halt", machine, diverged.failed());
+  /** All simulated nodes decode blocks and check headers alike. */
+  void diverged(Machine machine, Header unexecuted) {
+    require(false, "no false halt", machine, unexecuted);
   }
 
   void afterDiverging(Machine machine, Effect effect) {

@@ -397,7 +397,9 @@ final class SimulatedNode {
         world.count("divergences");
         world.promises.diverged(machine, diverged);
       }
-      case Effect.DivergedOnHeader diverged -> world.promises.diverged(machine, diverged);
+      case Effect.DivergedOnHeader diverged -> world.promises.diverged(machine, diverged.failed());
+      case Effect.DivergedOnBody diverged ->
+          world.promises.diverged(machine, diverged.malformed().header());
       case Effect.KeepHighSlot(HighSlot high) -> after(workMillis(), () -> keep(high));
       case Effect.Alarm _ -> world.count("alarms");
       case Effect.Equivocated(Equivocation evidence) -> {

@@ -23,6 +23,8 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.OperatorCheckpoint;
@@ -47,6 +49,9 @@ class CatchingUpTest {
   private static final int STEP_MILLIS = 50;
   private static final long SLOT = PeerStory.SLOT_MILLIS;
   private static final StakeRules SHORT_LOCK = new StakeRules(0, 20);
+
+  /** One transaction of one byte, whose length takes two. */
+  private static final Body PADDED = ScaleReader.decode(new byte[] {4, 5, 0, 7}, Body::readLoosely);
 
   private final PeerStory story = new PeerStory();
   private final Consensus node = story.engine.consensus();
@@ -93,6 +98,17 @@ class CatchingUpTest {
       Signature blank = Signature.fromBytes(new byte[Signature.BYTES]);
       chain.add(new Block(sealed.unsealed().seal(blank), Body.EMPTY));
       return tip();
+    }
+
+    /** Adds a block whose digest claims one item more, and has an empty one last. */
+    Header growMalformed() {
+      Header sound = story.block(tip(), tip().slot() + 1, Body.EMPTY).header();
+      ScaleWriter out = new ScaleWriter().hash(sound.parentHash()).compact(sound.number());
+      out.hash(sound.stateRoot()).hash(sound.bodyRoot()).compact(sound.digest().size() + 1L);
+      sound.digest().forEach(out::raw);
+      Header malformed = ScaleReader.decode(out.u16(0).toBytes(), Header::readLoosely);
+      chain.add(new Block(malformed, Body.EMPTY));
+      return malformed;
     }
 
     Server justify() {
@@ -421,6 +437,58 @@ class CatchingUpTest {
         .extracting(Effect.DivergedOnHeader::failed)
         .containsExactly(failed);
     assertThat(node.isDiverged()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 300})
+  void aFinalizedHeaderThatDoesNotDecodeIsADivergenceHoweverDeepItLies(int blocksAbove) {
+    Server peer = new Server().grow(3, 0);
+    Header malformed = peer.growMalformed();
+    peer.grow(blocksAbove, 0).justify().show();
+
+    run(5 * SLOT);
+
+    assertThat(story.take(Effect.DivergedOnHeader.class))
+        .extracting(Effect.DivergedOnHeader::failed)
+        .containsExactly(malformed);
+    assertThat(node.findHeader(malformed.hash())).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBodyThatDoesNotDecodeIsADivergenceOnlyIfAQuorumHasFinalizedIt(boolean isJustified) {
+    Server peer = new Server();
+    peer.chain.add(story.block(story.genesis, 1, PADDED));
+    peer.grow(10, 0);
+    (isJustified ? peer.justify() : peer).show();
+
+    run(3 * SLOT);
+
+    assertThat(story.take(Effect.Store.class)).noneMatch(store -> store.block().body().size() > 0);
+    assertThat(story.take(Effect.DivergedOnBody.class)).hasSize(isJustified ? 1 : 0);
+    assertThat(node.isDiverged()).isEqualTo(isJustified);
+  }
+
+  @Test
+  void aLiarsMalformedHeadersAndBodiesStopNothing() {
+    Server honest = new Server().grow(100, 1).justify();
+    Server forker = new Server().sharing(honest, 3);
+    forker.growMalformed();
+    forker.grow(200, 0).show();
+    Server padder = new Server().sharing(honest, 100).justify();
+    padder.lie =
+        items ->
+            items.stream()
+                .map(item -> new Blocks.Item(item.header(), PADDED, item.justification()))
+                .toList();
+    padder.show();
+    run(SLOT);
+
+    honest.show();
+    run(3 * SLOT);
+
+    assertThat(finalized).containsExactly(100L);
+    assertThat(node.isDiverged()).isFalse();
   }
 
   @Test

@@ -50,6 +50,7 @@ record EffectRouter(
       case Effect.Alarm alarm -> divergences.raise(alarm);
       case Effect.Diverged diverged -> divergences.record(diverged);
       case Effect.DivergedOnHeader diverged -> divergences.record(diverged);
+      case Effect.DivergedOnBody diverged -> divergences.record(diverged);
       case Effect.Equivocated proof -> {
         stake.offended(proof.evidence());
         divergences.keep(proof.evidence());

@@ -6,16 +6,23 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Signature;
 import kestrel.engine.api.Effect;
 import kestrel.node.monitor.Condition;
 import kestrel.node.service.DivergenceService;
+import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.scale.ScaleReader;
+import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.Justification;
 import kestrel.trie.KeyValue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** F12, F13 and D3: a whole node that cannot take a quorum's word, and what it says. */
 class TrustTest {
@@ -83,6 +90,35 @@ class TrustTest {
       var divergence = node.rpc().call("tessera_status").get("divergence");
       assertThat(divergence.get("rule").asString()).isEqualTo("header");
       assertThat(Path.of(divergence.get("report").asString())).content().contains("parent");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"header", "body"})
+  void aDivergenceOnWhatDoesNotDecodeIsReportedAndOutlastsARestart(String rule) throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 1)) {
+      ScaleWriter out = new ScaleWriter().hash(network.genesis.hash()).compact(1);
+      byte[] noDigest = out.hash(Hash.ZERO).hash(Hash.ZERO).compact(0).toBytes();
+      Header header = ScaleReader.decode(noDigest, Header::readLoosely);
+      Body padded = ScaleReader.decode(new byte[] {4, 5, 0, 7}, Body::readLoosely);
+      Justification proof = new Justification(1, header.id(), List.of(), List.of());
+      TestNode node = network.add(Map.of());
+      node.start();
+
+      var service = new DivergenceService(node.chain(), node.config.data(), node.threads());
+      if (rule.equals("header")) {
+        service.record(new Effect.DivergedOnHeader(header, network.genesis, proof, 0));
+      } else {
+        service.record(new Effect.DivergedOnBody(new Block(header, padded), proof, 0));
+      }
+      node.threads().runAll();
+      node.kill();
+      node.start();
+      network.runSlots(2);
+
+      var divergence = node.rpc().call("tessera_status").get("divergence");
+      assertThat(divergence.get("rule").asString()).isEqualTo(rule);
+      assertThat(Path.of(divergence.get("report").asString())).content().contains("FORM");
     }
   }
 

@@ -125,6 +125,7 @@ public final class ValidatorSetProof {
 
   private boolean follows(Checkpoint before, Justifications.Item item) {
     return item.justification().target().equals(item.header().id())
+        && !item.header().isMalformed()
         && isOnChain(before, item)
         && ValidJustification.check(item.justification(), before.setId(), before.set()).isPresent();
   }

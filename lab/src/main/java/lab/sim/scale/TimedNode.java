@@ -205,6 +205,7 @@ final class TimedNode {
       case Effect.Finalize finalize -> after(Costs.FINALIZE, () -> finalizeBy(finalize));
       case Effect.Diverged _,
           Effect.DivergedOnHeader _,
+          Effect.DivergedOnBody _,
           Effect.Alarm _,
           Effect.Equivocated _,
           Effect.ForPair _ ->

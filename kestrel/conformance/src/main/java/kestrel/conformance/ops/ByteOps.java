@@ -54,7 +54,7 @@ final class ByteOps {
       case "vote" -> Vote::read;
       case "heartbeat" -> Heartbeat::read;
       case "justification" -> Justification::read;
-      case "message" -> in -> Message.decode(in.raw(in.remaining()));
+      case "message" -> in -> Message.decodeStrictly(in.raw(in.remaining()));
       default -> throw new IllegalArgumentException("there is no type named " + type);
     };
   }

@@ -8,6 +8,8 @@ public enum Drop {
   HEADER_TOO_OLD,
   /** It does not descend from the finalized block (B4). */
   HEADER_ON_DEAD_FORK,
+  /** It has only the outline of a header (D3.1). */
+  HEADER_MALFORMED,
   HEADER_BAD_NUMBER,
   HEADER_BAD_SLOT,
   HEADER_BAD_SEED,
@@ -48,6 +50,7 @@ public enum Drop {
 
   public static Drop of(BlockFault fault) {
     return switch (fault) {
+      case FORM -> HEADER_MALFORMED;
       case NUMBER -> HEADER_BAD_NUMBER;
       case SLOT -> HEADER_BAD_SLOT;
       case SEED -> HEADER_BAD_SEED;

@@ -85,6 +85,10 @@ public sealed interface Effect {
       Header failed, Header parent, Justification justification, long signedBySetId)
       implements Effect {}
 
+  /** D3, for a block whose body is malformed (D3.1). Needs no answer. */
+  record DivergedOnBody(Block malformed, Justification justification, long signedBySetId)
+      implements Effect {}
+
   /** D2, once for each rejected block: more than f members vote for it. Needs no answer. */
   record Alarm(Header rejected, Position position, VoteKind kind, int members) implements Effect {}
 

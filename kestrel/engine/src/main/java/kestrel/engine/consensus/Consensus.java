@@ -43,6 +43,7 @@ import kestrel.engine.validator.SavedHeaders;
 import kestrel.engine.validator.ShadowVoter;
 import kestrel.engine.validator.Voter;
 import kestrel.engine.validator.WriteSequencer;
+import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
@@ -233,6 +234,11 @@ public final class Consensus {
     }
   }
 
+  /** D3.1: the body has its header's root, but does not decode. */
+  public void malformedBody(Block block) {
+    finalizing.noteMalformed(block);
+  }
+
   public void votes(List<Vote> batch) {
     hear(hold(batch, false));
   }
@@ -408,6 +414,7 @@ public final class Consensus {
     return finalizing.mark()
         || finalizing.diverge()
         || finalizing.divergeOnHeader(placement)
+        || finalizing.divergeOnBody()
         || beginFinalizing()
         || (!expiry.hasExpired() && takePart());
   }

@@ -142,6 +142,11 @@ public final class HeaderAdmission {
       outbox.reasons().dropped(Drop.HEADER_TOO_OLD, header);
       return;
     }
+    if (header.isMalformed()) {
+      noteFailed(header);
+      outbox.reasons().dropped(Drop.HEADER_MALFORMED, header);
+      return;
+    }
     waiting.add(header);
     missingParents.remove(header.hash());
     needed.arrived(header);
@@ -208,11 +213,15 @@ public final class HeaderAdmission {
     }
   }
 
-  private void fail(Header header, BlockFault fault) {
+  private void noteFailed(Header header) {
     hasAnyFailed = true;
     if (needed.contains(header.id())) {
       failed.put(header.hash(), header);
     }
+  }
+
+  private void fail(Header header, BlockFault fault) {
+    noteFailed(header);
     // A saved one was dead, and will be so again once a lost chain is as long as it was (S3.2).
     if (!needed.isSaved(header.id())) {
       drop(header, Drop.of(fault));

@@ -22,6 +22,7 @@ import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.Expiry;
 import kestrel.engine.forkchoice.HeaderAdmission;
 import kestrel.engine.forkchoice.LiveBlock;
+import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.Justification;
@@ -48,6 +49,9 @@ public final class Finalizer {
 
   /** The lowest valid justification of this set whose target has not become live. */
   private @Nullable Justification awaited;
+
+  /** A block whose body has its root but does not decode, until the rules have seen it. */
+  private @Nullable Block malformed;
 
   public Finalizer(
       Checkpoint checkpoint, BlockTree tree, VotePool votes, Expiry expiry, Outbox outbox) {
@@ -167,6 +171,26 @@ public final class Finalizer {
       outbox.ask(new Effect.DivergedOnHeader(header, parent.header, awaited, checkpoint.setId()));
     }
     return diverged;
+  }
+
+  public void noteMalformed(Block block) {
+    malformed = block;
+  }
+
+  /** D3's {@code body}: a quorum has finalized a block whose body does not decode. */
+  public boolean divergeOnBody() {
+    Block found = malformed;
+    malformed = null;
+    if (found != null && tree.live(found.header().id()) instanceof LiveBlock block) {
+      for (Map.Entry<LiveBlock, Justification> mark : marks.descendingMap().entrySet()) {
+        if (mark.getKey().isAtOrAbove(block) && expiry.allows(mark.getKey())) {
+          diverged = true;
+          outbox.ask(new Effect.DivergedOnBody(found, mark.getValue(), checkpoint.setId()));
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** The first half of rule 4. F moves in {@link #finish}, once the disk has it (F11). */

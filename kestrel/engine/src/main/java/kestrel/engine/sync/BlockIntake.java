@@ -133,6 +133,12 @@ public final class BlockIntake {
    * wanted only if an honest member backs it, since this node must then reject it aloud (N4, D3).
    */
   boolean body(Block block) {
+    if (block.body().isMalformed()) {
+      if (consensus.isBacked(block.hash()) && block.bodyMatches()) {
+        consensus.malformedBody(block);
+      }
+      return false;
+    }
     if (!wantsBody(block.hash())
         || !(block.body().isWithin(context.params) || consensus.isBacked(block.hash()))
         || !block.bodyMatches()) {

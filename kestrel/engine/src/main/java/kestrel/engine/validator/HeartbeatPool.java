@@ -161,6 +161,16 @@ public final class HeartbeatPool {
     return past > votes.set().tolerated();
   }
 
+  /** G3: whether more than f members are level, so that the network has not left this node. */
+  public boolean anHonestMemberIsLevel() {
+    long level =
+        countMembers(beat ->
+            agrees(beat)
+                && beat.standing() != Beat.Standing.UNTRUSTED
+                && !beat.position().isAfter(votes.position()));
+    return level > votes.set().tolerated();
+  }
+
   boolean hasQuorum(Predicate<Beat> counts) {
     int threshold = votes.set().threshold();
     return byMember.size() >= threshold && countMembers(counts) >= threshold;

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.crypto.Hash;
-import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Challenge;
 import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage.Answer;
 import kestrel.protocol.pair.SignerMessage.AskBlock;
@@ -18,6 +18,7 @@ import kestrel.protocol.pair.SignerMessage.Partner;
 import kestrel.protocol.pair.SignerMessage.ShowVotes;
 import kestrel.protocol.pair.Wish;
 import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import org.junit.jupiter.api.Test;
@@ -63,7 +64,6 @@ class PartnerTest {
   }
 
   @Test
-  @KnownBug("lagging-partner")
   void aNodeThatRestartsInALongStallIsStillWaitedFor() {
     story.atSlot(17);
     story.restartBehindSigner(0);
@@ -71,6 +71,20 @@ class PartnerTest {
 
     assertThat(answerTo(story.node.position(), new BlockId(UNKNOWN.hash(), 1)))
         .isEqualTo(Reply.Wait.BLOCK);
+  }
+
+  @Test
+  void membersThatAreFewOrFurtherOnOrUntrustedLeaveANodeFarBehind() {
+    story.atSlot(17);
+    story.restartBehindSigner(0);
+    Position here = story.node.position();
+    Position later = new Position(here.setId(), 9);
+
+    story.beat(1);
+    beat(2, later, Beat.Standing.VOTING);
+    beat(3, here, Beat.Standing.UNTRUSTED);
+
+    assertThat(answerTo(here, UNKNOWN)).isEqualTo(Reply.Wait.WORK);
   }
 
   @Test
@@ -87,6 +101,11 @@ class PartnerTest {
     assertThat(story.effects(Effect.CheckShown.class).getFirst().votes())
         .hasSize(11)
         .endsWith(shown.getLast());
+  }
+
+  private void beat(int member, Position position, Beat.Standing standing) {
+    Beat beat = new Beat(position, story.node.clock().slot(), Hash.ZERO, Challenge.NONE, standing);
+    story.node.heartbeats(List.of(story.heartbeat(story.set.member(member), beat)));
   }
 
   private Reply answerTo(Position position, BlockId target) {

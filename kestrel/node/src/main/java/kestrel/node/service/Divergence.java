@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.file.Path;
 import kestrel.crypto.Hash;
+import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
@@ -11,17 +12,25 @@ import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.vote.Justification;
 import org.jspecify.annotations.Nullable;
 
-/** D3: a block that this node rejected, and the justification that covers it all the same. */
+/**
+ * D3: a block that this node rejected, and the justification that covers it all the same.
+ *
+ * @param body only for the rule {@code body}, since no other store can hold it
+ */
 public record Divergence(
     Header rejected,
     String rule,
     @Nullable Hash computedRoot,
     Justification justification,
-    long setId)
+    long setId,
+    @Nullable Body body)
     implements Encodable {
 
   /** The rule for a block that was never executed, since its header does not pass (B3). */
   static final String HEADER = "header";
+
+  /** The rule for a block whose body does not decode (D3.1). */
+  static final String BODY = "body";
 
   /** R1's form, and the report's path if it could be written. */
   public record Summary(
@@ -47,16 +56,20 @@ public record Divergence(
         bytes,
         in ->
             new Divergence(
-                Header.read(in),
+                Header.readLoosely(in),
                 new String(in.bytes(), UTF_8),
                 in.option(ScaleReader::hash),
                 Justification.read(in),
-                in.u64()));
+                in.u64(),
+                in.remaining() == 0 ? null : Body.readLoosely(in)));
   }
 
   @Override
   public void write(ScaleWriter out) {
     out.put(rejected).bytes(rule.getBytes(UTF_8)).option(computedRoot, ScaleWriter::hash);
     out.put(justification).u64(setId);
+    if (body != null) {
+      out.put(body);
+    }
   }
 }

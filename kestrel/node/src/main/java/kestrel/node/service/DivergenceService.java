@@ -23,6 +23,7 @@ import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockFault;
 import kestrel.protocol.block.BlockId;
+import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.vote.Equivocation;
@@ -86,6 +87,24 @@ public final class DivergenceService {
     threads.executor(NodeThread.IMPORT).execute(() -> confirm(diverged));
   }
 
+  public void record(Effect.DivergedOnBody diverged) {
+    threads.executor(NodeThread.IMPORT).execute(() -> confirm(diverged));
+  }
+
+  private void confirm(Effect.DivergedOnBody diverged) {
+    Block block = diverged.malformed();
+    Divergence found =
+        new Divergence(
+            block.header(),
+            Divergence.BODY,
+            null,
+            diverged.justification(),
+            diverged.signedBySetId(),
+            block.body());
+    chain.store().saveDivergence(found.encode());
+    reportBody(found, block.body());
+  }
+
   private void confirm(Effect.DivergedOnHeader diverged) {
     Divergence found =
         new Divergence(
@@ -93,7 +112,8 @@ public final class DivergenceService {
             Divergence.HEADER,
             null,
             diverged.justification(),
-            diverged.signedBySetId());
+            diverged.signedBySetId(),
+            null);
     chain.store().blocks().put(diverged.parent());
     chain.store().saveDivergence(found.encode());
     reportHeader(found);
@@ -110,7 +130,8 @@ public final class DivergenceService {
             verdict.rule().toString(),
             verdict.root(),
             diverged.justification(),
-            diverged.signedBySetId());
+            diverged.signedBySetId(),
+            null);
     // The next start needs the block, which may still be in the disk thread's queue.
     chain.store().blocks().put(requireNonNull(chain.blocks().block(diverged.rejected().hash())));
     chain.store().saveDivergence(found.encode());
@@ -129,7 +150,11 @@ public final class DivergenceService {
       reportHeader(earlier);
       return true;
     }
-    if (!isOfHeader && rejectionOf(earlier.rejected()) != null) {
+    if (earlier.body() instanceof Body body && body.isMalformed()) {
+      reportBody(earlier, body);
+      return true;
+    }
+    if (!isOfHeader && earlier.body() == null && rejectionOf(earlier.rejected()) != null) {
       report(earlier);
       return true;
     }
@@ -231,22 +256,33 @@ public final class DivergenceService {
         chain.store().blocks().header(header.parentHash()), "a block of the divergence is lost");
   }
 
-  /** There is no execution to explain, so the report holds the two headers and the proof. */
   private void reportHeader(Divergence found) {
     Header header = found.rejected();
     String fault = String.valueOf(faultOf(header));
+    reportUnexecuted(found, "its header does not pass", fault, "parent", parentOf(header));
+  }
+
+  private void reportBody(Divergence found, Body body) {
+    reportUnexecuted(found, "its body does not decode", BlockFault.FORM.toString(), "body", body);
+  }
+
+  /** There is no execution to explain, so the report holds the bytes at fault and the proof. */
+  private void reportUnexecuted(
+      Divergence found, String why, String fault, String field, Encodable evidence) {
+    Header header = found.rejected();
     ObjectNode json = Json.object().put("hash", header.hash().toString());
     json.put("number", header.number()).put("rule", found.rule()).put("fault", fault);
     json.put("header", Hex.encode(header.encode()));
-    json.put("parent", Hex.encode(parentOf(header).encode())).put("set_id", found.setId());
+    json.put(field, Hex.encode(evidence.encode())).put("set_id", found.setId());
     json.put("justification", Hex.encode(found.justification().encode()));
     Path file = reportFile(header).toAbsolutePath();
     save(file, Json.pretty(json));
     summary = found.summary(Files.exists(file) ? file : null);
     log.error(
-        "DIVERGED: a quorum finalized {}, but its header does not pass: {}. This node imports and"
-            + " signs nothing more, and answers for its finalized chain. The proof is in {}",
+        "DIVERGED: a quorum finalized {}, but {}: {}. This node imports and signs nothing more,"
+            + " and answers for its finalized chain. The proof is in {}",
         header,
+        why,
         fault,
         file);
   }

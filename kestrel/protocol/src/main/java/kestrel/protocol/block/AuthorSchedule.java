@@ -33,6 +33,9 @@ public final class AuthorSchedule {
   /** B3, given the set that authors the parent's children. Null if the header passes. */
   public static @Nullable BlockFault faultOf(
       Header genesis, ValidatorSet set, Header parent, Header header) {
+    if (header.isMalformed()) {
+      return BlockFault.FORM;
+    }
     if (header.number() != parent.number() + 1) {
       return BlockFault.NUMBER;
     }

@@ -2,6 +2,7 @@ package kestrel.protocol.block;
 
 /** What can be seen to be wrong with a block without executing it (B3, E6). */
 public enum BlockFault {
+  FORM("it does not decode (D3.1)"),
   NUMBER("its number does not follow its parent's (B3)"),
   SLOT("its slot is not after its parent's (B3)"),
   SEED("it has no seed that names this chain (B3)"),

@@ -21,6 +21,16 @@ public record Body(List<Transaction> transactions) implements Encodable {
     return new Body(in.list(MAX_TRANSACTIONS, Transaction::read));
   }
 
+  /** D3.1: also reads a malformed body, which a quorum of another client may have finalized. */
+  public static Body readLoosely(ScaleReader in) {
+    return new Body(in.list(Transaction::readLoosely));
+  }
+
+  /** D3.1: {@link #read} would refuse it, so it must never be stored or sent. */
+  public boolean isMalformed() {
+    return size() > MAX_TRANSACTIONS || transactions.stream().anyMatch(Transaction::isPadded);
+  }
+
   @Override
   public void write(ScaleWriter out) {
     out.list(transactions, ScaleWriter::put);

@@ -112,6 +112,13 @@ final class Digest {
     return key;
   }
 
+  /** D3.1: passes over an item of any kind. Those of kinds 4 to 6 have a name of four bytes. */
+  static void skipItem(ScaleReader in) {
+    int kind = in.u8();
+    in.skip(kind >= 4 && kind <= 6 ? 4 : 0);
+    in.skip(in.looseCompact());
+  }
+
   private static byte[] item(byte[] prefix, byte[] payload) {
     return new ScaleWriter().raw(prefix).bytes(payload).toBytes();
   }

@@ -10,8 +10,14 @@ import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import org.jspecify.annotations.Nullable;
 
-/** A sealed header (E4), or the genesis header (X9), which has parameters and no seal. */
+/**
+ * A sealed header (E4), or the genesis header (X9), which has parameters and no seal. One from a
+ * peer may also be {@linkplain #isMalformed malformed}.
+ */
 public final class Header implements Encodable {
+  /** As F3's {@code REACH_BYTES}, which is more than any one header. */
+  private static final int MAX_OUTLINE_BYTES = 131_072;
+
   private final UnsealedHeader fields;
   private final @Nullable Signature seal;
   private final @Nullable ChainParams params;
@@ -30,6 +36,15 @@ public final class Header implements Encodable {
     this.digest = List.copyOf(digest);
     this.encoded = fields.encodeWith(digest);
     this.hash = Hash.of(encoded);
+  }
+
+  private Header(UnsealedHeader outline, byte[] malformed) {
+    this.fields = outline;
+    this.seal = null;
+    this.params = null;
+    this.digest = List.of();
+    this.encoded = malformed;
+    this.hash = Hash.of(malformed);
   }
 
   public static Header genesis(ChainParams params, ValidatorSet validators, Hash stateRoot) {
@@ -74,6 +89,33 @@ public final class Header implements Encodable {
       throw new DecodeException("this digest cannot have " + items + " items");
     }
     return header;
+  }
+
+  /** D3.1: also reads a malformed header, which a quorum of another client may have finalized. */
+  public static Header readLoosely(ScaleReader in) {
+    int start = in.position();
+    UnsealedHeader outline =
+        new UnsealedHeader(in.hash(), in.looseCompact(), in.hash(), in.hash(), 0, 0, null);
+    for (long items = in.looseCompact(); items > 0; items--) {
+      Digest.skipItem(in);
+      if (in.position() - start > MAX_OUTLINE_BYTES) {
+        throw new DecodeException("a header is too long");
+      }
+    }
+    byte[] bytes = in.since(start);
+    try {
+      return decode(bytes);
+    } catch (DecodeException e) {
+      if (outline.number() == 0) {
+        throw e;
+      }
+      return new Header(outline, bytes);
+    }
+  }
+
+  /** D3.1: it has its hash, parent, number and roots, but no digest, and never passes (B3). */
+  public boolean isMalformed() {
+    return digest.isEmpty();
   }
 
   @Override

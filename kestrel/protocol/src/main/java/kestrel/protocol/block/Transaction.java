@@ -35,6 +35,18 @@ public final class Transaction implements Encodable {
     return new Transaction(in.since(start));
   }
 
+  /** D3.1: its length may be padded. */
+  static Transaction readLoosely(ScaleReader in) {
+    int start = in.position();
+    in.skip(in.looseCompact());
+    return new Transaction(in.since(start));
+  }
+
+  boolean isPadded() {
+    ScaleReader in = new ScaleReader(encoded);
+    return ScaleWriter.compactLength(in.looseCompact()) != in.position();
+  }
+
   @Override
   public void write(ScaleWriter out) {
     out.raw(encoded);

@@ -111,16 +111,26 @@ public final class ScaleReader {
   }
 
   public long compact() {
+    int start = position;
+    long value = looseCompact();
+    if (position - start != ScaleWriter.compactLength(value)) {
+      throw new DecodeException("a compact integer is padded");
+    }
+    return value;
+  }
+
+  /** D3.1: it need not take its shortest form. */
+  public long looseCompact() {
     int first = u8();
     return switch (first & 3) {
       case 0 -> first >>> 2;
-      case 1 -> atLeast(1 << 6, (littleEndian(1) << 8 | first) >>> 2);
-      case 2 -> atLeast(1 << 14, (littleEndian(3) << 8 | first) >>> 2);
+      case 1 -> (littleEndian(1) << 8 | first) >>> 2;
+      case 2 -> (littleEndian(3) << 8 | first) >>> 2;
       default -> {
         if (first != 3) {
           throw new DecodeException("a compact integer is not below 2^32");
         }
-        yield atLeast(1 << 30, u32());
+        yield u32();
       }
     };
   }
@@ -185,13 +195,6 @@ public final class ScaleReader {
     long value = 0;
     for (int i = length - 1; i >= 0; i--) {
       value = value << 8 | (source[start + i] & 0xff);
-    }
-    return value;
-  }
-
-  private static long atLeast(long least, long value) {
-    if (value < least) {
-      throw new DecodeException("a compact integer is padded");
     }
     return value;
   }

@@ -1,6 +1,7 @@
 package kestrel.protocol.vote;
 
 import java.util.List;
+import java.util.function.Function;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
@@ -48,8 +49,21 @@ public record Justification(
   }
 
   public static Justification read(ScaleReader in) {
+    return read(in, Header::read);
+  }
+
+  /** D3.1: its ancestry may be malformed, and it is then not valid. */
+  public static Justification readLoosely(ScaleReader in) {
+    return read(in, Header::readLoosely);
+  }
+
+  private static Justification read(ScaleReader in, Function<ScaleReader, Header> header) {
     return new Justification(
-        Position.readRound(in), BlockId.read(in), in.list(Precommit::read), in.list(Header::read));
+        Position.readRound(in), BlockId.read(in), in.list(Precommit::read), in.list(header));
+  }
+
+  public boolean isMalformed() {
+    return ancestry.stream().anyMatch(Header::isMalformed);
   }
 
   /**

@@ -35,6 +35,7 @@ public final class ValidJustification {
     Position position = new Position(setId, justification.round());
     boolean valid =
         hasQuorum(justification, set)
+            && !justification.isMalformed()
             && isWithinReach(justification.ancestry())
             && leadsToTarget(justification)
             && justification.precommits().stream()

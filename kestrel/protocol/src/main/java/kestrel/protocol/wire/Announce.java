@@ -53,7 +53,8 @@ public record Announce(Header header, @Nullable List<Entry> entries) implements 
 
   static Announce read(ScaleReader in) {
     return new Announce(
-        Header.read(in), in.option(_ -> in.list(Body.MAX_TRANSACTIONS, Announce::readEntry)));
+        Header.readLoosely(in),
+        in.option(_ -> in.list(Body.MAX_TRANSACTIONS, Announce::readEntry)));
   }
 
   private static Entry readEntry(ScaleReader in) {
@@ -65,6 +66,11 @@ public record Announce(Header header, @Nullable List<Entry> entries) implements 
       case ShortId(long value, int check) -> out.bool(false).u64(value).u16(check);
       case Whole(Transaction transaction) -> out.bool(true).put(transaction);
     }
+  }
+
+  @Override
+  public boolean hasMalformedBlock() {
+    return header.isMalformed();
   }
 
   @Override

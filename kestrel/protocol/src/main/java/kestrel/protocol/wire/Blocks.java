@@ -15,7 +15,16 @@ public record Blocks(long id, List<Item> items) implements Answer {
   public record Item(Header header, @Nullable Body body, @Nullable Justification justification)
       implements Encodable {
     static Item read(ScaleReader in) {
-      return new Item(Header.read(in), in.option(Body::read), in.option(Justification::read));
+      return new Item(
+          Header.readLoosely(in),
+          in.option(Body::readLoosely),
+          in.option(Justification::readLoosely));
+    }
+
+    private boolean isMalformed() {
+      return header.isMalformed()
+          || (body != null && body.isMalformed())
+          || (justification != null && justification.isMalformed());
     }
 
     @Override
@@ -26,6 +35,11 @@ public record Blocks(long id, List<Item> items) implements Answer {
 
   static Blocks read(ScaleReader in) {
     return new Blocks(in.u32(), in.list(Item::read));
+  }
+
+  @Override
+  public boolean hasMalformedBlock() {
+    return items.stream().anyMatch(Item::isMalformed);
   }
 
   @Override

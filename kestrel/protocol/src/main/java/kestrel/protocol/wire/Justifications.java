@@ -14,7 +14,7 @@ public record Justifications(long id, List<Item> items) implements Answer {
   /** A justification and the header of its target. */
   public record Item(Header header, Justification justification) implements Encodable {
     static Item read(ScaleReader in) {
-      return new Item(Header.read(in), Justification.read(in));
+      return new Item(Header.readLoosely(in), Justification.readLoosely(in));
     }
 
     @Override
@@ -25,6 +25,12 @@ public record Justifications(long id, List<Item> items) implements Answer {
 
   static Justifications read(ScaleReader in) {
     return new Justifications(in.u32(), in.list(MAX_COUNT, Item::read));
+  }
+
+  @Override
+  public boolean hasMalformedBlock() {
+    return items.stream()
+        .anyMatch(item -> item.header().isMalformed() || item.justification().isMalformed());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package kestrel.protocol.wire;
 
 import kestrel.protocol.block.Body;
+import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
@@ -35,6 +36,20 @@ public sealed interface Message extends Encodable
     Message message = Tag.of(in.u8()).readFields(in);
     in.expectEnd();
     return message;
+  }
+
+  /** By E2 alone, as a conformance target must. */
+  static Message decodeStrictly(byte[] bytes) {
+    Message message = decode(bytes);
+    if (message.hasMalformedBlock()) {
+      throw new DecodeException("a header or a body is malformed");
+    }
+    return message;
+  }
+
+  /** D3.1. */
+  default boolean hasMalformedBlock() {
+    return false;
   }
 
   Tag tag();
