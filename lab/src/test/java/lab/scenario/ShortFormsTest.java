@@ -13,15 +13,19 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import lab.Folders;
 import lab.Repository;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Runs each file of lab/scenarios/short on real processes, side by side if there are the cores. */
 class ShortFormsTest {
 
-  private static final int CORES_EACH = 4;
+  /**
+   * A deadline runs from a node's launch, and one start takes a core for several seconds. So each
+   * run needs a core for each node that may start at once, and one for the lab.
+   */
+  private static final int CORES_EACH = 8;
 
   /**
    * These nodes live for a minute, and compiling them fully would take much of two cores for it.
@@ -31,7 +35,9 @@ class ShortFormsTest {
   private record Outcome(int exitCode, String output) {}
 
   @TestFactory
-  List<DynamicTest> eachPasses(@TempDir Path folder) throws IOException {
+  List<DynamicTest> eachPasses() throws IOException {
+    Path folder = Repository.path("lab/target/short-forms");
+    Folders.delete(folder);
     List<DynamicTest> tests = new ArrayList<>();
     int atOnce = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_EACH);
     try (ExecutorService runs = Executors.newFixedThreadPool(atOnce);
@@ -47,11 +53,13 @@ class ShortFormsTest {
     return tests;
   }
 
-  private static void expectPassed(Outcome outcome, Path folder) {
+  /** The folder of a run that failed stays, with its record and its nodes' logs. */
+  private static void expectPassed(Outcome outcome, Path folder) throws IOException {
     assertThat(outcome.exitCode()).as("%s", outcome.output()).isZero();
     assertThat(folder.resolve("judged/report.json"))
         .content()
         .contains("\"passed\"", "\"violations\"", "\"processes\"", "\"finality_p99_s\"");
+    Folders.delete(folder);
   }
 
   private static Outcome run(Path scenario, Path folder) throws IOException, InterruptedException {

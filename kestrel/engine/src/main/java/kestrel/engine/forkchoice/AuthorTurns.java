@@ -34,6 +34,7 @@ public final class AuthorTurns {
 
   private @Nullable Order lastOrder;
   private boolean followsVotes = true;
+  private boolean hasFollowedAllSlot = true;
   private boolean hasSetChanged;
 
   public AuthorTurns(Header genesis, SlotClock clock, IntSupplier threshold) {
@@ -53,9 +54,13 @@ public final class AuthorTurns {
     hasSetChanged = true;
   }
 
-  /** A node that hears no votes cannot know the order, and so takes every window to be open. */
+  /**
+   * A node that hears no votes cannot know the order, and so takes every window to be open. They
+   * stay open until the slot ends, or its head could step back (B8).
+   */
   public void setFollowsVotes(boolean follows) {
     followsVotes = follows;
+    hasFollowedAllSlot &= follows;
   }
 
   /** The current slot's authors for a child of this block, earliest first. */
@@ -86,7 +91,7 @@ public final class AuthorTurns {
 
   /** When a live block's window opens. For another slot than this one, its start will do. */
   long opensMillis(LiveBlock block) {
-    int turn = followsVotes && block.header.slot() == slot ? turnOf(block) : 0;
+    int turn = hasFollowedAllSlot && block.header.slot() == slot ? turnOf(block) : 0;
     return genesis.params().windowMillis(block.header.slot(), turn);
   }
 
@@ -98,6 +103,7 @@ public final class AuthorTurns {
       heard = isTelling ? hearing : null;
       hearing = new HashSet<>();
       hasSetChanged = false;
+      hasFollowedAllSlot = followsVotes;
       lastOrder = null;
       slot = current;
     }

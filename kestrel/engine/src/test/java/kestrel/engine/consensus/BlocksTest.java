@@ -245,6 +245,22 @@ class BlocksTest {
   }
 
   @Test
+  void aNodeThatBeginsToFollowVotesClosesNoWindowUntilTheNextSlot() {
+    Story story = new Story(4);
+    story.node.followVotes(false);
+    story.atSlot(1);
+    Header backup = story.valid(story.block(story.genesis, 1, 1, null));
+
+    story.node.followVotes(true);
+    story.atSlot(1);
+    assertThat(story.node.head()).isEqualTo(backup);
+
+    story.atSlot(2);
+    story.valid(story.block(backup, 2, 1, null));
+    assertThat(story.node.head()).isEqualTo(backup);
+  }
+
+  @Test
   void whatIsDroppedAroundConsensusIsToldToTheSameListener() {
     Story story = new Story(4);
 
