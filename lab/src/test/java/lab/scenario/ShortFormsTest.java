@@ -23,9 +23,9 @@ class ShortFormsTest {
 
   /**
    * A deadline runs from a node's launch, and one start takes a core for several seconds. So each
-   * run needs a core for each node that may start at once, and one for the lab.
+   * run needs a core for each node that may start at once, and some for the lab and its checker.
    */
-  private static final int CORES_EACH = 8;
+  private static final int CORES_EACH = 10;
 
   /**
    * These nodes live for a minute, and compiling them fully would take much of two cores for it.

@@ -3,6 +3,7 @@ package kestrel.cli;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.math.BigInteger;
+import java.util.List;
 import kestrel.crypto.Key;
 import kestrel.protocol.Version;
 import kestrel.wallet.Amounts;
@@ -18,29 +19,30 @@ import picocli.CommandLine.ScopeType;
     description = "A validator node for the Tessera network.",
     versionProvider = Main.VersionLine.class,
     mixinStandardHelpOptions = true,
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      ConformCommand.class,
-      RunCommand.class,
-      SignerCommand.class,
-      IdentityCommand.class,
-      InitCommand.class,
-      JoinCommand.class,
-      CheckpointCommand.class,
-      StatusCommand.class,
-      KeysCommand.class,
-      ValidatorCommand.class,
-      CouncilCommand.class,
-      RehearseCommand.class,
-      SwitchCommand.class,
-      HistoryCommand.class,
-      AcceptedCommand.class,
-      ExplainCommand.class,
-      GenerateCompletion.class,
-      DbCommand.class,
-      HelpCommand.class,
-    })
+    scope = ScopeType.INHERIT)
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          ConformCommand.class,
+          RunCommand.class,
+          SignerCommand.class,
+          IdentityCommand.class,
+          InitCommand.class,
+          JoinCommand.class,
+          CheckpointCommand.class,
+          StatusCommand.class,
+          KeysCommand.class,
+          ValidatorCommand.class,
+          CouncilCommand.class,
+          RehearseCommand.class,
+          SwitchCommand.class,
+          HistoryCommand.class,
+          AcceptedCommand.class,
+          ExplainCommand.class,
+          GenerateCompletion.class,
+          DbCommand.class,
+          HelpCommand.class);
+
   static final class VersionLine implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
@@ -51,11 +53,18 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    CommandLine kestrel = new CommandLine(new Main());
+    commandsFor(args).forEach(kestrel::addSubcommand);
     execute(
-        new CommandLine(new Main())
+        kestrel
             .registerConverter(Key.class, Key::fromHex)
             .registerConverter(BigInteger.class, Amounts::parse),
         args);
+  }
+
+  /** Reading every command's options delays a start, for which finality may be waiting. */
+  private static List<Class<?>> commandsFor(String[] args) {
+    return args.length > 0 && args[0].equals("run") ? List.of(RunCommand.class) : COMMANDS;
   }
 
   /** Runs a command as the whole process. */
