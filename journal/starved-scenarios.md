@@ -6,7 +6,7 @@
 The other failures that we read were missed deadlines after a restart, or their consequences.
 
 A scenario gives a node 8 slots and 5 s from its launch until finality is back. The protocol takes 4 to 6 slots of that, since a key that resumes [now passes for two rounds](restored-machine.md).
-A Kestrel took 5 to 6 s of one core to start, as the tests did not make the start-up cache that the archive has. With eight scenarios at once, starts took 16 s and more.
+A Kestrel took about 6 s of one core to start, as the tests did not make the start-up cache that the archive has. With eight scenarios at once, starts took 16 s and more.
 
 **Fix.**
 
