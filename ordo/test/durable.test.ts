@@ -5,23 +5,30 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { dialler } from "./stranger.js";
-import { Testnet, until } from "./testnet.js";
+import { Testnet, until, type TestNode } from "./testnet.js";
 
-/** A lone validator that finalizes. `stick` makes some of its syncs hang. */
-async function start(context: TestContext) {
-  const net = new Testnet(1, { slotMillis: 120 });
-  context.after(() => net.close());
-  const node = net.addTrusted([0]);
+/** Starts the node. What it returns makes some of its syncs hang. */
+function startSticky(node: TestNode): (pattern: string) => void {
   const file = join(node.folder, "stuck");
   writeFileSync(file, "");
   const preload = new URL("./stuck-disk.js", import.meta.url);
   node.environment = { STUCK_DISK: file, NODE_OPTIONS: `--import ${preload}` };
-  await node.start().finalizesMore();
+  node.start();
+  return (pattern) => writeFileSync(file, pattern);
+}
+
+/** A lone validator that finalizes. */
+async function start(context: TestContext) {
+  const net = new Testnet(1, { slotMillis: 120 });
+  context.after(() => net.close());
+  const node = net.addTrusted([0]);
+  const stick = startSticky(node);
+  await node.finalizesMore();
   const { all, hears } = await dialler(net.genesis)(node);
   return {
     net,
     node,
-    stick: (pattern: string) => writeFileSync(file, pattern),
+    stick,
     /** Waits for a sync to hang, and then for some slots. A Status comes in each. */
     async stalls(): Promise<void> {
       await until("a sync hangs", () => /^stuck /m.test(node.output));
@@ -51,6 +58,27 @@ for (const [name, pattern] of Object.entries(SYNCS)) {
     assert.ok((later.match(/ finalized #/g) ?? []).length <= 1, later);
   });
 }
+
+test("a block above F is the head only once a kill cannot lose it", async (context) => {
+  const { net, node: author } = await start(context);
+  const { peer: source } = await dialler(net.genesis)(author);
+  const answer = await source.request({ type: "getBlocks", from: 1, count: 1, bodies: false });
+  const [{ header }] = answer!.blocks;
+  await author.stop();
+  const node = net.add([], { boot_nodes: [] });
+  const stick = startSticky(node);
+  await node.reaches("it answers", () => true);
+  const { peer, all, hears } = await dialler(net.genesis)(node);
+
+  stick("chain$");
+  peer.send({ type: "announce", header, entries: [] });
+  await until("a sync hangs", () => /^stuck /m.test(node.output));
+  assert.equal((await hears("status", all("status").length + 10)).headNumber, 0);
+  stick("");
+  await node.reaches("it has the block", ({ head }) => head.hash === header.hash);
+  await node.stop();
+  await node.start().reaches("it still has it", ({ head }) => head.hash === header.hash);
+});
 
 for (const file of ["journal", "journal.copy"]) {
   test(`a client's answer waits for a sync of the accepted transactions' ${file}`, async (context) => {

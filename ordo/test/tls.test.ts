@@ -6,6 +6,7 @@ import { once } from "node:events";
 import { createConnection } from "node:net";
 import { Duplex } from "node:stream";
 import { after, before, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { connect } from "node:tls";
 import { parseAddress } from "../src/network/addresses.js";
 import { identityOf, newIdentityKey } from "../src/network/identity.js";
@@ -104,6 +105,20 @@ test("a caller may resume a session", async () => {
   await once(second, "data");
   assert.ok(second.isSessionReused());
   second.destroy();
+});
+
+test("a handshake outlasts a pause of the node, and is dropped once it is the caller's", async () => {
+  const [prompt, idle] = [0, 1].map(() => createConnection(endpoint).on("error", () => {}));
+  // Callers are accepted in order.
+  (await dialler(net.genesis)(node)).socket.destroy();
+  process.kill(node.pid, "SIGSTOP");
+  await sleep(5100);
+  process.kill(node.pid, "SIGCONT");
+  await node.reaches("it answers", () => true);
+  assert.equal(prompt.destroyed, false);
+  const socket = connect({ ...tls, socket: prompt });
+  await once(socket, "secureConnect").finally(() => socket.destroy());
+  await until("the idle one is closed", () => idle.destroyed);
 });
 
 test("strangers that are dropped can neither fill the log nor forge a line of it", async () => {

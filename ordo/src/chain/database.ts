@@ -141,6 +141,12 @@ export class Database {
     return this.flushed;
   }
 
+  /** Resolves once the last write of that key is on disk, and starts no batch in vain. */
+  async flushKey(key: Binary): Promise<void> {
+    if (this.waiting.has(key)) await this.flush();
+    else if (this.writing.has(key)) await this.flushed;
+  }
+
   /** A fast writer awaits this now and then, which bounds what is held in memory. */
   async keepUp(): Promise<void> {
     if (this.waitingBytes < BACKLOG_BYTES) return;

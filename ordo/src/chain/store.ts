@@ -124,6 +124,11 @@ export class ChainStore {
     this.write(Body, `body/${hash}`, body);
   }
 
+  /** Resolves once the body is on disk, with all that was written before it. */
+  flushBody(hash: Hash): Promise<void> {
+    return this.database.flushKey(`body/${hash}`);
+  }
+
   /** Unless it was once found valid. */
   forget(hash: Hash): void {
     if (this.database.get(`valid/${hash}`)) return;

@@ -324,16 +324,18 @@ export class Peers extends EventEmitter<Events> {
     const socket = dialled
       ? connect({ ...options, secureContext: this.dialling, socket: intake })
       : new TLSSocket(intake, { ...options, secureContext: this.answering, isServer: true });
-    const timer = setTimeout(() => {
+    let dueMillis = attentiveMillis() + HANDSHAKE_MILLIS;
+    const timer = setInterval(() => {
+      if (attentiveMillis() < dueMillis) return;
       // A caller whose bytes wait for their turn is not the one that is slow.
-      if (!dialled && plain.readableLength > 0) timer.refresh();
+      if (!dialled && plain.readableLength > 0) dueMillis = attentiveMillis() + HANDSHAKE_MILLIS;
       else plain.destroy();
-    }, HANDSHAKE_MILLIS);
-    plain.on("close", () => clearTimeout(timer));
+    }, HANDSHAKE_MILLIS / 20);
+    plain.on("close", () => clearInterval(timer));
     // A socket that no TLS server has made tells of a bad record only by the last of these.
     for (const event of ["end", "error", "_tlsError"]) socket.on(event, () => plain.destroy());
     socket.once(dialled ? "secureConnect" : "secure", () => {
-      clearTimeout(timer);
+      clearInterval(timer);
       peer = this.open(socket, plain, dialled);
     });
   }

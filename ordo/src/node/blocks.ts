@@ -84,6 +84,8 @@ export class Blocks {
     // D3: if members vote for a body that is too large, the node must come to reject it.
     const fits = isWithinLimits(store.params, body);
     if (!(fits || block.isBacked) || bodyRoot(body) !== header.bodyRoot) return false;
+    // A start finds a body only below a saved tip.
+    records.saveTips(tree);
     store.putBody(hash, body);
     this.note(hash, "received");
     tree.add(header, "whole");

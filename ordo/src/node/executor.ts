@@ -98,7 +98,9 @@ export class Executor {
 
   private async import(block: TreeBlock): Promise<void> {
     const startMillis = performance.now();
-    const rejection = await this.execute(block.header);
+    // F11: this may be a final block's last copy, so it counts as valid only once it is on disk.
+    const saved = this.node.store.flushBody(block.header.hash);
+    const [rejection] = await Promise.all([this.execute(block.header), saved]);
     if (this.node.consensus.diverged) return;
     if (rejection) this.rejections.set(block, rejection);
     else this.imported("imported", block.header, Math.round(performance.now() - startMillis));
