@@ -28,3 +28,8 @@ Ordo had both faults. It now takes a backed body that breaks the limits, and rej
 A stranger can thus make a node that is catching up fetch headers twice. `ordo/test/trust.test.ts` has both rules, the second also 600 blocks below the target.
 
 A second reader looked in Ordo's code for a way to cause a false `header` divergence, by an old justification, a change block or an F that moves during the search, and found none. Nothing was run beyond its tests.
+
+Ordo also reads by their outline the blocks that do not decode (D3.1), and diverges by `header` or `body`. It keeps those bytes apart from its blocks, and serves them to nobody.
+A malformed header cannot wait for its parent, so the node seeks that parent by itself: without that, one on a fork that the node had not seen was never judged.
+A sound header in a message with too many items does not decode either, and a stranger could so have had it called malformed. Each is therefore decoded once more, alone.
+`ordo/test/trust.test.ts` has all of this, and that a malformed body with another root, or of a block with no mark, is only missing.

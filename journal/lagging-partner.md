@@ -24,3 +24,6 @@ This is judged anew each time, so that members which lag together cannot make a 
 An Ordo that is far behind now says `work` for a block that it lacks (G3), and so goes absent. `ordo/test/pairing.test.ts` shows that, and that one which was present when the stall began still says `block`.
 
 A second reader read Ordo's `away` against G3, and found no difference. Nothing was run beyond its test.
+
+Ordo is no longer far behind while more than f members are level (G3). The same file tests that, and that a member which is untrusted or in a later round does not count.
+The older test had one member, whose own heartbeat now makes it level. It has four now, and expects what it did.

@@ -10,13 +10,20 @@ import { test, type TestContext } from "node:test";
 import { createServer } from "node:tls";
 import { isDeepStrictEqual } from "node:util";
 import { authors } from "../src/chain/schedule.js";
-import { bodyRoot, draftHeader, sealHeader, ZERO_HASH } from "../src/codec/block.js";
+import {
+  bodyRoot,
+  draftHeader,
+  sealHeader,
+  ZERO_CHALLENGE,
+  ZERO_HASH,
+} from "../src/codec/block.js";
 import type { Body, Hash, Header, UnsealedHeader } from "../src/codec/block.js";
 import { decode, encode, fromHex, toHex } from "../src/codec/scale.js";
 import { heartbeatMessage, PRECOMMIT, PREVOTE, PROPOSAL, TRUSTED } from "../src/codec/votes.js";
 import {
   PASSED_PRECOMMIT,
   PASSED_PREVOTE,
+  UNTRUSTED,
   voteMessage,
   type Ballot,
   type Beat,
@@ -37,7 +44,10 @@ const hasKeys = ({ keys }: SignerMessage<"wishVote">) => [...keys].length > 0;
 
 const CONSENT: Answer = { type: "consent" };
 const refusal = (block: Hash, rule: string): Answer => ({ type: "refusal", block, rule });
-const waitFor = (what: "time" | "block" | "votes" | "better"): Answer => ({ type: "wait", what });
+const waitFor = (what: "work" | "time" | "block" | "votes" | "better"): Answer => ({
+  type: "wait",
+  what,
+});
 
 /** It holds the first member's key. It answers Sign, and grants wishes while `isGranting`. */
 class FakeSigner {
@@ -392,22 +402,56 @@ test("a node drafts if the drafter is late, or leaves out what is pooled", async
   await signer.answers(short, waitFor("better"));
 });
 
-test("a node that is far behind says work for what it lacks, unless it was there as the stall began", async (context) => {
-  const { net, signer, node, ballotFor } = await inOneSlot(context);
-  const wishFor = (label: string) =>
-    signer.wishVote({
-      ...ballotFor(net.genesis),
-      targetHash: hashOf(Buffer.from(label)),
-      targetNumber: 9,
-    });
+/** A node of one member in four, which was present when a stall of 40 slots began. */
+async function inLongStall(context: TestContext) {
+  const { net, signer, node } = await start(context, 600_000, { members: 4 });
+  await node.start().reaches("it answers", () => true);
+  const { setId } = await signer.hears("progress");
+  const wishFor = (label: string) => {
+    const target = { targetHash: hashOf(Buffer.from(label)), targetNumber: 9 };
+    return signer.wishVote({ kind: PREVOTE, ...target, round: 1, setId });
+  };
   const hasMoved = ({ message }: SignerMessage<"sign">) =>
     message.includes("tessera/beat") && message.readUInt32LE(60) === 40;
   node.setClock(net.genesis.params!.genesisMillis + 40 * 600_000 + 300_000 - Date.now());
   await signer.hears("sign", hasMoved);
+  return { net, signer, node, setId, wishFor };
+}
+
+test("a node that is far behind says work for what it lacks, unless it was there as the stall began", async (context) => {
+  const { signer, wishFor } = await inLongStall(context);
   await signer.answers(wishFor("present"), waitFor("block"));
   signer.tell({ presence: "absent" });
-  const id = wishFor("absent");
-  await signer.answers(id, { type: "wait", what: "work" });
+  await signer.answers(wishFor("absent"), waitFor("work"));
+});
+
+test("or more than f members are level with it", async (context) => {
+  const { net, signer, node, setId, wishFor } = await inLongStall(context);
+  const { peer, isRead } = await dialler(net.genesis)(node);
+  const head = net.genesis.hash;
+  async function hear(index: number, odd: Partial<Beat>): Promise<void> {
+    const beat = {
+      setId,
+      round: 1,
+      slot: 40,
+      head,
+      challenge: ZERO_CHALLENGE,
+      standing: TRUSTED,
+      ...odd,
+    };
+    const signature = member(index).sign(heartbeatMessage(head, beat));
+    peer.send({ type: "heartbeats", heartbeats: [{ ...beat, key: member(index).key, signature }] });
+    await isRead();
+  }
+  signer.tell({ presence: "absent" });
+  await hear(1, { standing: UNTRUSTED });
+  await hear(2, { round: 2 });
+  const id = wishFor("far behind");
+  await signer.answers(id, waitFor("work"));
+  await signer.answers(wishFor("still"), waitFor("work"));
+  assert.equal(signer.heard.filter((it) => it.type === "answer" && it.id === id).length, 1);
+  await hear(3, {});
+  await signer.answers(wishFor("level"), waitFor("block"));
 });
 
 test("a held vote that the signer has not told of is shown to it", async (context) => {

@@ -6,13 +6,16 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { authors } from "../src/chain/schedule.js";
-import { bodyRoot, sealHeader, type Body, type Header } from "../src/codec/block.js";
-import { toHex } from "../src/codec/scale.js";
+import { bodyRoot, digestItems, sealHeader, ZERO_HASH } from "../src/codec/block.js";
+import type { Body, Header } from "../src/codec/block.js";
+import { LooseHeader } from "../src/codec/malformed.js";
+import { compact, decode, toHex } from "../src/codec/scale.js";
 import { PRECOMMIT, voteMessage } from "../src/codec/votes.js";
 import type { Duty } from "../src/consensus/consensus.js";
 import { ValidatorSet } from "../src/consensus/set.js";
 import { Executor } from "../src/node/executor.js";
 import type { Node } from "../src/node/node.js";
+import { FULL_PRESET, genesisHeader } from "./program.js";
 import { dialler, type Caller } from "./stranger.js";
 import { member, Testnet, until, type TestNode } from "./testnet.js";
 
@@ -82,7 +85,13 @@ async function stalled(context: TestContext) {
 type Stall = Awaited<ReturnType<typeof stalled>>;
 
 /** Says that the chain is final, and proves it. What it returns answers the requests so far. */
-function finalChain({ genesis, caller }: Stall, chain: Header[], served: Header[], body: Body) {
+function finalChain(
+  { genesis, caller }: Stall,
+  chain: Header[],
+  served: Header[],
+  body: Body,
+  isProved = true,
+) {
   const header = chain.at(-1)!;
   const { hash, number } = header;
   const target = { round: 1, targetHash: hash, targetNumber: number };
@@ -99,7 +108,7 @@ function finalChain({ genesis, caller }: Stall, chain: Header[], served: Header[
   return () => {
     caller.peer.send({ ...caller.status, ...top });
     for (const request of caller.heard.splice(0)) {
-      if (request.type === "getJustifications") {
+      if (request.type === "getJustifications" && isProved) {
         caller.peer.send({ type: "justifications", id: request.id, justified });
       }
       if (request.type !== "getBlocks") continue;
@@ -142,6 +151,83 @@ for (const length of [1, 600]) {
     assert.deepEqual(await divergence(stall, chain, []), ["header", chain[0].hash]);
   });
 }
+
+/** With a digest item too many. */
+function malformed(header: Header): Header {
+  const items = [Buffer.of(0, 0), ...digestItems(header)];
+  const preamble = header.bytes.subarray(0, 96 + compact.write(header.number).length);
+  return decode(LooseHeader, Buffer.concat([preamble, compact.write(items.length), ...items]));
+}
+
+for (const length of [1, 300]) {
+  test(`the first of ${length} finalized headers that do not decode is a divergence`, async (context) => {
+    const stall = await stalled(context);
+    const chain = [malformed(stall.childOf(stall.genesis, 1))];
+    while (chain.length < length)
+      chain.push(malformed(stall.childOf(chain.at(-1)!, chain.length + 1)));
+    stall.caller.peer.send({ type: "announce", header: chain[0], entries: [] });
+    await stall.caller.isRead();
+    assert.equal(await held(stall.caller, chain[0]), undefined);
+    assert.deepEqual(await divergence(stall, chain, []), ["header", chain[0].hash]);
+    assert.equal(await held(await dialler(stall.genesis)(stall.node), chain[0]), undefined);
+  });
+}
+
+test("so is one on a fork that the node has not seen", async (context) => {
+  const stall = await stalled(context);
+  const { genesis, childOf, caller } = stall;
+  const known = childOf(genesis, 3);
+  for (const header of [known, childOf(known, 4)]) {
+    caller.peer.send({ type: "announce", header, entries: null });
+  }
+  await caller.isRead();
+  const unseen = childOf(genesis, 1);
+  const block = malformed(childOf(unseen, 2));
+  assert.deepEqual(await divergence(stall, [unseen, block], [Buffer.of(0)]), [
+    "header",
+    block.hash,
+  ]);
+});
+
+const PADDED = [Buffer.of(1, 0)];
+const MALFORMED_BODIES = {
+  "a padded length": PADDED,
+  "65,536 transactions": Array(65_536).fill(Buffer.of(0)),
+};
+
+for (const [name, body] of Object.entries(MALFORMED_BODIES)) {
+  test(`a finalized body with ${name} is a divergence`, async (context) => {
+    const stall = await stalled(context);
+    const block = stall.childOf(stall.genesis, 1, { bodyRoot: bodyRoot(body) });
+    const chain = [block, stall.childOf(block, 2)];
+    assert.deepEqual(await divergence(stall, chain, body), ["body", block.hash]);
+  });
+}
+
+for (const isFinal of [true, false]) {
+  const what = isFinal ? "is not the finalized block's" : "no quorum has finalized";
+  test(`a malformed body that ${what} is taken as missing`, async (context) => {
+    const stall = await stalled(context);
+    const { genesis, childOf, caller, node } = stall;
+    const block = childOf(genesis, 1, isFinal ? {} : { bodyRoot: bodyRoot(PADDED) });
+    const answer = finalChain(stall, [block], [block], PADDED, isFinal);
+    let requests = 0;
+    await until("it has asked again and again", () => {
+      requests += caller.all("getBlocks").filter(({ bodies }) => bodies).length;
+      answer();
+      return requests >= 3;
+    });
+    await caller.isRead();
+    assert.equal((await node.call("tessera_status")).divergence, null);
+    assert.equal((await held(caller, block, true))?.body, null);
+  });
+}
+
+test("a sound header in a message of too many items is not taken for malformed", () => {
+  const genesis = genesisHeader(FULL_PRESET, ZERO_HASH, keys);
+  const { bytes } = sealHeader({ ...genesis, ...BULK, number: 1, slot: 1 }, members[0]);
+  assert.throws(() => decode(LooseHeader, bytes, 100), /too many items/);
+});
 
 test("one peer that proves finality, and has no block, shows that the node is stuck", async (context) => {
   const stall = await stalled(context);

@@ -88,6 +88,8 @@ export interface Header extends UnsealedHeader {
   readonly params: Params | null;
   readonly hash: Hash;
   readonly bytes: Buffer;
+  /** It was read by its outline, and serves only to diverge by (D3.1). */
+  readonly isMalformed?: true;
 }
 
 export const Header: Codec<Header> = {
@@ -174,8 +176,9 @@ export function shortId(hash: Hash): Hex {
   return hash.slice(0, 2 + 16);
 }
 
+export const MAX_BODY_LENGTH = 65_535;
 export type Body = Transaction[];
-export const Body = vec(Transaction, 65_535);
+export const Body = vec(Transaction, MAX_BODY_LENGTH);
 
 export type Block = Decoded<typeof Block>;
 export const Block = struct({ header: Header, body: Body });

@@ -67,15 +67,20 @@ export class Reader {
   }
 
   compact(): number {
+    const start = this.offset;
+    const value = this.looseCompact();
+    ensure(compactLength(value) === this.offset - start, "a Compact is padded");
+    return value;
+  }
+
+  /** One that need not take its shortest form (D3.1). */
+  looseCompact(): number {
     const first = this.byte();
     const mode = first & 3;
     if (mode === 0) return first >> 2;
-    ensure(mode < 3 || first === 3, "a Compact is 2^32 or more");
-    const value =
-      mode === 3
-        ? this.source.readUInt32LE(this.skip(4))
-        : this.source.readUIntLE(this.skip(2 * mode - 1) - 1, 2 * mode) >>> 2;
-    ensure(compactLength(value) === (mode === 3 ? 5 : 2 * mode), "a Compact is padded");
+    if (mode < 3) return this.source.readUIntLE(this.skip(2 * mode - 1) - 1, 2 * mode) >>> 2;
+    const value = this.source.readUInt32LE(this.skip(4));
+    ensure(!this.take(first >> 2).some(Boolean), "a Compact is 2^32 or more");
     return value;
   }
 }

@@ -62,14 +62,17 @@ export const hexOf = (said: Beat) => toHex(encode(Beat, said));
 export type Heartbeat = Decoded<typeof Heartbeat>;
 export const Heartbeat = struct({ ...beat, key: Key, signature: Signature });
 
+export const justificationWith = (header: typeof Header) =>
+  struct({
+    round: Round,
+    targetHash: Hash,
+    targetNumber: u32,
+    precommits: vec(struct({ hash: Hash, number: u32, signature: Signature, key: Key })),
+    ancestry: vec(header),
+  });
+
 export type Justification = Decoded<typeof Justification>;
-export const Justification = struct({
-  round: Round,
-  targetHash: Hash,
-  targetNumber: u32,
-  precommits: vec(struct({ hash: Hash, number: u32, signature: Signature, key: Key })),
-  ancestry: vec(Header),
-});
+export const Justification = justificationWith(Header);
 
 const BeatMessage = prefixed("tessera/beat", struct({ genesisHash: Hash, ...beat }));
 const PeerMessage = prefixed("tessera/peer", struct({ genesisHash: Hash, identity: Key }));

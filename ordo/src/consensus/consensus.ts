@@ -97,7 +97,7 @@ export class Consensus {
   /** It was caught up by a launch, so its challenge need never be echoed. */
   private isLaunched = false;
   diverged = false;
-  /** D3: a justification covers this block, whose header does not pass. */
+  /** D3: a justification covers this block, whose header does not pass or whose body is malformed. */
   failure?: { rejected: TreeBlock; justification: Justification };
   /** A log has changed, and must be durable before anything else happens. */
   logsChanged = false;

@@ -118,7 +118,7 @@ function mark(node: Consensus): Firing | undefined {
 }
 
 function diverge(node: Consensus): Firing | undefined {
-  if (node.failure && !node.expiry.hasExpired) {
+  if (node.failure) {
     node.diverged = true;
     return [{ type: "diverged", ...node.failure }];
   }

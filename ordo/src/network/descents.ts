@@ -3,7 +3,6 @@
  * from the operator's checkpoint (F13), and from a justified block that never becomes live (D3).
  */
 
-import { authorIfPasses } from "../chain/schedule.js";
 import type { Hash, Header } from "../codec/block.js";
 import type { Justification } from "../codec/votes.js";
 import type { ValidatorSet } from "../consensus/set.js";
@@ -20,6 +19,8 @@ interface Search {
 }
 
 export class Descents {
+  /** The parent of the lowest malformed header on a justified chain. That cannot wait for it (D3.1). */
+  footing?: Pick<Header, "hash" | "number">;
   private search?: Search;
   /** How many headers had failed B3 when the last search began. */
   private failures = 0;
@@ -32,7 +33,8 @@ export class Descents {
     if (expiry.hasExpired) {
       const { way } = expiry;
       const isShort = () => way!.next.number > tree.finalized.header.number;
-      if (way && isShort()) yield this.need(way.next.hash, (it) => isShort() && way.take(it));
+      const take = (header: Header) => isShort() && !header.isMalformed && way!.take(header);
+      if (way && isShort()) yield this.need(way.next.hash, take);
       return;
     }
     if (!proof || this.search?.set !== set) this.search = undefined;
@@ -57,7 +59,10 @@ export class Descents {
   }
 
   private look(search: Search, header: Header): boolean {
-    const { genesis, set, tree } = this.node.consensus;
+    const {
+      consensus: { set, tree },
+      failures,
+    } = this.node;
     const { justification } = search;
     if (search !== this.search || search.set !== set || header.hash !== search.next) return false;
     const parent = tree.get(header.parentHash);
@@ -66,10 +71,11 @@ export class Descents {
     const isPastChange =
       isChange(header) || (!!parent?.parent && (!!parent.changeBelow || isChange(parent.header)));
     search.next = header.parentHash;
+    if (header.isMalformed) this.footing = { hash: header.parentHash, number: header.number - 1 };
     if (!isPastChange && !parent && header.number > tree.finalized.header.number + 1) return true;
     this.search = undefined;
-    if (parent && !isPastChange && !authorIfPasses(genesis, set.keys, parent.header, header)) {
-      this.node.takeFailure(header, justification);
+    if (parent && !isPastChange && !failures.passes(header, parent.header)) {
+      failures.takeHeader(header, justification);
     }
     return false;
   }

@@ -10,6 +10,7 @@ import {
   Transaction,
   Witness,
 } from "../codec/block.js";
+import { LooseBody, LooseHeader } from "../codec/malformed.js";
 import {
   ascending,
   bool,
@@ -23,7 +24,7 @@ import {
   Reader,
 } from "../codec/scale.js";
 import { struct, tagged, u16, u32, u64, u8, vec, type Codec, type Tagged } from "../codec/scale.js";
-import { Heartbeat, Justification, Kind, Round, SetId } from "../codec/votes.js";
+import { Heartbeat, justificationWith, Kind, Round, SetId } from "../codec/votes.js";
 import { Priority } from "../pool/priority.js";
 
 export const VERSION = 1;
@@ -64,12 +65,19 @@ const Members = bytes(125);
 const Address = bytes(128);
 export const FoldedList = nonEmpty(vec(Challenge, MAX_FOLDED));
 
-const Justified = struct({ header: Header, justification: Justification });
-const GivenBlock = struct({
-  header: Header,
-  body: option(Body),
-  justification: option(Justification),
-});
+/** The parts that hold blocks. */
+function partsWith(header: Codec<Header>, body: Codec<Body>) {
+  const justification = justificationWith(header);
+  return {
+    announce: struct({ header, entries: option(vec(Entry, MAX_LIST)) }),
+    justified: struct({ header, justification }),
+    given: struct({ header, body: option(body), justification: option(justification) }),
+  };
+}
+
+const STRICT = partsWith(Header, Body);
+/** As a running node reads them (D3.1). */
+const LOOSE = partsWith(LooseHeader, LooseBody);
 
 /** In the order of their tags. */
 const FIELDS = {
@@ -89,10 +97,7 @@ const FIELDS = {
     round: ranged(u64, 0, 2 ** 48 - 1),
     wallMillis: u64,
   }),
-  announce: struct({
-    header: Header,
-    entries: option(vec(Entry, MAX_LIST)),
-  }),
+  announce: STRICT.announce,
   votes: struct({
     setId: SetId,
     round: Round,
@@ -117,7 +122,7 @@ const FIELDS = {
     count: ranged(u16, 1, MAX_BLOCKS),
     bodies: bool,
   }),
-  blocks: struct({ id: u32, blocks: vec(GivenBlock) }),
+  blocks: struct({ id: u32, blocks: vec(STRICT.given) }),
   getMissing: struct({
     id: u32,
     block: Hash,
@@ -125,7 +130,7 @@ const FIELDS = {
   }),
   missing: struct({ id: u32, transactions: vec(Transaction, MAX_LIST) }),
   getJustifications: struct({ id: u32, setId: SetId }),
-  justifications: struct({ id: u32, justified: vec(Justified, MAX_JUSTIFICATIONS) }),
+  justifications: struct({ id: u32, justified: vec(STRICT.justified, MAX_JUSTIFICATIONS) }),
   getState: struct({
     id: u32,
     block: Hash,
@@ -171,13 +176,20 @@ export function answerId(bytes: Buffer): number | undefined {
   return isAnswer && bytes.length >= 5 ? bytes.readUInt32LE(1) : undefined;
 }
 
+/** For any message but an answer. */
+export function decodeMessage(bytes: Buffer): Message {
+  const type = TYPES[bytes[0]];
+  if (type !== "announce") return decode(Message, bytes, mostItems(bytes));
+  return { type, ...decode(LOOSE.announce, bytes.subarray(1), mostItems(bytes)) };
+}
+
 /** No answer takes long, however many small items it has. */
 export function decodeAnswer(bytes: Buffer): Message {
   const type = TYPES[bytes[0]];
   const reader = new Reader(bytes, 5, mostItems(bytes));
   const id = answerId(bytes)!;
-  if (type === "blocks") return { type, id, blocks: firstFew(GivenBlock, reader) };
-  if (type === "justifications") return { type, id, justified: firstFew(Justified, reader) };
+  if (type === "blocks") return { type, id, blocks: firstFew(LOOSE.given, reader) };
+  if (type === "justifications") return { type, id, justified: firstFew(LOOSE.justified, reader) };
   return decode(Message, bytes, mostItems(bytes));
 }
 

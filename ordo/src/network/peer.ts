@@ -3,7 +3,7 @@
 import type { Socket } from "node:net";
 import type { TLSSocket } from "node:tls";
 import type { Hash, Header, Key } from "../codec/block.js";
-import { byteLength, decode } from "../codec/scale.js";
+import { byteLength } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
 import { attentiveMillis } from "../steps.js";
 import { isPrivate, originOf } from "./addresses.js";
@@ -12,9 +12,9 @@ import {
   answerId,
   answerType,
   decodeAnswer,
-  mostItems,
-  Message,
+  decodeMessage,
   type Answers,
+  type Message,
 } from "./messages.js";
 
 export const MAX_OUTSTANDING = 16;
@@ -110,7 +110,7 @@ export class Peer extends Link {
     super(socket, (bytes) => {
       const id = answerId(bytes);
       // N4: an answer that was not asked for is never decoded.
-      if (id === undefined) receive(this, decode(Message, bytes, mostItems(bytes)));
+      if (id === undefined) receive(this, decodeMessage(bytes));
       else this.outstanding.get(id)?.(decodeAnswer(bytes));
     });
     const { remoteAddress: host = "", remotePort: port } = plain;

@@ -6,6 +6,7 @@
 
 import { overBudget } from "../budget.js";
 import type { Hash, Header } from "../codec/block.js";
+import { isMalformed } from "../codec/malformed.js";
 import { byteLength } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
 import { isValidJustification } from "../consensus/justification.js";
@@ -225,6 +226,7 @@ export class Sync {
       }
     }
     for (const saved of savedJustifications) name(targetOf(saved), undefined, Infinity);
+    if (this.descents.footing) name(this.descents.footing, undefined, Infinity);
     for (const base of this.node.pairing?.judge.bases ?? []) name(base);
     for (const peer of this.peers) {
       const { status, lead, justifications } = peer;
@@ -360,7 +362,8 @@ export class Sync {
       );
       for (const { header, body } of blocks) {
         const sponsor = { allowance: peer.allowance, isVouched, isNeeded: needed.has(header) };
-        if (!this.node.blocks.add(header, bodies ? body : null, sponsor) && !bodies) break;
+        if (bodies && body && isMalformed(body)) this.node.failures.takeBody(header, body);
+        else if (!this.node.blocks.add(header, bodies ? body : null, sponsor) && !bodies) break;
       }
       // Each costs t signature checks, so of those that end no set only the highest is worth having.
       const highest = blocks.findLast(({ justification }) => justification);
@@ -370,7 +373,10 @@ export class Sync {
   }
 
   private keep(peer: Peer, items: { justification: Justification | null }[]): void {
-    const all = [...peer.justifications, ...items.flatMap((item) => item.justification ?? [])];
+    const given = items
+      .flatMap((item) => item.justification ?? [])
+      .filter(({ ancestry }) => !ancestry.some((header) => header.isMalformed));
+    const all = [...peer.justifications, ...given];
     peer.justifications = [...new Map(all.map((one) => [one.targetHash, one])).values()]
       .sort((a, b) => a.targetNumber - b.targetNumber)
       .slice(0, KEPT_JUSTIFICATIONS);

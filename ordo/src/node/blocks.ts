@@ -72,6 +72,10 @@ export class Blocks {
     const { hash } = header;
     if (!this.lacks(header)) return true;
     this.node.wake();
+    if (header.isMalformed) {
+      tree.failures++;
+      return false;
+    }
     tree.add(header, records.status(header));
     const waiting = tree.waiting.get(hash);
     if (waiting && sponsor && !this.sponsors.get(waiting)?.isNeeded)

@@ -6,7 +6,6 @@
 import { randomBytes } from "node:crypto";
 import { EventEmitter } from "node:events";
 import { Chain } from "../chain/chain.js";
-import { authorIfPasses } from "../chain/schedule.js";
 import { lockIn } from "../chain/stake.js";
 import type { ChainStore } from "../chain/store.js";
 import type { Body, Hash, Header, Key } from "../codec/block.js";
@@ -22,7 +21,7 @@ import { STALL_AGE } from "../consensus/clock.js";
 import { Consensus } from "../consensus/consensus.js";
 import { isValidJustification } from "../consensus/justification.js";
 import { fire, type Effect } from "../consensus/rules.js";
-import { TreeBlock, type BlockTree } from "../consensus/tree.js";
+import type { BlockTree } from "../consensus/tree.js";
 import type { Pairing } from "../pairing/pairing.js";
 import { Accepted } from "../pool/accepted.js";
 import { Imported } from "../pool/imported.js";
@@ -35,6 +34,7 @@ import { SHARES } from "../steps.js";
 import { Blocks } from "./blocks.js";
 import type { Config } from "./config.js";
 import { Executor } from "./executor.js";
+import { Failures } from "./failures.js";
 import { Records, type Divergence } from "./records.js";
 import { Reports } from "./reports.js";
 import { Time } from "./time.js";
@@ -71,6 +71,7 @@ export class Node extends EventEmitter<Events> {
   readonly imported: Imported;
   readonly blocks = new Blocks(this);
   readonly executor = new Executor(this);
+  readonly failures = new Failures(this);
   private readonly reports = new Reports(this);
   divergence?: Divergence;
   /** Set if a signer holds the keys. */
@@ -165,34 +166,10 @@ export class Node extends EventEmitter<Events> {
   async retryDivergence(): Promise<void> {
     const earlier = this.records.divergence;
     if (!earlier) return;
-    const header = this.store.header(earlier.hash)!;
-    const isOfHeader = earlier.rule === "header";
-    if (!isOfHeader) this.divergence = await this.executor.execute(header);
-    else if (!this.passes(header)) this.divergence = earlier;
+    this.divergence = await this.failures.retry(earlier);
     this.consensus.diverged = !!this.divergence;
     if (this.divergence) return this.reportDivergence();
     this.records.clearDivergence();
-    this.tree.add(header, isOfHeader ? "header" : "valid");
-    report(
-      `${describe(header)} ${isOfHeader ? "now passes" : "is now valid"}, so this node resumes`,
-    );
-  }
-
-  /** B3, for a header with no change block between F and itself. */
-  private passes(header: Header): boolean {
-    const { genesis, set } = this.consensus;
-    return !!authorIfPasses(genesis, set.keys, this.store.header(header.parentHash)!, header);
-  }
-
-  /** D3: a valid justification covers this header, which does not pass. Its parent is F or live. */
-  takeFailure(header: Header, justification: Justification): void {
-    const rejected = new TreeBlock(header);
-    const { hash, number, stateRoot: headerRoot } = header;
-    const divergence = { hash, number, rule: "header", headerRoot, computedRoot: null };
-    this.executor.rejections.set(rejected, divergence);
-    for (const it of [header, this.tree.header(header.parentHash)!]) this.store.putHeader(it);
-    this.consensus.failure ??= { rejected, justification };
-    this.wake();
   }
 
   async stop(): Promise<void> {

@@ -2,7 +2,7 @@
 
 import type { ChainStore } from "../chain/store.js";
 import { Hash, Header } from "../codec/block.js";
-import { option, struct, text, u32, u64, vec, type Decoded } from "../codec/scale.js";
+import { bytes, EMPTY, option, struct, text, u32, u64, vec, type Decoded } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import type { SavedChain } from "../consensus/consensus.js";
 import { ValidatorSet } from "../consensus/set.js";
@@ -113,6 +113,15 @@ export class Records {
     this.store.write(Justification, "record/divergence/justification", justification);
     this.store.write(SavedDivergence, "record/divergence", divergence);
     await this.store.database.flush();
+  }
+
+  /** D3.1: kept apart from the blocks, since it does not decode and is served to nobody. */
+  get malformed(): Buffer {
+    return this.store.read(bytes(), "record/divergence/malformed") ?? EMPTY;
+  }
+
+  saveMalformed(encoding: Buffer): void {
+    this.store.write(bytes(), "record/divergence/malformed", encoding);
   }
 
   /** D4 */

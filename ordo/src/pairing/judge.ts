@@ -2,7 +2,8 @@
 
 import { fitsOn, authors } from "../chain/schedule.js";
 import { bodyRoot, type Hash, type Header, type Key } from "../codec/block.js";
-import { isPass, PRECOMMIT, PROPOSAL, stageOf, voteMessage, type Ballot } from "../codec/votes.js";
+import { isPass, PRECOMMIT, PROPOSAL, stageOf, UNTRUSTED, voteMessage } from "../codec/votes.js";
+import type { Ballot, Heartbeat } from "../codec/votes.js";
 import { comparePositions } from "../consensus/set.js";
 import type { TreeBlock } from "../consensus/tree.js";
 import { hashOf } from "../crypto.js";
@@ -36,8 +37,8 @@ interface Wish {
 export class Judge {
   /** The partner's last of each kind, until it has consent or is refused. */
   private readonly wishes = new Map<number | "draft", Wish>();
-  /** G3's `away`. Its partner may no longer have what it lacks. */
-  isFarBehind = true;
+  /** G3's `away`. */
+  isAway = true;
 
   constructor(
     private readonly node: Node,
@@ -78,7 +79,7 @@ export class Judge {
   /** Whenever anything may have changed. */
   review(): void {
     const { slot, tree } = this.node.consensus;
-    if (slot <= tree.finalized.header.slot + BEHIND_SLOTS) this.isFarBehind = false;
+    if (slot <= tree.finalized.header.slot + BEHIND_SLOTS) this.isAway = false;
     for (const [kind, wish] of this.wishes) {
       const answer = this.judgeChain(wish);
       if (answer.type === "wait") {
@@ -105,6 +106,16 @@ export class Judge {
     const told = isLate ? "work" : what;
     if (told !== wish.told) this.line.send({ type: "answer", id: wish.id, answer: wait(told) });
     wish.told = told;
+  }
+
+  /** Its partner may no longer have what it lacks, unless members show that the chain has stalled. */
+  private get isFarBehind(): boolean {
+    const { heartbeats, position, set } = this.node.consensus;
+    const isLevel = (beat: Heartbeat) =>
+      heartbeats.agrees(beat) &&
+      beat.standing !== UNTRUSTED &&
+      comparePositions(beat, position) <= 0;
+    return this.isAway && heartbeats.members(isLevel) <= set.f;
   }
 
   /** G3.1 */

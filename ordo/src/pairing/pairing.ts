@@ -161,7 +161,7 @@ export class Pairing {
     const { consensus, tree } = this.node;
     const earlier = this.pair;
     this.pair = pair;
-    if (pair.presence === "absent") this.judge.isFarBehind = true;
+    if (pair.presence === "absent") this.judge.isAway = true;
     if (pair.presence !== earlier.presence) report(PRESENCE[pair.presence]);
     if (pair.dispute !== earlier.dispute) {
       report(
