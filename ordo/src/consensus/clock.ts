@@ -24,6 +24,7 @@ export class Clock {
   /** The steady clock and the confirmed clock are the timer plus these. */
   private steadyOffset: number;
   private confirmedOffset = Infinity;
+  private wasAgreed = false;
   private partedAtTimer?: number;
   private meetsFromTimer = 0;
   private chain = { setTo: -Infinity, atTimer: 0 };
@@ -107,8 +108,12 @@ export class Clock {
   }
 
   /** S7's `NEAR`. */
+  get nearSlots(): number {
+    return 2 + Math.floor(CLOCK_SPREAD_MILLIS / this.slots.millis);
+  }
+
   isNear(a: number, b: number): boolean {
-    return Math.abs(a - b) <= 2 + Math.floor(CLOCK_SPREAD_MILLIS / this.slots.millis);
+    return Math.abs(a - b) <= this.nearSlots;
   }
 
   /** B1.1, for a node that is sitting out. It is given the slots that others have signed for. */
@@ -142,11 +147,17 @@ export class Clock {
       if (!this.isLed || startMillis > this.chainMillis) this.setTo(finalized.slot);
     }
     if (isStart) this.confirm(Math.min(this.now, startMillis));
-    else if (wasAtGenesis) this.confirm(startMillis);
+    else if (wasAtGenesis && !this.wasAgreed) this.confirm(startMillis);
     else this.confirm(Math.max(Math.min(this.confirmed, this.now), startMillis));
   }
 
-  confirm(millis: number): void {
+  /** B1.3: t members' heartbeats agree. */
+  noteAgreement(): void {
+    this.wasAgreed = true;
+    this.confirm(this.now);
+  }
+
+  private confirm(millis: number): void {
     this.confirmedOffset = millis - this.timer;
   }
 

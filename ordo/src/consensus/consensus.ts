@@ -13,7 +13,7 @@ import { Expiry, type Trust } from "./expiry.js";
 import { Heartbeats } from "./heartbeats.js";
 import { isValidJustification } from "./justification.js";
 import { Rounds } from "./rounds.js";
-import { ValidatorSet, type Position } from "./set.js";
+import { comparePositions, ValidatorSet, type Position } from "./set.js";
 import { LEASE_SLOTS, Slots, STALL_SLOTS } from "./slots.js";
 import { BlockTree, type Status, type TreeBlock } from "./tree.js";
 import { Turns } from "./turns.js";
@@ -86,6 +86,8 @@ export class Consensus {
   /** F6 */
   heights = { h0: 0, h1: -1, h2: -1 };
   wakeTimer?: number;
+  /** When the node came to its position. */
+  private enteredAtTimer = 0;
   duty?: Duty;
   /** What a signer need not be asked for again just now (G2). */
   readonly wishes = new Set<string>();
@@ -146,7 +148,7 @@ export class Consensus {
     this.caughtUp = this.isLaunched = true;
     for (const signer of signers) {
       signer.startVoting();
-      if (this.set.has(signer.key)) signer.shownAtTimer = -Infinity;
+      if (this.set.has(signer.key)) signer.noteLaunch();
     }
   }
 
@@ -269,9 +271,19 @@ export class Consensus {
     for (const signer of this.signers) signer.listenAgain();
   }
 
+  /** S6.2: the votes that end this round on that block may be old ones, which a peer gives in order. */
+  endsLate(block: Header): boolean {
+    const { clock, heartbeats, position } = this;
+    const lateSlots = Math.min(clock.slotsSince(this.enteredAtTimer), this.slot - block.slot);
+    const isHere = (beat: Heartbeat) =>
+      heartbeats.agrees(beat) && comparePositions(beat, position) <= 0;
+    return lateSlots >= STALL_AGE && heartbeats.members(isHere) < this.set.t;
+  }
+
   /** F6 */
   enterRound(round: number): void {
     this.rounds.enter(round);
+    this.enteredAtTimer = this.clock.timer;
     const { h0, h1 } = this.heights;
     this.heights = { h0: this.tree.finalized.header.number, h1: h0, h2: h1 };
     this.wakeTimer = undefined;
@@ -283,9 +295,11 @@ export class Consensus {
     const justification = this.tree.marks.get(block)!;
     const mark = { setId: this.set.id, round: justification.round };
     this.listenIfMissed(block.header);
+    if (announcement && this.endsLate(block.header)) this.listenAgain();
     this.tree.finalize(block);
     this.caughtUp ||= block.isFresh;
-    for (const signer of block.isFresh ? this.returning : []) signer.anchor ??= mark;
+    const anchor = { ...mark, atTimer: this.clock.timer };
+    for (const signer of block.isFresh ? this.returning : []) signer.anchor ??= anchor;
     for (const { resumed } of block.isFresh ? this.signers : [])
       if (resumed) resumed.isCleared = true;
     this.justifications = [announcement ? justification : this.justifications[0], justification];
@@ -322,6 +336,7 @@ export class Consensus {
   private openSet(): void {
     this.heights = { h0: this.tree.finalized.header.number, h1: -1, h2: -1 };
     this.wakeTimer = undefined;
+    this.enteredAtTimer = this.clock.timer;
     for (const vote of this.savedRounds?.votes ?? []) this.hold(vote);
     for (const signer of this.signers) {
       const ballots = signer.log.votes.filter(({ setId, round }) => {

@@ -10,6 +10,8 @@ import { comparePositions } from "./set.js";
 
 /** How far past the confirmed clock a key that has lost its log seals nothing. */
 const LOST_LOG_SLOTS = 32;
+/** By how much `STANDBY` is longer than `NEAR`. */
+const STANDBY_PAST_NEAR_SLOTS = 2;
 /** How far past F every key beats, which lets the others go on sealing (S4). */
 const RENEW_SLOTS = 12;
 
@@ -20,11 +22,13 @@ export function contest(node: Consensus): Firing | undefined {
     signer.unknownVotes = signer.unknownVotes.filter(({ setId, round }) => {
       return setId === position.setId && round >= position.round - 1;
     });
-    signer.showAgainIfDue(heartbeats.of(signer.key).filter((it) => heartbeats.agrees(it)));
+    const agreeing = heartbeats.of(signer.key).filter((it) => heartbeats.agrees(it));
+    signer.showAgainIfDue(agreeing);
+    signer.listenOnIfDue(agreeing, node.clock);
     const foreign = heartbeats.of(signer.key).filter((beat) => signer.isForeign(beat));
     if (foreign.length > 0) signer.foreignAtTimer = node.clock.timer;
     const isOfThisTime = ({ head, slot }: Heartbeat) =>
-      tree.isFresh(head) || (slot === 0 && signer.isShownByLaunch);
+      tree.isFresh(head) || (signer.isShownByLaunch ? slot === 0 : signer.isLaunched);
     const isElsewhere =
       signer.unknownVotes.some(({ targetHash }) => tree.isFresh(targetHash)) ||
       (!!signer.pair && tree.freshAuthors.has(signer.key)) ||
@@ -40,13 +44,19 @@ export function contest(node: Consensus): Firing | undefined {
 
 /** S5 */
 export function rejoin(node: Consensus): Firing | undefined {
-  const isDue = ({ anchor }: Signer) => !!anchor && comparePositions(node.position, anchor) > 0;
+  const { clock } = node;
+  // A key with an untrusted log may be a standby, and the process that it replaces may be alive.
+  const isDue = ({ anchor, log }: Signer) =>
+    !!anchor &&
+    comparePositions(node.position, anchor) > 0 &&
+    (log.trusted || clock.slotsSince(anchor.atTimer) >= clock.nearSlots + STANDBY_PAST_NEAR_SLOTS);
   function* firing(): Firing {
     yield { type: "saveRounds" };
     for (const signer of node.signers.filter(isDue)) {
       const { log } = signer;
-      log.raiseFloor(signer.anchor!);
-      if (!log.trusted) log.recordSlots([], node.slots.at(node.clock.confirmed) + LOST_LOG_SLOTS);
+      const { setId, round } = signer.anchor!;
+      log.raiseFloor({ setId, round });
+      if (!log.trusted) log.recordSlots([], node.slots.at(clock.confirmed) + LOST_LOG_SLOTS);
       signer.startVoting();
     }
     node.logsChanged = true;

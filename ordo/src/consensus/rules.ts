@@ -100,7 +100,7 @@ function adopt({ clock, tree, turns, heartbeats, caughtUp }: Consensus): void {
 function confirm({ clock, heartbeats }: Consensus): undefined {
   const isAgreed = heartbeats.quorumAgrees;
   heartbeats.agreedAtTimer = isAgreed ? (heartbeats.agreedAtTimer ?? clock.timer) : undefined;
-  if (isAgreed) clock.confirm(clock.now);
+  if (isAgreed) clock.noteAgreement();
 }
 
 function mark(node: Consensus): Firing | undefined {
@@ -205,7 +205,7 @@ function maySeal(node: Consensus, { signer, slot }: Duty): boolean {
   if (clock.timer < CLOCK_SPREAD_MILLIS + clock.millisIntoSlot) return false;
   if (!signer.log.trusted || signer.contested) return false;
   if (signer.log.isAheadOf(node.position)) return false;
-  if (isReturning(node) && isKnownBehind(node)) return false;
+  if (!caughtUp && isKnownBehind(node)) return false;
   if (!hasListened && clock.timer < signer.foreignAtTimer + 2 * slots.T) return false;
   if (!hasListened && caughtUp && clock.finalityAge < STALL_AGE) return false;
   // No head can be fresh before somebody seals, so a twin gets this time to answer instead.
@@ -221,17 +221,21 @@ function maySeal(node: Consensus, { signer, slot }: Duty): boolean {
   return !clock.isAheadOfConfirmed;
 }
 
-/** S4: the members may have skipped (S12) without the authors of a set that is yet to take over. */
-function isReturning({ caughtUp, tree: { head, finalized } }: Consensus): boolean {
-  const isChangeWaiting = head !== finalized && (head.header.announcement || head.changeBelow);
-  return !caughtUp && !isChangeWaiting;
+/** S4: headers are enough to follow the rounds, so the position alone does not show it. */
+function isKnownBehind(node: Consensus): boolean {
+  const { rounds, heartbeats, position, set } = node;
+  const areMany = (accepts: (beat: Heartbeat) => boolean) =>
+    [...heartbeats.byMember.values()].filter((held) => held.every(accepts)).length > set.f;
+  if (areMany(({ setId }) => setId > set.id)) return true;
+  if (mayAwaitNextSet(node)) return false;
+  if (rounds.estimate(rounds.current - 1).status !== "valid") return true;
+  return areMany((beat) => comparePositions(beat, position) > 0);
 }
 
-/** S4: headers are enough to follow the rounds, so the position alone does not show it. */
-function isKnownBehind({ rounds, heartbeats, position, set }: Consensus): boolean {
-  if (rounds.estimate(rounds.current - 1).status !== "valid") return true;
-  const isPast = (beat: Heartbeat) => comparePositions(beat, position) > 0;
-  return [...heartbeats.byMember.values()].filter((held) => held.every(isPast)).length > set.f;
+/** S4: the members may have skipped (S12) without the authors of a set that is yet to take over. */
+function mayAwaitNextSet({ clock, tree: { head, finalized } }: Consensus): boolean {
+  const isChangeWaiting = head !== finalized && !!(head.header.announcement || head.changeBelow);
+  return isChangeWaiting && clock.finalityAge >= LEASE_SLOTS;
 }
 
 function* seal(node: Consensus, duty: Duty): Firing {
@@ -308,8 +312,10 @@ function precommit(node: Consensus): Firing | undefined {
 }
 
 function leave(node: Consensus): Firing | undefined {
-  if (!node.rounds.isCompletable(node.rounds.current)) return undefined;
-  node.enterRound(node.rounds.current + 1);
+  const { rounds } = node;
+  if (!rounds.isCompletable(rounds.current)) return undefined;
+  if (node.endsLate(rounds.ghost(rounds.current)!.header)) node.listenAgain();
+  node.enterRound(rounds.current + 1);
   return FIRED;
 }
 

@@ -22,14 +22,16 @@ export class Signer {
   readonly key: Key;
   voting = false;
   contested = false;
-  anchor?: Position;
+  anchor?: Position & { atTimer: number };
   /** Where S8 made it voting. It is cleared once no earlier run can have been in a later set. */
   resumed?: { at: Position; isCleared: boolean };
   lastBeatSlot?: number;
   /** When it first signed a heartbeat that names a fresh head, which a twin would see (S6.2). */
   shownAtTimer?: number;
-  /** That heartbeat's slot, and what it and the later ones of this process said. */
-  private showing?: { slot: number; beats: Set<Hex> };
+  /** That heartbeat's slot, what it and the later ones of this process said, and G8.1's last slot. */
+  private showing?: { slot: number; beats: Set<Hex>; latestSlot: number };
+  /** No run came before this one, so any heartbeat shows it, and any other is a twin's (S6.2). */
+  isLaunched = false;
   /** When a foreign heartbeat of it was last held. Its own next one drops that (S4). */
   foreignAtTimer = -Infinity;
   joined?: { setId: number; atTimer: number };
@@ -74,9 +76,9 @@ export class Signer {
 
   /** For each heartbeat that it signs, or asks a signer for. */
   noteBeat(beat: Beat, isHeadFresh: boolean, timer: number): void {
-    if (isHeadFresh && this.shownAtTimer === undefined) {
+    if ((isHeadFresh || this.isLaunched) && this.shownAtTimer === undefined) {
       this.shownAtTimer = timer;
-      this.showing = { slot: beat.slot, beats: new Set() };
+      this.showing = { slot: beat.slot, beats: new Set(), latestSlot: beat.slot };
     }
     this.ownBeats.add(hexOf(beat));
     this.highestBeatSlot = Math.max(this.highestBeatSlot, beat.slot);
@@ -93,6 +95,11 @@ export class Signer {
   }
 
   /** S2 */
+  noteLaunch(): void {
+    this.isLaunched = true;
+    this.shownAtTimer = -Infinity;
+  }
+
   get isShownByLaunch(): boolean {
     return this.shownAtTimer === -Infinity;
   }
@@ -124,6 +131,17 @@ export class Signer {
     const mayHide = (beat: Beat) =>
       beat.slot >= showing.slot && (this.isOthers(beat) || isEarlier(hexOf(beat)));
     if (agreeing.some(mayHide)) this.shownAtTimer = this.showing = undefined;
+  }
+
+  /** G8.1: the partner's heartbeat of a later slot may have hidden a twin's answer. */
+  listenOnIfDue(agreeing: Heartbeat[], clock: Clock): void {
+    const { showing } = this;
+    if (this.pair || !showing || this.hasListened(clock)) return;
+    const partners = agreeing.filter((it) => !this.ownBeats.has(hexOf(it)) && !this.isOthers(it));
+    const slot = Math.max(...partners.map((it) => it.slot));
+    if (slot <= showing.latestSlot) return;
+    showing.latestSlot = slot;
+    this.shownAtTimer = clock.timer;
   }
 
   hasListened({ timer, slots }: Clock): boolean {

@@ -54,19 +54,22 @@ function silentAuthor(log: Log, isAllowed: boolean, beforeMillis = SKEW): Storie
 }
 
 /**
- * Key 1 rejoins in slot 5, by a block of slot 2 which makes it the only member. It first seals `slot`.
+ * Key 1 takes a block of slot 2 as its anchor in slot 5. By slot 9 it has rejoined, and becomes the
+ * only member. It first seals `slot`.
  * Unless an earlier F has set the confirmed clock running, that block takes it back to slot 2.
  */
 function rejoinedAuthor(trusted: boolean, isConfirmed: boolean, slot: number): Stories[string] {
   return () => {
     const s = new Story(1);
     const first = s.child(s.genesis, 1);
-    const head = s.fresh(first, 2, { announce: [1] });
+    const anchor = s.fresh(first, 2);
+    const head = s.child(anchor, 3, { announce: [1] });
     const final = (block: Block) => s.justification(1, block, s.precommits([0], 1, block));
-    s.start({ own: [1], now: timeOf(1), log: { trusted, lastSlot: 0 } }).valid(first, head);
+    s.start({ own: [1], now: timeOf(1), log: { trusted, lastSlot: 0 } }).valid(first, anchor, head);
     if (isConfirmed) s.justify(final(first));
-    s.tick(5).justify(final(head), { voting: [1] });
-    s.tick(5, T, { signed: s.beats([1], 5, { head, set: 1, challenge: FIRST }) });
+    s.tick(5).votes(s.both([0], 1, anchor), { voting: trusted ? [1] : [] });
+    s.tick(9, 0, { voting: [1] }).justify(final(head));
+    s.tick(9, T, { signed: s.beats([1], 9, { head, set: 1, challenge: FIRST }) });
     if (!trusted) s.tick(slot - 1, 3 * T, { signed: s.beats([1], slot - 1, { head, set: 1 }) });
     const block = trusted ? s.fresh(head, slot) : s.child(head, slot);
     const renewal = trusted ? [] : s.beats([1], slot, { head: block, set: 1 });
@@ -291,6 +294,17 @@ const LOCAL: Stories = {
       .finalize(a, 1)
       .tick(11)
       .finalize(b, 2, authored(s.child(b, 11)));
+  },
+
+  "B1.3: unless t heartbeats have agreed before, though they no longer do": (s, _, a) => {
+    const own = s.author(12);
+    const [y, z] = ALL.filter((member) => member !== own);
+    s.start({ own: [own], log: { floor: 1, lastSlot: 11 } });
+    s.tick(10, 0, { signed: s.beats([own], 10) }).valid(a);
+    s.heartbeats(s.beats([y, z], 8))
+      .tick(11)
+      .finalize(a, 1);
+    return s.tick(12, 0, authored(s.child(a, 12)));
   },
 
   "B1.3: t heartbeats that agree confirm the time, which outlasts them": (s, genesis) => {
@@ -640,10 +654,10 @@ const SEALS: Stories = {
   "S5: an untrusted log's slot floor is 32 past the confirmed clock": rejoinedAuthor(
     false,
     true,
-    38,
+    42,
   ),
-  "S5: and not past the current slot": rejoinedAuthor(false, false, 35),
-  "S5: a trusted one keeps its slot floor": rejoinedAuthor(true, true, 6),
+  "S5: and not past the current slot": rejoinedAuthor(false, false, 39),
+  "S5: a trusted one keeps its slot floor": rejoinedAuthor(true, true, 10),
 
   "B7: with slots of 2,000 ms, an author echoes from one slot below its head": olderEcho(2000, [
     FIRST,

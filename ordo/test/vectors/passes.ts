@@ -112,12 +112,14 @@ export const PASSES: Stories = {
     const a = s.fresh(s.genesis, 1);
     const head = s.child(a, 2);
     s.start({ own, now: timeOf(1) }, { signed: s.asks(own, 1) }).valid(a, head);
-    s.tick(2, 3 * T, { signed: s.asks(own, 2, { head }) });
     s.votes(s.prevotes([voter], 1, s.genesis));
-    s.heartbeats(s.beats(others, 2, { head }), { voting: [passer] });
-    s.votes(s.both(others, 1, a), { finalized: a, round: 2, voting: own });
+    s.justify(s.justification(1, a, s.precommits(others, 1, a)), { finalized: a });
+    const lost = s.asks([voter], 5, { head, standing: UNTRUSTED });
+    s.tick(5, 3 * T, { signed: [...lost, ...s.asks([passer], 5, { head })] });
+    s.heartbeats(s.beats(others, 5, { head }), { voting: [passer] });
+    s.votes(s.both(others, 1, a), { round: 2, voting: own });
     const signed = [...s.prevotes([voter], 2, head), ...s.passedPrevotes([passer], 2, a)];
-    return s.tick(2, 5 * T, { signed });
+    return s.tick(5, 5 * T, { signed });
   },
 
   "S8.1: a change of set silences a resumed key": changedAfter("nothing", false),

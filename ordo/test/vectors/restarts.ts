@@ -130,14 +130,26 @@ const STARTS: Stories = {
 };
 
 const REJOINING: Stories = {
-  "S5: a key with no log votes again after the round of a fresh block": (s, _, a) => {
+  "S5: a key with no log votes again after the round of a fresh block, and STANDBY": (s, _, a) => {
     const head = s.fresh(a, 2);
     const next = s.child(head, 3);
     silent(s, null).valid(a);
     s.votes(s.both(OTHERS, 1, a), { ...SILENT, finalized: a, round: 2, caught_up: false }).tick(2);
     s.give(head, "valid", { signed: s.asks([0], 2, { ...LOST, head, round: 2 }) });
-    s.votes(s.both(OTHERS, 2, head), { ...VOTING, round: 3, caught_up: true });
-    return s.tick(3).give(next, "valid", { signed: s.prevotes([0], 3, next) });
+    s.votes(s.both(OTHERS, 2, head), { ...SILENT, round: 3, caught_up: true });
+    s.tick(6, -1, { ...SILENT, signed: s.asks([0], 5, { ...LOST, head, round: 3 }) });
+    return s.tick(6, 0, VOTING).give(next, "valid", { signed: s.prevotes([0], 3, next) });
+  },
+
+  "S5: STANDBY counts from the first anchor, and grows with NEAR": () => {
+    const s = new Story(4, { slot_millis: 500 });
+    const a = s.fresh(s.genesis, 1);
+    const b = s.child(a, 2);
+    s.start({ own: [4], now: timeOf(0, 1000), log: null }).valid(a, b);
+    s.votes(s.both(OTHERS, 1, a), { round: 2 })
+      .tick(0, 2000)
+      .votes(s.both(OTHERS, 2, b));
+    return s.tick(0, 3999, SILENT).tick(0, 4000, { voting: [4] });
   },
 
   "S5: the node's position must pass the first anchor": (s, genesis) => {
@@ -152,7 +164,7 @@ const REJOINING: Stories = {
   "S5: a fresh change block frees a key that was no member": (s, genesis) => {
     const change = s.child(genesis, 1, { announce: [1, 2, 3, 4], echo: [FIRST] });
     const next = s.child(change, 2, { rank: s.author(2, 0, change.set) === 4 ? 1 : 0 });
-    s.start({ own: [4], now: timeOf(2, 2 * T), log: { trusted: false } }).valid(change, next);
+    s.start({ own: [4], now: timeOf(2, 2 * T) }).valid(change, next);
     s.finalize(change, 5, { set: 1, voting: [4] });
     s.tick(2, 3 * T, { signed: s.beats([4], 2, { head: next, set: 1, challenge: FIRST }) });
     return s.tick(2, 5 * T, { signed: s.prevotes([4], 1, next, 1) });
@@ -166,7 +178,7 @@ const REJOINING: Stories = {
       .votes(s.both(OTHERS, 1, a), { ...SILENT, finalized: a })
       .tick(2);
     s.give(head, "valid", { signed: s.asks([0], 2, { ...LOST, head, round: 2 }) });
-    return s.votes(s.both(OTHERS, 2, head), VOTING);
+    return s.votes(s.both(OTHERS, 2, head), SILENT).tick(6, 0, VOTING);
   },
 
   "S6: a vote in the log, or at the floor, is no surprise": (s, genesis, a) => {
@@ -694,7 +706,7 @@ const BEATING: Stories = {
     const signed = s.asks([0], 1, { ...LOST, challenge: SECOND });
     s.start({ own: [0], autoResume: false }, VOTING).restart(timeOf(1, 2 * T), {}, { signed });
     s.valid(head).heartbeats(s.beats(OTHERS, 1, { head }), SILENT);
-    return s.votes(s.both(OTHERS, 1, head), VOTING);
+    return s.votes(s.both(OTHERS, 1, head), SILENT).tick(5, 2 * T, VOTING);
   },
 };
 

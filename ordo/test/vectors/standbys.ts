@@ -33,16 +33,25 @@ function amid(first: object[], second: object[], seals: boolean): Stories[string
   };
 }
 
-/** The members have skipped, and the one key of the next set restarts with that many blocks. */
-function waiting(length: number): Stories[string] {
+/**
+ * The one key of the next set restarts with that many blocks. `LEASE` later the members have skipped,
+ * but for those that are in the next set already.
+ */
+function waiting(length: number, inNextSet: number[], seals: boolean): Stories[string] {
   return (s, genesis) => {
     const change = s.child(genesis, 1, { announce: [4] });
     const blocks = [change, ...s.chain(change, 2, length - 1)];
-    const slot = length + 1;
+    const [head, slot] = [blocks.at(-1)!, length + 16];
+    const skipped = OTHERS.filter((member) => !inNextSet.includes(member));
     s.start({ own: [4], now: timeOf(length), log: { lastSlot: length } });
-    s.tick(slot, 3 * T).valid(...blocks);
-    s.heartbeats(s.beats(OTHERS, slot, { round: 9 }));
-    return s.tick(slot, 5 * T, authored(s.child(blocks.at(-1)!, slot)));
+    s.tick(slot - 1).valid(...blocks);
+    s.heartbeats([
+      ...s.beats(skipped, slot, { round: 9 }),
+      ...s.beats(inNextSet, slot, { set: 1 }),
+    ]);
+    return s
+      .tick(slot, -1, { head })
+      .tick(slot, 0, seals ? authored(s.child(head, slot)) : { head });
   };
 }
 
@@ -94,6 +103,39 @@ function justifiedIn(slot: number, blockSlot: number, listens: boolean): Stories
   };
 }
 
+/**
+ * Launched member 0 enters round 2 so far into slot 1, and holds these heartbeats. As slot 4 starts,
+ * the round ends on a block of that slot, which is not fresh. Returns the block.
+ */
+function ended(s: Story, { millis = 0, slot = 1, beats = [] as number[][] }, listens: boolean) {
+  const head = s.child(s.genesis, slot);
+  s.start({ own: [0], log: { floor: 2 } });
+  s.tick(1, millis).votes(s.both(OTHERS, 1, s.genesis), { round: 2 });
+  s.tick(2).valid(head).tick(4);
+  s.heartbeats(beats.flatMap(([member, slot, round]) => s.beats([member], slot, { round })));
+  const signed = listens ? s.beats([0], 4, { head, round: 3, challenge: FIRST }) : [];
+  s.votes(s.both(OTHERS, 2, head), { round: 3, finalized: head, signed });
+  return head;
+}
+
+function ending(how: Parameters<typeof ended>[1], listens: boolean): Stories[string] {
+  return (s) => {
+    const next = s.child(ended(s, how, listens), 4);
+    const prevote = s.prevotes([0], 3, next);
+    s.give(next, "valid", { signed: listens ? [] : prevote }).tick(4, 2 * T - 1);
+    return s.tick(4, 2 * T, { signed: listens ? prevote : [] });
+  };
+}
+
+/** Two heartbeats that count, and a third member's for that slot and round. */
+const withThird = (slot: number, round: number) => ({
+  beats: [
+    [1, 4, 2],
+    [2, 4, 1],
+    [3, slot, round],
+  ],
+});
+
 export const STANDBYS: Stories = {
   "S4: a key whose floor is past the node's position seals nothing": ahead({ floor: 2 }),
   "S4: nor one with a vote there": ahead({ votes: [[PREVOTE, 2, unknown("lost")]], floor: 1 }),
@@ -112,8 +154,9 @@ export const STANDBYS: Stories = {
     [{ round: 2 }, {}],
     true,
   ),
-  "S4: nor do any while its head is a change block": waiting(1),
-  "S4: or is above one": waiting(2),
+  "S4: nor do any after LEASE, while its head is a change block": waiting(1, [], true),
+  "S4: or is above one": waiting(2, [1], true),
+  "S4: unless more than f of them are in a later set": waiting(2, [1, 2], false),
   "S4: a node that is caught up seals though it is behind": (s, genesis, a) => {
     const others = othersThan(s.author(2));
     s.start({ own: [s.author(2)], log: { floor: 2, lastSlot: 1 } }).tick(1);
@@ -187,6 +230,17 @@ export const STANDBYS: Stories = {
     return s.heartbeats(twin(2), { voting: [], contested: [0] });
   },
 
+  "S6.2: a round that ends late has a key listen again, and a launched one needs no fresh head":
+    ending({}, true),
+  "S6.2: it is not late if it began less than STALL ago": ending({ millis: 1 }, false),
+  "S6.2: nor if its ghost is of a later slot": ending({ slot: 2 }, false),
+  "S6.2: nor while t members' heartbeats agree": ending(withThird(2, 2), false),
+  "S6.2: but one of a later round does not count": ending(withThird(4, 3), true),
+  "S6.3: any foreign heartbeat contests a launched key that listens again": (s) => {
+    ended(s, {}, true);
+    return s.heartbeats(s.beats([0], 4, { challenge: SECOND }), { voting: [], contested: [0] });
+  },
+
   "S6.2: a justification that renews a lease has a key listen again": justifiedIn(16, 1, true),
   "S6.2: but not if the lease had a slot left": justifiedIn(15, 14, false),
   "S6.2: nor if the new F is too old to renew it": justifiedIn(17, 1, false),
@@ -198,6 +252,20 @@ export const STANDBYS: Stories = {
     s.start({ own: [0] }).tick(2);
     s.give(change, "valid", { signed: s.prevotes([0], 1, change) }).valid(next);
     return s.tick(3).finalize(change, 1, { set: 1, signed: s.prevotes([0], 1, next, 1) });
+  },
+  "S6.2: though it does if that round has ended late": (s, genesis) => {
+    const change = s.fresh(genesis, 1, { announce: [0, 1, 2, 4] });
+    const head = s.child(change, 2);
+    s.start({ own: [0] }).tick(2);
+    s.give(change, "valid", { signed: s.prevotes([0], 1, change) }).valid(head);
+    const signed = s.beats([0], 4, { head, set: 1, challenge: FIRST });
+    s.tick(4).finalize(change, 1, { set: 1, signed });
+    s.tick(4, 2 * T, { signed: s.prevotes([0], 1, head, 1) });
+    // The new set's first round began with that change, and not with the process.
+    s.tick(5, 3 * T).votes(s.prevotes([1, 2], 1, head, 1), {
+      signed: s.precommits([0], 1, head, 1),
+    });
+    return s.votes(s.precommits([1, 2], 1, head, 1), { round: 2 });
   },
   "S6.2: but the wait for slot 0 is no stall": changedAt(9 * SLOT, 3 * SLOT - 1, false),
 };
