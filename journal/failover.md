@@ -32,3 +32,6 @@ A key that must listen again while it waits for the disk lets that vote go unsig
 Older vectors kept a key from voting by giving it a floor of round 9. Such a key is now ahead, and seals nothing, so they give it a floor of round 1.
 
 A second reader took each line of S4 out of Ordo in turn. The vectors noticed all but two. That for an untrusted log is checked again before a seal is let out, and the other, for a silent key that has listened, now has a vector.
+
+Ordo also listens again when a round ends late (S6.2), and a key with an untrusted log waits for `STANDBY` (S5). Each condition has a script in `restarts.jsonl`, which fails when that condition is taken out.
+Seven older scripts had an untrusted key rejoin at once. Six now wait for `STANDBY`, and one has a trusted log instead.

@@ -32,3 +32,5 @@ A second reader compared Ordo with S4's two lines as they first stood, for any n
 They found one. The members skip (S12) while the head is above a change block, and none of them is in the set that it announces. The authors (B2) were then all behind the members, so those that had restarted sealed nothing, and nobody resumed.
 So neither line now applies while the head is at or above a waiting change block.
 Ordo has that condition, written from the text. Its tests are two scripts in `restarts.jsonl`, "nor do any while its head is a change block" and "or is above one". Both fail without it.
+
+Those two scripts now wait for `LEASE`, and show that nothing is sealed a millisecond sooner. A third shows the line for later sets.

@@ -19,3 +19,7 @@ In the second the builder had run out of time, and the partner said `time`. G3.3
 
 **A third false alarm is open.** Under one-way cuts, one node had a better block than its partner's draft, and rightly said `better` for half a turn. The partner got that block late, both finalized another, and the alarm was raised for 16 slots.
 The signer cannot tell that from a node that lies, unless the wisher concedes. It was seen once, on real processes, and has no test of its own.
+
+## In Ordo
+
+Ordo listens for 2T from a partner's heartbeat of a later slot (G8.1, step 5). Scripts have no signer, so the test is `ordo/test/listening.test.ts`.
