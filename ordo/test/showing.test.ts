@@ -24,7 +24,12 @@ test("a shown body above a change block is checked again only once it can be tak
   const consensus = new Consensus(genesis, emptyChain(genesis), [], start);
   const { tree } = consensus;
   const store = { genesis, params: FULL_PRESET, putBody() {} };
-  const stubs = { records: { status: () => "header" }, wake() {}, emit() {}, now: () => 0 };
+  const stubs = {
+    records: { status: () => "header", saveTips() {} },
+    wake() {},
+    emit() {},
+    now: () => 0,
+  };
   const node = { consensus, tree, store, ...stubs } as unknown as Node;
   Object.assign(node, { blocks: new Blocks(node) });
   const showing = new Showing(node, {} as SignerLine);
