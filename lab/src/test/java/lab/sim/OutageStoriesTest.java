@@ -21,10 +21,12 @@ class OutageStoriesTest {
   public static final class Stories implements BiFunction<String, Long, Long> {
     @Override
     public Long apply(String name, Long number) {
-      Story story = new Story(number, name.equals("waiting sets") ? 1 : 0, name.equals("failover"));
+      Story story =
+          new Story(number, name.equals("waiting sets") ? 1 : 0, name.endsWith("failover"));
       switch (name) {
         case "restored machine" -> story.restoreAMachineThatVotedUnheard();
-        case "failover" -> story.failOver();
+        case "failover" -> story.failOver(60);
+        case "quick failover" -> story.failOver((int) (number % 12) + 1);
         case "old folders" -> story.restoreOldFoldersOnOverAThird();
         case "rolling outage" -> story.bringBackTheFirstToFail();
         default -> story.restartOverAThirdAfterALongStall();
@@ -69,8 +71,8 @@ class OutageStoriesTest {
       pass(8);
     }
 
-    /** The first machine is cut off or frozen for longer than a lost log waits, and comes back. */
-    void failOver() {
+    /** The first machine is cut off or frozen for so long, and comes back. */
+    void failOver(int slots) {
       Machine first = world.machinesOf(Scenario.Role.TWIN).getFirst();
       Machine standby = world.machines.getLast();
       SimulatedNode process = requireNonNull(first.process);
@@ -83,7 +85,7 @@ class OutageStoriesTest {
       standby.mirror = new MemoryDisk();
       standby.isRetired = false;
       world.start(standby);
-      pass(60);
+      pass(slots);
       world.wires.mend();
       process.resume();
       pass(20);
@@ -178,6 +180,11 @@ class OutageStoriesTest {
   @Test
   void aMachineThatIsCutOffOrFrozenSignsNothingThatItsStandbyDoes() {
     assertThat(tell("failover")).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void norDoesOneThatIsBackJustAsItsStandbyRejoins() {
+    assertThat(tell("quick failover")).allMatch(slots -> slots <= 10);
   }
 
   @Test

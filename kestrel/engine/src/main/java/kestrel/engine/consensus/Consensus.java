@@ -344,6 +344,9 @@ public final class Consensus {
     if ((block.announcement() != null && progress.hasMissedFinality()) || keys.renewsLease(block)) {
       keys.listenAgainUnlessVotedFor(block.id());
     }
+    if (block.announcement() != null) {
+      keys.noteRoundEnded(block);
+    }
     clock.follow(block);
     progress.noteFinalized();
     keys.noteMark(new Position(position().setId(), mark.round()));

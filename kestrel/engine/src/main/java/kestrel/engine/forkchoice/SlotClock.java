@@ -30,6 +30,9 @@ public final class SlotClock {
   /** How far the confirmed clock is ahead of the timer. */
   private long confirmedOffsetMillis;
 
+  /** Whether heartbeats have ever set the confirmed clock. */
+  private boolean hasHeardQuorum;
+
   /** Until the timer reads this, the blocks from before a restart may still be coming back. */
   private long resumingUntilMillis = Long.MIN_VALUE;
 
@@ -179,13 +182,15 @@ public final class SlotClock {
       setting = new Setting(finalizedMillis(), timerMillis);
     }
     // Genesis bears out no time, since a process can start before it.
-    long borneOutMillis = isFirst ? Long.MIN_VALUE : Math.min(confirmedMillis(), nowMillis());
+    long borneOutMillis =
+        isFirst && !hasHeardQuorum ? Long.MIN_VALUE : Math.min(confirmedMillis(), nowMillis());
     setConfirmed(Math.max(finalizedMillis(), borneOutMillis));
     changed.run();
   }
 
   /** A quorum's heartbeats agree with the current slot. */
   public void confirm() {
+    hasHeardQuorum = true;
     setConfirmed(nowMillis());
   }
 

@@ -4,10 +4,14 @@ import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.HighSlot;
 import org.jspecify.annotations.Nullable;
 
-/** How long the head and F have stood still, on the timer, and whether F is fresh (S4, S7, S9). */
+/**
+ * How long the head, F and the round have stood still, on the timer, and whether F is fresh (S4,
+ * S7, S9).
+ */
 public final class ChainProgress {
   /** S7: after so many slots' time, standing still is a stall. */
   private static final int STALL_SLOTS = 3;
@@ -17,6 +21,7 @@ public final class ChainProgress {
   private LiveBlock head;
   private long headMillis;
   private long finalizedMillis;
+  private long roundMillis;
   private boolean caughtUp;
   private HighSlot high = HighSlot.NONE;
 
@@ -29,6 +34,7 @@ public final class ChainProgress {
     this.head = tree.head();
     this.headMillis = clock.timerMillis();
     this.finalizedMillis = clock.timerMillis();
+    this.roundMillis = clock.timerMillis();
     this.caughtUp = caughtUp;
     this.hasFinalizedEcho = caughtUp;
   }
@@ -66,6 +72,16 @@ public final class ChainProgress {
     finalizedMillis = clock.timerMillis();
     hasFinalizedEcho |= tree.finalized().isFresh;
     caughtUp |= hasFinalizedEcho;
+  }
+
+  void noteRoundEntered() {
+    roundMillis = clock.timerMillis();
+  }
+
+  /** S6.2: whether the round has been long, and nothing shows that its votes are recent. */
+  boolean endsRoundLate(Header ghost) {
+    return clock.slotsSince(roundMillis) >= STALL_SLOTS
+        && clock.slot() >= ghost.slot() + STALL_SLOTS;
   }
 
   /** G8. */

@@ -155,10 +155,15 @@ public final class HeartbeatPool {
     return countMembers(this::agrees) > votes.set().tolerated();
   }
 
-  /** S4: whether more than f members give only later positions, so that S8 cannot apply here. */
-  boolean anHonestMemberIsPast(Position position) {
-    long past = byMember.size() - countMembers(beat -> !beat.position().isAfter(position));
-    return past > votes.set().tolerated();
+  /** S4: whether more than f members give such positions, and no others. */
+  boolean anHonestMemberGivesOnly(Predicate<Position> such) {
+    long members = byMember.size() - countMembers(beat -> !such.test(beat.position()));
+    return members > votes.set().tolerated();
+  }
+
+  /** S6.2: whether t members have lately said that they are no further than this. */
+  boolean quorumIsNotPast(Position position) {
+    return hasQuorum(beat -> agrees(beat) && !beat.position().isAfter(position));
   }
 
   /** G3: whether more than f members are level, so that the network has not left this node. */

@@ -24,6 +24,9 @@ public sealed class LocalValidator permits SharedValidator {
   /** S5. */
   @Nullable Position anchor;
 
+  /** S5: the timer when it took that anchor. */
+  long anchoredMillis;
+
   /** S8.1: where it resumed, if that is how it came to be voting. */
   @Nullable Position resumedAt;
 
@@ -81,9 +84,9 @@ public sealed class LocalValidator permits SharedValidator {
     return log.maySign(ballot.position(), ballot.kind());
   }
 
-  /** G8.1: a partner's heartbeat is no sign of a twin. A key that the node holds has no partner. */
-  boolean mayBePartners(Beat beat) {
-    return false;
+  /** S6.2: a heartbeat of this key is held, and agrees with the current slot. */
+  void noteAgreeing(Beat held, long timerMillis) {
+    twins.noteAgreeing(held);
   }
 
   /** S6.3. */

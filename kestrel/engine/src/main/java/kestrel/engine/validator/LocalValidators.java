@@ -172,15 +172,19 @@ public final class LocalValidators {
 
   /**
    * S4: it has followed the rounds by headers alone, or has yet to follow them. The authors of a
-   * set that is yet to take over never wait, since the members may have skipped without them.
+   * set that is yet to take over do not wait for ever, since the members may have skipped without
+   * them.
    */
   private boolean waitsToCatchUp() {
-    if (progress.isCaughtUp() || !tree.head().areChildrenInCurrentSet()) {
+    if (progress.isCaughtUp()) {
       return false;
     }
     Position here = votes.position();
+    if (!tree.head().areChildrenInCurrentSet() && progress.slotsSinceFinality() >= LEASE_SLOTS) {
+      return heartbeats.anHonestMemberGivesOnly(said -> said.setId() > here.setId());
+    }
     return !votes.view(here.round() - 1).estimate().isValid()
-        || heartbeats.anHonestMemberIsPast(here);
+        || heartbeats.anHonestMemberGivesOnly(said -> said.isAfter(here));
   }
 
   /** S4: by when a twin would have answered, since a quorum has been within earshot. */
@@ -210,6 +214,7 @@ public final class LocalValidators {
 
   /** S6.2 and S8.1: the current set has replaced this one. */
   public void noteSetChanged(ValidatorSet before) {
+    noteRoundEntered();
     for (LocalValidator own : keys.values()) {
       if (own.mayHaveLeftSet) {
         own.setVoting(false);
@@ -223,6 +228,20 @@ public final class LocalValidators {
   /** S6.2: the node has been away, and a standby may have been started meanwhile. */
   public void listenAgain() {
     keys.values().forEach(own -> own.twins.listenAfterAbsence());
+  }
+
+  /**
+   * S6.2: the node is about to leave its round, or its set. A round that ends late may be old news,
+   * and a standby at work in the next, unless a quorum has lately been heard in this one.
+   */
+  public void noteRoundEnded(Header ghost) {
+    if (progress.endsRoundLate(ghost) && !heartbeats.quorumIsNotPast(votes.position())) {
+      listenAgain();
+    }
+  }
+
+  void noteRoundEntered() {
+    progress.noteRoundEntered();
   }
 
   /** S6.2: whether the lease had run out, and F's move to this block brings it back. */
@@ -247,6 +266,9 @@ public final class LocalValidators {
       long due =
           own.twins.hasShownItself() ? own.twins.listenedMillis() : own.twins.mayBeatMillis();
       next = Math.min(next, Math.min(upcoming(due), upcoming(own.twins.quietMillis())));
+      if (own.anchor != null) {
+        next = Math.min(next, upcoming(standbyMillis(own)));
+      }
     }
     return next;
   }
@@ -262,6 +284,7 @@ public final class LocalValidators {
       own.mayHaveLeftSet &= !tree.finalized().isFresh;
       if (!own.voting && own.anchor == null && tree.finalized().isFresh) {
         own.anchor = mark;
+        own.anchoredMillis = clock.timerMillis();
       }
     }
   }
@@ -270,7 +293,9 @@ public final class LocalValidators {
   public boolean rejoin() {
     boolean any = false;
     for (LocalValidator own : active()) {
-      if (own.anchor != null && votes.position().isAfter(own.anchor)) {
+      if (own.anchor != null
+          && votes.position().isAfter(own.anchor)
+          && (own.log.trusted() || clock.timerMillis() >= standbyMillis(own))) {
         long slotFloor = own.log.trusted() ? 0 : confirmedSlot() + SigningLog.LOST_LOG_SLOTS;
         order(own, new SigningRequest.Trust(own.key, own.anchor, slotFloor));
         own.setVoting(true);
@@ -278,6 +303,11 @@ public final class LocalValidators {
       }
     }
     return any;
+  }
+
+  /** S5: by then a process that it replaces has answered, or knows that it has been away. */
+  private long standbyMillis(LocalValidator own) {
+    return own.anchoredMillis + (clock.nearSlots() + 2) * params.slotMillis();
   }
 
   /** S6: a vote has come to be held, which may be one that this node does not remember signing. */
@@ -294,8 +324,8 @@ public final class LocalValidators {
   public void contest(List<HeaderAdmission.Seal> freshSeals) {
     for (LocalValidator own : active()) {
       heartbeats.of(own.key).stream()
-          .filter(held -> heartbeats.agrees(held) && !own.mayBePartners(held))
-          .forEach(own.twins::noteAgreeing);
+          .filter(heartbeats::agrees)
+          .forEach(held -> own.noteAgreeing(held, clock.timerMillis()));
       List<Beat> foreign = heartbeats.of(own.key).stream().filter(own::isForeign).toList();
       if (!foreign.isEmpty()) {
         own.twins.noteForeign(clock.timerMillis());
@@ -306,7 +336,7 @@ public final class LocalValidators {
               .anyMatch(seal -> seal.author().equals(own.key) && !ownSeals.contains(seal.header()));
       boolean beat =
           foreign.stream()
-              .anyMatch(held -> tree.isFresh(held.head()) || own.twins.isOfTheLaunch(held));
+              .anyMatch(held -> tree.isFresh(held.head()) || own.twins.needsNoFreshHead(held));
       if (voted || sealed || beat) {
         order(own, new SigningRequest.Distrust(own.key, null));
         own.setVoting(false);

@@ -86,9 +86,14 @@ public final class SharedValidator extends LocalValidator {
     return isStrangers.test(beat) && super.mustAnswer(beat);
   }
 
+  /** G8.1: a partner's heartbeat is no sign of a twin. */
   @Override
-  boolean mayBePartners(Beat beat) {
-    return !isStrangers.test(beat) && !twins.hasSigned(beat);
+  void noteAgreeing(Beat held, long timerMillis) {
+    if (isStrangers.test(held) || twins.hasSigned(held)) {
+      super.noteAgreeing(held, timerMillis);
+    } else {
+      twins.notePartners(held, timerMillis);
+    }
   }
 
   @Override

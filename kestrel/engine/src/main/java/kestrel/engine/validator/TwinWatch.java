@@ -41,6 +41,11 @@ final class TwinWatch {
   private long shownSlot = Long.MAX_VALUE;
   private long foreignMillis = LONG_AGO;
   private boolean hasActed;
+  private boolean hasNoEarlierRun;
+
+  /** The highest slot of the heartbeat that showed the key, and of its partner's since. */
+  private long askedSlot;
+
   private long highestSlot = -1;
 
   /**
@@ -58,6 +63,7 @@ final class TwinWatch {
   /** At a launch the first block should not have to wait. */
   void skipListening() {
     shownMillis = LONG_AGO;
+    hasNoEarlierRun = true;
   }
 
   boolean isLaunched() {
@@ -65,8 +71,8 @@ final class TwinWatch {
   }
 
   /** No run came before a launch, so such a heartbeat needs no fresh head to be a twin's (S6.3). */
-  boolean isOfTheLaunch(Beat foreign) {
-    return isLaunched() && foreign.slot() == 0;
+  boolean needsNoFreshHead(Beat foreign) {
+    return isLaunched() ? foreign.slot() == 0 : hasNoEarlierRun;
   }
 
   /** The key has joined or left the set. A twin could have been started unseen while it was out. */
@@ -109,7 +115,8 @@ final class TwinWatch {
   void noteBeat(Beat beat, boolean isHeadFresh, long timerMillis) {
     recentBeats.add(beat);
     highestSlot = Math.max(highestSlot, beat.slot());
-    if (isHeadFresh && !hasShownItself()) {
+    if ((isHeadFresh || hasNoEarlierRun) && !hasShownItself()) {
+      askedSlot = beat.slot();
       shownMillis = timerMillis;
       shownSlot = beat.slot();
       beatsSinceShown.clear();
@@ -124,6 +131,14 @@ final class TwinWatch {
   void noteAgreeing(Beat held) {
     if (!hasActed && held.slot() >= shownSlot && !beatsSinceShown.contains(held)) {
       shownMillis = NEVER;
+    }
+  }
+
+  /** The partner's may have hidden a twin's answer, and the twin now answers that one (G8.1). */
+  void notePartners(Beat held, long timerMillis) {
+    if (hasShownItself() && timerMillis < listenedMillis() && held.slot() > askedSlot) {
+      askedSlot = held.slot();
+      shownMillis = timerMillis;
     }
   }
 

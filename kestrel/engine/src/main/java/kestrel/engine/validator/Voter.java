@@ -1,5 +1,7 @@
 package kestrel.engine.validator;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -147,6 +149,7 @@ public final class Voter {
     if (!thisRound().completable()) {
       return false;
     }
+    keys.noteRoundEnded(requireNonNull(thisRound().ghost()).header);
     enter(round() + 1);
     return true;
   }
@@ -209,6 +212,7 @@ public final class Voter {
   /** F6. */
   private void enter(long round) {
     votes.enterRound(round);
+    keys.noteRoundEntered();
     h2 = h1;
     h1 = h0;
     h0 = tree.finalized().number();

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import kestrel.crypto.KnownBug;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
@@ -22,6 +21,8 @@ import kestrel.protocol.vote.Position;
 import org.junit.jupiter.api.Test;
 
 class ComingBackTest {
+  private static final long STANDBY = 4 * Story.SLOT;
+
   @Test
   void aRestartedKeyIsSilentUntilAFreshBlockIsFinal() {
     Story story = new Story(4, 0);
@@ -35,6 +36,7 @@ class ComingBackTest {
 
     story.finalizeBy(story.nextBlock(), 1, 2, 3);
     assertThat(story.node.isCaughtUp()).isTrue();
+    story.at(story.now + STANDBY);
     assertThat(story.cast).isEmpty();
 
     Header next = story.nextBlock();
@@ -47,9 +49,10 @@ class ComingBackTest {
     long lastBarred = story.slotWhere(0, 0, 40);
     story.loseLogs();
     story.restart();
-    int rank = story.slotWhere(0, 0, lastBarred - 33) == lastBarred - 32 ? 1 : 0;
-    story.at(Story.PARAMS.windowMillis(lastBarred - 32, rank));
-    story.finalizeBy(story.valid(story.block(story.genesis, lastBarred - 32, rank, null)), 1, 2, 3);
+    int rank = story.slotWhere(0, 0, lastBarred - 37) == lastBarred - 36 ? 1 : 0;
+    story.at(Story.PARAMS.windowMillis(lastBarred - 36, rank));
+    story.finalizeBy(story.valid(story.block(story.genesis, lastBarred - 36, rank, null)), 1, 2, 3);
+    story.at(story.now + STANDBY);
     assertThat(story.isVoting()).isTrue();
     story.at(story.now + Story.SLOT * 3 / 2); // It shows itself, and then has time to listen.
     story.atSlot(lastBarred);
@@ -72,8 +75,9 @@ class ComingBackTest {
     story.beat(1, 2, 3);
 
     story.finalizeBy(story.valid(story.block(story.genesis, story.slotWhere(1, 0, 0))), 1, 2, 3);
+    story.at(story.now + STANDBY);
 
-    assertThat(story.logOf(0).slotFloor()).isEqualTo(132);
+    assertThat(story.logOf(0).slotFloor()).isEqualTo(136);
   }
 
   @Test
@@ -154,12 +158,24 @@ class ComingBackTest {
     story.restart();
     story.atSlot(change.slot());
     story.valid(change);
+    story.at(story.now + 16 * Story.SLOT);
 
     assertThat(sealsAmong(story, 1000, 1000, 1000)).hasSize(1);
   }
 
   @Test
-  @KnownBug("lost-chain-signs-and-accepts")
+  void butNeverWhileMoreThanAThirdAreInALaterSet() {
+    Story story = new Story(4, 0);
+    Header change = story.block(story.genesis, story.slotWhere(1, 0, 0), 0, story.set);
+    story.restart();
+    story.atSlot(change.slot() + 16);
+    story.valid(change);
+    long nextSetId = story.node.position().setId() + 1;
+
+    assertThat(sealsAmongSet(story, nextSetId, 1, 1, 1)).isEmpty();
+  }
+
+  @Test
   void aRestoredMachineSealsNothingOnAChangeBlockThatItHadFinalizedPast() {
     Story story = new Story(4, 0);
     Header change = story.block(story.genesis, story.slotWhere(1, 0, 0), 0, story.set);
@@ -189,10 +205,14 @@ class ComingBackTest {
    * What key 0 seals in its next slot, when members 1, 2 and 3 say that they are in these rounds.
    */
   private static List<Header> sealsAmong(Story story, long... rounds) {
+    return sealsAmongSet(story, story.node.position().setId(), rounds);
+  }
+
+  private static List<Header> sealsAmongSet(Story story, long setId, long... rounds) {
     long slot = story.slotWhere(0, 0, Math.max(story.node.clock().slot(), 0));
     story.atSlot(slot);
     for (int other = 1; other <= rounds.length; other++) {
-      Position position = new Position(story.node.position().setId(), rounds[other - 1]);
+      Position position = new Position(setId, rounds[other - 1]);
       Beat beat =
           new Beat(position, slot, story.node.head().hash(), Challenge.NONE, Beat.Standing.VOTING);
       story.node.heartbeats(List.of(story.heartbeat(story.set.member(other), beat)));

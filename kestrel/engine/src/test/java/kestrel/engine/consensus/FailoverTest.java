@@ -5,12 +5,14 @@ import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import kestrel.crypto.KnownBug;
+import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.ValidJustification;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -110,7 +112,6 @@ class FailoverTest {
   }
 
   @Test
-  @KnownBug("failover")
   void aKeyThatIsGivenTheRoundsThatItMissedInOrderListensBeforeItVotes() {
     passSlots(15);
 
@@ -121,6 +122,61 @@ class FailoverTest {
     }
 
     assertThat(story.cast).isEmpty();
+  }
+
+  @Test
+  void soDoesOneThatLeavesItsRoundBeforeItSeesAnythingFinalized() {
+    Header missed = blockMissedInAShortCut(null);
+    story.prevote(missed, 1, 2, 3);
+    story.precommit(story.finalized(), 1, 2);
+
+    assertThat(votesAtOnce()).isFalse();
+  }
+
+  @Test
+  void andOneThatIsGivenAChangeOfSet() {
+    story.finalizeBy(blockMissedInAShortCut(story.set), 1, 2, 3);
+
+    assertThat(votesAtOnce()).isFalse();
+  }
+
+  @Test
+  void butNotOneThatHasLatelyHeardAQuorumInItsRound() {
+    Header late = blockMissedInAShortCut(null);
+    story.beat(1, 2, 3);
+    story.finalizeBy(late, 1, 2, 3);
+
+    assertThat(votesAtOnce()).isTrue();
+  }
+
+  @Test
+  void aStandbyBeatsForLongerThanACutThatTheOldProcessWouldNotNotice() {
+    story.loseLogs();
+    story.restart();
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    story.cast.clear();
+    story.beats.clear();
+    story.nextBlock();
+
+    passSlots(2);
+    story.beat(0);
+
+    assertThat(story.cast).isEmpty();
+    assertThat(story.beats.getLast().beat().slot()).isGreaterThan(story.finalized().slot() + 1);
+    assertThat(story.node.status().keys().getFirst().contested()).isTrue();
+  }
+
+  /** Its own builds never end, so this is the only block of its round. */
+  private Header blockMissedInAShortCut(@Nullable ValidatorSet announced) {
+    story.slowDown(Effect.Build.class::isInstance);
+    long slot = story.slotWhere(1, 0, story.finalized().slot());
+    story.atSlot(slot + 3);
+    return story.valid(story.block(story.finalized(), slot, 0, announced));
+  }
+
+  private boolean votesAtOnce() {
+    Header next = story.valid(story.block(story.node.head(), story.node.clock().slot()));
+    return story.own(PREVOTE).contains(next.id());
   }
 
   private void justify(Header block) {

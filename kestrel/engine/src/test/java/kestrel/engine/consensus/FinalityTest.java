@@ -209,6 +209,7 @@ class FinalityTest {
     story.slowDown(Effect.Build.class::isInstance);
     story.atSlot(5000);
     List<Header> chain = story.chainOn(story.genesis, 150);
+    story.beat(1, 2, 3); // As in any long stall.
     story.finalizeBy(chain.get(1), 1, 2, 3);
 
     for (int number : List.of(65, 129, 150)) {

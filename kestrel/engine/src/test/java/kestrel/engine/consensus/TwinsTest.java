@@ -123,7 +123,6 @@ class TwinsTest {
 
   /** The partner's heartbeat hides the twin's first answer (S7.2), and the second takes 2T. */
   @Test
-  @KnownBug("pair-misses")
   void aPairListensOnWhenThePartnerBeatsForALaterSlot() {
     Story story = new Story(4);
     story.restartBehindSigner(0);

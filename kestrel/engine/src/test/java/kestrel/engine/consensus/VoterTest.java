@@ -247,6 +247,7 @@ class VoterTest {
   }
 
   private void endFirstRoundWith(String estimate) {
+    story.beat(1, 2, 3); // Or so late an end would have it listen first (S6.2).
     story.prevote(block("a2"), 1, 2, 3);
     List<Vote> precommits = new ArrayList<>(story.votes(PRECOMMIT, 1, block(estimate), 1));
     precommits.addAll(story.votes(PRECOMMIT, 1, story.genesis, 2, 3));

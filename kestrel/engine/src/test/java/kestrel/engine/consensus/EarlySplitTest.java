@@ -1,0 +1,55 @@
+package kestrel.engine.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import kestrel.protocol.block.Header;
+import org.junit.jupiter.api.Test;
+
+/** A slow network is split just after its launch. A side with over f members goes on sealing. */
+class EarlySplitTest {
+  private final Story story = new Story(4, 0);
+
+  @Test
+  void aLaunchedKeyThatWasFrozenListensThoughNoBlockHasEchoedItsChallenge() {
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+
+    freeze();
+
+    assertThat(lastSlotSealedBesideOneMember()).isGreaterThan(story.finalized().slot() + 50);
+  }
+
+  @Test
+  void itHearsAStandbyWhateverHeadThatNames() {
+    story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    freeze();
+
+    story.beat(0);
+
+    assertThat(story.node.status().keys().getFirst().contested()).isTrue();
+  }
+
+  @Test
+  void aFirstFinalityThatComesLateDoesNotUndoTheTimeThatAQuorumBoreOut() {
+    story.atSlot(0);
+    story.beat(1, 2, 3);
+    Header first = story.nextBlock();
+    story.atSlot(first.slot() + 6);
+
+    story.finalizeBy(first, 1, 2, 3);
+
+    assertThat(lastSlotSealedBesideOneMember()).isGreaterThan(story.finalized().slot() + 50);
+  }
+
+  private void freeze() {
+    story.now += 3 * Story.SLOT;
+    story.node.run(story.now);
+  }
+
+  private long lastSlotSealedBesideOneMember() {
+    for (int step = 0; step < 6 * 60; step++) {
+      story.at(story.now + Story.T);
+      story.beat(1);
+    }
+    return story.sealed.stream().mapToLong(Header::slot).max().orElse(0);
+  }
+}
