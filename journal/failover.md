@@ -13,16 +13,37 @@ A frozen process did the same when it woke.
 **Cost.** A side with at most f members makes no blocks after 16 slots; it could finalize none. A long stall has a heartbeat a slot from every member. A key that has been away signs up to a slot later.
 A node that wakes beside its standby gives the key up until it is restarted.
 
-**What is left.** Faulty members can beat for the old process while they vote with the standby. And a standby that starts from a copy of both log and mirror does not wait for the lease to end.
-
 **Test.** `FailoverTest`, and `OutageStoriesTest` on whole networks. Three older tests sealed alone for over 16 slots, to test other limits; they now hear one more member, and expect what they did.
 
 **A second reader** found that any peer could give the old process its lease back, by sending it a recent justification and no votes. It then made no Jump, and sealed without listening.
 A key now also listens again when its lease comes back by a block that it did not vote for (`aJustificationAloneDoesNotLetAKeySealBeforeItHasListened`).
 
-**Still open.** After a cut of under 16 slots, the missed rounds may reach the old process one by one. It then leaves each with no Jump, and votes beside a standby that has rejoined meanwhile.
-Listening again whenever F moves after a stall closes that in a trial. But three older tests that expect a vote at once then fail, and it needs both clients and new vectors, so it is not in yet.
-`aKeyThatIsGivenTheRoundsThatItMissedInOrderListensBeforeItVotes` is expected to fail.
+## A short cut
+
+After a cut of under 16 slots, the missed rounds could reach the old process one by one. It left each with no Jump, and voted beside a standby that had rejoined meanwhile.
+Listening again whenever F moves after a stall was tried first. It delays votes after every stall, and misses both a cut of two slots and a round that ends before F moves.
+
+**Fix,** in two halves that meet.
+
+- A key with an untrusted log stays silent, and so beats, for `NEAR` + 2 slots after its anchor (S5). An old process that is in touch in that time answers, and the standby gives way.
+- One that is not has been in its round for over `STALL`, and that round's blocks are as old. A round that **ends late** so makes a key listen again (S6.2), unless t members' heartbeats have just given that round.
+  They have in every restart of many, and in every long stall.
+
+**Cost.** A key that has lost its log votes and seals four slots later. A restart with an intact log takes no longer. A round of three slots or more, with no heartbeats, delays the next by up to a slot and a third.
+On a machine so slow that every round is that long, each pays this.
+
+**Tests.** In `FailoverTest`, `aKeyThatIsGivenTheRoundsThatItMissedInOrderListensBeforeItVotes` and the four after it. `OutageStoriesTest` ends a cut after each of 1 to 12 slots.
+Three tests of a lost log now let the wait pass. Two that end a round late, to test other rules, first hear a quorum's heartbeats.
+
+## What is left
+
+Each has a test in `FailoverTest` that is expected to fail.
+
+- **Faulty members beat for the old process while they vote with the standby.** It then hears just what the smaller side of an honest split hears, and such a side must seal (`aSideWithMoreThanAThirdGoesOnSealing`).
+  The one cure is that no side without a quorum seals for over 16 slots, which gives up blocks during a split.
+- **A standby starts from a copy of both log and mirror.** It sees just what a restarted node sees. The one cure is that every restarted key waits out the lease, which stops the chain for 16 slots after each restart of all.
+
+A key listens once each time that it comes back. If it is cut off again for just those 2T, it is a twin that cannot hear the other.
 
 ## In Ordo
 

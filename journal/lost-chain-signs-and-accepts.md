@@ -15,7 +15,13 @@ Neither stops a key that a restart needs: under the first it could sign no vote,
 The cost is that a restarted network whose estimate is lost or rejected everywhere makes no blocks until `history skip`. It could finalize none before either.
 The tests are `aKeyThatIsBackInItsRoundSealsNothingBelowWhatItHadFinalized` and the five after it, and scripts in `restarts.jsonl`.
 
-A node goes by what it can see. If it has lost its chain and all record of it, and those that it hears are as far behind or lie, it can still seal an orphan. So it can if its old head is at or above a change block that it has yet to finalize. `aRestoredMachineSealsNothingOnAChangeBlockThatItHadFinalizedPast` is expected to fail. The simulator does not check this promise.
+A node goes by what it can see. If it has lost its chain and all record of it, and those that it hears are as far behind or lie, it can still seal an orphan. It then sees just what it would if all had restarted there, when it must seal. The simulator does not check this promise.
+
+**Above a change block** the two lines at first did not apply, since they could halt a skip (see "In Ordo"). So a restored machine whose old head was there sealed an orphan.
+Now they apply there too, until finality has stood still for 16 slots. And a third line always applies: no seal while over f members' heartbeats are all of later sets. A node that had finalized past the change block hears those, and a skip makes none.
+
+The cost is that the first block after such a skip can take 16 slots. The tests are `aRestoredMachineSealsNothingOnAChangeBlockThatItHadFinalizedPast` and `butNeverWhileMoreThanAThirdAreInALaterSet`.
+The test of the skip gave its node the very same inputs as the first of those, and expected a seal. It now lets 16 slots pass first.
 
 ## Accepting, in Kestrel
 
@@ -30,7 +36,7 @@ A second reader read this half, and found no way round it.
 
 A second reader compared Ordo with S4's two lines as they first stood, for any node that is not caught up, and found no difference. They also looked, by reading alone, for a mass restart that the lines halt, with f liars, wrong clocks, a signer or a waiting change of set.
 They found one. The members skip (S12) while the head is above a change block, and none of them is in the set that it announces. The authors (B2) were then all behind the members, so those that had restarted sealed nothing, and nobody resumed.
-So neither line now applies while the head is at or above a waiting change block.
+So both lines were lifted while the head is at or above a waiting change block, at first at once, and now after 16 slots.
 Ordo has that condition, written from the text. Its tests are two scripts in `restarts.jsonl`, "nor do any while its head is a change block" and "or is above one". Both fail without it.
 
 Those two scripts now wait for `LEASE`, and show that nothing is sealed a millisecond sooner. A third shows the line for later sets.

@@ -17,10 +17,11 @@ The first attempt at the first way only waited for the quorum. The simulator bro
 **Cost.** After a restart of many, the first block comes up to a third of a slot later.
 
 **Why two are open.** Only members' heartbeats are relayed, so the twins of a coming set cannot hear each other. Barring them would halt a chain whose members all restart while a change block waits, since only that set can make the fresh block that they need.
-A cure would have to relay the heartbeats of announced sets.
+A cure would have to relay the heartbeats of announced sets. Peers ask for heartbeats by a member's place in the current set (N8, N13), so that changes the messages too. It has not been tried.
 
 A restored machine could wait for `AHEAD` + `NEAR` slots before it seals. But it cannot tell itself from one that was restarted, so every restart of over a third would stop the chain for six more slots.
 That cure is left to build, in both clients and in every vector with a restart. Tried in Kestrel alone, it broke no promise in 150 simulated runs, and the p99 of recovery was 9.5 slots, where the bound after wrong clocks is 10.
+The short scenarios allow 8 slots and 5 s from a restart to finality, and starting a process takes most of the 5 s. So the wait does not fit, unless a restart first becomes quicker.
 Until then, `auto_resume = false` closes it for those who prefer that.
 
 A second reader tried, on paper, to keep keys from sealing by replaying their old heartbeats to a led chain. That bars at most f of them, since more would move the chain's clock to those slots.

@@ -1,8 +1,6 @@
 # `pair-misses`: false alarms of two sound nodes
 
-Two of the misses in the known issues' "Pairs" are mended. The others there are still open, and were not worked on.
-One of those, in which a partner's heartbeat hides a twin's answer, now has a test that is expected to fail: `TwinsTest.aPairListensOnWhenThePartnerBeatsForALaterSlot`.
-It takes a round trip of over T between the twins. The cure is to listen for 2T from the partner's heartbeat too, in both clients.
+Two of the misses in the known issues' "Pairs" are mended. So is a third, [a hidden answer](#a-twins-answer-was-hidden). The others there are still open.
 
 **How they showed.** With no bug in either client, the signer said that one had a bug, for 16 slots.
 Once in the simulator, where a deaf node's draft lost its slot. And once on real processes with a backlog of payments (`false-pair-alarm`), where a backup author's block overtook a draft.
@@ -23,3 +21,10 @@ The signer cannot tell that from a node that lies, unless the wisher concedes. I
 ## In Ordo
 
 Ordo listens for 2T from a partner's heartbeat of a later slot (G8.1, step 5). Scripts have no signer, so the test is `ordo/test/listening.test.ts`.
+The signer cannot tell that from a node that lies, unless the wisher concedes. It was seen once, on real processes. `aSoundWisherThatLearnsOfTheBetterBlockLateRaisesNoAlarm` stages a concession that comes too late, and is expected to fail.
+
+## A twin's answer was hidden
+
+Found by reading. A node showed its key late in a slot, and its partner's heartbeat for the next slot displaced the twin's answer (S7.2). The twin answered again, but the node's 2T could be over by then.
+A node that is still listening now counts its 2T from each heartbeat of its partner for a later slot (G8.1). That costs up to 2T, once, when a node connects late in a slot.
+A lying partner can use each slot that agrees only once, so it can add a few such waits and no more. The test is `TwinsTest.aPairListensOnWhenThePartnerBeatsForALaterSlot`.

@@ -5,6 +5,7 @@ import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
@@ -156,14 +157,35 @@ class FailoverTest {
     story.finalizeBy(story.nextBlock(), 1, 2, 3);
     story.cast.clear();
     story.beats.clear();
-    story.nextBlock();
+    long slot = story.finalized().slot() + 1;
+    int rank = story.slotWhere(0, 0, slot - 1) == slot ? 1 : 0;
+    story.valid(story.block(story.finalized(), slot, rank, null));
 
-    passSlots(2);
+    passSlots(3);
     story.beat(0);
 
     assertThat(story.cast).isEmpty();
-    assertThat(story.beats.getLast().beat().slot()).isGreaterThan(story.finalized().slot() + 1);
+    assertThat(story.beats.getLast().beat().slot()).isGreaterThan(slot);
     assertThat(story.node.status().keys().getFirst().contested()).isTrue();
+  }
+
+  @Test
+  @KnownBug("failover")
+  void aFaultyMembersHeartbeatsDoNotKeepUpTheLease() {
+    passSlots(60, 1);
+
+    assertThat(story.sealed).allMatch(own -> own.slot() < story.finalized().slot() + 32);
+  }
+
+  @Test
+  @KnownBug("failover")
+  void aStandbyWithACopyOfLogAndMirrorSealsNothingWithinTheLease() {
+    story.restart();
+    story.sealed.clear();
+
+    passSlots(15, 1, 2, 3);
+
+    assertThat(story.sealed).isEmpty();
   }
 
   /** Its own builds never end, so this is the only block of its round. */

@@ -715,6 +715,23 @@ class PairSignerTest {
   }
 
   @Test
+  @KnownBug("pair-misses")
+  void aSoundWisherThatLearnsOfTheBetterBlockLateRaisesNoAlarm() throws SignerException {
+    Wish wish = draft(11, 1);
+    say(A, wish);
+    say(B, new Answer(wish.id(), Reply.Wait.BETTER));
+    pass(1000, A, B);
+
+    say(B, at(6, 11));
+    say(A, at(6, 11));
+    pass(1000, A, B);
+    say(A, new Answer(wish.id(), Reply.Wait.BETTER));
+    pass(300);
+
+    assertThat(last(A, Pair.class).dispute()).isEmpty();
+  }
+
+  @Test
   void aConcessionThatFollowsTheProgressWhichEndsItsDraftStillCounts() throws SignerException {
     Wish wish = draft(11, 1);
     say(A, wish);
