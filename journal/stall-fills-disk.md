@@ -10,7 +10,15 @@
 
 **Test.** `LongStallTest.anAuthorFillsNoBlockThatIsMoreThan1024AboveF`.
 
-**Still open.** A second reader had one member seal a valid block on a losing fork for each of its slots in a stall. All are kept: `LongStallTest.aMembersValidBlocksOnLosingForksStayWithinTheBudget` is expected to fail.
+**Faulty authors.** A second reader had one member seal a valid block on a losing fork for each of its slots, and all were kept. It could as well have filled its blocks on the head, which B7 does not forbid. F10 now bounds both:
+
+- Valid blocks that are off the head's chain, lead to nothing better than the head, and that no vote needs, have a budget. Past 128 with transactions, each author keeps an equal share of 64, and the rest go with their states.
+- A body with transactions is not fetched if its block is more than 2,048 above the highest that is known to be final. Honest authors build beside such a block.
+
+A dropped block may come again at once. So a block is executed only after the deletions that were ordered before it.
+
+That costs a second execution if a dropped fork wins after all. Blocks that are on disk at a start are kept until finality passes them, so each restart in a stall can add one budget.
+The tests are four more of `LongStallTest`, and `StoreTest.aForgottenForkLosesItsBlocksAndStatesAndNoOtherDoes`. No real node was run through such a stall.
 
 ## In Ordo
 

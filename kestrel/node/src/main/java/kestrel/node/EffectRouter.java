@@ -36,7 +36,7 @@ record EffectRouter(
       case Effect.Serve serve -> peers.serve(serve);
       case Effect.Admit admit -> transactions.admit(admit.transactions());
       case Effect.Store store -> disk.store(store.block());
-      case Effect.Forget forget -> disk.forget(forget.blocks());
+      case Effect.Forget forget -> blocks.forget(forget.blocks());
       case Effect.Execute execute -> blocks.execute(execute.header());
       case Effect.Build build -> blocks.build(build);
       case Effect.Persist persist -> disk.persist(persist);

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
+import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.vote.Justification;
@@ -272,6 +273,12 @@ public final class Store implements AutoCloseable {
       states.settle(path);
       upkeep.follow();
     }
+  }
+
+  /** F10: deletes blocks above F with their states. The list must hold their descendants too. */
+  public void forget(List<BlockId> dropped) {
+    states.forget(dropped);
+    blocks.remove(dropped);
   }
 
   /** A loader for joining (N11), resumed from its last checkpoint or empty. One at a time. */

@@ -72,6 +72,21 @@ class StoreTest {
   }
 
   @Test
+  void aForgottenForkLosesItsBlocksAndStatesAndNoOtherDoes() {
+    Header kept = chain.grow(chain.genesis);
+    Header lost = chain.grow(kept);
+    Header above = chain.grow(lost);
+
+    chain.store.forget(List.of(lost.id(), above.id()));
+
+    assertThat(chain.store.hasState(lost.hash())).isFalse();
+    chain.finalize(chain.grow(kept));
+    chain.reopen();
+    assertThat(chain.store.unfinalized()).isEmpty();
+    assertThat(chain.store.hasState(above.hash())).isFalse();
+  }
+
+  @Test
   void noOtherUserCanOpenTheDatabasesLock() throws IOException {
     Path lock = new StoreFolder(chain.folder).chain().resolve("LOCK");
     assertThat(Files.getPosixFilePermissions(lock))

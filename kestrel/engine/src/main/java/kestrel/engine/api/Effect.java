@@ -104,7 +104,7 @@ public sealed interface Effect {
    */
   record Store(Block block) implements Effect {}
 
-  /** F10: these stored blocks have been dropped, and none was ever valid. Needs no answer. */
+  /** F10: these stored blocks have been dropped, and any states go with them. Needs no answer. */
   record Forget(List<BlockId> blocks) implements Effect {}
 
   /**

@@ -124,7 +124,7 @@ public final class Consensus {
     expiry = new Expiry(tree, clock);
     finalizing = new Finalizer(checkpoint, tree, votes, expiry, outbox);
     budget = new LiveHeaderBudget(genesis, limits, tree, this::isNeeded, outbox);
-    bodies = new WantedBodies(genesis.params(), tree, clock, this::isBacked);
+    bodies = new WantedBodies(genesis.params(), tree, clock, this::isBacked, this::decidedNumber);
     executions = new ExecutionOrder(tree, clock, limits, this::isBacked);
     voting = new Voter(genesis.params(), tree, votes, keys, shadow, outbox);
     holder =
@@ -476,6 +476,10 @@ public final class Consensus {
         turns.noteVoteOf(vote.voter());
       }
     }
+  }
+
+  private long decidedNumber() {
+    return Math.max(bestMarked().number(), awaitedNumber());
   }
 
   private int threshold() {

@@ -45,6 +45,7 @@ public final class BlockTree {
   private boolean hasRejected;
   private long version;
   private long headerBytes;
+  private int filledBlocks;
 
   public BlockTree(Checkpoint checkpoint, SlotClock clock, AuthorTurns turns, Freshness freshness) {
     this.turns = turns;
@@ -150,6 +151,11 @@ public final class BlockTree {
     return headerBytes;
   }
 
+  /** How many of its blocks are valid and have transactions. */
+  int filledBlocks() {
+    return filledBlocks;
+  }
+
   /** Rises whenever a block becomes live or F moves. */
   long version() {
     return version;
@@ -216,6 +222,7 @@ public final class BlockTree {
     changeBlocks.clear();
     hasRejected = false;
     headerBytes = 0;
+    filledBlocks = 0;
     bestVotable = finalized;
     index(finalized);
     List<Header> left = new ArrayList<>();
@@ -254,6 +261,7 @@ public final class BlockTree {
 
   private void accept(LiveBlock block) {
     block.status = BlockStatus.VALID;
+    filledBlocks += block.isFilled() ? 1 : 0;
     validTips.remove(block.parent());
     validTips.add(block);
     for (LiveBlock child : block.children) {
@@ -290,6 +298,7 @@ public final class BlockTree {
     if (block.status == BlockStatus.HEADER) {
       bodiless.add(block);
     } else if (block.isValid()) {
+      filledBlocks += block.isFilled() ? 1 : 0;
       validTips.remove(block.parent());
       validTips.add(block);
     }

@@ -10,7 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import kestrel.crypto.Hash;
 import kestrel.engine.api.BlockStatus;
+import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.vote.Ballot;
@@ -24,6 +26,8 @@ public final class LiveBlock {
           .thenComparingLong(block -> block.header.slot())
           .thenComparingInt(block -> block.header.rank())
           .thenComparing(block -> block.header.hash());
+
+  private static final Hash EMPTY_ROOT = Body.EMPTY.root();
 
   public final Header header;
 
@@ -104,6 +108,11 @@ public final class LiveBlock {
 
   public boolean isValid() {
     return status == BlockStatus.VALID;
+  }
+
+  /** Whether its header says that it has transactions. */
+  boolean isFilled() {
+    return !header.bodyRoot().equals(EMPTY_ROOT);
   }
 
   /** Whether this node may vote for it and build on it (G4). Others may finalize it regardless. */

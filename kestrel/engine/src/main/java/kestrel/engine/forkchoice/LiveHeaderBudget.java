@@ -22,15 +22,20 @@ import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 
 /**
- * F10: bounds the live blocks that cannot be executed and that nothing needs. A member can seal a
- * large header for every slot since F, and never show a body.
+ * F10: bounds the live blocks that nothing needs, and that cannot be executed or have lost. For
+ * every slot since F, a member can seal a large header and never show a body, or fill a valid block
+ * on a fork.
  */
 public final class LiveHeaderBudget {
+  /** A valid block with transactions keeps a body and a state, and so many make one budget. */
+  private static final int FILLED_BLOCKS = 64;
+
   private final Header genesis;
   private final BlockTree tree;
   private final Predicate<LiveBlock> isNeeded;
   private final Outbox outbox;
   private final long maxBytes;
+  private final long filledBytes;
 
   /** The least that the tree has held since it was last trimmed. */
   private long lowBytes;
@@ -46,19 +51,49 @@ public final class LiveHeaderBudget {
     this.isNeeded = isNeeded;
     this.outbox = outbox;
     this.maxBytes = limits.headerBytes();
+    this.filledBytes = Math.min(maxBytes, Integer.MAX_VALUE) / FILLED_BLOCKS;
   }
 
   /** It goes through the whole tree, and so only once that has grown by a budget. */
   public void trim() {
-    lowBytes = Math.min(lowBytes, tree.headerBytes());
-    if (tree.headerBytes() - lowBytes <= maxBytes) {
+    lowBytes = Math.min(lowBytes, treeBytes());
+    if (treeBytes() - lowBytes <= maxBytes) {
       return;
     }
-    List<LiveBlock> spare = spareBlocks();
-    if (spare.stream().mapToLong(block -> block.header.size()).sum() / 2 > maxBytes) {
+    dropIfOverBudget(
+        spareBlocks(block -> block.status == BlockStatus.HEADER || block.rejected != null));
+    Set<LiveBlock> leading = leadingBlocks();
+    dropIfOverBudget(spareBlocks(block -> block.isValid() && !leading.contains(block)));
+    lowBytes = treeBytes();
+  }
+
+  private long treeBytes() {
+    return tree.headerBytes() + tree.filledBlocks() * filledBytes;
+  }
+
+  private long bytesOf(LiveBlock block) {
+    return block.header.size() + (block.isValid() && block.isFilled() ? filledBytes : 0);
+  }
+
+  /** The head's chain, and those that may yet overtake it. */
+  private Set<LiveBlock> leadingBlocks() {
+    LiveBlock head = tree.head();
+    Set<LiveBlock> leading = new HashSet<>();
+    for (LiveBlock top : tree.blocks()) {
+      if (top.rejected == null && !head.isBetterThan(top)) {
+        LiveBlock block = top;
+        while (leading.add(block)) {
+          block = block.parent();
+        }
+      }
+    }
+    return leading;
+  }
+
+  private void dropIfOverBudget(List<LiveBlock> spare) {
+    if (spare.stream().mapToLong(this::bytesOf).sum() / 2 > maxBytes) {
       drop(spare);
     }
-    lowBytes = tree.headerBytes();
   }
 
   /** A dropped block frees its author's allowance, so it must leave the disk too. */
@@ -76,12 +111,12 @@ public final class LiveHeaderBudget {
     }
   }
 
-  /** Those nearest to being executed come first, and among equals those of the latest slots. */
-  private List<LiveBlock> spareBlocks() {
+  /** With their descendants. The lowest of each branch come first, and then the latest slots. */
+  private List<LiveBlock> spareBlocks(Predicate<LiveBlock> isSpare) {
     Map<LiveBlock, Integer> depths = new LinkedHashMap<>();
     for (LiveBlock block : tree.blocks()) {
       int below = depths.getOrDefault(block.parent(), 0);
-      if (below > 0 || block.status == BlockStatus.HEADER || block.rejected != null) {
+      if (below > 0 || isSpare.test(block)) {
         depths.put(block, below + 1);
       }
     }
@@ -110,7 +145,7 @@ public final class LiveHeaderBudget {
         if (leftBytes < 0) {
           beyond.add(block);
         }
-        leftBytes -= block.header.size();
+        leftBytes -= bytesOf(block);
       }
     }
     return beyond;

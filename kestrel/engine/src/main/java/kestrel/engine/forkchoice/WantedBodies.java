@@ -1,6 +1,7 @@
 package kestrel.engine.forkchoice;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import kestrel.engine.api.BlockStatus;
 import kestrel.protocol.block.ChainParams;
@@ -11,18 +12,27 @@ import kestrel.protocol.block.ChainParams;
  * vote for it counts without its body.
  */
 public final class WantedBodies {
+  /** Twice B7's bound on honest authors, whose F may be higher than this node's. */
+  private static final int MAX_FILLED_ABOVE_DECIDED = 2048;
+
   private final ChainParams params;
   private final BlockTree tree;
   private final SlotClock clock;
   private final Predicate<LiveBlock> isBacked;
+  private final LongSupplier decidedNumber;
   private long nextTurnMillis = Long.MIN_VALUE;
 
   public WantedBodies(
-      ChainParams params, BlockTree tree, SlotClock clock, Predicate<LiveBlock> isBacked) {
+      ChainParams params,
+      BlockTree tree,
+      SlotClock clock,
+      Predicate<LiveBlock> isBacked,
+      LongSupplier decidedNumber) {
     this.params = params;
     this.tree = tree;
     this.clock = clock;
     this.isBacked = isBacked;
+    this.decidedNumber = decidedNumber;
   }
 
   /** Parents first. */
@@ -35,7 +45,13 @@ public final class WantedBodies {
         !block.isSurplus && block.rejected == null && block.header.slot() <= clock.slot() + 1;
     return block.status == BlockStatus.HEADER
         && block.hasProvenAuthor()
-        && (isOrdinary || isBacked.test(block));
+        && ((isOrdinary && !isFilledTooHigh(block)) || isBacked.test(block));
+  }
+
+  /** In a long stall a faulty author would otherwise fill the disk, by its blocks on the head. */
+  private boolean isFilledTooHigh(LiveBlock block) {
+    return block.isFilled()
+        && block.number() > decidedNumber.getAsLong() + MAX_FILLED_ABOVE_DECIDED;
   }
 
   /**

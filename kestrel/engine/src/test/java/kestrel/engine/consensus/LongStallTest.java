@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.protocol.block.Header;
@@ -58,7 +57,6 @@ class LongStallTest {
   }
 
   @Test
-  @KnownBug("stall-fills-disk")
   void aMembersValidBlocksOnLosingForksStayWithinTheBudget() {
     Story story = new Story(new EngineLimits(BUDGET_BYTES, 4, 4), 4);
     story.atSlot(2000);
@@ -71,6 +69,58 @@ class LongStallTest {
 
     assertThat(story.node.liveAndDeadHeaders().stream().mapToLong(Header::size).sum())
         .isLessThan(4 * BUDGET_BYTES);
+  }
+
+  @Test
+  void filledBlocksThatLostLeaveTheDiskButTheHeadsChainAndWhatIsVotedForStay() {
+    Story story = new Story(4);
+    story.atSlot(2000);
+    List<Header> chain = story.chainOn(story.genesis, 200);
+    Header voted = story.valid(story.block(story.genesis, 201));
+    story.prevote(voted, 3);
+
+    List<Header> lost = new ArrayList<>();
+    for (long slot = 202; slot < 500; slot++) {
+      lost.add(story.valid(story.block(story.genesis, slot)));
+    }
+
+    List<Header> held = story.node.liveAndDeadHeaders();
+    assertThat(held).containsAll(chain.subList(1, 201)).contains(voted).hasSizeLessThan(400);
+    lost.removeAll(held);
+    assertThat(story.effects(Effect.Forget.class))
+        .flatExtracting(Effect.Forget::blocks)
+        .containsExactlyInAnyOrderElementsOf(lost.stream().map(Header::id).toList());
+  }
+
+  @Test
+  void aLongForkThatWillOvertakeTheHeadIsKeptWhileItIsExecuted() {
+    Story story = new Story(4);
+    story.atSlot(2000);
+    story.chainOn(story.genesis, 300);
+    List<Header> fork = new ArrayList<>(List.of(story.headerOnly(story.block(story.genesis, 400))));
+    while (fork.size() <= 300) {
+      fork.add(story.headerOnly(story.block(fork.getLast(), fork.getLast().slot() + 1)));
+    }
+
+    fork.forEach(story::valid);
+
+    assertThat(story.node.head()).isEqualTo(fork.getLast());
+  }
+
+  @Test
+  void noFilledBodyIsFetchedMoreThan2048AboveWhatIsDecided() {
+    Story story = new Story(4);
+    story.atSlot(3000);
+    List<Header> chain = new ArrayList<>(List.of(story.genesis));
+    while (chain.size() <= 2049) {
+      chain.add(story.block(chain.getLast(), chain.size()));
+      story.node.header(chain.getLast());
+    }
+    story.valid(chain.get(1));
+    assertThat(story.node.missingBodies()).endsWith(chain.get(2048));
+
+    story.finalizeBy(chain.get(1), 0, 1, 2);
+    assertThat(story.node.missingBodies()).endsWith(chain.get(2049));
   }
 
   @Test

@@ -3,6 +3,7 @@ package kestrel.node.service;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import kestrel.chain.BlockImporter;
 import kestrel.chain.BlockTimes;
@@ -27,6 +28,7 @@ import kestrel.protocol.LocalFault;
 import kestrel.protocol.Setback;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockFault;
+import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
@@ -55,6 +57,10 @@ public final class BlockService {
   private final Executor importing;
   private final Executor confirming;
   private final Executor building;
+  private final Executor disk;
+
+  /** How many lists of dropped blocks the disk has yet to delete. */
+  private final AtomicInteger forgetting = new AtomicInteger();
 
   private record Drafted(BuildResult.Draft draft, long startedMillis, long builtMillis) {}
 
@@ -81,11 +87,29 @@ public final class BlockService {
     this.importing = threads.executor(NodeThread.IMPORT);
     this.confirming = threads.executor(NodeThread.CONFIRM);
     this.building = threads.executor(NodeThread.BUILD);
+    this.disk = threads.executor(NodeThread.DISK);
     threads.executor(NodeThread.REHEARSE).execute(this::rehearse);
   }
 
+  public void forget(List<BlockId> dropped) {
+    forgetting.incrementAndGet();
+    disk.execute(() -> {
+      store.forget(dropped);
+      forgetting.decrementAndGet();
+    });
+  }
+
+  /** A dropped block may come again at once, and its new state must not go with the old one. */
   public void execute(Header header) {
     working = true;
+    if (forgetting.get() > 0) {
+      disk.execute(() -> beginImport(header));
+    } else {
+      beginImport(header);
+    }
+  }
+
+  private void beginImport(Header header) {
     importing.execute(() -> {
       Block block = blocks.block(header.hash());
       if (block == null) {

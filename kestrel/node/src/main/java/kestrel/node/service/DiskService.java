@@ -1,7 +1,6 @@
 package kestrel.node.service;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.function.Consumer;
 import kestrel.chain.BlockTimes.Moment;
 import kestrel.chain.Blockchain;
@@ -11,7 +10,6 @@ import kestrel.node.loop.Clock;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
 import kestrel.protocol.block.Block;
-import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.HighSlot;
@@ -48,10 +46,6 @@ public record DiskService(
   public void store(Block block) {
     chain.times().note(block.hash(), Moment.RECEIVED, clock.wallMillis());
     inTurn(chain.blocks().put(block));
-  }
-
-  public void forget(List<BlockId> blocks) {
-    inTurn(() -> chain.store().blocks().remove(blocks));
   }
 
   public void persist(Effect.Persist persist) {

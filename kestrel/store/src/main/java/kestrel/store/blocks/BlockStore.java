@@ -89,7 +89,7 @@ public final class BlockStore {
     }
   }
 
-  /** F10: deletes those of these that are above F. None of them may have a state. */
+  /** F10: deletes those of these that are above F. Their states must have gone first. */
   public synchronized void remove(List<BlockId> blocks) {
     List<BlockId> held = blocks.stream().filter(block -> mark(block) != null).toList();
     database.write(batch -> held.forEach(block -> delete(batch, block)));

@@ -237,6 +237,20 @@ public final class StateStore implements BlockUpkeep.States, AutoCloseable {
     history.advanceTo(finalized.number());
   }
 
+  /** F10: these blocks above F have been dropped, with all their descendants. */
+  public synchronized void forget(List<BlockId> dropped) {
+    List<BlockId> held = new ArrayList<>();
+    for (BlockId block : dropped) {
+      if (live.remove(block.hash()) != null) {
+        held.add(block);
+      }
+    }
+    if (!held.isEmpty()) {
+      writer.submit(() -> held.forEach(records::discard));
+      rows.sweepIfDue();
+    }
+  }
+
   /** Durably notes that a loaded state is this block's, before the chain says that it is F. */
   public void propose(Header header, LoadRecord load) {
     database.writeDurably(load.adoptedBy(header.hash())::write);
