@@ -11,12 +11,21 @@ Or it misstated both its F and that block's slot. A node came back only when it 
 
 **Tests.** `PartnerTest.aShowMakesANodeCheckOnlyAFewVotesOfEachMember` and `PairSignerTest.aNodeThatMisstatesItsFinalBlockAndItsSlotKeepsNobodyOutForLong`.
 
-**Still open.** While its partner is really absent, as in a restart and for up to four slots after it, a liar signs alone, and can still have a far vote signed.
-`PairSignerTest.aNodeThatIsAloneCannotHaveAVoteSignedThatBarsEveryRealRound` is expected to fail.
+**While its partner was really absent,** as in a restart, a liar could still have a far vote signed. A draft of a far slot did the same to the slot floor, which the signer's wall clock now caps.
 
-We weighed a bound on how far past its partner or its log a lone node may go, and did not build it. The signer has no chain, so it must allow the next set, or every handover would stall a pair whose other node is down.
-One vote in that set locks the key for an epoch, and for ever on a chain with no elections. Any bound also stops an honest node that comes back alone after a long outage, or follows a `history skip`.
-A true cure has the signer check a justification for each new set, and votes for each far round. That is a light client in the signer.
+No plain bound cures the vote. The signer must allow the next set, or every handover would stall a pair whose other node is down, and one vote in that set locks the key for an epoch, or for ever.
+Nor can the log give a far vote back: a liar could then do the same to true ones.
+
+So the signer now follows the sets (G12). It takes each node's bound from the other: the partner's last position, and the set that the partner shows it.
+Past that, a lone node shows a quorum's precommits of the last round, or those that ended the last set, with the change block. It is asked as its partner would ask it, so neither client has changed.
+We did not require the two to agree on a set, since a liar could then stay unbounded by never answering.
+
+That costs a lone node one exchange, and the signer t signature checks, in each round. A lone node that cannot show a change block, or whose partner showed a false set before it left, signs no votes until the alarm is answered by choosing it.
+The tests are `PairSignerTest.aNodeThatIsAloneCannotHaveAVoteSignedThatBarsEveryRealRound` and those after it. The first was an expected failure, and now begins with the partner showing its set.
+
+**Still open.** The signer keeps the set in memory only. If it starts while the partner is away, or the partner has pruned the last change block, it has no keys to check a proof against, and signs as before.
+`PairSignerTest.norCanOneWhosePartnerHasShownTheSignerNoSetSinceItStarted` is expected to fail. Saving the set beside the logs would leave only a signer's first start.
+A lone liar can also still set a lost log's floors too high (G8).
 
 **A second reader** found a third way, beside a running partner: the liar showed the signer a vote that the key had cast on another chain, whose sets have higher ids. The log recorded it, and barred every round of this chain.
 The signer now ignores a vote that is not of this chain's first 2^32 sets (G8.1, `PairSignerTest.aVoteThatTheKeyCastOnAnotherChainIsIgnored`). About one pair of chains in 65,000 has ids that close.

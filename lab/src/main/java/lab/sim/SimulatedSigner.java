@@ -139,7 +139,7 @@ final class SimulatedSigner {
       boolean failsOver = shape == PairPlan.Shape.FAILOVER;
       SplittableRandom random = new SplittableRandom(world.dice.hash().w0());
       PairSigner rules =
-          new PairSigner(world.params, opened, nodes.size(), failsOver, random, world.agenda::now);
+          new PairSigner(world.genesis, opened, nodes.size(), failsOver, random, world.agenda::now);
       Life born = new Life(opened, rules);
       life = born;
       isPaused = false;

@@ -25,6 +25,7 @@ import kestrel.node.Launch;
 import kestrel.node.config.Config;
 import kestrel.node.keys.ValidatorKeys;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.wire.Address;
@@ -74,14 +75,20 @@ public final class SignerProcess {
   public SignerProcess(Config config) throws IOException, SignerException {
     this.config = config;
     this.nodes = config.serving().nodes();
-    this.params = GenesisFile.header(config.genesis()).params();
+    Header genesis = GenesisFile.header(config.genesis());
+    this.params = genesis.params();
     this.identity = config.identity();
     this.signer = ValidatorKeys.openSigner(config);
     signer.warnings().forEach(log::warn);
     boolean failsOver = config.serving().failOver();
     this.rules =
         new PairSigner(
-            params, signer, nodes.size(), failsOver, new SecureRandom(), System::currentTimeMillis);
+            genesis,
+            signer,
+            nodes.size(),
+            failsOver,
+            new SecureRandom(),
+            System::currentTimeMillis);
     this.launch = new Launch(config.genesis());
     this.status = rules.status();
   }

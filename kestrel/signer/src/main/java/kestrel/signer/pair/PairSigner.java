@@ -1,5 +1,7 @@
 package kestrel.signer.pair;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +15,8 @@ import kestrel.crypto.Signature;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.pair.SignerMessage.Heard;
 import kestrel.protocol.pair.SignerMessage.Keys;
@@ -46,6 +50,7 @@ public final class PairSigner {
 
   private final Signer signer;
   private final RandomGenerator random;
+  private final LongSupplier wallSlot;
   private final Attendance attendance;
   private final Scheduler scheduler;
   private final Rejoining rejoining;
@@ -57,18 +62,26 @@ public final class PairSigner {
   private long lackedVotes;
 
   public PairSigner(
-      ChainParams params,
+      Header genesis,
       Signer signer,
       int nodes,
       boolean failsOver,
       RandomGenerator random,
       LongSupplier wallMillis) {
+    ChainParams params = genesis.params();
+    long firstSetId = Position.first(signer.genesisHash()).setId();
+    ValidatorSet firstSet = requireNonNull(genesis.announcement());
     this.signer = signer;
+    this.wallSlot = () -> params.slotAt(wallMillis.getAsLong());
     this.random = random;
     this.attendance = new Attendance(params, nodes);
     this.scheduler =
         new Scheduler(
-            params, attendance, failsOver, wish -> wish.isKeyless() || !ordersFor(wish).isEmpty());
+            params,
+            attendance,
+            failsOver,
+            () -> new Frontier(firstSetId, firstSet, params.gossipMillis()),
+            wish -> wish.isKeyless() || !ordersFor(wish).isEmpty());
     this.rejoining = new Rejoining(params, failsOver, wallMillis);
     this.run = Challenge.draw(random);
   }
@@ -187,7 +200,8 @@ public final class PairSigner {
   /** No claim may bar the slots to come, even of a node that is alone. */
   private long finalizedSlotBelow(Block draft) {
     long claimed = present().mapToLong(Seat::finalizedSlot).min().orElse(0);
-    return Math.min(claimed, Math.max(draft.header().slot() - 1, 0));
+    long latest = Math.min(draft.header().slot() - 1, wallSlot.getAsLong());
+    return Math.min(claimed, Math.max(latest, 0));
   }
 
   /** The logs' votes that a node lacks: all if it is new, else those in its late wishes' places. */

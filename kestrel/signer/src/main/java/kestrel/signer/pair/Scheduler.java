@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Block;
@@ -51,6 +52,9 @@ final class Scheduler {
   private final Dispute dispute;
   private final Stalls stalls;
 
+  /** By seat. */
+  private final List<Frontier> frontiers;
+
   /** False once none of a wish's keys can sign it any more. */
   private final Predicate<Wish> isSignable;
 
@@ -65,10 +69,15 @@ final class Scheduler {
   private long approvedAlone;
 
   Scheduler(
-      ChainParams params, Attendance attendance, boolean failsOver, Predicate<Wish> isSignable) {
+      ChainParams params,
+      Attendance attendance,
+      boolean failsOver,
+      Supplier<Frontier> newFrontier,
+      Predicate<Wish> isSignable) {
     this.params = params;
     this.attendance = attendance;
     this.failsOver = failsOver;
+    this.frontiers = List.of(newFrontier.get(), newFrontier.get());
     this.isSignable = isSignable;
     this.dispute = new Dispute(params);
     this.stalls = new Stalls(params, attendance, dispute);
@@ -81,7 +90,10 @@ final class Scheduler {
     lastTimerMillis = timerMillis;
     nowMillis += millis;
     attendance.pass(millis, nowMillis, dispute.isOn(nowMillis));
-    attendance.seats().forEach(seat -> stalls.noticeWaiting(seat, millis, nowMillis));
+    for (Seat seat : attendance.seats()) {
+      stalls.noticeWaiting(seat, millis, nowMillis);
+      stalls.noticeUnproved(seat, isUnproved(seat), millis, nowMillis);
+    }
   }
 
   long nowMillis() {
@@ -116,19 +128,14 @@ final class Scheduler {
       }
       seat.progress = progress;
       seat.client = progress.client();
+      frontierOf(partner).partnerIsAt(progress.position());
       attendance.admit();
     } else if (seat.isRunning() && !attendance.isSetAside(seat)) {
       switch (message) {
         case Wish wish -> seat.arrived.put(wish.kind(), wish);
         case Answer answer -> answered(seat, answer);
         case Ask ask -> asked(seat, ask);
-        case Show show when partner.unansweredAsks > 0 -> {
-          partner.unansweredAsks--;
-          if (show instanceof ShowBlock(Block block)) {
-            attendance.shown(partner, block.hash(), nowMillis);
-          }
-          send(partner, show);
-        }
+        case Show show -> shown(seat, show);
         case Trial trial -> passOnTrial(seat, trial);
         case Tried tried -> tried(seat, tried);
         default -> {}
@@ -145,6 +152,7 @@ final class Scheduler {
       seat.open.values().removeIf(open -> !open.isApproved && !isSignable.test(open.wish));
       stalls.dropOvertakenDraft(seat, nowMillis);
       takeArrivals(seat);
+      askForFrontiers(seat);
       approveAlone(seat);
       stalls.noticeBansOfAbsent(seat, nowMillis);
     }
@@ -277,6 +285,21 @@ final class Scheduler {
     }
   }
 
+  private void shown(Seat seat, Show show) {
+    Seat partner = attendance.partnerOf(seat);
+    frontierOf(partner).partnerShows(show);
+    if (seat.progress instanceof Progress told) {
+      frontierOf(seat).nodeShows(show, told.position());
+    }
+    if (partner.unansweredAsks > 0) {
+      partner.unansweredAsks--;
+      if (show instanceof ShowBlock(Block block)) {
+        attendance.shown(partner, block.hash(), nowMillis);
+      }
+      send(partner, show);
+    }
+  }
+
   private void refused(Seat seat, Wish wish, Reply.Refusal refusal) {
     attendance.refused(seat);
     attendance.admit();
@@ -290,10 +313,43 @@ final class Scheduler {
     Seat partner = attendance.partnerOf(seat);
     if (seat.isPresent() && !partner.isPresent() && !partner.hasNoRoomForBans()) {
       for (Seat.Open open : seat.open.values()) {
-        approvedAlone += open.isApproved ? 0 : approve(seat, open.wish);
-        open.isApproved = true;
+        if (!open.isApproved && isWithinFrontier(seat, open.wish)) {
+          approvedAlone += approve(seat, open.wish);
+          open.isApproved = true;
+        }
       }
     }
+  }
+
+  private boolean isUnproved(Seat seat) {
+    return !attendance.partnerOf(seat).isPresent()
+        && seat.open.values().stream()
+            .anyMatch(open -> !open.wish.isKeyless() && !isWithinFrontier(seat, open.wish));
+  }
+
+  private boolean isWithinFrontier(Seat seat, Wish wish) {
+    return attendance.chosen() != null
+        || !(wish instanceof Wish.ToVote vote)
+        || frontierOf(seat).allows(vote.ballot().position());
+  }
+
+  /** G12: a node shows its set, which binds its partner, and when alone it proves its position. */
+  private void askForFrontiers(Seat seat) {
+    boolean isPair = attendance.seats().size() == 2 && !failsOver && attendance.chosen() == null;
+    if (isPair && seat.progress instanceof Progress told && !told.diverged()) {
+      Seat partner = attendance.partnerOf(seat);
+      if (frontierOf(partner).askOfPartner(nowMillis) instanceof Ask ask) {
+        send(seat, ask);
+      }
+      if (!partner.isPresent()
+          && frontierOf(seat).askOfNode(told.position(), nowMillis) instanceof Ask ask) {
+        send(seat, ask);
+      }
+    }
+  }
+
+  private Frontier frontierOf(Seat seat) {
+    return frontiers.get(seat.index);
   }
 
   /**

@@ -95,6 +95,9 @@ final class Seat {
   /** For how long its F has been rising, past the slot of this run's start, on this connection. */
   long followedMillis;
 
+  /** For how long it has been alone, with a wish that is past its frontier (G12). */
+  long unprovedMillis;
+
   /** For how long it has been absent, on this connection. */
   long absentMillis;
 

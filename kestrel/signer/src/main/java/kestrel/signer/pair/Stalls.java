@@ -8,6 +8,7 @@ import kestrel.protocol.pair.Wish;
 /** Notices disagreements in which neither node refuses anything, and raises the dispute (G11). */
 final class Stalls {
   private static final int STALL_SLOTS = 3;
+  private static final int UNPROVED_SLOTS = 8;
 
   private final ChainParams params;
   private final Attendance attendance;
@@ -66,6 +67,15 @@ final class Stalls {
       dispute.absent(seat, "has refused too many blocks to be signed without (G11)", nowMillis);
     } else if (stalledMillis >= STALL_SLOTS * params.slotMillis()) {
       dispute.absent(seat, "nothing is finalized while its bans hold (G4)", nowMillis);
+    }
+  }
+
+  /** A node that lacks the proof, or whose partner showed a false set, needs its operator (G12). */
+  void noticeUnproved(Seat seat, boolean isUnproved, long millis, long nowMillis) {
+    seat.unprovedMillis = isUnproved ? seat.unprovedMillis + millis : 0;
+    if (seat.unprovedMillis >= UNPROVED_SLOTS * params.slotMillis()) {
+      String trouble = seat.client + " cannot show that its round has begun (G12)";
+      dispute.absent(attendance.partnerOf(seat), trouble, nowMillis);
     }
   }
 

@@ -6,16 +6,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.KnownBug;
+import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.pair.SignerMessage.Answer;
@@ -62,6 +66,12 @@ class PairSignerTest {
   private static final Hash GENESIS = hash(0);
   private static final byte[] SEED = hash(100).toBytes();
   private static final Key KEY = Signer.keyOf(SEED);
+
+  private static final BlockId BLOCK = new BlockId(hash(500), 50);
+  private static final List<SigningKey> MEMBERS =
+      IntStream.range(0, 4).mapToObj(i -> SigningKey.fromSeed(hash(200 + i).toBytes())).toList();
+  private static final ValidatorSet SET =
+      new ValidatorSet(MEMBERS.stream().map(SigningKey::key).toList());
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<List<SignerMessage>> heard = List.of(new ArrayList<>(), new ArrayList<>());
@@ -385,7 +395,7 @@ class PairSignerTest {
       say(A, new ShowVotes(List.of()));
     }
     assertThat(heard(B, Wish.class)).hasSize(16);
-    assertThat(heard(B, Ask.class)).hasSize(16);
+    assertThat(heard(B, Ask.class)).filteredOn(new AskVotes(7)::equals).hasSize(16);
     assertThat(heard(B, Show.class)).isEmpty();
 
     say(B, prevote(5, 1000));
@@ -556,6 +566,7 @@ class PairSignerTest {
 
   @Test
   void aSealRaisesTheFloorOnlyToTheLowerOfTheNodesFinalSlots() throws SignerException {
+    timerMillis = PARAMS.slotStartMillis(20);
     say(A, at(5, 15));
     agree(draft(20, 1));
 
@@ -698,8 +709,102 @@ class PairSignerTest {
   }
 
   @Test
-  @KnownBug("liar-locks-the-key")
   void aNodeThatIsAloneCannotHaveAVoteSignedThatBarsEveryRealRound() throws SignerException {
+    showEndOfSet(B, 6, 0, 1, 2);
+    assertAFarVoteOfALoneNodeBarsNothing();
+  }
+
+  @Test
+  @KnownBug("liar-locks-the-key")
+  void norCanOneWhosePartnerHasShownTheSignerNoSetSinceItStarted() throws SignerException {
+    assertAFarVoteOfALoneNodeBarsNothing();
+  }
+
+  @Test
+  void aNodeThatIsAloneVotesInARoundOnceItShowsThatTheLastHasEnded() throws SignerException {
+    goOnAloneTo(new Position(7, 6));
+    assertThat(last(A, Ask.class)).isEqualTo(new AskVotes(7));
+
+    List<Vote> tooFew = new ArrayList<>(precommits(7, 5, BLOCK, 0, 1, 1));
+    tooFew.add(new Vote(tooFew.getFirst().ballot(), SET.member(2), tooFew.getFirst().signature()));
+    say(A, new ShowVotes(tooFew));
+    assertThat(votes()).isEmpty();
+
+    pass(500, A);
+    say(A, new ShowVotes(precommits(7, 5, BLOCK, 0, 1, 2)));
+    assertThat(votes()).containsExactly(BLOCK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void afterASkipALoneNodeVotesOnceOverAThirdDo(int voters) throws SignerException {
+    goOnAloneTo(new Position(7, 1000));
+
+    say(A, new ShowVotes(precommits(7, 1000, BLOCK, IntStream.range(0, voters).toArray())));
+
+    assertThat(votes()).hasSize(voters - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aNodeThatIsAloneVotesInANewSetOnceItShowsThatAQuorumEndedTheLast(int voters)
+      throws SignerException {
+    goOnAloneTo(new Position(8, 1));
+
+    showEndOfSet(A, 7, IntStream.range(0, voters).toArray());
+
+    assertThat(votes()).hasSize(voters - 2);
+  }
+
+  @Test
+  void aNodeThatProvesNothingRaisesTheAlarmAndSignsOnceItIsChosen() throws SignerException {
+    goOnAloneTo(new Position(9, 9));
+    pass(9 * 6000, A);
+    assertThat(last(A, Pair.class).dispute()).contains("G12");
+    assertThat(votes()).isEmpty();
+
+    signer.choose(OptionalInt.of(A));
+    step();
+
+    assertThat(votes()).containsExactly(BLOCK);
+  }
+
+  @Test
+  void aLoneNodesDraftOfAFarSlotBarsNoRealOne() throws SignerException {
+    signer.disconnected(B);
+    say(A, at(5, 1L << 40));
+    say(A, draft((1L << 40) + 1, 1));
+
+    say(A, draft(20, 2));
+
+    assertThat(last(A, Sealed.class).header().slot()).isEqualTo(20);
+  }
+
+  private void goOnAloneTo(Position position) throws SignerException {
+    showEndOfSet(B, 6, 0, 1, 2);
+    signer.disconnected(B);
+    progress[A] = new Progress("test", false, position, GENESIS, 10);
+    say(A, progress[A]);
+    say(A, new Wish.ToVote(new Ballot(position, VoteKind.PREVOTE, BLOCK), List.of(KEY)));
+  }
+
+  private void showEndOfSet(int node, long setId, int... members) throws SignerException {
+    Header change =
+        new UnsealedHeader(GENESIS, setId, hash(1), Body.EMPTY.root(), setId, 0, SET)
+            .seal(Signature.fromBytes(new byte[Signature.BYTES]));
+    say(node, new ShowVotes(precommits(setId, 9, change.id(), members)));
+    say(node, new ShowBlock(new Block(change, Body.EMPTY)));
+  }
+
+  private static List<Vote> precommits(long setId, long round, BlockId target, int... members) {
+    Ballot ballot = new Ballot(new Position(setId, round), VoteKind.PRECOMMIT, target);
+    return IntStream.of(members)
+        .mapToObj(MEMBERS::get)
+        .map(member -> new Vote(ballot, member.key(), member.sign(ballot.encode())))
+        .toList();
+  }
+
+  private void assertAFarVoteOfALoneNodeBarsNothing() throws SignerException {
     signer.disconnected(B);
     say(A, at(1L << 40, 10));
     say(A, prevote(1L << 40, 1));
@@ -996,7 +1101,7 @@ class PairSignerTest {
     }
 
     assertThat(heard(B, Wish.class)).hasSize(16 + 8);
-    assertThat(heard(B, Ask.class)).hasSize(16 + 8);
+    assertThat(heard(B, Ask.class)).filteredOn(new AskVotes(7)::equals).hasSize(16 + 8);
   }
 
   @Test
@@ -1023,7 +1128,9 @@ class PairSignerTest {
     disk.cutPower(0);
     mirror.cutPower(0);
     Signer guard = Signer.open(GENESIS, seeds, disk, mirror, true);
-    signer = new PairSigner(PARAMS, guard, 2, failsOver, random, () -> timerMillis);
+    signer =
+        new PairSigner(
+            Header.genesis(PARAMS, SET, Hash.ZERO), guard, 2, failsOver, random, () -> timerMillis);
     connect(A);
     connect(B);
     return signer;
