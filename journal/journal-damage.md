@@ -7,12 +7,16 @@
 **Fix.** Each record is a line of Base64 with a CRC-32C. A newline cannot occur inside a record, so the reader finds the next one after any damage, and no client can plant a record inside a transaction.
 Damage is logged with the folder and what to do, and the file is copied to `journal.damaged` before it is rewritten. The earlier format is still read.
 
-**Cost.** The file is about half as large again, and is still read whole, so a flood could take it past 2 GiB if `pool.mib` is over about 150. The record that is itself damaged is still lost, as is whatever a cut of the file removes, and a cut between two records goes unnoticed. Only a second copy can cure that (`one-copy`).
+**A second reader** damaged the record of a letting go, which [brought a cancelled payment back](restart-revives-let-go.md), and is mended. The damaged record itself was still lost, and a cut between two records went unnoticed.
 
-**Test.** `TransactionJournalTest.aFlippedBitCostsAtMostItsOwnRecordAndNeverGoesUnnoticed` flips every bit of a file in turn. See also `aDamagedFileIsCopiedBeforeItIsWrittenAnew`.
+**Second fix.** Every write goes to `journal` and to `journal.copy`, and both are synced before the answer. A start takes the intact records of both, in the order of their places, and writes both anew.
+A file that is shorter than the other is reported, so no length need be saved. A folder with no copy is read as before.
 
-**A second reader** damaged the record of a letting go, which [brought a cancelled payment back](restart-revives-let-go.md), and is mended.
-What is still open has two expected failures, `TransactionJournalTest.aFlippedBitCostsNoTransaction` and `aCutBetweenTwoRecordsIsNoticed`. No fix was tried for them. Writing each record twice, and saving the file's length, would narrow both.
+**Cost.** About three times the bytes of the first format, two syncs for each batch, and one rewrite at each start. Both files are read whole, so a flood could take one past 2 GiB if `pool.mib` is over about 150.
+A power cut between the two syncs is reported as a cut, though nothing is lost. Damage to the same record in both files still loses it, and the same cut of both looks like an older folder. Only another machine can cure those (`one-copy`).
+
+**Test.** In `TransactionJournalTest`: `aFlippedBitCostsNoTransaction`, `aCutBetweenTwoRecordsIsNoticed`, `noCutAtAnEdgeOfARecordChangesWhatIsKeptOrGoesUnnoticed`, `damageToBothFilesCostsNothingUnlessItIsToTheSameRecord`
+and `aStartMendsALostFileSoThatTheOtherMayBeLostNext`.
 
 ## In Ordo
 

@@ -1,6 +1,7 @@
 package kestrel.node.service;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,12 +15,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
-/** The file of accepted transactions (R5). Each write is durable when it returns. */
+/**
+ * The file of accepted transactions (R5), and a copy of it, so that damage to either costs nothing
+ * and a cut of either shows. Each write is durable in both when it returns.
+ */
 public record JournalFile(Disk disk) implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(JournalFile.class);
   private static final String FILE = "journal";
-  private static final String NEXT_FILE = "journal.new";
-  private static final String DAMAGED_FILE = "journal.damaged";
+  private static final String COPY = "journal.copy";
+  private static final List<String> BOTH = List.of(FILE, COPY);
+  private static final String NEXT = ".new";
+  private static final String DAMAGED = ".damaged";
 
   /** Keeps other processes out until it is closed. */
   public static JournalFile lock(Disk disk) throws IOException {
@@ -45,44 +51,62 @@ public record JournalFile(Disk disk) implements AutoCloseable {
   /** A file that cannot be read stops the node, which would otherwise write over it. */
   List<SavedTransaction> read() {
     try {
-      byte[] bytes = disk.read(FILE) instanceof byte[] all ? all : new byte[0];
-      JournalFormat.Contents contents = JournalFormat.decode(bytes);
-      if (contents.damage() != JournalFormat.Damage.NONE) {
-        disk.write(DAMAGED_FILE, bytes);
-        report(contents);
+      byte[] file = disk.read(FILE) instanceof byte[] all ? all : new byte[0];
+      // Earlier versions wrote no copy.
+      if (!(disk.read(COPY) instanceof byte[] copy) || Arrays.equals(file, copy)) {
+        return inspect(FILE, file, file.length);
       }
-      return contents.kept();
+      inspect(FILE, file, copy.length);
+      inspect(COPY, copy, file.length);
+      return JournalFormat.merge(file, copy);
     } catch (IOException e) {
       throw new LocalFault("cannot read clients' transactions in " + disk + ": " + e, e);
     }
   }
 
-  private void report(JournalFormat.Contents contents) {
-    boolean isAtEnd = contents.damage() == JournalFormat.Damage.AT_THE_END;
-    log.atLevel(isAtEnd ? Level.WARN : Level.ERROR)
-        .log(
-            "The journal of clients' transactions in {} {}. The {} that are intact are kept, and"
-                + " the file is copied to {}. If one that was accepted is missing, its sender must"
-                + " submit the same bytes again.",
-            disk,
-            isAtEnd
-                ? "ends in a broken record, as after a power cut"
-                : "is damaged: check the disk",
-            contents.kept().size(),
-            DAMAGED_FILE);
+  /** Gives what one file holds, and reports it if it is damaged, or shorter than the other. */
+  private List<SavedTransaction> inspect(String name, byte[] bytes, int otherLength)
+      throws IOException {
+    JournalFormat.Contents contents = JournalFormat.decode(bytes);
+    if (contents.damage() != JournalFormat.Damage.NONE || bytes.length < otherLength) {
+      disk.write(name + DAMAGED, bytes);
+      boolean isWithin = contents.damage() == JournalFormat.Damage.WITHIN;
+      log.atLevel(isWithin ? Level.ERROR : Level.WARN)
+          .log(
+              "The file {} of clients' transactions in {} {}, and is copied to {}. All that are"
+                  + " intact in either of {} are kept. If one that was accepted is missing, its"
+                  + " sender must submit the same bytes again.",
+              name,
+              disk,
+              isWithin ? "is damaged: check the disk" : "is cut short, as after a power cut",
+              name + DAMAGED,
+              BOTH);
+    }
+    return contents.kept();
   }
 
   void append(UnsavedChanges changes) throws IOException {
-    if (!changes.kept().isEmpty() || !changes.letGo().isEmpty()) {
-      disk.append(FILE, JournalFormat.encode(changes.kept(), changes.letGo()));
-      disk.sync(FILE);
+    if (changes.kept().isEmpty() && changes.letGo().isEmpty()) {
+      return;
+    }
+    byte[] records = JournalFormat.encode(changes.kept(), changes.letGo());
+    for (String name : BOTH) {
+      disk.append(name, records);
+    }
+    for (String name : BOTH) {
+      disk.sync(name);
     }
   }
 
   void replace(List<SavedTransaction> transactions) throws IOException {
-    disk.write(NEXT_FILE, JournalFormat.encode(transactions, List.of()));
-    disk.sync(NEXT_FILE);
-    disk.rename(NEXT_FILE, FILE);
+    byte[] records = JournalFormat.encode(transactions, List.of());
+    for (String name : BOTH) {
+      disk.write(name + NEXT, records);
+      disk.sync(name + NEXT);
+    }
+    for (String name : BOTH) {
+      disk.rename(name + NEXT, name);
+    }
     disk.syncFolder();
   }
 

@@ -2,8 +2,10 @@ package kestrel.node.service;
 
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,22 @@ final class JournalFormat {
 
   /** What is kept, oldest first. */
   record Contents(List<SavedTransaction> kept, Damage damage) {}
+
+  private static final class Line {
+    private final byte[] file;
+    private final int start;
+    private final int end;
+
+    Line(byte[] file, int start, int end) {
+      this.file = file;
+      this.start = start;
+      this.end = end;
+    }
+
+    byte[] bytes() {
+      return Arrays.copyOfRange(file, start, end);
+    }
+  }
 
   private static final int KEPT = 0;
   private static final int LET_GO = 1;
@@ -58,7 +76,7 @@ final class JournalFormat {
    * Lines never pass for the first format, since a newline would begin a length that is too long.
    */
   static Contents decode(byte[] file) {
-    Contents lines = decodeLines(file);
+    Contents lines = decode(linesOf(file));
     if (lines.damage == Damage.NONE) {
       return lines;
     }
@@ -66,15 +84,23 @@ final class JournalFormat {
     return first.damage == Damage.NONE || lines.kept.isEmpty() ? first : lines;
   }
 
-  private static Contents decodeLines(byte[] file) {
+  /**
+   * What is kept by the intact records of two files that were written alike. A record has the same
+   * place in both, which orders them. If a power cut left one not yet written anew, that one still
+   * holds all that was confirmed.
+   */
+  static List<SavedTransaction> merge(byte[] file, byte[] copy) {
+    List<Line> lines = linesOf(file);
+    lines.addAll(linesOf(copy));
+    lines.sort(Comparator.comparingInt(line -> line.start));
+    return decode(lines).kept;
+  }
+
+  private static Contents decode(List<Line> lines) {
     Map<Hash, SavedTransaction> kept = new LinkedHashMap<>();
     Damage damage = Damage.NONE;
-    for (int start = 0, end; start < file.length; start = end + 1) {
-      end = endOfLine(file, start);
-      if (end == start) {
-        continue;
-      }
-      if (recordIn(Arrays.copyOfRange(file, start, end)) instanceof ScaleReader record) {
+    for (Line line : lines) {
+      if (recordIn(line.bytes()) instanceof ScaleReader record) {
         apply(record, kept);
         damage = damage == Damage.NONE ? Damage.NONE : Damage.WITHIN;
       } else if (damage == Damage.NONE) {
@@ -82,6 +108,17 @@ final class JournalFormat {
       }
     }
     return new Contents(List.copyOf(kept.values()), damage);
+  }
+
+  private static List<Line> linesOf(byte[] file) {
+    List<Line> lines = new ArrayList<>();
+    for (int start = 0, end; start < file.length; start = end + 1) {
+      end = endOfLine(file, start);
+      if (end > start) {
+        lines.add(new Line(file, start, end));
+      }
+    }
+    return lines;
   }
 
   /** Earlier versions wrote the kept transactions end to end, with no checksum. */

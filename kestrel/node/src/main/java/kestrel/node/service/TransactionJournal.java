@@ -54,6 +54,10 @@ public final class TransactionJournal implements Journal {
     this.threads = threads;
     this.clock = clock;
     file.read().forEach(pool::restore);
+    if (pool.acceptedBytes() > 0) {
+      // Some may have only one intact record left.
+      save();
+    }
   }
 
   @Override

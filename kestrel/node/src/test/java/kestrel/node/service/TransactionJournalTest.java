@@ -15,7 +15,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
-import kestrel.crypto.KnownBug;
 import kestrel.crypto.Signature;
 import kestrel.execution.Validity;
 import kestrel.node.loop.Clock;
@@ -67,7 +66,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
 
   @Test
   void whateverWasCalledSafeSurvivesAFailureAtAnyStepOfTheDisk() {
-    for (int operations = 0; operations < 16; operations++) {
+    for (int operations = 0; operations < 32; operations++) {
       disk.failAfter(operations);
       int first = 100 * operations;
       int[] next = {first};
@@ -213,7 +212,6 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   }
 
   @Test
-  @KnownBug("journal-damage")
   void aFlippedBitCostsNoTransaction() throws IOException {
     save(small(1, 1));
     byte[] intact = requireNonNull(disk.read("journal"));
@@ -222,7 +220,6 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   }
 
   @Test
-  @KnownBug("journal-damage")
   void aCutBetweenTwoRecordsIsNoticed() throws IOException {
     save(small(1, 1));
     int length = requireNonNull(disk.read("journal")).length;
@@ -230,6 +227,57 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     disk.write("journal", Arrays.copyOf(requireNonNull(disk.read("journal")), length));
     start();
     assertThat(disk.names()).contains("journal.damaged");
+  }
+
+  @Test
+  void noCutAtAnEdgeOfARecordChangesWhatIsKeptOrGoesUnnoticed() throws IOException {
+    saveWithAReplacement();
+    for (String name : List.of("journal", "journal.copy")) {
+      byte[] intact = requireNonNull(disk.read(name));
+      for (int length = 0; length < intact.length; length++) {
+        if (length > 0 && intact[length] != '\n') {
+          continue;
+        }
+        MemoryDisk cut = disk.copy();
+        cut.write(name, Arrays.copyOf(intact, length));
+        assertThat(new JournalFile(cut).transactions()).containsExactly(small(2, 1), small(1, 2));
+        assertThat(cut.names()).contains(name + ".damaged");
+      }
+    }
+  }
+
+  @Test
+  void damageToBothFilesCostsNothingUnlessItIsToTheSameRecord() throws IOException {
+    saveWithAReplacement();
+    byte[] intact = requireNonNull(disk.read("journal"));
+    byte[] copy = flipped(intact, Byte.SIZE * (intact.length - 3));
+    for (int bit = 0; bit < Byte.SIZE * intact.length; bit++) {
+      assertThat(JournalFormat.merge(flipped(intact, bit), copy))
+          .extracting(SavedTransaction::transaction)
+          .containsExactly(small(2, 1), small(1, 2));
+    }
+  }
+
+  @Test
+  void aStartMendsALostFileSoThatTheOtherMayBeLostNext() throws IOException {
+    save(small(1, 1));
+    for (String name : List.of("journal", "journal.copy", "journal")) {
+      disk.delete(name);
+      start();
+      threads.runAll();
+    }
+    assertThat(new JournalFile(disk).transactions()).containsExactly(small(1, 1));
+  }
+
+  @Test
+  void aFileThatWasNotYetWrittenAnewBringsNothingBackAndTakesNothingAway() throws IOException {
+    saveWithAReplacement();
+    byte[] old = requireNonNull(disk.read("journal.copy"));
+    start();
+    threads.runAll();
+    disk.write("journal.copy", old);
+    assertThat(new JournalFile(disk).transactions())
+        .containsExactlyInAnyOrder(small(2, 1), small(1, 2));
   }
 
   @Test
@@ -242,7 +290,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     save(small(4, 1));
     assertThat(disk.read("journal.damaged")).isEqualTo(damaged);
     assertThat(new JournalFile(disk).transactions())
-        .containsExactly(small(2, 1), small(3, 1), small(4, 1));
+        .containsExactly(small(1, 1), small(2, 1), small(3, 1), small(4, 1));
   }
 
   @Test
@@ -303,6 +351,12 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     submit(transaction);
     threads.runAll();
     assertThat(journal.whenSafe()).isDone();
+  }
+
+  private void saveWithAReplacement() {
+    save(small(1, 1));
+    save(small(2, 1));
+    save(small(1, 2));
   }
 
   private Header enact(Transaction transaction) {
