@@ -4,14 +4,15 @@
 
 **Cause.** R5 let a transaction go after 256 blocks behind a gap, or 64 of refusal, whether or not the room was needed.
 
-**Fix.** Both cases now apply only while room is short: a quarter of it is in use, or the address could add no more. No address is refused before then, so those who fill the table gain at most that quarter.
+**Fix.** At first both cases applied only while room was short. A second reader showed that strangers can keep it so. Now neither applies: a node that is short of room refuses newcomers, and drops nothing.
 
-**Cost.** Transactions that never run can hold a quarter of the room for 8,192 blocks, and each sender's first is validated at every head.
-A payment is still let go after 8,192 blocks, or after 256 in a flood. Only refusing all that is behind a gap would close that, and wallets' payments do arrive out of order.
+**Cost.** Transactions that never run can hold all but the reserves for those next to run, for 8,192 blocks where it was 256, and each sender's first is validated at every head. A wallet may then have to send one payment at a time.
 
-**Test.** `KeptTest.whatWaitsForAnotherNodesTransactionIsKeptWhileThereIsRoom` and `whatCannotPayIsKeptWhileThereIsRoom`.
+**Test.** `KeptTest.whatWaitsForAnotherNodesTransactionIsKeptHoweverShortRoomIs`, and `WatchTest.whatCannotPayIsKeptHoweverShortRoomIsAndInTheEndIsDroppedAndNotInvalid`.
 
-**A second reader** showed what is still open, with strangers who hold a quarter of the room. The expected failure is `KeptTest.whatWaitsForAnotherNodesTransactionIsKeptHoweverShortRoomIs`. No fix was tried: keeping them longer would let strangers hold that room for free.
+**Still open.** A payment with no era is let go after 8,192 blocks, which is over 13 hours. One with an era has expired by then. The expected failure is `KeptTest.whatNeverExpiresOutlastsAnOutageOfAnyLength`.
+A node cannot tell a gap that an outage left from one that will never be filled, and its disk is finite. So it must drop such payments in the end, or let one stranger take that room for ever, or refuse all that have no era unless it keeps
+every lower nonce itself. The last would close the bug, and was not tried: it would refuse wallets that sign without an era and use several nodes.
 
 ## In Ordo
 

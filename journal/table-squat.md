@@ -1,13 +1,16 @@
-# `table-squat`: funded addresses fill the table of accepted transactions (open)
+# `table-squat`: funded addresses filled the table of accepted transactions
 
-**How it shows.** 340 addresses have 128 MiB accepted for one fee each, and a new wallet's put of 600 bytes gets error 1016. It is refused openly, and nothing is lost.
+**How it showed.** 340 addresses had 128 MiB accepted for one fee each, and a new wallet's put of 600 bytes got error 1016. It was refused openly, and nothing was lost.
 
-**Cause.** A node accepts transactions behind a sender's first, which may empty the account, and evicts nothing that it has accepted (R5.1).
+**Cause.** A node accepts transactions behind a sender's first, which may empty the account, and evicts nothing that it has accepted. Its reserves were only for transactions of at most 512 bytes.
 
-**Not tried yet.** A reserve for each sender's first transaction, of any size; or taking no more behind it than the balance covers.
+**Fix.** A fourth reserve, of 8 MiB, takes a larger transaction if it is its sender's next to run (R5.1). Some transaction of that nonce then runs within a few blocks, so nobody can hold the reserve without paying again and again.
 
 **Test.** `checks/bugs/cases/table-squat.ts` is expected to fail, for both clients.
 
 ## In Ordo
 
 The reserve for large transactions has 32 MiB, as each of the others does. The test is "what may never pay takes the ordinary room, and leaves the reserves" in `ordo/test/accepted.test.ts`.
+**Cost.** 8 MiB more of memory and of records. While the ordinary room is full, a wallet sends its large transactions one at a time. Some 130 addresses that each pay a fee in every block can still keep that reserve full.
+
+**Test.** `AcceptedRoomTest.aLargeTransactionUsesAReserveOnlyIfItIsNextToRun`, which took the place of a slow case on real nodes. `bin/attack table-squat` stages the squatters.

@@ -5,7 +5,6 @@ import { oneCopy } from "./one-copy.js";
 import { prunedPeers } from "./pruned-peers.js";
 import { subsquidDates } from "./subsquid-dates-1970.js";
 import { surrounded } from "./surrounded.js";
-import { tableSquat } from "./table-squat.js";
 import { unseenRollback } from "./unseen-rollback.js";
 
 /** The longest come first. */
@@ -13,7 +12,6 @@ export const CASES: Case[] = [
   surrounded,
   badGhost,
   prunedPeers,
-  tableSquat,
   unseenRollback,
   unreportedDisagreement,
   unreportedBody,

@@ -27,11 +27,6 @@ public final class Shares {
     return total + amount <= capacity && held.getOrDefault(address, 0L) + amount <= share;
   }
 
-  /** Whether a quarter is in use, or the address could not have this much more. */
-  public synchronized boolean isShort(String address, long amount) {
-    return total >= capacity / 4 || !hasRoom(address, amount);
-  }
-
   /** Takes the room if the address may have it, and says whether it did. */
   public synchronized boolean tryTake(String address, long amount) {
     boolean hasRoom = hasRoom(address, amount);

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * The room for accepted transactions, of which each address has a share (R4).
  *
  * <p>A transaction behind others of its sender may never pay, and addresses are cheap. So there are
- * reserves for small transactions that are near to running, or whose address has paid for others
- * (R5.1).
+ * reserves for transactions that are next to run, and for small ones that are near to it, or whose
+ * address has paid for others (R5.1).
  */
 final class AcceptedRoom {
   /** The depth of a transaction that may use no reserve. */
@@ -53,12 +53,6 @@ final class AcceptedRoom {
       }
     }
 
-    /** Whether others may soon need it (R5). */
-    boolean isShort() {
-      return shares.isShort(address, weight)
-          || (isBehindGap && behindGaps.isShort(address, weight));
-    }
-
     /** Its transaction has been finalized. */
     void earnCredit() {
       int before = credits.remove(address) instanceof Integer credit ? credit : 0;
@@ -84,6 +78,7 @@ final class AcceptedRoom {
   private final Shares forShortRuns;
   private final Shares forPayers;
   private final Shares forNextToRun;
+  private final Shares forLargeNextToRun;
 
   /** By address, the one that gained last at the end. */
   private final Map<String, Integer> credits = new BoundedMap<>(MAX_PAYERS);
@@ -101,6 +96,7 @@ final class AcceptedRoom {
     this.forShortRuns = new Shares(reserveBytes);
     this.forPayers = new Shares(reserveBytes);
     this.forNextToRun = new Shares(reserveBytes);
+    this.forLargeNextToRun = new Shares(reserveBytes);
   }
 
   /**
@@ -114,8 +110,12 @@ final class AcceptedRoom {
         && (!isBehindGap || behindGaps.hasRoom(address, weight))) {
       return new Place(ordinary, address, weight, isBehindGap);
     }
-    if (!transaction.isSmall() || depth == NO_RESERVE) {
+    if (depth == NO_RESERVE) {
       return null;
+    } else if (!transaction.isSmall()) {
+      return depth == 0 && forLargeNextToRun.hasRoom(address, weight)
+          ? new Place(forLargeNextToRun, address, weight, false)
+          : null;
     } else if (depth < SHORT_RUN && forShortRuns.hasRoom(address, weight)) {
       return new Place(forShortRuns, address, weight, false);
     } else if (credits.containsKey(address) && forPayers.hasRoom(address, weight)) {

@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's transaction that this node has promised to keep (R5), and those who watch it. */
 final class AcceptedTransaction {
-  /** Why it cannot run at the head, and for how many finalized blocks it is kept at least. */
+  /** Why it cannot run at the head, and for how many finalized blocks that may last. */
   enum Obstacle {
     NONE(Integer.MAX_VALUE),
-    GAP(256),
+    GAP(Integer.MAX_VALUE),
+    /** The limit is only for one whose sender is unknown. */
     REFUSED(64),
     /** Short, or senders who sign again at each new price would use up their address's share. */
     REPLACED(10);
@@ -98,8 +99,7 @@ final class AcceptedTransaction {
       return true;
     }
     // One with no claim may be final, which the program would never tell.
-    return ++blocksAtObstacle > obstacle.patienceBlocks
-        && (isReplaced || claim == null || place.isShort());
+    return ++blocksAtObstacle > obstacle.patienceBlocks && (isReplaced || claim == null);
   }
 
   /** The watcher hears at once what the others were last told, if that still stands. */

@@ -46,6 +46,8 @@ public final class TransactionPool {
     void headLost();
   }
 
+  public static final String TOO_LONG = "longer than " + Transaction.MAX_BYTES + " bytes";
+
   private static final int CHECKS_PER_HEAD = 8_192;
   private static final int HEADS_BETWEEN_CHECKS = 3;
   private static final int HEADS_BEHIND_A_GAP = 256;
@@ -355,7 +357,7 @@ public final class TransactionPool {
   private SubmitResult admit(
       Transaction transaction, Function<@Nullable Validity, SubmitResult> take) {
     if (transaction.encodedLength() > Transaction.MAX_BYTES) {
-      return new SubmitResult.Refused("longer than " + Transaction.MAX_BYTES + " bytes");
+      return new SubmitResult.Refused(TOO_LONG);
     }
     synchronized (this) {
       if (knows(transaction.hash())) {

@@ -39,9 +39,16 @@ class AcceptedRoomTest extends PoolFixture {
   }
 
   @Test
-  void neitherALargeTransactionNorAReplacementUsesAReserve() {
+  void aLargeTransactionUsesAReserveOnlyIfItIsNextToRun() {
     fillOrdinaryRoom();
-    assertThat(isAccepted(sentBy(WALLET, 0, 0, PLACE_BYTES))).isFalse();
+    assertThat(isAccepted(sentBy(WALLET, 0, 0, PLACE_BYTES))).isTrue();
+    assertThat(isAccepted(sentBy(WALLET, 1, 0, PLACE_BYTES))).isFalse();
+    assertThat(isAccepted(sentBy(WALLET, 0, 99, PLACE_BYTES))).isFalse();
+  }
+
+  @Test
+  void aReplacementUsesNoReserve() {
+    fillOrdinaryRoom();
     assertThat(isAccepted(sentBy(WALLET, 0, 0))).isTrue();
     assertThat(isAccepted(sentBy(WALLET, 0, 99))).isFalse();
   }

@@ -164,13 +164,20 @@ class KeptTest extends PoolFixture {
   }
 
   @Test
-  @KnownBug("outage-drops-accepted-payments")
   void whatWaitsForAnotherNodesTransactionIsKeptHoweverShortRoomIs() {
     List<TransactionStatus> fates = watch(second);
     for (int sender = 2; sender < 2 + PLACES; sender++) {
       pool.accept(sentBy(sender, 0, 0), "stranger " + sender, null);
     }
     finalizeEmptyBlocks(1_000);
+    assertThat(fates).doesNotContain(new TransactionStatus.Dropped());
+  }
+
+  @Test
+  @KnownBug("outage-drops-accepted-payments")
+  void whatNeverExpiresOutlastsAnOutageOfAnyLength() {
+    List<TransactionStatus> fates = watch(second);
+    finalizeEmptyBlocks(8_200);
     assertThat(fates).doesNotContain(new TransactionStatus.Dropped());
   }
 

@@ -182,11 +182,11 @@ class WatchTest extends PoolFixture {
   }
 
   @Test
-  void whatCannotPayIsDroppedAndNotInvalidOnceRoomIsShort() {
+  void whatCannotPayIsKeptHoweverShortRoomIsAndInTheEndIsDroppedAndNotInvalid() {
     List<TransactionStatus> fates = watch(own);
     IntStream.range(2, 9).forEach(sender -> watch(sentBy(sender, 0, 0)));
     chain.broke.add(1);
-    finalizeEmptyBlocks(64);
+    finalizeEmptyBlocks(8_190);
     assertThat(fates).containsExactly(new TransactionStatus.Ready());
     finalizeEmptyBlocks(4);
     assertThat(fates)
@@ -196,15 +196,13 @@ class WatchTest extends PoolFixture {
   @Test
   void whatNoBlockTakesIsDroppedInTheEnd() {
     List<TransactionStatus> ready = watch(own);
-    // In so small a pool, it alone makes the room behind gaps short.
     List<TransactionStatus> future = watch(sentBy(1, 5, 0));
-    finalizeEmptyBlocks(255);
+    finalizeEmptyBlocks(8_191);
     assertThat(future).containsExactly(new TransactionStatus.Future());
-    finalizeEmptyBlocks(2);
-    assertThat(future).endsWith(new TransactionStatus.Dropped());
     assertThat(ready).containsExactly(new TransactionStatus.Ready());
 
-    finalizeEmptyBlocks(8_192 - 256);
+    finalizeEmptyBlocks(2);
+    assertThat(future).endsWith(new TransactionStatus.Dropped());
     assertThat(ready).endsWith(new TransactionStatus.Dropped());
     assertThat(pool.toSave()).isEmpty();
   }
