@@ -7,12 +7,17 @@
 **Fix.** `head` and `finalized` are null until the node is caught up, and `progress` always has both. A node whose head is 8 slots old answers 4005, "behind", in place of 1010.
 
 **Cost.** Scripts that read those fields before a node has caught up must read `progress`. The operator's own views (`/status.json`, `tessera_finality`, the metrics) still show progress, beside the condition `catching_up`.
-A node that lags by fewer slots, or is on a fork, can still answer 1010 for what another would take. It has then not taken the payment, and it cannot tell an unknown block from a bad signature.
 
 **Test.** `DurabilityTest.aNodeWhoseChainFolderWasLostAnswersNothingUntilItHasCaughtUp` and `NetworkedNodesTest.aNodeThatHasFallenBehindSaysSoInPlaceOfARefusal`.
 
-**A second reader** showed what is still open, with a node that was cut off for five slots. The expected failure is `NetworkedNodesTest.aNodeThatIsOnlyAFewSlotsBehindSaysSoToo`. No fix was tried, since R3 would have to change.
+**A second reader** still got 1010 from a node that had been cut off for five slots.
 The lab recorded `progress` in place of a null, and so could not have seen `finalized` shown too early. That now voids a run.
+
+**Second fix.** A node cannot tell an era that begins at an unknown block from a bad signature. A fresh head proves nothing either, since it may be on a fork. So 1010 now needs a finalized block of the current slot (R3.1),
+unless the reason is `malformed`, `fuel` or `stale`. The tests are `NetworkedNodesTest.aNodeThatIsOnlyAFewSlotsBehindSaysSoToo` and `aNodeOnAForkOfItsOwnSaysSoThoughItsHeadIsOfThisSlot`.
+
+**Its cost.** A bad signature, or a sender that cannot pay, gets 4005 with that reason for the first part of each slot, and throughout a stall. The rule trusts the node's clock.
+And a call that only a new program knows is `malformed` on a node that lacks the upgrade, for up to 8 slots.
 
 ## In Ordo
 

@@ -72,7 +72,7 @@ function flawIn(history: History, watch: LineTypes["watch"]): string | undefined
   const spending = spendingIn(history);
   const [spend, story] = [spending.of(hash), storyOf(updates)];
   if (
-    error === Code.Refused &&
+    (error === Code.Refused || error === Code.Behind) &&
     NEVER_VALID.test(reason ?? "") &&
     history.finalIn.has(hash) &&
     !spend?.era

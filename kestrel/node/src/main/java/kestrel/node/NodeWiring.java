@@ -162,7 +162,7 @@ final class NodeWiring {
             chain.importer(),
             pool,
             transactions.journal(),
-            transactions::isBehind,
+            transactions::wallSlot,
             Version.NUMBER,
             operator::peers,
             config.rpc().limits());

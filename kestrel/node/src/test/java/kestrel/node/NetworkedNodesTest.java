@@ -15,7 +15,6 @@ import kestrel.chain.Blockchain;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
-import kestrel.crypto.KnownBug;
 import kestrel.crypto.Signature;
 import kestrel.crypto.SigningKey;
 import kestrel.execution.Scribe;
@@ -120,7 +119,6 @@ class NetworkedNodesTest {
 
   /** The node cannot tell this one from a payment that the blocks it lacks have made valid. */
   @Test
-  @KnownBug("status-goes-back")
   void aNodeThatIsOnlyAFewSlotsBehindSaysSoToo() {
     network.start(0, 1, 2, 3);
     TestNode full = network.start();
@@ -129,6 +127,17 @@ class NetworkedNodesTest {
     network.runSlots(5);
     String refused = Hex.encode(Scribe.REFUSED.encode());
     assertThat(full.rpc().errorOf("author_submitExtrinsic", refused)).isEqualTo(4005);
+  }
+
+  @Test
+  void aNodeOnAForkOfItsOwnSaysSoThoughItsHeadIsOfThisSlot() {
+    TestNode minority = network.start(3);
+    network.start(0, 1, 2);
+    network.runUntil(() -> minority.durable().number() == 2);
+    minority.wires().cut();
+    network.runUntil(() -> minority.pool().head().number() == 4);
+    String refused = Hex.encode(Scribe.REFUSED.encode());
+    assertThat(minority.rpc().errorOf("author_submitExtrinsic", refused)).isEqualTo(4005);
   }
 
   @Test

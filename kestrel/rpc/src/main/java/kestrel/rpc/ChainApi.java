@@ -1,8 +1,8 @@
 package kestrel.rpc;
 
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import kestrel.chain.BlockImporter;
 import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.RpcLimits;
@@ -18,7 +18,7 @@ public final class ChainApi {
       BlockImporter importer,
       TransactionPool pool,
       Journal journal,
-      BooleanSupplier isBehind,
+      LongSupplier wallSlot,
       String version,
       IntSupplier peers,
       RpcLimits limits) {
@@ -29,7 +29,7 @@ public final class ChainApi {
     state.addTo(methods);
     new ProgramMethods(view, importer).addTo(methods);
     new BlockMethods(view, results).addTo(methods);
-    new PoolMethods(view, importer, pool, journal, isBehind).addTo(methods);
+    new PoolMethods(view, importer, pool, journal, wallSlot).addTo(methods);
 
     methods.add("rpc_methods", _ -> Map.of("methods", methods.names()));
     methods.add("system_chain", _ -> "Tessera");

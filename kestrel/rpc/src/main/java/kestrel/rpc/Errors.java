@@ -46,6 +46,8 @@ final class Errors {
 
   static RpcError behind(String reason) {
     return new RpcError(
-        4005, "behind", "this node lacks the latest blocks, and by its own refuses it: " + reason);
+        4005,
+        "behind",
+        "this node may lack the latest blocks, and by its own refuses it: " + reason);
   }
 }

@@ -1,9 +1,11 @@
 package kestrel.rpc;
 
-import java.util.function.BooleanSupplier;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import kestrel.chain.BlockImporter;
 import kestrel.crypto.Hex;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.rpc.json.Arguments;
 import kestrel.rpc.json.Methods;
@@ -13,17 +15,18 @@ import kestrel.txpool.TransactionPool;
 import kestrel.txpool.TransactionStatus;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Submitting and watching transactions (R1, R2).
- *
- * @param isBehind whether the head is so old that a refusal says little (R3)
- */
+/** Submitting and watching transactions (R1, R2). */
 record PoolMethods(
     ChainView view,
     BlockImporter importer,
     TransactionPool pool,
     Journal journal,
-    BooleanSupplier isBehind) {
+    LongSupplier wallSlot) {
+  private static final int SLOTS_BEHIND = 8;
+
+  /** The program's reasons that no block could cure, short of an upgrade (R3.1). */
+  private static final Set<String> LASTING_REASONS = Set.of("malformed", "fuel", "stale");
+
   void addTo(Methods methods) {
     methods.add("author_submitExtrinsic", arguments -> submit(arguments, null).hash().toString());
     methods.addFeed(
@@ -53,18 +56,30 @@ record PoolMethods(
     if (view.standing().diverged()) {
       throw Errors.diverged();
     }
-    pool.reach(view.caughtUp().finalized());
+    long slot = wallSlot.getAsLong();
+    Header finalized = view.caughtUp().finalized();
+    pool.reach(finalized);
     return switch (pool.accept(transaction, arguments.address(), watcher)) {
       case SubmitResult.Added _, SubmitResult.Known _ -> {
         journal.save();
         yield transaction;
       }
-      case SubmitResult.Refused(String reason) when isBehind.getAsBoolean() ->
+      case SubmitResult.Refused(String reason) when mayNotLast(reason, finalized, slot) ->
           throw Errors.behind(reason);
       case SubmitResult.Refused(String reason) -> throw Errors.refused(reason);
       case SubmitResult.Outbid(var needed) -> throw Errors.outbid(needed);
       case SubmitResult.Full(String reason) -> throw Errors.poolFull(reason);
     };
+  }
+
+  /** Wallets take 1010 as final, but any block above F may be missing here, or on another fork. */
+  private boolean mayNotLast(String reason, Header finalized, long slot) {
+    return pool.head().slot() <= slot - SLOTS_BEHIND
+        || (finalized.slot() < slot && !isLasting(reason));
+  }
+
+  private static boolean isLasting(String reason) {
+    return LASTING_REASONS.contains(reason) || reason.equals(TransactionPool.TOO_LONG);
   }
 
   private long nextNonce(Arguments arguments) {

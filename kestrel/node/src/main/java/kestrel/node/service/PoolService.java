@@ -32,8 +32,6 @@ import kestrel.txpool.TransactionValidator;
 
 /** Joins the pool to gossip: peers' transactions go in, and what enters or leaves is reported. */
 public final class PoolService implements TransactionPool.Listener {
-  private static final int SLOTS_BEHIND = 8;
-
   private enum Change {
     SUBMITTED,
     RELAYED,
@@ -100,9 +98,8 @@ public final class PoolService implements TransactionPool.Listener {
     checkSoon.run();
   }
 
-  /** Whether the program may refuse at the pool's head what it would take at the network's (R3). */
-  public boolean isBehind() {
-    return pool.head().slot() <= wallSlot.getAsLong() - SLOTS_BEHIND;
+  public long wallSlot() {
+    return wallSlot.getAsLong();
   }
 
   /** Whether the pool has moved, since the start, to a block of this slot or the last. */
