@@ -4,7 +4,7 @@
 Their clocks had been set right some seconds before. They sat the step out, as B1.1 says, then took the new time, and found their heads to be of the future.
 The checker excused a head that falls back only during the fault itself.
 
-It now also excuses one for 100 slots after a wrong clock, and only if the slot of that head is not yet over by the true time. A record's `fault` line names its `action` for that.
+It now also excuses one for 100 slots after a wrong clock, and only if the slot of that head is not yet over by the true time, and it or its parent was heard before its slot began. A record's `fault` line names its `action` for that.
 `doctored.test.ts` has both sides: "a head of the future is given up some slots after its node's clock was set right" passes, and "a node whose clock has been wrong" is still caught preferring a worse head.
 
 **`KestrelNodeTest`** took ports from the system, closed them and bound them again, while any other test's connection could be given one. It now takes them from below the system's range.

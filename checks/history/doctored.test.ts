@@ -143,6 +143,15 @@ function voteTwice({ lines }: Story, number: number): void {
   lines.vote.push({ t: time(number), vote: vote(voters[3], 0, main[8], positionOf(number)) });
 }
 
+function passBesidePrevote({ lines }: Story): void {
+  lines.vote.push({ t: time(9), vote: vote(voters[1], 3, main[8], positionOf(9)) });
+}
+
+function restoreSigner(story: Story, t: number, lost: string[]): void {
+  pairUp(story, "kestrel-1");
+  story.lines.fault.push({ name: "restore", nodes: ["kestrel-1"], t, until: t + 1, lost });
+}
+
 /** kestrel-0 accepts a transaction, by default a good one, and loses the watch at once. */
 function accept({ lines }: Story, changes: Partial<LineTypes["watch"]> = {}): void {
   const { transaction = spare[0], sent = time(2) } = changes;
@@ -239,10 +248,27 @@ const LIES: Record<string, Record<string, Doctor>> = {
       startTwin(story, time(HEALED + 1));
       voteTwice(story, LAST);
     },
+    "twins that were started at the launch both vote": (story) => {
+      startTwin(story, time(-5));
+      story.lines.exit.push({ node: "twin", t: time(FORK_POINT), cause: "stop" });
+      voteTwice(story, 9);
+    },
+    "twins both vote after a stall": (story) => {
+      startTwin(story, time(9));
+      story.lines.partition.splice(0);
+      voteTwice(story, LAST);
+    },
     "a log contradicts a vote that was heard": (story) =>
       (logAfterCut(story).votes[0].hash = OTHER),
-    "a key that has forgotten nothing passes beside its prevote": ({ lines }) =>
-      lines.vote.push({ t: time(9), vote: vote(voters[1], 3, main[8], positionOf(9)) }),
+    "a key that has forgotten nothing passes beside its prevote": passBesidePrevote,
+    "so does one behind a signer that has kept its mirror": (story) => {
+      restoreSigner(story, time(9, -10), ["log"]);
+      passBesidePrevote(story);
+    },
+    "so does one whose signer is restored only later": (story) => {
+      restoreSigner(story, time(10), ["log", "mirror"]);
+      passBesidePrevote(story);
+    },
     "a pass names less than an earlier round finalized": ({ lines }) =>
       lines.vote.push({ t: time(LAST), vote: vote(voters[1], 3, main[1], positionOf(LAST + 1)) }),
     "a pass names a block that the last round had not prevoted": (story) => {
@@ -395,6 +421,14 @@ const LIES: Record<string, Record<string, Doctor>> = {
     "a node whose clock has been wrong does": (story) => {
       setClockRight(story, "ordo-2");
       preferLaterSlot(story);
+    },
+    "it gives up a head that was made in its slot": (story) => {
+      const [node, [last, present]] = ["ordo-3", main.slice(8, 10)];
+      setClockRight(story, node);
+      story.lines.head.push(
+        { node, t: time(9, 200), hash: present.hash, number: present.number },
+        { node, t: time(9, 300), hash: last.hash, number: last.number },
+      );
     },
     "a node of a pair does, with no bad block about": (story) => {
       pairUp(story, "ordo-2");
@@ -689,6 +723,7 @@ const ALIBIS: Record<string, Doctor> = {
     const node = "ordo-3";
     setClockRight(story, node);
     const [future, present] = [main[11], main[9]];
+    story.lines.header.push({ t: time(9, 700), header: future.header });
     story.lines.head.push(
       { node, t: time(9, 700), hash: future.hash, number: future.number },
       { node, t: time(9, 800), hash: present.hash, number: present.number },
@@ -704,14 +739,13 @@ const ALIBIS: Record<string, Doctor> = {
     pause(story, { name: "disk", disk: true });
     deny(story, "state_getStorage", -32603);
   },
-  "twins that were started at the launch both vote": (story) => {
-    startTwin(story, time(-5));
-    story.lines.exit.push({ node: "twin", t: time(FORK_POINT), cause: "stop" });
-    voteTwice(story, 9);
-  },
-  "twins both vote after a stall": (story) => {
+  "twins both vote after one was cut off": (story) => {
     startTwin(story, time(9));
     voteTwice(story, LAST);
+  },
+  "a key passes beside a vote that its restored signer has forgotten": (story) => {
+    restoreSigner(story, time(9, -10), ["log", "mirror"]);
+    passBesidePrevote(story);
   },
   "an accepted transaction waits behind a gap": (story) => accept(story, { transaction: spare[1] }),
   "one expires during a partition, and its watch says so": (story) =>

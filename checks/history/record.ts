@@ -99,6 +99,8 @@ export interface LineTypes {
     t: number;
     until?: number;
     disk?: boolean;
+    /** What the signer of these nodes came back without. */
+    lost?: string[];
   };
   end: { t: number };
   block: { block: Hex; events?: Hex; more_events?: Hex[]; last_block?: Hex };

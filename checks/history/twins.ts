@@ -30,20 +30,17 @@ function mustNotice(history: History, key: Hex, ...twins: Incarnation[]): boolea
   const from = Math.max(lastStart, chain.slotStart(0));
   const to = Math.min(...twins.map(({ exit }) => exit), timeline.end);
   if (from >= to) return true;
-  if (lastStart < from && chain.root.nextSet.members.includes(key)) return false;
 
   const areInTouch = twins.every(
     ({ node: { name } }) =>
       timeline.isUndisturbed(name, from, to) && !timeline.sides(name, from, to),
   );
   const finalized = advances(finalities).filter(({ number }) => number > 0);
-  const moves = [...finalized.map(({ t }) => t), timeline.end];
-  const wasStalled = moves.some(
-    (t, index) =>
-      index > 0 &&
-      t > from &&
-      moves[index - 1] < to &&
-      t - moves[index - 1] > STALL_SLOTS * chain.genesis.slotMillis,
-  );
-  return areInTouch && !wasStalled;
+  // A key that is not yet a member sends no heartbeats, but may seal above a change block that waits.
+  const wasUnseatedInStall = finalized.some(({ t: since, hash }, index) => {
+    const until = finalized[index + 1]?.t ?? timeline.end;
+    const isStall = until - since > STALL_SLOTS * chain.genesis.slotMillis;
+    return isStall && until > from && since < to && !chain.get(hash)?.nextSet.members.includes(key);
+  });
+  return areInTouch && !wasUnseatedInStall;
 }

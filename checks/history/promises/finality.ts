@@ -133,10 +133,15 @@ const PATIENCE_SLOTS = 100;
 
 /** A node may sit out its clock's correction, and only then find that its head is of the future. */
 function mayHaveBecomeEarly(history: History, node: string, head: Block, t: number): boolean {
-  const { genesisMillis, slotMillis } = history.chain.genesis;
+  const { chain, timeline } = history;
+  const { slotMillis } = chain.genesis;
+  // A notice can be late, so the head's slot may have begun by then, and its parent is a second witness.
+  const cameEarly = (block?: Block) =>
+    block?.seen !== undefined && block.seen < chain.slotStart(block.slot);
   return (
-    genesisMillis + head.slot * slotMillis > t - slotMillis &&
-    history.timeline.hadWrongClock(node, t - (PATIENCE_SLOTS + 1) * slotMillis, t)
+    chain.slotStart(head.slot) > t - slotMillis &&
+    [head, head.parent].some(cameEarly) &&
+    timeline.hadWrongClock(node, t - (PATIENCE_SLOTS + 1) * slotMillis, t)
   );
 }
 

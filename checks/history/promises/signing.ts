@@ -71,9 +71,9 @@ export const noDoubleVote: Check = {
   name: "no-double-vote",
   unit: "rounds and stages in which an honest key voted",
   run(history, findings) {
-    const logged = history.lines.signing_history.flatMap(({ history: { logs } }) =>
+    const logged = history.lines.signing_history.flatMap(({ t, history: { logs } }) =>
       logs.flatMap(({ key, votes }) =>
-        votes.map((vote) => ({ ...vote, key, signature: undefined })),
+        votes.map((vote) => ({ ...vote, key, t, signature: undefined })),
       ),
     );
     const seen = [...seenVotes(history).values()].flat();
@@ -82,7 +82,7 @@ export const noDoubleVote: Check = {
       for (const [when, cast] of groupBy(votes, duty)) {
         const isContested = new Set(cast.map(target)).size > 1;
         const real = cast.filter((vote) => !isContested || !vote.signature || isGenuine(vote));
-        const binding = real.filter((vote) => !isPass(vote) || !mayHaveForgotten(history, key));
+        const binding = real.filter((vote) => !isPass(vote) || !wasRestored(history, key, vote.t));
         const targets = new Set(binding.map(target));
         findings.expect(targets.size <= 1, () => `${key} voted for ${[...targets]} in ${when}`);
       }
@@ -97,11 +97,18 @@ export const noDoubleVote: Check = {
   },
 };
 
-/** Spec S8.1. A record does not say what becomes of a signer's disks. */
-function mayHaveForgotten({ holders, timeline }: History, key: Hex): boolean {
-  const hasLostMirror = ({ name }: NodeEntry) =>
-    timeline.lastLoss(name, "mirror", Infinity) > -Infinity;
-  return holders.get(key)!.some((node) => node.signer !== undefined || hasLostMirror(node));
+/** Spec S8.1: only a key that has lost its log and its mirror at once can have forgotten a vote. */
+function wasRestored({ holders, timeline, lines }: History, key: Hex, before: number): boolean {
+  const isWhole = (lost: string[] = []) => lost.includes("log") && lost.includes("mirror");
+  return holders
+    .get(key)!
+    .some(({ name, signer }) =>
+      signer
+        ? lines.fault.some(
+            ({ nodes, t, lost }) => nodes.includes(name) && t < before && isWhole(lost),
+          )
+        : timeline.incarnationsOf(name).some(({ start, lost }) => start < before && isWhole(lost)),
+    );
 }
 
 export const durableBeforeSent: Check = {

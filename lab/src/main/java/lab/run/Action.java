@@ -48,15 +48,20 @@ public interface Action {
 
     /** Excuses this host's targets from deadlines, from then until now. */
     public void recordFault(long sinceMillis) {
-      recordFault(sinceMillis, false);
+      recordFault(sinceMillis, false, List.of());
     }
 
     /** A node whose disk is at fault may also answer with any error. */
     public void recordDiskFault(long sinceMillis) {
-      recordFault(sinceMillis, true);
+      recordFault(sinceMillis, true, List.of());
     }
 
-    private void recordFault(long sinceMillis, boolean disk) {
+    /** The targets' signers came back with these parts of their disks old or empty. */
+    public void recordSignerFault(long sinceMillis, List<String> lost) {
+      recordFault(sinceMillis, false, lost);
+    }
+
+    private void recordFault(long sinceMillis, boolean disk, List<String> lost) {
       ObjectNode line =
           Recorder.line("fault")
               .put("name", step.name())
@@ -65,6 +70,7 @@ public interface Action {
               .put("t", sinceMillis)
               .put("until", System.currentTimeMillis());
       nodes.stream().map(LiveNode::name).forEach(line.putArray("nodes")::add);
+      lost.forEach(line.putArray("lost")::add);
       host.record().write(line);
     }
   }

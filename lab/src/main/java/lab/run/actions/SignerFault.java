@@ -1,9 +1,12 @@
 package lab.run.actions;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import lab.Folders;
 import lab.run.Action;
 import lab.run.LiveSigner;
@@ -57,7 +60,8 @@ final class SignerFault implements Action {
         case CUT, SNAPSHOT -> turn.nodes().forEach(node -> signer.setCutOff(node, false));
       }
     }
-    (kind == Kind.CUT ? turn : turn.withPartners()).recordFault(sinceMillis);
+    List<String> lost = Stream.concat(emptied.stream(), rolledBack.stream()).toList();
+    (kind == Kind.CUT ? turn : turn.withPartners()).recordSignerFault(sinceMillis, lost);
   }
 
   private static void snapshot(LiveSigner signer) throws IOException {
@@ -73,10 +77,11 @@ final class SignerFault implements Action {
 
   private void restart(LiveSigner signer) throws IOException {
     for (String part : emptied) {
-      Folders.delete(signer.folder().resolve(part));
+      Folders.delete(signer.folder().resolve(requireNonNull(PARTS.get(part))));
     }
     for (String part : rolledBack) {
-      Folders.copy(saved(signer, part), signer.folder().resolve(part));
+      String folder = requireNonNull(PARTS.get(part));
+      Folders.copy(saved(signer, folder), signer.folder().resolve(folder));
     }
     signer.start();
   }
@@ -94,6 +99,6 @@ final class SignerFault implements Action {
     if (!PARTS.keySet().containsAll(parts)) {
       throw step.options().wrong(name, "may list only log and mirror");
     }
-    return parts.stream().map(PARTS::get).toList();
+    return parts;
   }
 }
