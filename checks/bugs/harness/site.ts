@@ -5,12 +5,20 @@ import { tmpdir } from "node:os";
 import { Signer, TSR } from "../../attacks/protocol/transactions.js";
 import { makeGenesis } from "../../clients/genesis.js";
 import type { Client, Hex } from "../../clients/repository.js";
-import { account, person } from "../../clients/wallet.js";
+import { account, type Person, person } from "../../clients/wallet.js";
 import { unhex } from "../../history/scale.js";
 import { Node, type NodeOptions, Port } from "./node.js";
 
 const LEAD_MILLIS = 8000;
 const FUNDS = 10n ** 6n * TSR;
+
+interface SiteOptions {
+  validators?: number;
+  accounts?: number;
+  slotMillis?: number;
+  /** What genesis holds besides the payers' money. */
+  state?: (members: Person[], payers: Person[]) => [Hex, Hex][];
+}
 
 /**
  * A new chain, and a folder and a range of loopback addresses that no other site has. Its nodes and
@@ -30,13 +38,15 @@ export class Site {
     for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(2));
   }
 
-  static async open({ validators = 1, accounts = 2, slotMillis = 1000 } = {}): Promise<Site> {
+  static async open(options: SiteOptions = {}): Promise<Site> {
+    const { validators = 1, accounts = 2, slotMillis = 1000, state } = options;
     const people = (role: string, length: number) =>
       Array.from({ length }, (_, index) => person(`${role} ${index}`));
     const [members, payers] = [people("validator", validators), people("payer", accounts)];
     const balances = payers.map(({ id }) => account(id, FUNDS));
     const clock = { genesisMillis: Date.now() + LEAD_MILLIS, slotMillis };
-    const { file, hash } = await makeGenesis(members, balances, clock);
+    const pairs = [...balances, ...(state?.(members, payers) ?? [])];
+    const { file, hash } = await makeGenesis(members, pairs, clock);
 
     const subnet = await claimSubnet();
     const folder = mkdtempSync(`${tmpdir()}/tessera-site-`);

@@ -10,10 +10,11 @@ import { until } from "../../common/time.js";
 import { view } from "../chain-view.js";
 import { type Act, answering, apart, bounce, cut, heal, oneOfEach, pause } from "../faults.js";
 import { seated, start, START_MILLIS, stop, victims, withQuorum } from "../faults.js";
+import { backUp, quiet, restore } from "../faults.js";
 import { candidate, council, EPOCH_BLOCKS, genesis, leaver, programs } from "../genesis.js";
 import { staker, type User, users } from "../genesis.js";
 import type { Machine } from "../machine.js";
-import { connected, k0, k1, k2, kCandidate, kFull, nodes, o1, o2 } from "../network.js";
+import { connected, k0, k1, k2, kCandidate, kFull, nodes, o0, o1, o2 } from "../network.js";
 import { need, notStaged, plan, record, SLOT_MILLIS, slots } from "../run.js";
 import { submit, TOO_MUCH } from "../traffic.js";
 
@@ -126,9 +127,11 @@ export const CHANGES: Record<string, Act> = {
     await bounce([k2], () => k2.setPlant(undefined));
   }),
 
-  // One validator is down at each epoch's end.
+  // One validator is down at each epoch's end. Then two machines are put back to before the change.
   "set-change": withQuorum(async () => {
     if (view.isSeated(candidate)) return;
+    const restored = [plan.pick([k0, k1, k2]), plan.pick([o0, o1])];
+    await backUp(restored);
     await order(staker, call.bond(STAKE));
     await order(staker, call.register(genesis.hash, staker.id, candidate));
     await order(leaver, call.stepDown());
@@ -142,5 +145,8 @@ export const CHANGES: Record<string, Act> = {
       start(list);
     }
     if (!hasChanged()) notStaged("the set did not change");
+    await until(() => nodes.every(({ status }) => status?.caughtUp), START_MILLIS);
+    await quiet(restored);
+    await bounce(restored, () => restore(restored, "data", "mirror"));
   }, 50),
 };

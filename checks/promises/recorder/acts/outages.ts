@@ -127,6 +127,21 @@ export const OUTAGES: Record<string, Act> = {
     heal();
   },
 
+  // Each node of the pair restarts in a long stall, which can then end only with the pair's votes.
+  "pair-restarts-in-a-long-stall": async () => {
+    const [returning, ...down] = overAThird();
+    await stop([returning, ...down]);
+    await slots(18);
+    for (const node of plan.shuffle(pair)) {
+      await bounce([node]);
+      await faults.answering([node]);
+      await slots(5);
+    }
+    start([returning]);
+    await faults.answering([returning]);
+    await withQuorum(() => slots(35), 46)();
+  },
+
   "signer-faults": withQuorum(async () => {
     await faults.backUp([signer]);
     await pause([signer], 6 * SLOT_MILLIS);
