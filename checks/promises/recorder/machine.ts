@@ -113,9 +113,12 @@ export class Machine {
     this.isAway = this.isDoomed = false;
     const log = fs.openSync(`${this.home}/node.log`, "a");
     const words = [this.role === "signer" ? "signer" : "run", "--config", this.config];
+    const KESTREL_HOOKS = client === "kestrel" && this.hasClock ? "1" : "";
+    // A plant rewrites a class, which the start cache would have loaded already.
+    const KESTREL_OPTS = `${ENVIRONMENT.KESTREL_OPTS}${plant ? " -XX:AOTMode=off" : ""}`;
     this.process = spawn(launcher(client), words, {
       stdio: ["ignore", log, log],
-      env: { ...ENVIRONMENT, KESTREL_HOOKS: client === "kestrel" && this.hasClock ? "1" : "" },
+      env: { ...ENVIRONMENT, KESTREL_HOOKS, KESTREL_OPTS },
     });
     fs.closeSync(log);
     this.process.on("exit", (code, signal) => {
