@@ -32,5 +32,7 @@ The tests are "one that was replaced before a restart does not come back when it
 
 A second reader saw those three tests fail without the fix, and tried 299 replacements across restarts (the record stays at 64 hashes) and an expired replacement (the first is accepted again once that expiry is final).
 A submission threw if a program admitted a used nonce, which is mended: "a program that admits a used nonce makes no submission throw".
-One cost remains. If a peer's rival, which this node never saw, reaches the pool before the kept one is back, it takes over the doubled price. It can then keep out a kept one that is better by less than that.
-The test "after a restart, a peer's worse rival does not keep out the one that was accepted" shows it, and is expected to fail.
+
+That fix left a hole. A peer's rival that reached the pool before the kept one was back paid no price, and yet took over the doubled one. It then kept out a kept one that was better by less than that.
+The pool now holds every rival to the kept one's price, pooled or not, and one that pays it replaces the kept one for good. A kept one that comes back need only be better than what it finds.
+That costs one validation of a kept transaction at each head at which a rival comes. The tests are "after a restart, a peer's worse rival does not keep out the one that was accepted" and the two after it.

@@ -257,19 +257,38 @@ test("nor does one that was replaced through others, while the pool lacks them a
   assert.deepEqual([submit("a 0 5", "a 0 8"), ready()], [["pooled", "pooled"], ["a 0 20"]]);
 });
 
-test(
-  "after a restart, a peer's worse rival does not keep out the one that was accepted",
-  { todo: "known bug restart-revives-let-go" },
-  async () => {
-    const records = new Map<string, unknown>();
-    const earlier = newPool(100, records);
-    for (const text of ["a 0 5", "a 0 6", "a 0 8"]) earlier.accept(text);
-    const { submit, move, ready } = newPool(100, records);
-    submit("a 0 7");
-    await move({}, [], []);
-    assert.deepEqual(ready(), ["a 0 8"]);
-  },
-);
+test("after a restart, a peer's worse rival does not keep out the one that was accepted", async () => {
+  const records = new Map<string, unknown>();
+  const earlier = newPool(100, records);
+  for (const text of ["a 0 5", "a 0 6", "a 0 8"]) earlier.accept(text);
+  const { submit, move, ready } = newPool(100, records);
+  submit("a 0 7");
+  await move({}, [], []);
+  assert.deepEqual(ready(), ["a 0 8"]);
+});
+
+test("a peer's rival pays the same price whether or not the pool has the kept one", async () => {
+  const records = new Map<string, unknown>();
+  const earlier = newPool(100, records);
+  for (const text of ["a 0 5", "a 0 6", "a 0 8"]) earlier.accept(text);
+  const { submit, move, ready } = newPool(100, records);
+  assert.deepEqual(submit("a 0 8 9", "a 0 11", "a 0 12"), ["pooled", "pooled", undefined]);
+  await move({ bonus: 100 }, [], []);
+  assert.deepEqual([submit("a 0 8"), ready(), records.size], [["pooled"], ["a 0 12"], 0]);
+});
+
+test("a worse rival that came while the kept one was refused gives way to it", async () => {
+  const records = new Map<string, unknown>();
+  const earlier = newPool(100, records);
+  for (const text of ["a 0 5", "a 0 6", "a 0 8"]) earlier.accept(text);
+  const { pool, move, ready } = newPool(100, records);
+  const rival = transaction("a 0 7");
+  const validation = pool.validate(rival) as Validation;
+  await move({ "a is broke": 1 }, [], []);
+  assert.equal(pool.submit(rival, false, validation), undefined);
+  await move({}, [], []);
+  assert.deepEqual(ready(), ["a 0 8"]);
+});
 
 test("a program that admits a used nonce makes no submission throw", () => {
   const { pool, accept } = newPool();

@@ -108,8 +108,11 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     this.noteCatchingUp();
     this.included = new Included(node.store);
     this.rooms = new Rooms(capacity);
-    node.pool.replacedByKept = (validation) =>
-      this.rivalsOf(validation).flatMap(({ replaced }) => replaced);
+    node.pool.keptAt = (validation) =>
+      this.rivalsOf(validation).map((kept) => ({
+        ...kept,
+        holdsNonce: () => !kept.block && this.holdsNonce(kept),
+      }));
     node.pool.on("status", (hash, status) => {
       const kept = this.byHash.get(hash);
       if (!kept || kept.block || status === "dropped") return;
@@ -244,21 +247,16 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     return { sender: account.key, nonce, accountNonce: account.nonce, priority, lastBlock };
   }
 
-  /** X11 holds for a kept rival too, though the pool may not have it just now. */
+  /** A client's transaction also replaces a kept rival that the program refuses just now. */
   private submit(
     transaction: Transaction,
     hash: Hash,
     validation: Validation,
   ): Refusal | undefined {
     const { pool } = this.node;
-    const rivals = this.rivalsOf(validation).filter((kept) => {
-      return !kept.block && !pool.entry(kept.hash) && !this.hasExpired(kept);
-    });
-    const better = rivals.find((it) => it.priority >= validation.priority && this.holdsNonce(it));
-    if (better)
-      return { why: "pooled", reason: `replacing needs priority ${better.priority + 1n}` };
     const refusal = pool.submit(transaction, true, validation);
     if (refusal) return refusal;
+    const rivals = this.rivalsOf(validation).filter((it) => !it.block && !this.hasExpired(it));
     pool.entry(hash)?.replaced.push(...rivals.map((rival) => rival.hash));
     for (const rival of rivals) this.letGo(rival, { usurped: hash });
     return undefined;

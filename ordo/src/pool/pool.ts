@@ -65,6 +65,9 @@ interface Account {
   gap?: { nonce: number; since: number };
 }
 
+/** What a rival is held to (X11). */
+export type Bid = Pick<Entry, "hash" | "priority" | "replaced">;
+
 export type Refusal = { why: "invalid" | "pooled" | "full"; reason: string };
 
 export class Pool extends EventEmitter<{
@@ -74,8 +77,8 @@ export class Pool extends EventEmitter<{
   /** By short id, oldest first. */
   readonly entries = new Map<string, Entry>();
   readonly arrivals: Arrivals;
-  /** What the kept transactions with that sender and nonce have replaced, pooled or not (R5). */
-  replacedByKept: (validation: Validation) => Hash[] = () => [];
+  /** The kept transactions with that sender and nonce, pooled or not (R5). */
+  keptAt: (validation: Validation) => (Bid & { holdsNonce(): boolean })[] = () => [];
   private readonly accounts = new Map<Key, Account>();
   private weight = 0;
   private bytes = 0;
@@ -162,14 +165,20 @@ export class Pool extends EventEmitter<{
     const { sender: key, nonce, accountNonce, priority, lastBlock = Infinity } = result;
     const account: Account = this.accounts.get(key) ?? { key, run: [], nonce, weight: 0, bytes: 0 };
     const rival = account.run.find((other) => other.nonce === nonce);
-    const replaced = new Set([...this.replacedByKept(result), ...(rival?.replaced ?? [])]);
+    const kept = this.keptAt(result);
+    const replaced = new Set([...kept, rival].flatMap((it) => it?.replaced ?? []));
     // X11: anyone can send it again, and it may rank higher by now.
     if (replaced.has(hash)) return { why: "pooled", reason: "it has been replaced" };
-    const least = rival ? priorityToReplace(rival) : 0n;
+    // One that is kept has paid for its place. It holds that place even while it is not pooled.
+    const isKept = kept.some((it) => it.hash === hash);
+    const absent = kept.filter((it) => !isKept && it.hash !== rival?.hash && it.holdsNonce());
+    const rivals: Bid[] = rival ? [...absent, rival] : absent;
+    const prices = rivals.map((it) => (isKept ? it.priority + 1n : priorityToReplace(it)));
+    const least = prices.reduce(higher, 0n);
     if (priority < least) return { why: "pooled", reason: `replacing needs priority ${least}` };
 
     const standing = {
-      replaced: [...(rival ? replaced.add(rival.hash) : replaced)],
+      replaced: [...replaced, ...rivals.map((it) => it.hash)],
       arrival: this.submitted++,
       pooledMillis: performance.now(),
       rank: NOT_READY,
@@ -185,7 +194,7 @@ export class Pool extends EventEmitter<{
       if (rival) this.insert(rival);
       return { why: "full", reason };
     }
-    if (rival) this.emit("status", rival.hash, { usurped: hash });
+    for (const loser of rivals) this.emit("status", loser.hash, { usurped: hash });
     this.emit("status", hash, this.status(hash)!);
     this.emit("added", hash, isLocal);
     return undefined;
@@ -394,6 +403,6 @@ export class Pool extends EventEmitter<{
   }
 }
 
-function priorityToReplace({ priority, replaced }: Entry): Priority {
+function priorityToReplace({ priority, replaced }: Bid): Priority {
   return priority + 2n ** BigInt(replaced.length);
 }
