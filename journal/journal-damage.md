@@ -25,3 +25,10 @@ That costs twice the bytes, a second sync when deletions wait, and a pause in an
 `ordo/test/journal.test.ts` flips bits and cuts the file.
 
 A second reader simulated 37 power cuts in and around rewrites of Ordo's journal, while 30 senders replaced their records. Each image had only what had been synced. None lost a confirmed record.
+
+The damaged record itself was still lost. Every record is now also in `journal.copy`, 8 KiB further on, and a client is answered once both files are synced.
+A start uses a file that is whole, or else the intact records of both, and writes both anew if they differ. So a flipped bit, a zeroed or unreadable sector, a cut or a deleted file costs nothing, and neither does a crash between the two renames.
+A record that is found damaged while the node runs is read from the other file. A folder with only `journal` is read as before.
+
+That doubles the bytes again, to four times a transaction's size, and adds a sync, which runs beside the first. A record that is damaged in both files is still lost, and reported.
+The tests are "a flipped bit in either file costs nothing…" and the four after it.

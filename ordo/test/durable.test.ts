@@ -52,13 +52,17 @@ for (const [name, pattern] of Object.entries(SYNCS)) {
   });
 }
 
-test("a client's answer waits for a sync of the accepted transactions", async (context) => {
-  const { net, node, stick, stalls } = await start(context);
-  const [alice, bob] = net.users;
-  stick("accepted/journal");
-  const answer = node.answer("author_submitExtrinsic", net.transfer(alice, bob, 0)).catch(() => {});
-  assert.equal(await Promise.race([answer, stalls()]), undefined);
-});
+for (const file of ["journal", "journal.copy"]) {
+  test(`a client's answer waits for a sync of the accepted transactions' ${file}`, async (context) => {
+    const { net, node, stick, stalls } = await start(context);
+    const [alice, bob] = net.users;
+    stick(`accepted/${file}(.new)?$`);
+    const answer = node
+      .answer("author_submitExtrinsic", net.transfer(alice, bob, 0))
+      .catch(() => {});
+    assert.equal(await Promise.race([answer, stalls()]), undefined);
+  });
+}
 
 test("the entry of each folder that holds such data is synced", async (context) => {
   const { node } = await start(context);

@@ -1,7 +1,8 @@
-/** Damage to the file of accepted transactions costs only the records that it touches (R5). */
+/** Damage costs an accepted transaction only if it touches both of its records (R5). */
 
 import assert from "node:assert/strict";
-import * as fs from "node:fs";
+import fs from "node:fs";
+import { syncBuiltinESMExports } from "node:module";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
@@ -25,13 +26,17 @@ async function written(context: TestContext) {
     await journal.flush();
   }
   await journal.close();
-  const file = join(folder, "journal");
+  const [file, copyFile] = ["journal", "journal.copy"].map((name) => join(folder, name));
   return {
     folder,
+    log,
     bytes: fs.readFileSync(file),
-    /** What is kept once the file is like that and "e" has been added, and whether it was told. */
-    async after(damaged: Buffer): Promise<[kept: string, isTold: boolean]> {
-      fs.writeFileSync(file, damaged);
+    copy: fs.readFileSync(copyFile),
+    /** What is kept once the files are like that and "e" has been added, and whether it was told. */
+    async after(damaged?: Buffer, copy?: Buffer): Promise<[kept: string, isTold: boolean]> {
+      for (const path of [file, copyFile]) fs.rmSync(path);
+      if (damaged) fs.writeFileSync(file, damaged);
+      if (copy) fs.writeFileSync(copyFile, copy);
       log.resetCalls();
       const first = await Journal.open(folder);
       first.write(text, "e", "e");
@@ -44,15 +49,85 @@ async function written(context: TestContext) {
   };
 }
 
-test("a flipped bit costs at most its own record, revives none, and is told", async (context) => {
-  const { bytes, after } = await written(context);
-  // Every line's end, and some of its digits.
-  const places = [...bytes.keys()].filter((at) => {
-    return at === 20 || (at >= FIRST_PAGE_BYTES && (bytes[at] === 10 || at % 7 === 0));
-  });
-  for (const at of places) {
+/** Every line's end, and some of its digits. */
+function* flips(bytes: Buffer, start = FIRST_PAGE_BYTES): Generator<[flipped: Buffer, at: number]> {
+  for (const at of bytes.keys()) {
+    if (at !== 20 && (at < start || (bytes[at] !== 10 && at % 7 !== 0))) continue;
     const flipped = Buffer.from(bytes);
     flipped[at] ^= 1 << (at % 8);
+    yield [flipped, at];
+  }
+}
+
+const zeroed = (bytes: Buffer, from: number, to?: number) => Buffer.from(bytes).fill(0, from, to);
+
+test("a flipped bit in either file costs nothing, and is told unless it only ends a line", async (context) => {
+  const { bytes, copy, after } = await written(context);
+  for (const [flipped, at] of flips(bytes)) {
+    const [kept, isTold] = await after(flipped, copy);
+    assert.deepEqual([kept, isTold || bytes[at] === 10], ["bcde", true], `byte ${at}`);
+  }
+  const [[flipped]] = flips(copy, 3 * FIRST_PAGE_BYTES);
+  assert.deepEqual(await after(bytes, flipped), ["bcde", true]);
+});
+
+test("nor does a lost sector, a cut, a lost file, or damage to different records of both", async (context) => {
+  const { bytes, copy, after } = await written(context);
+  assert.deepEqual(await after(bytes, copy), ["bcde", false]);
+  for (const damaged of [zeroed(bytes, FIRST_PAGE_BYTES), bytes.subarray(0, -30), Buffer.of()]) {
+    assert.deepEqual(await after(damaged, copy), ["bcde", true]);
+  }
+  assert.deepEqual(await after(bytes, zeroed(copy, 0)), ["bcde", true]);
+  assert.equal((await after(undefined, copy))[0], "bcde");
+  const allButLast = zeroed(bytes, 0, bytes.lastIndexOf("\n", -2));
+  assert.deepEqual(await after(allButLast, copy.subarray(0, -5)), ["bcde", true]);
+});
+
+test("a page that the disk cannot read costs nothing", async (context) => {
+  const { folder } = await written(context);
+  const { readSync } = fs;
+  let badFile: number | undefined;
+  const bad = context.mock.method(
+    fs,
+    "readSync",
+    (...args: [number, Buffer, 0, number, number]) => {
+      const [file, , , , position] = args;
+      if (file !== (badFile ??= file) || position !== FIRST_PAGE_BYTES) return readSync(...args);
+      throw Object.assign(new Error(), { code: "EIO" });
+    },
+  );
+  syncBuiltinESMExports();
+  const journal = await Journal.open(folder).finally(() => {
+    bad.mock.restore();
+    syncBuiltinESMExports();
+  });
+  context.after(() => journal.close());
+  assert.deepEqual(journal.keys(""), [..."bcd"]);
+});
+
+test("damage that is found while running is made good from the other file", async (context) => {
+  const { folder, log, bytes, after } = await written(context);
+  const journal = await Journal.open(folder);
+  fs.writeFileSync(join(folder, "journal"), zeroed(bytes, FIRST_PAGE_BYTES));
+  assert.deepEqual([journal.read(text, "c"), log.callCount()], ["c", 1]);
+  await journal.close();
+  assert.deepEqual(await after(fs.readFileSync(join(folder, "journal"))), ["bcde", false]);
+});
+
+test("a crash that leaves the files different loses and revives nothing", async (context) => {
+  const { folder, bytes, copy, after } = await written(context);
+  await after(bytes);
+  const rewritten = fs.readFileSync(join(folder, "journal"));
+  assert.deepEqual(await after(rewritten, copy), ["bcde", false]);
+  fs.rmSync(join(folder, "journal"));
+  const journal = await Journal.open(folder);
+  context.after(() => journal.close());
+  assert.deepEqual(journal.keys(""), [..."bcde"]);
+});
+
+test("with no copy, a flipped bit costs at most its own record, revives none, and is told", async (context) => {
+  const { bytes, after } = await written(context);
+  for (const [flipped, at] of flips(bytes)) {
     const [kept, isTold] = await after(flipped);
     assert.ok(kept === "bcde" || (isTold && ["cde", "bde", "bce"].includes(kept)), `byte ${at}`);
   }
@@ -99,7 +174,7 @@ test("clients that come during a sync share the next, so no queue of syncs build
   assert.equal(saves.size, 2);
 });
 
-test("a bit flipped in every file of the folder costs a node one transaction at most", async (context) => {
+test("a bit flipped in every file of the folder costs a node no transaction", async (context) => {
   const net = new Testnet(1);
   context.after(() => net.close());
   const node = net.add([]);
@@ -116,7 +191,7 @@ test("a bit flipped in every file of the folder costs a node one transaction at 
     fs.writeFileSync(join(folder, name), bytes);
   }
   const { stdout } = node.command("accepted", "export", "--file", file);
-  assert.match(stdout, /accepted\/journal is damaged.*exported 19 /s);
+  assert.match(stdout, /accepted\/journal is damaged.*exported 20 /s);
 });
 
 test("what an earlier version kept in a database is taken over", async (context) => {

@@ -1,69 +1,38 @@
 /**
- * The file of accepted transactions (R5). It may hold their only copy, so damage must cost only the
- * records that it touches, where a database would lose whole blocks of them.
- *
- * Each line is one checksummed record in hex, which gives a key a value or deletes it. No flipped
- * bit turns a line's end into a digit, and no transaction can hold what looks like a line. The first
- * page says how long the file was when it was last saved, so that a cut is noticed.
+ * The accepted transactions on disk (R5). No other node may have them, so every record is in two
+ * files, and is lost only if it is damaged in both. A database would lose whole blocks of them.
  */
 
 import { ClassicLevel } from "classic-level";
 import * as fs from "node:fs";
 import { join } from "node:path";
-import { promisify } from "node:util";
-import { bytes, decode, encode, option, struct, text, u64, type Codec } from "../codec/scale.js";
-import { DiskFault, ifIntact, makeFolder, renameFile, withChecksum } from "../disk.js";
+import { isDeepStrictEqual } from "node:util";
+import { decode, encode, type Codec } from "../codec/scale.js";
+import { DiskFault, makeFolder, renameFile } from "../disk.js";
 import { report } from "../report.js";
 import { inSlices, type Steps } from "../steps.js";
+import { Copy, PAGE_BYTES, toLine, type Entry, type Span } from "./copy.js";
 
-/** It is written in place, so it shares no sector with a record. */
-const FIRST_PAGE_BYTES = 4096;
-const READ_BYTES = 2 ** 20;
-/** The file is written anew once it has this much more than twice what is kept. */
+/** Their records begin at different places, so damage at one offset of both touches no record twice. */
+const FILES = [
+  { name: "journal", start: PAGE_BYTES },
+  { name: "journal.copy", start: 3 * PAGE_BYTES },
+];
+/** The files are written anew once each has this much more than twice what is kept. */
 const SLACK_BYTES = 2 ** 24;
 const FLUSH_DELAY_MILLIS = 50;
 
-const Entry = struct({ key: text, value: option(bytes()) });
-
-type Place = { file: number; at: number; length: number };
-
-function toLine<T>(codec: Codec<T>, value: T): Buffer {
-  return Buffer.from(`${withChecksum("accepted", encode(codec, value)).toString("hex")}\n`);
-}
-
-function fromLine<T>(codec: Codec<T>, line: string): T | undefined {
-  const contents = ifIntact("accepted", Buffer.from(line, "hex"));
-  return contents && decode(codec, contents);
-}
-
-function readAt({ file, at, length }: Place): Buffer {
-  const buffer = Buffer.alloc(length);
-  return buffer.subarray(0, fs.readSync(file, buffer, 0, length, at));
-}
-
-/** Each run of digits after the first page, and where it begins. */
-function* lines(file: number): Generator<[string, number]> {
-  let rest = "";
-  for (let at = FIRST_PAGE_BYTES; ; at += READ_BYTES) {
-    const read = readAt({ file, at, length: READ_BYTES }).toString("latin1");
-    const page = read.length < READ_BYTES ? `${read}\n` : read;
-    let from = 0;
-    for (const { 0: gap, index } of page.matchAll(/[^0-9a-f]+/g)) {
-      yield [rest + page.slice(from, index), at + from - rest.length];
-      [rest, from] = ["", index + gap.length];
-    }
-    rest += page.slice(from);
-    if (read.length < READ_BYTES) return;
-  }
-}
+type Place = Span & { copies: Copy[] };
 
 export class Journal {
   private readonly places = new Map<string, Place>();
   private readonly deleted = new Set<string>();
-  private file = -1;
+  private copies: Copy[] = [];
+  /** Of the records in each. */
   private length = 0;
   private savedLength = 0;
   private keptBytes = 0;
+  private needsRewrite = false;
   private timer?: NodeJS.Timeout;
   /** Once a save has failed this stays rejected. */
   private flushed = Promise.resolve();
@@ -71,7 +40,7 @@ export class Journal {
   private isSaveWaiting = false;
 
   private constructor(
-    private readonly path: string,
+    private readonly folder: string,
     private readonly lock: ClassicLevel,
   ) {}
 
@@ -83,56 +52,66 @@ export class Journal {
     await lock.open().catch((error: Error) => {
       throw new Error(`cannot lock ${folder}; is a node running? (${error.cause})`);
     });
-    const journal = new Journal(join(folder, "journal"), lock);
-    const isWhole = fs.existsSync(journal.path) && journal.trying(() => journal.load());
-    if (!isWhole) await journal.rewrite().catch((error) => journal.fail(error));
+    const journal = new Journal(folder, lock);
+    journal.trying(() => journal.load());
+    if (journal.needsRewrite) await journal.rewrite().catch((error) => journal.fail(error));
     return journal;
   }
 
-  /** Returns false if it is damaged. */
-  private load(): boolean {
-    const file = (this.file = fs.openSync(this.path, "r+"));
-    const saved = fromLine(u64, readAt({ file, at: 0, length: FIRST_PAGE_BYTES }).toString());
-    this.length = fs.fstatSync(file).size;
-    let intactBytes = FIRST_PAGE_BYTES;
-    for (const [line, at] of lines(file)) {
-      const entry = fromLine(Entry, line);
-      if (!entry) continue;
-      intactBytes += line.length + 1;
-      this.forget(entry.key);
-      if (entry.value) this.place(entry.key, { file, at, length: line.length + 1 });
+  /** A whole file has all that was confirmed, though after a crash the other may differ from it. */
+  private load(): void {
+    const present = FILES.filter(({ name }) => fs.existsSync(join(this.folder, name)));
+    this.copies = present.map(({ name, start }) => Copy.open(join(this.folder, name), start));
+    const scans = this.copies.map((copy) => ({ copy, ...copy.scan() }));
+    const whole = scans.filter(({ isWhole }) => isWhole);
+    const agreeing = whole.filter(({ records }) => isDeepStrictEqual(records, whole[0].records));
+    const sources = whole.length > 0 ? agreeing : scans;
+    const copies = sources.map(({ copy }) => copy);
+    const records = sources.flatMap(({ records }) => records).sort((a, b) => a.at - b.at);
+    for (const { key, hasValue, at, length } of records) {
+      this.forget(key);
+      if (hasValue) this.place(key, { copies, at, length });
+      this.length = at + length;
     }
-    const isWhole = intactBytes === this.length && (saved ?? Infinity) <= this.length;
-    if (!isWhole) this.reportDamage();
-    return isWhole;
+    this.needsRewrite = agreeing.length < FILES.length;
+    const damaged = scans.filter(({ isWhole }) => !isWhole).map(({ copy }) => copy);
+    if (damaged.length > 0) this.reportDamage(damaged, whole.length === 0);
   }
 
-  private reportDamage(): void {
-    report(
-      `WARNING: ${this.path} is damaged or cut short. Its ${this.places.size} intact ` +
-        `transactions are kept. After a power cut nothing that was confirmed is lost. ` +
-        `Otherwise have clients send their open transactions again, unchanged`,
-    );
+  private reportDamage(copies: Copy[], mayHaveLost: boolean): void {
+    const outcome = mayHaveLost
+      ? `The ${this.places.size} intact transactions are kept. After a power cut nothing that was ` +
+        `confirmed is lost. Otherwise have clients send their open transactions again, unchanged`
+      : `The other copy makes up for it. Unless the power was cut, check the disk`;
+    for (const { path } of copies) report(`WARNING: ${path} is damaged or cut short. ${outcome}`);
   }
 
   keys(prefix: string): string[] {
     return [...this.places.keys()].filter((key) => key.startsWith(prefix));
   }
 
-  /** Gives nothing if the record has been damaged since the start. */
+  /** Gives nothing if the record has been damaged in both files since the start. */
   read<T>(codec: Codec<T>, key: string): T | undefined {
+    const value = this.trying(() => this.entry(key))?.value;
+    return value ? decode(codec, value) : undefined;
+  }
+
+  private entry(key: string): Entry | undefined {
     const place = this.places.get(key);
-    const value = place && fromLine(Entry, this.trying(() => readAt(place)).toString())?.value;
-    if (value) return decode(codec, value);
-    this.delete(key);
-    if (place) this.reportDamage();
-    return undefined;
+    if (!place) return undefined;
+    let entry: Entry | undefined;
+    const damaged = place.copies.filter((copy) => !(entry ??= copy.read(place)));
+    if (!entry) this.delete(key);
+    if (damaged.length > 0 && !(entry && this.needsRewrite)) {
+      this.reportDamage(damaged, !entry);
+      this.needsRewrite = true;
+      this.flushSoon();
+    }
+    return entry;
   }
 
   write<T>(codec: Codec<T>, key: string, value: T): void {
-    const place = this.trying(() =>
-      this.append(toLine(Entry, { key, value: encode(codec, value) })),
-    );
+    const place = this.trying(() => this.append(toLine({ key, value: encode(codec, value) })));
     this.forget(key);
     this.place(key, place);
     this.flushSoon();
@@ -157,7 +136,7 @@ export class Journal {
 
   async close(): Promise<void> {
     await this.flush();
-    fs.closeSync(this.file);
+    for (const copy of this.copies) copy.close();
     await this.lock.close();
   }
 
@@ -177,12 +156,10 @@ export class Journal {
   }
 
   private append(data: Buffer): Place {
-    const { file, length: at } = this;
-    for (let done = 0; done < data.length;) {
-      done += fs.writeSync(file, data, done, data.length - done, at + done);
-    }
+    const { copies, length: at } = this;
+    for (const copy of copies) copy.write(data, at);
     this.length += data.length;
-    return { file, at, length: data.length };
+    return { copies, at, length: data.length };
   }
 
   /** What replaces a record is on disk before its deletion can be. */
@@ -192,39 +169,37 @@ export class Journal {
     this.deleted.clear();
     await this.sync();
     const gone = deleted.filter((key) => !this.places.has(key));
-    const deletions = Buffer.concat(gone.map((key) => toLine(Entry, { key, value: null })));
+    const deletions = Buffer.concat(gone.map((key) => toLine({ key, value: null })));
     // Twice, since a damaged one would bring back a payment that its sender has replaced.
     this.append(Buffer.concat([deletions, deletions]));
     if (gone.length > 0) await this.sync();
-    if (this.length > 2 * this.keptBytes + SLACK_BYTES) await this.rewrite();
+    this.needsRewrite ||= this.length > 2 * this.keptBytes + SLACK_BYTES;
+    if (this.needsRewrite) await this.rewrite();
   }
 
   private async sync(): Promise<void> {
     if (this.savedLength === this.length) return;
     this.savedLength = this.length;
-    fs.writeSync(this.file, toLine(u64, this.length), 0, undefined, 0);
-    await promisify(fs.fsync)(this.file);
+    await Promise.all(this.copies.map((copy) => copy.save(this.length)));
   }
 
-  /** What is written meanwhile goes to the new file, and is confirmed only by the next save. */
+  /** What is written meanwhile goes to the new files, and is confirmed only by the next save. */
   private async rewrite(): Promise<void> {
-    const old = this.file;
-    this.file = fs.openSync(`${this.path}.new`, "w+", 0o600);
-    this.length = this.savedLength = 0;
-    this.append(Buffer.alloc(FIRST_PAGE_BYTES, "\n"));
-    await inSlices(this.copying(old));
+    const old = this.copies;
+    this.copies = FILES.map(({ name, start }) => Copy.draft(join(this.folder, name), start));
+    [this.length, this.savedLength] = [0, -1];
+    await inSlices(this.copying());
+    this.needsRewrite = false;
     await this.sync();
-    await renameFile(`${this.path}.new`, this.path);
-    if (old >= 0) fs.closeSync(old);
+    for (const { path } of this.copies) await renameFile(`${path}.new`, path);
+    for (const copy of old) copy.close();
   }
 
-  private *copying(old: number): Steps<void> {
-    for (const place of this.places.values()) {
-      if (place.file !== old) continue;
-      // A cut may have taken the line's end alone.
-      const line = Buffer.alloc(place.length, "\n");
-      readAt(place).copy(line, 0, 0, place.length - 1);
-      Object.assign(place, this.append(line));
+  private *copying(): Steps<void> {
+    for (const [key, place] of this.places) {
+      if (place.copies === this.copies) continue;
+      const entry = this.entry(key);
+      if (entry) Object.assign(place, this.append(toLine(entry)));
       yield;
     }
   }
@@ -239,6 +214,6 @@ export class Journal {
 
   private fail(error: Error): never {
     if (error instanceof DiskFault) throw error;
-    throw new DiskFault(`cannot use ${this.path}: ${error.message}`);
+    throw new DiskFault(`cannot use the journal in ${this.folder}: ${error.message}`);
   }
 }
