@@ -16,4 +16,7 @@ A payment is still let go after 8,192 blocks, or after 256 in a flood. Only refu
 ## In Ordo
 
 Ordo let one go after 256 blocks behind a gap, or 64 of refusals, however much room it had. It now does so only when room is short (R5). That costs a look at each such transaction at each head, for up to 8,192 blocks.
-The test is "while there is room, one behind a gap outlasts another node's outage" in `ordo/test/accepted.test.ts`. The two older tests of those counts now run with a quarter of the room in use.
+The test is "while there is room, one behind a gap outlasts another node's outage" in `ordo/test/accepted.test.ts`.
+
+Since R5 was amended again, it lets none go for want of room. The test is "one that is refused, or follows a gap, is kept however short room is".
+It replaces the test of those two counts, and the test that they start again is now about the count of 8,192 blocks.

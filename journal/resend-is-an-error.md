@@ -20,4 +20,7 @@ It now answers with the hash for one that is kept or pooled, or is among the las
 That costs up to about 20 MB. Of an older one the node still says 1010, "stale" (spec R2). The test is "sending again is no error, wherever the transaction stands" in `ordo/test/accepted.test.ts`.
 
 A second reader made Ordo's test insist on 1010 for a rival of a finalized transaction again, where it had come to take 4005 too.
-By reading, one case is left: Ordo judges a transaction that it does not keep, and that an unfinalized block holds, by that block's parent. If only that block funded its sender, the answer is 1010 until the block is final.
+
+That reader found one more case. Ordo judges a transaction that it does not keep, and that an unfinalized block holds, by that block's parent. If only that block funded its sender, the answer was 1010 until the block was final.
+No state that the node has admits such a transaction, so nothing names its sender. It is now accepted and kept all the same. If its block is retracted, the node asks the program at each head until it learns the sender, or R5's 64 blocks of refusals have passed.
+The test is "nor is it if the block that holds it also funded its sender, and it is then kept".

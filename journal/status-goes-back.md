@@ -20,3 +20,5 @@ Ordo had both faults. Its status now gives `head` and `finalized` only once it i
 It already refused every submission until it was caught up. The last two tests in `ordo/test/rpc.test.ts` show these.
 
 A second reader read Ordo's status against R1, and found no fault. Nothing was run beyond its test.
+
+Ordo now follows R3.1 too. The test is "a refusal that a missing block could change is final only with F of this slot" in `ordo/test/rpc.test.ts`.

@@ -7,3 +7,7 @@
 **Not tried yet.** A reserve for each sender's first transaction, of any size; or taking no more behind it than the balance covers.
 
 **Test.** `checks/bugs/cases/table-squat.ts` is expected to fail, for both clients.
+
+## In Ordo
+
+The reserve for large transactions has 32 MiB, as each of the others does. The test is "what may never pay takes the ordinary room, and leaves the reserves" in `ordo/test/accepted.test.ts`.

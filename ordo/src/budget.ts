@@ -43,13 +43,8 @@ export class Room {
 
   private free: number;
 
-  constructor(private readonly capacity: number) {
+  constructor(capacity: number) {
     this.free = capacity;
-  }
-
-  /** R5: a quarter is in use, or it would refuse that much more from the address. */
-  isShort(origin: string, weight: number): boolean {
-    return 4 * this.free <= 3 * this.capacity || !this.fits(origin, weight);
   }
 
   fits(origin: string, weight: number): boolean {

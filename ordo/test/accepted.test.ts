@@ -7,7 +7,7 @@ import { test } from "node:test";
 import type { Validation } from "../src/chain/chain.js";
 import { decode, encode } from "../src/codec/scale.js";
 import { hashOf } from "../src/crypto.js";
-import { Stored } from "../src/pool/accepted.js";
+import { Stored } from "../src/pool/kept.js";
 import { Random } from "./random.js";
 import { Testnet, until, type TestNode } from "./testnet.js";
 import { newPool, run, transaction } from "./toy-pool.js";
@@ -35,24 +35,18 @@ test("a watch ends as invalid once a rival is finalized", async () => {
   assert.deepEqual(heard, ["ready", "invalid"]);
 });
 
-test("one that is refused, or follows a gap, makes room only after so many blocks", async () => {
-  const { watch, accept, move, finalize } = newPool(100, undefined, 8);
+test("one that is refused, or follows a gap, is kept however short room is", async () => {
+  const { watch, accept, submit, move, finalize, ready } = newPool(100, undefined, 8);
   for (const sender of "cd") accept(`${sender} 0`, sender);
-  const [refused, stranded] = [watch("a 0"), watch("b 1")];
-  const endings: number[] = [];
+  const heard = [watch("a 0"), watch("b 1")];
   for (let number = 1; number <= 300; number++) {
     await move({ "a is broke": 1 }, [], []);
     await finalize({ number }, []);
-    if (refused.length + stranded.length > 2 + endings.length) endings.push(number);
   }
-  assert.deepEqual(
-    [refused, stranded],
-    [
-      ["ready", "dropped"],
-      ["future", "dropped"],
-    ],
-  );
-  assert.deepEqual(endings, [2 + 64, 256]);
+  assert.deepEqual(heard, [["ready"], ["future"]]);
+  submit("b 0");
+  await move({}, [], []);
+  assert.deepEqual(ready().sort(), ["a 0", "b 0", "b 1", "c 0", "d 0"]);
 });
 
 test("a watch ends as invalid once its last block is final, and not before", async () => {
@@ -144,10 +138,12 @@ test("what may never pay takes the ordinary room, and leaves the reserves (R5.1)
     texts.filter((text, index) => !accept(text, `${index}`)).length;
   const large = (texts: string[]) => texts.map((text) => text.padEnd(513));
   assert.equal(taken(large(run("a", 0, 700))), 639);
-  assert.equal(taken([...run("wallet", 0, 17), "wallet 3 9", "b 0".padEnd(513)]), 16);
+  assert.equal(taken([...run("wallet", 0, 17), "wallet 3 9", "b 1".padEnd(513)]), 16);
   const senders = Array.from({ length: 100 }, (_, index) => `s${index}`);
   assert.equal(taken(senders.map((sender) => `${sender} 1`)), 80 - 1 - 16);
   assert.equal(taken(senders.map((sender) => `${sender} 0`)), 80 - 1);
+  assert.equal(taken(large(["a 0 9"])), 0);
+  assert.equal(taken(large(senders.map((sender) => `large-${sender} 0`))), 80 - 1);
 });
 
 test("an address whose transactions were finalized may go deeper, two for each", async () => {
@@ -163,19 +159,13 @@ test("an address whose transactions were finalized may go deeper, two for each",
   assert.deepEqual([taken("b", 0, "stranger"), taken("busy", 5, "payer")], [16, 16 + 10]);
 });
 
-test("a gap that has closed, or a second acceptance, starts the count of blocks again", async () => {
-  const { watch, submit, move, finalize } = newPool(100, undefined, 8);
-  const [interrupted, repeated] = [watch("a 1"), watch("b 1")];
-  for (let number = 1; number <= 456; number++) {
-    await finalize({ number }, []);
-    if (number === 455) assert.deepEqual([interrupted, repeated], [[], []]);
-    if (number !== 200) continue;
-    submit("a 0 0 201");
-    await move({ number: 201 }, [], []);
-    watch("b 1");
-    for (const heard of [interrupted, repeated]) heard.length = 0;
-  }
-  assert.deepEqual([interrupted, repeated], [["dropped"], []]);
+test("a second acceptance starts the count of blocks again", async () => {
+  const { watch, accept, finalize } = newPool();
+  const heard = [watch("a 1"), watch("b 1")];
+  await finalize({ number: 200 }, []);
+  accept("b 1");
+  await finalize({ number: 8192 }, []);
+  assert.deepEqual(heard, [["future", "dropped"], ["future"]]);
 });
 
 test("while there is room, one behind a gap outlasts another node's outage", async () => {
@@ -320,6 +310,36 @@ test("sending again is no error, wherever the transaction stands", async () => {
   assert.deepEqual([accept("a 0"), accept("a 0 9")], [undefined, "invalid"]);
   const whole = [{ inBlock: block }, { finalized: block }];
   assert.deepEqual([...heard, watch("a 0")], [whole, whole, whole]);
+});
+
+test("nor is it if the block that holds it also funded its sender, and it is then kept", async () => {
+  const records = new Map<string, unknown>();
+  const { accept, watch, setParent, move, finalize, nextNonce } = newPool(100, records);
+  setParent({ "a is broke": 1, "b is broke": 1, "c is broke": 1 });
+  const body = ["a 0", "b 0", "c 0"];
+  await move({ number: 1, a: 1, b: 1, c: 1 }, [], body);
+  assert.equal(accept("a 0"), undefined);
+  const [funded, unfunded, rivalled] = body.map(watch);
+  const restarted = newPool(100, new Map(records));
+  assert.equal(restarted.nextNonce("a"), 1);
+  await restarted.move({}, [], []);
+  assert.deepEqual(restarted.ready().sort(), body);
+
+  await move({ "b is broke": 1 }, body, []);
+  assert.deepEqual([nextNonce("a"), nextNonce("b")], [1, 0]);
+  const later = { a: 1, "b is broke": 1, c: 1 };
+  await move(later, [], ["a 0", "c 0 9"]);
+  await finalize(later, ["a 0", "c 0 9"]);
+  for (let blocks = 1; blocks <= 64; blocks++) {
+    assert.deepEqual(unfunded, [{ inBlock: body.join() }, { retracted: body.join() }]);
+    await move(later, [], []);
+    await finalize(later, []);
+  }
+  const endings = [funded, unfunded, rivalled].map((heard) => heard.at(-1));
+  assert.deepEqual(
+    [endings, records.size],
+    [[{ finalized: "a 0,c 0 9" }, "dropped", "invalid"], 0],
+  );
 });
 
 test("a node that restarts in a stall offers what it keeps once its head is recent", async () => {

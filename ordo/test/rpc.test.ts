@@ -9,6 +9,8 @@ import WebSocket from "ws";
 import { ZERO_HASH } from "../src/codec/block.js";
 import { fromHex, toHex } from "../src/codec/scale.js";
 import { hashOf } from "../src/crypto.js";
+import type { Node } from "../src/node/node.js";
+import { invalid } from "../src/rpc/methods.js";
 import { parseAddress } from "../src/network/addresses.js";
 import { provenTrie } from "../src/trie/proof.js";
 import type { Json } from "./process.js";
@@ -315,6 +317,20 @@ test("a node that lags refuses nothing for good, and denies no justification tha
   await until("it says that it is behind", async () => {
     return (await late.answer("author_submitExtrinsic", unfunded)).error.code === 4005;
   });
+});
+
+test("a refusal that a missing block could change is final only with F of this slot (R3.1)", () => {
+  function codes(finalizedSlot: number, headSlot: number) {
+    const told = { finalized: { slot: finalizedSlot }, head: { slot: headSlot } };
+    const lagging = { told, now: () => 0, consensus: { slots: { at: () => 100 } } };
+    return ["signature", "malformed", "fuel", "stale"].map((reason) => {
+      return invalid(lagging as unknown as Node, reason).toJSON().code;
+    });
+  }
+  assert.deepEqual(codes(100, 100), [1010, 1010, 1010, 1010]);
+  assert.deepEqual(codes(99, 100), [4005, 1010, 1010, 1010]);
+  assert.deepEqual(codes(93, 93), [4005, 1010, 1010, 1010]);
+  assert.deepEqual(codes(92, 92), [4005, 4005, 4005, 4005]);
 });
 
 test("until a node is caught up, its status gives blocks only as progress", async () => {

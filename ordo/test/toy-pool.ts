@@ -46,9 +46,11 @@ export function newPool(
   /** A block's hash is its body. */
   const blocks = (body: string[]) =>
     body.length > 0 ? [{ hash: body.join(), number: told.head.number || 1 }] : [];
+  /** Of every block. */
+  const parent = { header: head({}) };
   const store = {
     body: (hash: string) => hash.split(",").map(transaction),
-    header: () => head({}),
+    header: () => parent.header,
   };
   const told = { head: head({}), finalized: head({}) };
   const consensus = { answersClients: caughtUp, diverged: false, slot: 100 };
@@ -77,6 +79,7 @@ export function newPool(
       finish(imported.adopting());
       return finish(accepted.findingNonce(sender));
     },
+    setParent: (nonces: Record<string, number>) => void (parent.header = head(nonces)),
     diverge: () => node.emit("diverged"),
     submit: (...texts: string[]) => texts.map((text) => pool.submit(transaction(text))?.why),
     reason: (text: string) => pool.submit(transaction(text))?.reason,

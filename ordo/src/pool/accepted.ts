@@ -5,20 +5,19 @@
 
 import { EventEmitter } from "node:events";
 import type { Validation } from "../chain/chain.js";
-import { Hash, Key, type Header, type Transaction } from "../codec/block.js";
-import { bytes, struct, text, u32, u64, u8, vec, type Codec } from "../codec/scale.js";
+import type { Hash, Header, Key, Transaction } from "../codec/block.js";
 import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
 import { weightOf } from "./arrivals.js";
 import { Included } from "./included.js";
 import type { Journal } from "./journal.js";
+import { hasUnknownSender, Stored, withUnknownSender, type Kept } from "./kept.js";
 import type { Refusal } from "./pool.js";
-import { highestFirst, Priority } from "./priority.js";
+import { highestFirst } from "./priority.js";
 import { Rooms } from "./rooms.js";
 
 export const REFUSED_BLOCKS = 64;
-const GAP_BLOCKS = 256;
 const LIFETIME_BLOCKS = 8192;
 /** As many as the price of replacing allows (X11). */
 const MAX_REPLACED = 64;
@@ -29,52 +28,9 @@ const NO_ROOM: Refusal = {
   reason: "this address has too many transactions that are not final",
 };
 
-/** A record of an earlier version ends before this. */
-const Replaced: Codec<Hash[]> = {
-  read: (reader) => (reader.remaining > 0 ? vec(Hash).read(reader) : []),
-  write: vec(Hash).write,
-};
-
-export const Stored = struct({
-  hash: Hash,
-  sender: Key,
-  nonce: u64,
-  priority: Priority,
-  lastBlock: u32,
-  origin: text,
-  room: u8,
-  /** F's number when it was accepted. */
-  acceptedAt: u32,
-  transaction: bytes(),
-  replaced: Replaced,
-});
-
 /** What a watch is told (R2). */
 export type Progress = "future" | "ready" | { inBlock: Hash } | { retracted: Hash } | Ending;
 type Ending = { finalized: Hash } | { usurped: Hash } | "dropped" | "invalid";
-
-/** Its bytes are only on disk. */
-interface Kept {
-  readonly hash: Hash;
-  readonly sender: Key;
-  readonly nonce: number;
-  readonly priority: Priority;
-  readonly lastBlock: number;
-  readonly origin: string;
-  readonly room: number;
-  readonly acceptedAt: number;
-  readonly weight: number;
-  /** Those that held its nonce here before it, and may not come back (X11). */
-  readonly replaced: Hash[];
-  /** This node first had it from that address, which gains credit if it is finalized (R5.1). */
-  readonly earnsCredit?: boolean;
-  /** The block of the head's chain that holds it, if that is known. */
-  block?: Hash;
-  /** Why it cannot run, and how often F had moved when that began. F has risen by at least as much. */
-  trouble?: { why: "refused" | "gap"; since: number };
-  /** What the program last said of it, while it was not pooled. */
-  verdict?: { head: Header; isRefused: boolean };
-}
 
 export type Disk = Pick<Journal, "keys" | "read" | "write" | "delete" | "flush">;
 export type Host = Pick<Node, "on" | "pool" | "chain" | "store" | "told"> & {
@@ -89,6 +45,7 @@ export function hasRecentHead({ consensus, told }: Host): boolean {
 export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: boolean] }> {
   private readonly byHash = new Map<Hash, Kept>();
   private readonly bySender = new Map<Key, Set<Kept>>();
+  private readonly ofUnknownSenders = new Set<Kept>();
   private readonly rooms: Rooms;
   private readonly included: Included;
   private finalizations = 0;
@@ -117,7 +74,7 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
       const kept = this.byHash.get(hash);
       if (!kept || kept.block || status === "dropped") return;
       if (typeof status === "object") return this.letGo(kept, status);
-      if (status === "ready" || kept.trouble?.why === "refused") kept.trouble = undefined;
+      if (status === "ready") kept.isBehindGap = false;
       this.emit("progress", hash, status, false);
     });
     node.on("head", ({ retracted, enacted }) => this.moveHead(retracted, enacted));
@@ -189,13 +146,14 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     const block = kept ? kept.block : this.included.blockOf(hash)?.hash;
     if (!kept) return { progress: { inBlock: block! }, ending: { finalized: block! } };
     if (block) return { progress: { inBlock: block } };
-    const waits = kept.trouble?.why === "gap" ? "future" : "ready";
+    const waits = kept.isBehindGap ? "future" : "ready";
     return { progress: this.node.pool.status(hash) ?? waits };
   }
 
   /** R1.1. Gives nothing if the program gives no nonce. */
   *findingNonce(sender: Key): Steps<number | undefined> {
     const { pool, told } = this.node;
+    yield* this.learningSenders();
     const run = [...(this.bySender.get(sender) ?? [])].sort((a, b) => a.nonce - b.nonce);
     let [head, next] = [told.head, pool.nextNonce(sender)];
     for (const kept of run) {
@@ -233,14 +191,17 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
 
   /** One that is accepted again keeps its place, and R5's counts begin again, as at a start. */
   private renew(kept: Kept, transaction: Transaction): void {
-    Object.assign(kept, { acceptedAt: this.node.told.finalized.number, trouble: undefined });
+    Object.assign(kept, { acceptedAt: this.node.told.finalized.number, refusedSince: undefined });
     if (!kept.block) this.node.pool.submit(transaction);
   }
 
   /** The head may refuse one that is pooled, and does refuse one that its chain holds. */
   private validate(transaction: Transaction, hash: Hash, block?: Header) {
     const { chain, pool, store } = this.node;
-    if (block) return chain.validate(store.header(block.parentHash)!, transaction);
+    if (block) {
+      const validation = chain.validate(store.header(block.parentHash)!, transaction);
+      return "refused" in validation ? withUnknownSender(hash) : validation;
+    }
     const entry = pool.entry(hash);
     if (!entry) return pool.validate(transaction);
     const { account, nonce, priority, lastBlock } = entry;
@@ -286,17 +247,24 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     const { hash, sender, origin, room, weight } = kept;
     this.byHash.set(hash, kept);
     this.bySender.set(sender, (this.bySender.get(sender) ?? new Set()).add(kept));
+    if (hasUnknownSender(kept)) this.ofUnknownSenders.add(kept);
     this.rooms.all[room].take(origin, weight);
   }
 
-  private letGo(kept: Kept, ending: Ending): void {
+  private remove(kept: Kept): void {
     const { hash, sender, origin, room, weight } = kept;
-    if (!this.byHash.delete(hash)) return;
+    this.byHash.delete(hash);
+    this.ofUnknownSenders.delete(kept);
     this.bySender.get(sender)!.delete(kept);
     if (this.bySender.get(sender)!.size === 0) this.bySender.delete(sender);
     this.rooms.all[room].take(origin, -weight);
-    this.disk.delete(`kept/${hash}`);
-    this.emit("progress", hash, ending, true);
+  }
+
+  private letGo(kept: Kept, ending: Ending): void {
+    if (this.byHash.get(kept.hash) !== kept) return;
+    this.remove(kept);
+    this.disk.delete(`kept/${kept.hash}`);
+    this.emit("progress", kept.hash, ending, true);
   }
 
   /** Each kept transaction of these blocks, with its block. */
@@ -324,7 +292,7 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
 
   private retract(kept: Kept): void {
     if (kept.block) this.emit("progress", kept.hash, { retracted: kept.block }, false);
-    kept.block = kept.trouble = undefined;
+    kept.block = kept.isBehindGap = kept.refusedSince = undefined;
   }
 
   private finalize(headers: Header[]): void {
@@ -358,9 +326,31 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
   private *reviewing(): Steps<void> {
     while (this.isReviewDue) {
       this.isReviewDue = false;
+      yield* this.learningSenders();
       for (const sender of [...this.bySender.keys()]) yield* this.reviewingSender(sender);
     }
     this.review = undefined;
+  }
+
+  /** For those that have left the head's chain. R5 lets one go that is refused for too long. */
+  private *learningSenders(): Steps<void> {
+    const { consensus, pool, told } = this.node;
+    for (const kept of this.ofUnknownSenders) {
+      if (this.isStopped || consensus.diverged) return;
+      const transaction = !kept.block && kept.verdict?.head !== told.head && this.read(kept);
+      if (!transaction) continue;
+      const validation = pool.validate(transaction);
+      if ("refused" in validation) {
+        kept.verdict = { head: told.head, isRefused: true };
+        if (consensus.answersClients) kept.refusedSince ??= this.finalizations;
+        const since = kept.refusedSince ?? Infinity;
+        if (this.finalizations >= since + REFUSED_BLOCKS) this.letGo(kept, "dropped");
+      } else {
+        this.remove(kept);
+        this.keep(transaction, validation, { origin: kept.origin, room: kept.room });
+      }
+      yield;
+    }
   }
 
   /** Offers the pool what could run, in order of nonce, and lets go by R5's conditions. */
@@ -375,7 +365,7 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
       (a, b) => a.nonce - b.nonce || highestFirst(a.priority, b.priority),
     )) {
       if (this.isStopped || consensus.diverged) return;
-      if (!this.byHash.has(kept.hash) || kept.block) continue;
+      if (!this.byHash.has(kept.hash) || kept.block || hasUnknownSender(kept)) continue;
       if (known?.head !== told.head) {
         // If the program gives no nonce, each is offered, and `validate` alone decides.
         known = {
@@ -384,22 +374,17 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
           next: pool.nextNonce(sender) ?? Infinity,
         };
       }
+      kept.isBehindGap = !isPoolFull && kept.nonce > known.next;
       if (kept.lastBlock <= told.finalized.number) {
         this.letGo(kept, "invalid");
       } else if (kept.nonce < known.first) {
-        kept.trouble = undefined;
         if (kept.nonce < (chain.nonce(told.finalized, sender) ?? 0)) this.letGo(kept, "invalid");
       } else if (this.isOld(kept)) {
         this.letGo(kept, "dropped");
-      } else if (isPoolFull) {
-        kept.trouble = undefined;
-      } else if (kept.nonce > known.next) {
-        this.noteTrouble(kept, "gap", GAP_BLOCKS);
-      } else {
+      } else if (!isPoolFull && !kept.isBehindGap) {
         const why = this.offer(kept);
-        if (why === "full") [kept.trouble, isPoolFull] = [undefined, true];
-        else if (why === "invalid") this.noteTrouble(kept, "refused", REFUSED_BLOCKS);
-        else [kept.trouble, known.next] = [undefined, pool.nextMissing(sender, known.next)];
+        if (why === "full") isPoolFull = true;
+        else if (why !== "invalid") known.next = pool.nextMissing(sender, known.next);
       }
       yield;
     }
@@ -423,13 +408,6 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
   private isOld({ acceptedAt }: Kept): boolean {
     const since = Math.max(acceptedAt, this.caughtUpAt ?? Infinity);
     return this.node.told.finalized.number >= since + LIFETIME_BLOCKS;
-  }
-
-  private noteTrouble(kept: Kept, why: "refused" | "gap", blocks: number): void {
-    if (!this.node.consensus.answersClients) return;
-    if (kept.trouble?.why !== why) kept.trouble = { why, since: this.finalizations };
-    const isShort = this.rooms.all[kept.room].isShort(kept.origin, kept.weight);
-    if (isShort && this.finalizations >= kept.trouble.since + blocks) this.letGo(kept, "dropped");
   }
 
   async stop(): Promise<void> {

@@ -12,8 +12,9 @@ import { fromHex, toHex, tryDecode } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
 import { removeFile, replaceFile } from "../disk.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
-import { hasRecentHead, REFUSED_BLOCKS, Stored } from "./accepted.js";
+import { hasRecentHead, REFUSED_BLOCKS } from "./accepted.js";
 import type { Accepted, Disk, Host } from "./accepted.js";
+import { Stored } from "./kept.js";
 
 const IMPORTED = "imported/";
 

@@ -152,7 +152,7 @@ export class Pool extends EventEmitter<{
 
   /** At the head. */
   validate(transaction: Transaction): Validation | { refused: string } {
-    if (transaction.length > MAX_TRANSACTION_BYTES) return { refused: "too large" };
+    if (transaction.length > MAX_TRANSACTION_BYTES) return { refused: "malformed" };
     return this.chain.validate(this.head, transaction);
   }
 

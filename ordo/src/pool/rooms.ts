@@ -7,8 +7,10 @@ import { isSmall, weightOf } from "./arrivals.js";
 /** Of the ordinary room. Each reserve has an eighth as much. */
 const CAPACITY = 2 ** 28;
 /** The rooms, in order, by the depth that a transaction must be below. */
-const DEPTHS = [Infinity, 16, Infinity, 1];
+const DEPTHS = [Infinity, 16, Infinity, 1, 1];
 const CREDIT_ROOM = 2;
+/** The other reserves are for small ones. */
+const LARGE_ROOM = 4;
 const CREDIT_GAINED = 2;
 const MAX_CREDIT = 4096;
 const MAX_CREDITORS = 4096;
@@ -35,9 +37,11 @@ export class Rooms {
   find(transaction: Transaction, origin: string, depth: number, hasRival: () => boolean) {
     const hasSpace = (room: Room) => room.fits(origin, weightOf(transaction));
     if (hasSpace(this.all[0])) return 0;
-    if (!isSmall(transaction) || hasRival()) return undefined;
+    if (hasRival()) return undefined;
     const mayUse = (room: number) =>
-      depth < DEPTHS[room] && (room !== CREDIT_ROOM || !!this.credits.get(origin));
+      depth < DEPTHS[room] &&
+      (room === LARGE_ROOM) !== isSmall(transaction) &&
+      (room !== CREDIT_ROOM || !!this.credits.get(origin));
     const room = this.all.findIndex((it, index) => mayUse(index) && hasSpace(it));
     return room < 0 ? undefined : room;
   }

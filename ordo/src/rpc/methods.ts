@@ -15,8 +15,10 @@ import { asAccount, asBytes, asHash, asKeys, asNumber, RpcError } from "./params
 /** Of the values in one answer, and of the answers in one batch. */
 export const MAX_ANSWER_BYTES = 2 ** 25;
 
-/** R3: a node whose head is this old may lack the blocks that make a transaction valid. */
+/** R3.1: a node whose head is this old may lack even an upgrade, so no refusal of its is sure. */
 const BEHIND_SLOTS = 8;
+/** Only an upgrade or a rival could change these. */
+const LASTING_REASONS = ["malformed", "fuel", "stale"];
 
 /** P12 */
 const RuntimeVersion = struct({
@@ -94,9 +96,12 @@ export function submit(node: Node, client: Client, param: unknown): Hash {
   return hashOf(transaction);
 }
 
-function invalid(node: Node, reason: string): RpcError {
-  const isBehind = node.consensus.slots.at(node.now()) >= node.told.head.slot + BEHIND_SLOTS;
-  return new RpcError(isBehind ? "behind" : "invalid", reason);
+/** R3.1: wallets take 1010 as final, so it is not given if a block that the node lacks could matter. */
+export function invalid(node: Node, reason: string): RpcError {
+  const { head, finalized } = node.told;
+  const slot = node.consensus.slots.at(node.now());
+  const mayChange = finalized.slot < slot && !LASTING_REASONS.includes(reason);
+  return new RpcError(mayChange || slot >= head.slot + BEHIND_SLOTS ? "behind" : "invalid", reason);
 }
 
 /** For steps that add nothing to an answer. */
