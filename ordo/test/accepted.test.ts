@@ -9,7 +9,8 @@ import { decode, encode } from "../src/codec/scale.js";
 import { hashOf } from "../src/crypto.js";
 import { Stored } from "../src/pool/kept.js";
 import { Random } from "./random.js";
-import { Testnet, until, type TestNode } from "./testnet.js";
+import { dialler } from "./stranger.js";
+import { member, Testnet, until, type TestNode } from "./testnet.js";
 import { newPool, run, transaction } from "./toy-pool.js";
 
 test("a watch outlasts an unfinalized rival, and its transaction may yet be finalized", async () => {
@@ -391,6 +392,13 @@ test("whatever was accepted is finalized, through floods, reorgs and restarts", 
   }
 });
 
+/** Gives a lone node a vetted peer that only says it keeps copies (R5.3). */
+async function addFalseKeeper(net: Testnet, node: TestNode): Promise<void> {
+  const keeper = await dialler(net.genesis, member(0))(node);
+  keeper.confirmsCopies();
+  await keeper.isKept();
+}
+
 test("a node that is killed as soon as it has answered still has it finalized", async (context) => {
   const net = new Testnet(1);
   context.after(() => net.close());
@@ -398,6 +406,7 @@ test("a node that is killed as soon as it has answered still has it finalized", 
   await entry.reaches("it is caught up", ({ caughtUp }) => caughtUp);
   await author.stop();
   const [alice, bob] = net.users;
+  await addFalseKeeper(net, entry);
   await entry.call("author_submitExtrinsic", net.transfer(alice, bob, 0));
   await entry.stop();
   for (const node of [author, entry]) node.start();
@@ -412,6 +421,7 @@ test("what one node accepted moves to another, which has no chain yet", async (c
   await author.stop();
   const [alice, bob] = net.users;
   const transfers = [0, 1, 2].map((nonce) => net.transfer(alice, bob, nonce));
+  await addFalseKeeper(net, old);
   for (const transfer of transfers) await old.call("author_submitExtrinsic", transfer);
   const file = join(old.folder, "accepted.txt");
   const move = (node: TestNode, verb: string) => node.command("accepted", verb, "--file", file);

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { fromHex } from "../src/codec/scale.js";
 import { dialler } from "./stranger.js";
 import { Testnet, until } from "./testnet.js";
 
@@ -63,6 +64,18 @@ for (const file of ["journal", "journal.copy"]) {
     assert.equal(await Promise.race([answer, stalls()]), undefined);
   });
 }
+
+test("so does Kept", async (context) => {
+  const { net, node, stick, stalls } = await start(context);
+  const { peer, all, hears } = await dialler(net.genesis)(node);
+  const [alice, bob] = net.users;
+  stick("accepted/journal");
+  peer.send({ type: "keep", transactions: [fromHex(net.transfer(alice, bob, 0))] });
+  await stalls();
+  assert.deepEqual(all("kept"), []);
+  stick("");
+  await hears("kept");
+});
 
 test("the entry of each folder that holds such data is synced", async (context) => {
   const { node } = await start(context);

@@ -3,11 +3,11 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { connect } from "node:tls";
-import type { Header } from "../src/codec/block.js";
+import type { Hash, Header } from "../src/codec/block.js";
 import { EMPTY } from "../src/codec/scale.js";
 import { peerMessage } from "../src/codec/votes.js";
 import { ValidatorSet } from "../src/consensus/set.js";
-import type { KeyPair } from "../src/crypto.js";
+import { hashOf, type KeyPair } from "../src/crypto.js";
 import { parseAddress } from "../src/network/addresses.js";
 import { identityOf, newIdentityKey } from "../src/network/identity.js";
 import { EVERYONE } from "../src/network/members.js";
@@ -23,7 +23,15 @@ export function dialler(genesis: Header, member?: KeyPair) {
     const socket = connect({ ...options, ...parseAddress(target.address)! });
     await once(socket, "secureConnect");
     const heard: Message[] = [];
-    const peer = new Peer(socket, "", target.address, (_, message) => heard.push(message));
+    let confirms = (_: Hash) => false;
+    const peer: Peer = new Peer(socket, "", target.address, (_, message) => {
+      heard.push(message);
+      const hashes =
+        message.type === "keep" ? message.transactions.map(hashOf).filter(confirms) : [];
+      if (hashes.length > 0) peer.send({ type: "kept", hashes });
+    });
+    /** It keeps none of them, so the node's own disk has the only copy. */
+    const confirmsCopies = (which: typeof confirms = () => true) => void (confirms = which);
     const greeting = { version: 1, genesisHash: genesis.hash, client: EMPTY, address: EMPTY };
     const signature = member?.sign(peerMessage(genesis.hash, identity.key));
     const proofs = signature ? [{ key: member!.key, signature }] : [];
@@ -57,7 +65,7 @@ export function dialler(genesis: Header, member?: KeyPair) {
       await until("it is kept or closed", () => all("wants").length > 0 || peer.closedBy);
       return all("wants").length > 0;
     }
-    return { peer, socket, heard, status, all, hears, isRead, isKept };
+    return { peer, socket, heard, status, all, hears, isRead, isKept, confirmsCopies };
   };
 }
 

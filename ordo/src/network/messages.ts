@@ -141,13 +141,16 @@ const FIELDS = {
   wants: struct({ entries: bool, offers: bool, leastPriority: option(Priority), members: Members }),
   wantVotes: struct({ setId: SetId, round: Round, kind: Kind, members: Members }),
   wantEntries: struct({ block: Hash }),
+  keep: struct({ transactions: vec(Transaction, MAX_TRANSACTIONS) }),
+  kept: struct({ hashes: vec(Hash, MAX_TRANSACTIONS) }),
 };
 
 export type MessageType = keyof typeof FIELDS;
 export type Message<T extends MessageType = MessageType> = Tagged<typeof FIELDS, T>;
 
 const TYPES = Object.keys(FIELDS) as MessageType[];
-const LANE_1_TAGS = new Set([5, 6, 7, 9, 11, 13, 15, 17, 19]);
+const ANSWER_TAGS = new Set([11, 13, 15, 17, 19]);
+const LANE_1_TAGS = new Set([5, 6, 7, 9, ...ANSWER_TAGS, 25, 26]);
 
 /** Nothing for Announce, which may go in either. */
 export function laneOf(tag: number): number | undefined {
@@ -167,8 +170,7 @@ export const Message: Codec<Message> = {
 
 /** The id of an answer that is still encoded. Nothing for any other message. */
 export function answerId(bytes: Buffer): number | undefined {
-  const isAnswer = laneOf(bytes[0]) === 1 && bytes[0] >= TYPES.indexOf("blocks");
-  return isAnswer && bytes.length >= 5 ? bytes.readUInt32LE(1) : undefined;
+  return ANSWER_TAGS.has(bytes[0]) && bytes.length >= 5 ? bytes.readUInt32LE(1) : undefined;
 }
 
 /** No answer takes long, however many small items it has. */

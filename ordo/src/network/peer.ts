@@ -84,6 +84,8 @@ export class Peer extends Link {
   justifications: Justification[] = [];
   /** Its requests that are not yet answered. */
   unanswered = 0;
+  /** Of the transactions that it has asked this node to keep, and that wait their turn (N15). */
+  keepingBytes = 0;
   /** This node has no room for it, and serves it only until it closes (N5). */
   isTurnedAway = false;
   /** It has sent Wants, which a node with no room never does. */
@@ -146,7 +148,7 @@ export class Peer extends Link {
     return this.justifications.reduce((sum, { precommits, ancestry }) => {
       const headerBytes = byteLength(ancestry.map(({ bytes }) => bytes));
       return sum + ITEM_BYTES * (precommits.length + ancestry.length) + 4 * headerBytes;
-    }, super.heldBytes);
+    }, super.heldBytes + this.keepingBytes);
   }
 
   /** How many more requests it may be sent. */

@@ -159,7 +159,7 @@ export class TransactionGossip {
   }
 }
 
-function* batches(transactions: Transaction[]): Generator<Transaction[]> {
+export function* batches(transactions: Transaction[]): Generator<Transaction[]> {
   while (transactions.length > 0) {
     let bytes = 0;
     const end = transactions.findIndex(({ length }) => (bytes += length) > MAX_BATCH_BYTES);

@@ -23,6 +23,7 @@ import { Consensus } from "../consensus/consensus.js";
 import { isValidJustification } from "../consensus/justification.js";
 import { fire, type Effect } from "../consensus/rules.js";
 import { TreeBlock, type BlockTree } from "../consensus/tree.js";
+import type { Seeking } from "../network/seeking.js";
 import type { Pairing } from "../pairing/pairing.js";
 import { Accepted } from "../pool/accepted.js";
 import { Imported } from "../pool/imported.js";
@@ -75,8 +76,9 @@ export class Node extends EventEmitter<Events> {
   divergence?: Divergence;
   /** Set if a signer holds the keys. */
   pairing?: Pairing;
-  /** The network keeps this. */
+  /** The network sets these two. */
   peers: { readonly size: number } = new Set();
+  seeking!: Seeking;
 
   /** What listeners were last told. */
   readonly told: { head: Header; finalized: Header; voting: number; alarm: boolean };

@@ -23,6 +23,7 @@ const LIFETIME_BLOCKS = 8192;
 const MAX_REPLACED = 64;
 
 const TOO_FAST: Refusal = { why: "full", reason: "this address sends too fast" };
+const NO_PEER: Refusal = { why: "full", reason: "this node has no peer that could keep a copy" };
 const NO_ROOM: Refusal = {
   why: "full",
   reason: "this address has too many transactions that are not final",
@@ -95,8 +96,11 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     }
   }
 
-  /** The caller answers its client only once `saved` has settled. */
-  accept(transaction: Transaction, origin: string): Refusal | undefined {
+  /**
+   * The caller answers only once `saved` has settled. If no peer could keep a copy, it takes nothing
+   * that could not be finalized anyway (R5.3).
+   */
+  accept(transaction: Transaction, origin: string, isAlone = false): Refusal | undefined {
     const { pool } = this.node;
     const hash = hashOf(transaction);
     const earlier = this.byHash.get(hash);
@@ -111,6 +115,7 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     const room = this.rooms.find(transaction, origin, depth, hasRival);
     if (room === undefined) return NO_ROOM;
     const wasKnown = !!(block ?? pool.entry(hash));
+    if (isAlone && !wasKnown) return NO_PEER;
     const refusal = wasKnown ? undefined : this.submit(transaction, hash, validation);
     if (refusal) return refusal;
 
@@ -138,6 +143,16 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
 
   saved(): Promise<void> {
     return this.disk.flush();
+  }
+
+  lacksCopy(hash: Hash): boolean {
+    const kept = this.byHash.get(hash);
+    return !!kept && !kept.hasCopy;
+  }
+
+  noteCopy(hash: Hash): void {
+    const kept = this.byHash.get(hash);
+    if (kept) kept.hasCopy = true;
   }
 
   /** R2: what a new watch of an accepted transaction is told. */

@@ -40,6 +40,8 @@ export interface Kept {
   readonly replaced: Hash[];
   /** This node first had it from that address, which gains credit if it is finalized (R5.1). */
   readonly earnsCredit?: boolean;
+  /** A vetted peer has said, since this process began, that it keeps it too (R5.3). */
+  hasCopy?: boolean;
   /** The block of the head's chain that holds it, if that is known. */
   block?: Hash;
   /** A lower nonce of its sender was missing when it was last looked at. */

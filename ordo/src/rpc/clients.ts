@@ -29,7 +29,8 @@ export type Work<T> = Generator<number, T>;
 
 interface Job {
   bytes: number;
-  work: Work<void>;
+  /** If it gives a promise, its bytes are held until that settles. */
+  work: Work<void | Promise<void>>;
 }
 
 export class Client {
@@ -37,7 +38,7 @@ export class Client {
   readonly intake: Intake;
   /** Shared by the clients of one origin. */
   turns = new FairQueue();
-  /** Of its jobs, and its answers that wait for the disk. */
+  /** Of its jobs, and of answers and notices that wait (R5). */
   keptBytes = 0;
   /** Of HTTP answers that wait behind an unread one, where the socket cannot count them. */
   queuedBytes = 0;
@@ -48,8 +49,6 @@ export class Client {
   /** In how many pieces the rest has come. */
   private pieces = 0;
   private current?: Job;
-  /** Settles when all that waits for the disk has been sent. */
-  private held?: Promise<void>;
   /** These go first, so that none tells of an earlier state than an answer has. */
   private readonly notifications = new Set<Job>();
   private readonly requests = new Set<Job>();
@@ -68,27 +67,6 @@ export class Client {
     this.clients.spend(PIECE_BYTES);
   }
 
-  holdUntil(saved: Promise<void>): void {
-    this.wait(Promise.all([this.held, saved]));
-  }
-
-  /** Sends now, or in its order once the hold has ended. */
-  deliver({ length }: string, send: () => void): void {
-    if (!this.held) return send();
-    this.keptBytes += length;
-    const sent = this.held.then(() => {
-      this.keptBytes -= length;
-      send();
-    });
-    this.wait(sent);
-  }
-
-  private wait(promise: Promise<unknown>): void {
-    const held = (this.held = promise.then(() => {
-      if (this.held === held) this.held = undefined;
-    }));
-  }
-
   noteReading(): void {
     this.readByMillis = undefined;
     this.clients.schedule(this);
@@ -104,7 +82,7 @@ export class Client {
     return this.intake.writableLength + this.queuedBytes;
   }
 
-  takeRequest(bytes: number, work: Work<void>): void {
+  takeRequest(bytes: number, work: Job["work"]): void {
     this.wholeBytes = this.intake.givenBytes;
     this.pieces = 0;
     this.enqueue(this.requests, bytes, work);
@@ -114,7 +92,7 @@ export class Client {
     this.enqueue(this.notifications, 0, work);
   }
 
-  private enqueue(queue: Set<Job>, bytes: number, work: Work<void>): void {
+  private enqueue(queue: Set<Job>, bytes: number, work: Job["work"]): void {
     if (this.socket.destroyed) return;
     const job = { bytes: 0, work };
     queue.add(job);
@@ -142,7 +120,7 @@ export class Client {
     const job = (this.current ??= shift(this.notifications) ?? shift(this.requests));
     if (!job) return false;
     const { done, value } = job.work.next();
-    if (done) this.finish(job);
+    if (done) this.finish(job, value);
     else this.charge(job, value);
     if (this.unreadBytes >= MAX_UNREAD_BYTES) {
       this.readByMillis = performance.now() + READ_MILLIS + this.unreadBytes / 500;
@@ -150,9 +128,11 @@ export class Client {
     return true;
   }
 
-  private finish(job: Job): void {
+  private finish(job: Job, sent: void | Promise<void>): void {
     this.current = undefined;
-    this.keptBytes -= job.bytes;
+    const release = () => (this.keptBytes -= job.bytes);
+    if (sent) void sent.then(release);
+    else release();
   }
 
   private charge(job: Job, bytes: number): void {

@@ -20,6 +20,10 @@ const BEHIND_SLOTS = 8;
 /** Only an upgrade or a rival could change these. */
 const LASTING_REASONS = ["malformed", "fuel", "stale"];
 
+const UNCONFIRMED =
+  "no peer has confirmed a copy, but it may still be finalized. Send the same bytes again, " +
+  "and do not sign the payment anew";
+
 /** P12 */
 const RuntimeVersion = struct({
   specName: text,
@@ -83,17 +87,23 @@ function requireCaughtUp({ consensus }: Node): void {
   if (!consensus.answersClients) throw new RpcError("catchingUp");
 }
 
-/** R5: the client is sent nothing more until the transaction is on disk. */
-export function submit(node: Node, client: Client, param: unknown): Hash {
+/** R5.3: the client is answered once `confirmed` settles, which may be with an error. */
+export function submit(node: Node, client: Client, param: unknown) {
   if (node.divergence) throw new RpcError("diverged");
   requireCaughtUp(node);
   const transaction = tryDecode(Transaction, asBytes(param));
   if (!transaction) throw invalid(node, "malformed");
-  const refusal = node.accepted.accept(transaction, client.origin);
+  const { accepted, seeking } = node;
+  const isAlone = !seeking.isSufficient && seeking.vetted.length === 0;
+  const refusal = accepted.accept(transaction, client.origin, isAlone);
   if (refusal?.why === "invalid") throw invalid(node, refusal.reason);
   if (refusal) throw new RpcError(refusal.why, refusal.reason);
-  client.holdUntil(node.accepted.saved());
-  return hashOf(transaction);
+  const hash = hashOf(transaction);
+  const confirmed = seeking.confirm(hash, transaction).then((isSafe) => {
+    if (!isSafe) throw new RpcError("unconfirmed", UNCONFIRMED);
+    return hash;
+  });
+  return { hash, confirmed };
 }
 
 /** R3.1: wallets take 1010 as final, so it is not given if a block that the node lacks could matter. */

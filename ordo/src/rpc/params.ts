@@ -18,6 +18,7 @@ const ERRORS = {
   unknownBlock: [4003, "Unknown block"],
   diverged: [4004, "Diverged"],
   behind: [4005, "Behind"],
+  unconfirmed: [4006, "Not confirmed"],
 } as const;
 
 export class RpcError extends Error {

@@ -13,6 +13,7 @@ import { report } from "../report.js";
 import { Clients, type Client, type Work } from "./clients.js";
 import { MAX_ANSWER_BYTES, methods, submit, type Methods } from "./methods.js";
 import { RpcError } from "./params.js";
+import { Reply } from "./reply.js";
 import { resultOf, Session } from "./session.js";
 import { topics } from "./subscriptions.js";
 
@@ -32,7 +33,11 @@ interface Caller {
   session?: Session;
 }
 
-type Handler = (params: unknown[], caller: Caller) => unknown;
+/** A promise holds up this request's answer, and no other. */
+type Handler = (params: unknown[], caller: Caller, reply: Reply) => unknown;
+/** Nothing for a notification. */
+type Text = string | undefined;
+type Answer = Text | Promise<Text>;
 
 function hostIn(url: string): string {
   return URL.canParse(url) ? new URL(url).hostname.replace(/^\[|\]$/g, "") : "";
@@ -77,10 +82,15 @@ export class RpcServer {
     for (const [name, method] of Object.entries(table)) {
       this.handlers.set(name, (params) => method(...params));
     }
-    this.handlers.set("author_submitExtrinsic", ([it], { client }) => submit(node, client, it));
+    this.handlers.set(
+      "author_submitExtrinsic",
+      ([it], { client }) => submit(node, client, it).confirmed,
+    );
     for (const [name, topic] of Object.entries(topics(node))) {
       const unsubscribe = topic.unsubscribe ?? name.replace("subscribe", "unsubscribe");
-      this.handlers.set(name, (params, { session }) => needs(session).subscribe(topic, params));
+      this.handlers.set(name, (params, { session }, reply) =>
+        needs(session).subscribe(topic, params, reply),
+      );
       this.handlers.set(unsubscribe, ([id], { session }) =>
         needs(session).unsubscribe(isId(id) ? String(id) : ""),
       );
@@ -143,11 +153,16 @@ export class RpcServer {
   }
 
   private *answering(chunks: Buffer[], send: (answer?: string) => void, caller: Caller) {
-    const answer = yield* this.handling(Buffer.concat(chunks.splice(0)).toString(), caller);
-    caller.client.deliver(answer ?? "", () => send(answer));
+    const reply = new Reply(caller.client);
+    const answer = yield* this.handling(Buffer.concat(chunks.splice(0)).toString(), caller, reply);
+    const deliver = (text: Text) => {
+      send(text);
+      reply.noteSent();
+    };
+    return answer instanceof Promise ? answer.then(deliver) : deliver(answer);
   }
 
-  private *handling(text: string, caller: Caller): Work<string | undefined> {
+  private *handling(text: string, caller: Caller, reply: Reply): Work<Answer> {
     const items = countItems(text);
     if (items > MAX_ITEMS) return failure(null, new RpcError("request", "it has too many items"));
     // The budget must cover what the text becomes, before it does.
@@ -158,31 +173,39 @@ export class RpcServer {
     } catch {
       return failure(null, new RpcError("parse"));
     }
-    if (!Array.isArray(request)) return yield* this.calling(request, caller);
+    if (!Array.isArray(request)) return yield* this.calling(request, caller, reply);
     if (request.length === 0 || request.length > MAX_BATCH) {
       return failure(null, new RpcError("request", `a batch has 1 to ${MAX_BATCH} calls`));
     }
     let bytes = 0;
-    const answers = [];
+    const answers: Answer[] = [];
     for (const one of request) {
-      const answer: string | undefined =
+      const answer: Answer =
         bytes > MAX_ANSWER_BYTES
           ? failure(one?.id, new RpcError("internal", "the batch is too large"))
-          : yield* this.calling(one, caller);
-      if (answer) answers.push(answer);
-      bytes += answer?.length ?? 0;
-      yield answer?.length ?? 0;
+          : yield* this.calling(one, caller, reply);
+      answers.push(answer);
+      const length = typeof answer === "string" ? answer.length : 0;
+      bytes += length;
+      yield length;
     }
-    return answers.length > 0 ? `[${answers.join(",")}]` : undefined;
+    const waits = answers.some((answer) => answer instanceof Promise);
+    return waits ? Promise.all(answers).then(asBatch) : asBatch(answers as Text[]);
   }
 
   /** A call with no id is a notification, which gets no answer. */
-  private *calling(request: unknown, caller: Caller): Work<string | undefined> {
+  private *calling(request: unknown, caller: Caller, reply: Reply): Work<Answer> {
     const { jsonrpc, id, method, params } = (request ?? {}) as Record<string, unknown>;
     if (jsonrpc !== "2.0" || typeof method !== "string" || (id != null && !isId(id))) {
       return failure(id, new RpcError("request"));
     }
-    let answer;
+    const succeed = (result: unknown) =>
+      id === undefined ? undefined : JSON.stringify({ jsonrpc: "2.0", id, result: result ?? null });
+    const fail = (error: unknown) => {
+      if (error instanceof DiskFault) throw error;
+      const known = error instanceof RpcError ? error : new RpcError("internal", `${error}`);
+      return id === undefined ? undefined : failure(id, known);
+    };
     try {
       const handler = this.handlers.get(method);
       if (!handler) throw new RpcError("method");
@@ -192,15 +215,17 @@ export class RpcServer {
       const list = params ?? [];
       if (!Array.isArray(list)) throw new RpcError("params", "expected a list");
       const given = list.map((param) => param ?? undefined);
-      const result = (yield* resultOf(handler(given, caller))) ?? null;
-      answer = JSON.stringify({ jsonrpc: "2.0", id, result });
+      const result = yield* resultOf(handler(given, caller, reply));
+      return result instanceof Promise ? result.then(succeed, fail) : succeed(result);
     } catch (error) {
-      if (error instanceof DiskFault) throw error;
-      const known = error instanceof RpcError ? error : new RpcError("internal", `${error}`);
-      answer = failure(id, known);
+      return fail(error);
     }
-    return id === undefined ? undefined : answer;
   }
+}
+
+function asBatch(answers: Text[]): Text {
+  const given = answers.filter(Boolean);
+  return given.length > 0 ? `[${given.join(",")}]` : undefined;
 }
 
 /** At least as many as the keys and values in this JSON. It stops once there are too many. */

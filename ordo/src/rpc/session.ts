@@ -5,6 +5,7 @@ import type { WebSocket } from "ws";
 import { byteLength } from "../codec/scale.js";
 import type { Client, Work } from "./clients.js";
 import { RpcError } from "./params.js";
+import type { Reply } from "./reply.js";
 
 /** Roughly what it takes to hold a subscription, and each key that it lists. */
 const SUBSCRIPTION_BYTES = 1024;
@@ -16,6 +17,8 @@ export interface Subscriber {
   notifying(result: () => unknown): Work<void>;
   /** Queues that work. The last notification ends the subscription. */
   notify(result: () => unknown, isLast?: boolean): void;
+  /** The request's answer waits for this. If it fails, that is the answer, and no notice is sent. */
+  opensAfter(condition: Promise<unknown>): void;
 }
 
 export interface Topic {
@@ -42,7 +45,7 @@ export class Session {
     socket.on("close", () => this.subscriptions.forEach((_, id) => this.unsubscribe(id)));
   }
 
-  subscribe({ notification, start }: Topic, params: unknown[]): string {
+  subscribe({ notification, start }: Topic, params: unknown[], reply: Reply) {
     // Nobody would stop a subscription that began after the close.
     if (this.socket.readyState !== this.socket.OPEN) throw new RpcError("internal", "closed");
     const { client } = this;
@@ -55,15 +58,25 @@ export class Session {
       throw new RpcError("full", "this address has too many subscriptions");
     }
     const id = String(this.nextId++);
+    let answer: string | Promise<string> = id;
+    let isRefused = false;
+    const send = (text: string) => reply.follow(text, () => isRefused || this.socket.send(text));
+    const notifying = (result: () => unknown, isLast = false) =>
+      this.notifying(notification, id, send, result, isLast);
+    const refuse = (error: unknown) => {
+      isRefused = true;
+      this.unsubscribe(id);
+      throw error;
+    };
     const subscriber: Subscriber = {
       client,
-      notifying: (result) => this.notifying(notification, id, result),
-      notify: (result, isLast) =>
-        client.takeNotification(this.notifying(notification, id, result, isLast)),
+      notifying,
+      notify: (result, isLast) => client.takeNotification(notifying(result, isLast)),
+      opensAfter: (condition) => void (answer = condition.then(() => id, refuse)),
     };
     this.subscriptions.set(id, { bytes, stop: start(subscriber, ...params) });
     client.clients.subscriptions.take(client.origin, bytes);
-    return id;
+    return answer;
   }
 
   unsubscribe(id: string): boolean {
@@ -74,14 +87,19 @@ export class Session {
     return this.subscriptions.delete(id);
   }
 
-  private *notifying(method: string, subscription: string, give: () => unknown, isLast = false) {
+  private *notifying(
+    method: string,
+    subscription: string,
+    send: (text: string) => void,
+    give: () => unknown,
+    isLast: boolean,
+  ) {
     if (!this.subscriptions.has(subscription)) return;
     try {
       const result = yield* resultOf(give());
       if (result === undefined) return;
       const params = { subscription, result };
-      const text = JSON.stringify({ jsonrpc: "2.0", method, params });
-      this.client.deliver(text, () => this.socket.send(text));
+      send(JSON.stringify({ jsonrpc: "2.0", method, params }));
       if (isLast) this.unsubscribe(subscription);
     } catch (error) {
       if (!(error instanceof RpcError)) throw error;

@@ -59,7 +59,11 @@ export function topics(node: Node): Record<string, Topic> {
     author_submitAndWatchExtrinsic: {
       notification: "author_extrinsicUpdate",
       unsubscribe: "author_unwatchExtrinsic",
-      start: (subscriber, param) => watch(subscriber, submit(node, subscriber.client, param)),
+      start(subscriber, param) {
+        const { hash, confirmed } = submit(node, subscriber.client, param);
+        subscriber.opensAfter(confirmed);
+        return watch(subscriber, hash);
+      },
     },
   };
 }

@@ -7,9 +7,11 @@ import { Consensus } from "../../src/consensus/consensus.js";
 import { Rounds } from "../../src/consensus/rounds.js";
 import { ValidatorSet } from "../../src/consensus/set.js";
 import { BlockTree } from "../../src/consensus/tree.js";
+import { hashOf } from "../../src/crypto.js";
 import { Announces } from "../../src/network/announces.js";
 import { Answerer } from "../../src/network/answers.js";
 import { Folding } from "../../src/network/folding.js";
+import { Keeping } from "../../src/network/keeping.js";
 import { frame } from "../../src/network/link.js";
 import type { Message } from "../../src/network/messages.js";
 import { Network } from "../../src/network/network.js";
@@ -84,10 +86,14 @@ export const MISBEHAVIOURS: Record<string, Plant> = {
     },
   },
   "pass-nothing-on": {
-    about: "serves the chain, but takes no peer's transactions or challenge",
+    about:
+      "serves the chain, but takes no peer's transactions or challenge, and only says that it keeps copies",
     apply() {
       patch(TransactionGossip.prototype, "takeTransactions", () => {});
       patch(Folding.prototype, "takeChallenge", () => {});
+      patch(Keeping.prototype, "keeping", function* (_honest, _keeping, _peer, transactions) {
+        return transactions.map(hashOf);
+      });
     },
   },
   "prune-early": {

@@ -104,6 +104,8 @@ const TYPICAL: Record<string, Buffer> = {
   Wants: join(22, 1, 1, 1, filled(8, 255), bytes(255)),
   WantVotes: wantVotes(1, 0),
   WantEntries: join(24, hash),
+  Keep: join(25, vec([transaction, bytes()])),
+  Kept: join(26, vec([hash])),
 };
 
 /** The last that decodes, and the first that does not. */
@@ -151,7 +153,9 @@ const LIMITS: Record<string, [Buffer, Buffer]> = {
   "WantVotes' round": [wantVotes(1, 0, 0), wantVotes(0, 0, 0)],
   "WantVotes' kind": [wantVotes(1, 4), wantVotes(1, 5)],
   "WantVotes' members": [wantVotes(1, 0, 125), wantVotes(1, 0, 126)],
-  "the tag": [join(24, hash), join(25, hash)],
+  "Keep's count": [join(25, many(4096, 0)), join(25, many(4097, 0))],
+  "Kept's count": [join(26, many(4096, hash)), join(26, many(4097, hash))],
+  "the tag": [join(26, 0), join(27, 0)],
 };
 
 function vector(name: string, bytes: Buffer, valid: boolean): Vector {

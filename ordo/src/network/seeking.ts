@@ -1,0 +1,133 @@
+/** Having a vetted peer keep a client's transaction too, before the client is answered (R5.3, N15). */
+
+import type { Hash, Transaction } from "../codec/block.js";
+import type { Node } from "../node/node.js";
+import { sample } from "./addresses.js";
+import type { Message } from "./messages.js";
+import type { Peer } from "./peer.js";
+import type { Peers } from "./peers.js";
+import { batches } from "./transactions.js";
+
+const WAIT_SLOTS = 3;
+const WAIT_MILLIS = 5000;
+/** Sending one transaction again costs a client nothing, so any more are told at once to retry. */
+const MAX_CLIENTS = 16;
+
+interface Search {
+  readonly transaction: Transaction;
+  /** Each ends one client's wait. */
+  readonly clients: Set<(isSafe: boolean) => void>;
+  /** Those that have had their turn, in order. */
+  asked: Peer[];
+  askedMillis: number;
+}
+
+export class Seeking {
+  /** Oldest first. */
+  private readonly searches = new Map<Hash, Search>();
+  /** Those for which nobody has been asked yet. */
+  private readonly fresh: Hash[] = [];
+  private lastKeeper?: Peer;
+
+  constructor(
+    private readonly node: Pick<Node, "accepted" | "consensus">,
+    private readonly peers: Pick<Peers, "on" | "connected">,
+  ) {
+    peers.on("kept", this.takeKept.bind(this));
+    node.accepted.on("progress", (hash, progress, isLast) => {
+      if (isLast) this.end(hash, progress !== "dropped");
+    });
+  }
+
+  /** The network does not outlive such a node's disk in any case. */
+  get isSufficient(): boolean {
+    const { set, signers } = this.node.consensus;
+    return signers.filter(({ key }) => set.has(key)).length >= set.t;
+  }
+
+  get vetted(): Peer[] {
+    return [...this.peers.connected].filter(({ isVetted, closedBy }) => isVetted && !closedBy);
+  }
+
+  /** For one that has just been taken. Gives false if it is not in two places in time. */
+  confirm(hash: Hash, transaction: Transaction): Promise<boolean> {
+    const { accepted, consensus } = this.node;
+    const saved = accepted.saved().then(() => true);
+    if (this.isSufficient || !accepted.lacksCopy(hash)) return saved;
+    const { clients } = this.searches.get(hash) ?? this.begin(hash, transaction);
+    return new Promise((resolve) => {
+      if (clients.size >= MAX_CLIENTS) return resolve(false);
+      const settle = (isSafe: boolean) => {
+        clearTimeout(timer);
+        resolve(isSafe);
+      };
+      const client = (isSafe: boolean) => (isSafe ? void saved.then(settle) : settle(false));
+      clients.add(client);
+      const waitMillis = WAIT_SLOTS * consensus.slots.millis + WAIT_MILLIS;
+      const timer = setTimeout(() => {
+        if (clients.delete(client) && clients.size === 0) this.searches.delete(hash);
+        resolve(false);
+      }, waitMillis);
+    });
+  }
+
+  /** Those of one turn of the event loop share a message. */
+  private begin(hash: Hash, transaction: Transaction): Search {
+    const search: Search = { transaction, clients: new Set(), asked: [], askedMillis: -Infinity };
+    this.searches.set(hash, search);
+    if (this.fresh.push(hash) === 1) setImmediate(() => this.ask(this.fresh.splice(0)));
+    return search;
+  }
+
+  private end(hash: Hash, isSafe: boolean): void {
+    const clients = this.searches.get(hash)?.clients;
+    this.searches.delete(hash);
+    for (const client of clients ?? []) client(isSafe);
+    clients?.clear();
+  }
+
+  private takeKept(peer: Peer, { hashes }: Message<"kept">): void {
+    for (const hash of peer.isVetted ? hashes : []) {
+      if (!this.searches.has(hash)) continue;
+      this.lastKeeper = peer;
+      this.node.accepted.noteCopy(hash);
+      this.end(hash, true);
+    }
+  }
+
+  /** At each tick. */
+  askOthers(): void {
+    if (this.searches.size > 0) this.ask(this.searches.keys());
+  }
+
+  private ask(hashes: Iterable<Hash>): void {
+    const now = performance.now();
+    const keepers = this.keepers();
+    const asking = new Map<Peer, Transaction[]>(keepers.map((peer) => [peer, []]));
+    for (const hash of keepers.length > 0 ? hashes : []) {
+      const search = this.searches.get(hash);
+      if (!search || !this.isDue(search, now)) continue;
+      const unasked = keepers.find((peer) => !search.asked.includes(peer));
+      if (!unasked) search.asked = [];
+      const peer = unasked ?? keepers[0];
+      search.asked.push(peer);
+      search.askedMillis = now;
+      asking.get(peer)!.push(search.transaction);
+    }
+    for (const [peer, all] of asking) {
+      for (const transactions of batches(all)) {
+        if (!peer.isClogged) peer.send({ type: "keep", transactions });
+      }
+    }
+  }
+
+  private isDue({ asked, askedMillis }: Search, now: number): boolean {
+    return now - askedMillis >= this.node.consensus.slots.T / 2 || !!asked.at(-1)?.closedBy;
+  }
+
+  /** Anyone can have itself dialled, so members come before the rest. Chance spreads the load. */
+  private keepers(): Peer[] {
+    const rank = (peer: Peer) => (peer === this.lastKeeper ? 2 : Number(peer.isMember));
+    return sample(this.vetted, Infinity).sort((a, b) => rank(b) - rank(a));
+  }
+}

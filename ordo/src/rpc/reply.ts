@@ -1,0 +1,25 @@
+/** An answer may wait for the disk and a peer (R5). Only its own subscriptions' notices wait with it. */
+
+import type { Client } from "./clients.js";
+
+export class Reply {
+  /** Until the answer has been sent. */
+  private backlog?: (() => void)[] = [];
+
+  constructor(private readonly client: Client) {}
+
+  /** Sends a notice now, or in its order once the answer has gone. */
+  follow({ length }: string, send: () => void): void {
+    if (!this.backlog) return send();
+    this.client.keptBytes += length;
+    this.backlog.push(() => {
+      this.client.keptBytes -= length;
+      send();
+    });
+  }
+
+  noteSent(): void {
+    for (const send of this.backlog ?? []) send();
+    this.backlog = undefined;
+  }
+}

@@ -1,0 +1,202 @@
+/** A transaction is accepted only once a vetted peer keeps it too (R5.3, N15). */
+
+import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
+import { test, type TestContext } from "node:test";
+import { setImmediate as breathe } from "node:timers/promises";
+import WebSocket from "ws";
+import { fromHex } from "../src/codec/scale.js";
+import { hashOf } from "../src/crypto.js";
+import { Keeping } from "../src/network/keeping.js";
+import type { Message } from "../src/network/messages.js";
+import type { Peer } from "../src/network/peer.js";
+import type { Peers } from "../src/network/peers.js";
+import { Seeking } from "../src/network/seeking.js";
+import type { Node } from "../src/node/node.js";
+import type { Json } from "./process.js";
+import { dialler } from "./stranger.js";
+import { member, Testnet, until } from "./testnet.js";
+import { newPool, transaction } from "./toy-pool.js";
+
+const HALF_T = 500;
+const DEADLINE_MILLIS = 3 * 6000 + 5000;
+const hashesOf = (...texts: string[]) => texts.map((text) => hashOf(transaction(text)));
+
+/** Over the toy pool, with peers that only listen. The set has the keys a to d. */
+function newNode(ownKeys = "") {
+  const toy = newPool();
+  const consensus = Object.assign(toy.consensus, {
+    slots: { millis: 6000, T: 2 * HALF_T },
+    set: { t: 3, has: (key: string) => key <= "d" },
+    signers: [...ownKeys].map((key) => ({ key })),
+  });
+  const node = { accepted: toy.accepted, consensus } as unknown as Node;
+  const peers = Object.assign(new EventEmitter(), { connected: new Set<Peer>() });
+  const seeking = new Seeking(node, peers as unknown as Peers);
+  new Keeping(node, peers as unknown as Peers);
+  return {
+    ...toy,
+    seeking,
+    join(kind: "member" | "dialled" | "stranger") {
+      const heard: Message[] = [];
+      const peer = {
+        ...{ isMember: kind === "member", isVetted: kind !== "stranger", keepingBytes: 0 },
+        ...{ remote: { host: "127.0.0.1" }, send: (message: Message) => heard.push(message) },
+      } as unknown as Peer;
+      peers.connected.add(peer);
+      return {
+        peer,
+        heard,
+        says: (...texts: string[]) => peers.emit("kept", peer, { hashes: hashesOf(...texts) }),
+        asks: (...texts: string[]) =>
+          peers.emit("keep", peer, { transactions: texts.map(transaction) }),
+      };
+    },
+    /** What its client has been told so far. */
+    send(text: string): { isSafe?: boolean } {
+      assert.equal(toy.accept(text), undefined);
+      const answer = {};
+      const confirmed = seeking.confirm(hashesOf(text)[0], transaction(text));
+      void confirmed.then((isSafe) => Object.assign(answer, { isSafe }));
+      return answer;
+    },
+  };
+}
+
+/** Gives a way to let time pass. */
+function holdTime(context: TestContext, seeking: Seeking) {
+  let now = 0;
+  context.mock.method(performance, "now", () => now);
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  return async (millis: number) => {
+    now += millis;
+    context.mock.timers.tick(millis);
+    seeking.askOthers();
+    await breathe();
+  };
+}
+
+test("vetted peers are asked in turns, and first the one that last kept a copy", async (context) => {
+  const { seeking, join, send } = newNode();
+  const pass = holdTime(context, seeking);
+  const all = [join("stranger"), join("dialled"), join("member")];
+  const [stranger, dialled] = all;
+  const asked = () => all.map(({ heard }) => heard.splice(0).length).join("");
+  const answers = [send("a 0"), send("a 1")];
+  await breathe();
+  const turns = [asked()];
+  for (const millis of [HALF_T - 1, 1, HALF_T]) turns.push(await pass(millis).then(asked));
+  assert.deepEqual(turns, ["001", "000", "010", "001"]);
+
+  stranger.says("a 0", "a 1");
+  dialled.says("a 1");
+  await breathe();
+  assert.deepEqual(answers, [{}, { isSafe: true }]);
+  dialled.says("a 0");
+  send("a 2");
+  await breathe();
+  assert.equal(asked(), "010");
+  dialled.peer.closedBy = "closed by the peer";
+  assert.equal(await pass(0).then(asked), "001");
+});
+
+test("with no copy a client is told in time, and the transaction stays", async (context) => {
+  const { seeking, join, send, ready } = newNode();
+  const pass = holdTime(context, seeking);
+  const { heard, says } = join("member");
+  const first = send("a 0");
+  await pass(DEADLINE_MILLIS - 1);
+  const second = send("a 0");
+  assert.deepEqual(first, {});
+  await pass(1);
+  assert.deepEqual([first, second, ready()], [{ isSafe: false }, {}, ["a 0"]]);
+  says("a 0");
+  heard.length = 0;
+  const third = send("a 0");
+  await pass(HALF_T);
+  assert.deepEqual([second, third, heard], [{ isSafe: true }, { isSafe: true }, []]);
+});
+
+test("finality or a replacement ends the wait well, and a divergence does not", async () => {
+  const { send, accept, move, finalize, diverge } = newNode();
+  const answers = ["a 0", "b 0", "c 0"].map(send);
+  accept("b 0 9");
+  await move({ number: 1, a: 1 }, [], ["a 0"]);
+  await finalize({ number: 1, a: 1 }, ["a 0"]);
+  answers.push(send("a 0"));
+  diverge();
+  await breathe();
+  assert.deepEqual(
+    answers.map(({ isSafe }) => isSafe),
+    [true, true, false, true],
+  );
+});
+
+test("only a node that signs for a quorum of the set needs no copy", () => {
+  const isSufficient = (keys: string) => newNode(keys).seeking.isSufficient;
+  assert.deepEqual(["ab", "abx", "abc"].map(isSufficient), [false, false, true]);
+});
+
+test("a node keeps for any peer what it would accept, once it is caught up", async () => {
+  const { consensus, join, accept, move, nextNonce } = newNode();
+  const { peer, heard, asks } = join("stranger");
+  await move({ "b is broke": 1 }, [], []);
+  consensus.answersClients = false;
+  asks("c 0");
+  await until("it has been read", () => peer.keepingBytes === 0);
+  consensus.answersClients = true;
+  accept("a 0");
+  asks("b 0");
+  asks("a 0", "b 0", "a 1");
+  await until("it answers", () => heard.length > 0);
+  assert.deepEqual(heard, [{ type: "kept", hashes: hashesOf("a 0", "a 1") }]);
+  assert.deepEqual([nextNonce("a"), nextNonce("c")], [2, 0]);
+});
+
+test("an accepted payment outlives the node that accepted it", async (context) => {
+  const net = new Testnet(1);
+  context.after(() => net.close());
+  const [author, keeper] = [net.addTrusted([0]).start(), net.add([]).start()];
+  const entry = net.add([], { boot_nodes: [keeper.address], discovery: false }).start();
+  for (const node of [keeper, entry]) await node.reaches("it is caught up", (it) => it.caughtUp);
+  await author.stop();
+  const [alice, bob] = net.users;
+  await entry.call("author_submitExtrinsic", net.transfer(alice, bob, 0));
+  await Promise.all([entry.stop(), keeper.stop()]);
+  for (const node of [author, keeper]) node.start();
+  await until("it has run", () => author.call("system_accountNextIndex", alice.key));
+});
+
+test("a lone node refuses, and a watch opens only once its copy is confirmed", async (context) => {
+  const net = new Testnet(1);
+  context.after(() => net.close());
+  const [author, node] = [net.addTrusted([0]).start(), net.add([]).start()];
+  await node.reaches("it is caught up", ({ caughtUp }) => caughtUp);
+  await author.stop();
+  await node.reaches("it is alone", ({ peers }) => peers === 0);
+  const [alice, bob] = net.users;
+  const [first, second] = [0, 1].map((nonce) => net.transfer(alice, bob, nonce));
+  assert.equal((await node.answer("author_submitExtrinsic", first)).error.code, 1016);
+  assert.equal(await node.call("system_accountNextIndex", alice.key), 0);
+
+  const keeper = await dialler(net.genesis, member(0))(node);
+  await keeper.isKept();
+  keeper.confirmsCopies((hash) => hash === hashOf(fromHex(second)));
+  const socket = new WebSocket(`ws://${node.rpcAddress}`);
+  context.after(() => socket.terminate());
+  const heard: Json[] = [];
+  socket.on("message", (data) => heard.push(JSON.parse(String(data))));
+  await once(socket, "open");
+  for (const [id, payment] of [first, second].entries()) {
+    const method = "author_submitAndWatchExtrinsic";
+    socket.send(JSON.stringify({ jsonrpc: "2.0", id, method, params: [payment] }));
+  }
+  await until("both are answered", () => heard.some(({ id }) => id === 0));
+  const told = heard.map(({ id, error, params }) => params?.result ?? [id, error?.code]);
+  assert.deepEqual(told, [[1, undefined], "ready", [0, 4006]]);
+
+  keeper.peer.close("done");
+  await node.reaches("it is alone", ({ peers }) => peers === 0);
+  assert.equal((await node.answer("author_submitExtrinsic", first)).error.code, 4006);
+  assert.equal(heard.length, 3);
+});
