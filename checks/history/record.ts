@@ -18,6 +18,7 @@ export const Code = {
   Pruned: 4002,
   UnknownBlock: 4003,
   Diverged: 4004,
+  Unconfirmed: 4006,
 };
 export const DENIALS = [Code.CatchingUp, Code.Pruned, Code.UnknownBlock];
 

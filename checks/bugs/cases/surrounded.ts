@@ -8,6 +8,7 @@ import { connect, createServer, type TLSSocket } from "node:tls";
 import { type Endpoint, newIdentity, Peer } from "../../attacks/harness/peer.js";
 import { call, TSR } from "../../attacks/protocol/transactions.js";
 import { FrameReader, Tag, toFrames } from "../../attacks/protocol/wire.js";
+import { Code } from "../../promises/common/answers.js";
 import type { Case } from "../harness/case.js";
 import { Port } from "../harness/node.js";
 import { Site } from "../harness/site.js";
@@ -52,7 +53,8 @@ export const surrounded: Case = {
     await sleep(8000);
     const payment = payer.transaction(site.genesis, 0, call.transfer(payee.id, TSR));
     const refusal = await victim.submit(payment);
-    if (refusal) throw new Error(refusal.message);
+    // No copy is confirmed, but the node keeps the payment all the same (spec R5.3).
+    if (refusal && refusal.code !== Code.Unconfirmed) throw new Error(refusal.message);
     const isPaid = await within(SECONDS_TO_WAIT, () => boot.finalizedNonce(payer));
     assert.ok(isPaid, `the payment did not reach the validator in ${SECONDS_TO_WAIT} slots`);
   },
@@ -65,7 +67,7 @@ async function censorAt(host: string, honest: Endpoint): Promise<void> {
     caller.on("error", () => {});
     const way = { ...honest, localAddress: host, rejectUnauthorized: false };
     const callee = connect({ ...way, ...(await newIdentity()) }).on("error", () => {});
-    pass(caller, callee, [Tag.HaveTransactions, Tag.Transactions]);
+    pass(caller, callee, [Tag.HaveTransactions, Tag.Transactions, Tag.Keep]);
     pass(callee, caller, [Tag.Peers]);
   }).listen(Port.Peers, host);
 }

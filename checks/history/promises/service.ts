@@ -14,7 +14,14 @@ const WATCH = "author_submitAndWatchExtrinsic";
 
 /** Spec R3. Any other method may be denied. */
 const ALLOWED: Record<string, number[]> = {
-  [WATCH]: [Code.Refused, Code.PriorityTooLow, Code.PoolFull, Code.CatchingUp, Code.Diverged],
+  [WATCH]: [
+    Code.Refused,
+    Code.PriorityTooLow,
+    Code.PoolFull,
+    Code.CatchingUp,
+    Code.Diverged,
+    Code.Unconfirmed,
+  ],
   chain_getBlock: [Code.CatchingUp, Code.Pruned],
   chain_getBlockHash: [Code.CatchingUp, Code.Pruned],
   // These two are asked about the head.

@@ -246,6 +246,12 @@ function otherLies(runs: Runs): Lie[] {
       },
     },
     {
+      promise: 39,
+      name: "not confirmed, for a forgery",
+      fits: ({ type, isForged }) => type === "submit" && isForged,
+      tell: (line) => [{ ...line, error: { code: Code.Unconfirmed } }],
+    },
+    {
       promise: 42,
       name: "an alarm",
       fits: answerTo("tessera_status"),

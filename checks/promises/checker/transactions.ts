@@ -1,7 +1,7 @@
 // What became of each transaction, and what its sender was told: P15, P18, P28 and P34 to P39.
 
 import type { Hex } from "../../history/scale.js";
-import { Code } from "../common/answers.js";
+import { Code, isUndecided } from "../common/answers.js";
 import { append } from "../common/maps.js";
 import type { Line } from "../common/record.js";
 import type { Block } from "./blocks.js";
@@ -71,7 +71,8 @@ export class Transactions {
         continue;
       }
       this.evidence.noteIfEarly(submission, "a submission");
-      if (submission.error) this.checkRefusal(submission);
+      if (submission.error?.code === Code.Unconfirmed) this.checkUnconfirmed(submission);
+      else if (submission.error) this.checkRefusal(submission);
       else this.checkAccepted(submission);
     }
     runs.linesOf("resend").forEach((line) => this.checkResend(line));
@@ -113,6 +114,15 @@ export class Transactions {
     }
   }
 
+  /** It promises nothing, so it must not stand in for an answer that the node could give (spec R5.3). */
+  private checkUnconfirmed(submission: Line): void {
+    const { runs, verdicts } = this.evidence;
+    verdicts.note("submissions that were not confirmed");
+    const act = runs.linesOf("act").findLast(({ time }) => time <= submission.time);
+    this.hold(39, !submission.isForged, "unconfirmed-for-a-forgery", submission);
+    this.hold(39, act?.name !== "calm", "unconfirmed-with-no-fault", submission);
+  }
+
   private checkRefusal(submission: Line): void {
     const { runs, verdicts } = this.evidence;
     const { hash, error, isForged, lastBlock, time } = submission;
@@ -126,7 +136,7 @@ export class Transactions {
     }
     const hasRival = this.rivals
       .get(placeOf(submission))!
-      .some((it) => it !== submission && it.sent < time && !(it.error?.code > Code.NoAnswer));
+      .some((it) => it !== submission && it.sent < time && (!it.error || isUndecided(it.error)));
     const isTrue = isForged || hasRival || this.mayBeOutOfEra(submission);
     this.hold(39, isTrue, "refused-a-valid-one", submission);
   }
@@ -235,7 +245,7 @@ export class Transactions {
     const code = line.error?.code;
     const submission = this.submissions.get(line.hash)!;
     const mayBeLetGo = submission.lastBlock || this.rivals.get(placeOf(submission))!.length > 1;
-    if (code === Code.NoAnswer || mayBeLetGo || runs.of(line).plant) return;
+    if (isUndecided(line.error) || mayBeLetGo || runs.of(line).plant) return;
     const holdsIt = ({ seen, body }: Block) =>
       seen < line.time + ANNOUNCED_MILLIS && body?.some(({ hash }) => hash === line.hash);
     const isStale = () =>

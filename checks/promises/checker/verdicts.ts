@@ -9,7 +9,6 @@ export const WHOLE_RECORD = 0;
  * reported like any other, and change only the exit code.
  */
 const KNOWN_BUGS: Record<string, string> = {
-  "lost-with-its-journal": "one-copy",
   "forgot-with-its-mirror": "unseen-rollback",
   "passed-twice-with-an-old-mirror": "unseen-rollback",
 };

@@ -13,7 +13,13 @@ export const Code = {
   UnknownBlock: 4003,
   Halted: 4004,
   Behind: 4005,
+  Unconfirmed: 4006,
 } as const;
+
+/** Whether a submission that ended with this error may still be finalized (spec R5.3). */
+export function isUndecided(error?: { code: number }): boolean {
+  return error?.code === Code.NoAnswer || error?.code === Code.Unconfirmed;
+}
 
 interface BlockId {
   hash: Hex;

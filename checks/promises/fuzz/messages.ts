@@ -121,6 +121,8 @@ const MESSAGES: (() => Buffer)[] = [
   () => message(Tag.Wants, byteBelow(2), byteBelow(2), optional(field.anyU64), field.memberMask()),
   () => message(Tag.WantVotes, setId(), round(), byteBelow(3), field.memberMask()),
   () => message(Tag.WantEntries, hash()),
+  () => message(Tag.Keep, listOf(field.transaction, 0, 1, 8)),
+  () => message(Tag.Kept, listOf(hash, 0, 1, 20)),
   () => answer(dice.pick(REQUESTS), requestId()),
   () => field.recent(real.messages, 200, () => message(Tag.GetPeers)),
 ];

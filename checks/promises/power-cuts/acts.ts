@@ -5,6 +5,7 @@ import { now, until } from "../common/time.js";
 import { Saved } from "./disk.js";
 import type { Event, Machine } from "./machine.js";
 import { cutOff, kestrels, machines, nodes, ordos, pair, signer } from "./network.js";
+import { auditAccepted } from "./payments.js";
 import { count, isControl, plan, slots } from "./run.js";
 import { auditSigner } from "./signatures.js";
 
@@ -21,7 +22,7 @@ export async function cut(machine: Machine, saved?: Saved): Promise<void> {
     count(hasAnswered ? "cuts while catching up" : "cuts during a start");
   }
   await machine.cutPower(saved ?? (!isControl && plan.chance(0.3) ? Saved.Names : Saved.Nothing));
-  if (role === "signer") await auditSigner();
+  await (role === "signer" ? auditSigner() : auditAccepted(machine));
 }
 
 export async function restart(machine: Machine): Promise<void> {
@@ -103,7 +104,7 @@ export const ACTS: Record<string, () => Promise<void>> = {
   all: () => cutTogether(plan.shuffle(machines)),
 
   "all-cut-off": async () => {
-    cutOff(nodes);
+    cutOff(plan.shuffle(nodes));
     await slots(1, 4);
     await each(machines, cutSoon);
     cutOff([]);

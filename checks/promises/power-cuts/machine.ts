@@ -24,7 +24,8 @@ export class Machine {
   hasCrashed = false;
   /** It is kept from its peers until it has been audited, so that it has nothing but its disk to go by. */
   isHeld = false;
-  isCutOff = false;
+  /** While it is cut off: the nodes that it can meet, and itself. */
+  island?: Machine[];
   isAudited = false;
   hasAnswered = false;
   wasTrusted = false;
@@ -76,6 +77,14 @@ export class Machine {
 
   identity(): Promise<string> {
     return command(launcher(this.client), "identity", "--config", `${this.home}/node.toml`);
+  }
+
+  /** It must be stopped (spec R5.2). */
+  async exportAccepted(): Promise<Hex[]> {
+    const file = `${this.home}/accepted.txt`;
+    const words = ["accepted", "export", "--file", file, "--config", `${this.home}/node.toml`];
+    await command(launcher(this.client), ...words);
+    return fs.readFileSync(file, "utf8").split("\n").filter(Boolean) as Hex[];
   }
 
   async flush(): Promise<void> {

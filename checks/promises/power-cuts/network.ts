@@ -24,18 +24,27 @@ export const signer = add("signer", "kestrel", "signer", 4);
 export const nodes = machines.filter((it) => it !== signer);
 
 const hosts = nodes.map(({ host }) => host);
-export const relay = new Relay(hosts, (...ends) =>
-  nodes.every(({ host, isHeld, isCutOff }) => !ends.includes(host) || !(isHeld || isCutOff)),
-);
+export const relay = new Relay(hosts, (...ends) => {
+  const both = nodes.filter(({ host }) => ends.includes(host));
+  const [one, other] = both;
+  return !both.some(({ isHeld }) => isHeld) && one?.island === other?.island;
+});
 
 /** The machine whose log guards this key. */
 export function holderOf(key: Hex): Machine {
   return machines.findLast(({ validator }) => validator.key === key)!;
 }
 
-/** Cuts each of these off from everybody, and lets all others meet. */
+/**
+ * Cuts these off, and lets all others meet. A lone node accepts nothing (spec R5.3), so they are in
+ * twos, and the last three together. No such island can finalize.
+ */
 export function cutOff(list: Machine[]): void {
-  for (const node of nodes) node.isCutOff = list.includes(node);
+  for (const node of nodes) node.island = undefined;
+  for (const rest = list.filter((it) => it !== signer); rest.length > 0;) {
+    const island = rest.splice(0, rest.length === 3 ? 3 : 2);
+    for (const node of island) node.island = island;
+  }
   relay.flush();
 }
 

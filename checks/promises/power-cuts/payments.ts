@@ -3,7 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { call, Signer } from "../../attacks/protocol/transactions.js";
 import type { Hex } from "../../history/scale.js";
-import { Code, progressOf } from "../common/answers.js";
+import { isUndecided, progressOf } from "../common/answers.js";
 import { decodeHeader, encodeHeader } from "../common/headers.js";
 import { hashOf, readTransaction, type Transaction } from "../common/program.js";
 import { until } from "../common/time.js";
@@ -28,8 +28,10 @@ interface Wallet {
 interface Debt {
   hash: Hex;
   node: Machine;
-  /** Earlier ones with its nonce that got no answer, and so may win. */
+  /** Earlier ones with its nonce that got no answer or no confirmation, and so may win. */
   rivals: Hex[];
+  /** Where the node was cut off, if it was when this was sent. */
+  island?: Machine[];
   acceptedAt: string;
 }
 
@@ -53,16 +55,36 @@ export async function keepPaying(wallet: Wallet): Promise<void> {
 
     const action = call.transfer(luck.pick(wallets).key.id, LEAST_PAYMENT + serial++);
     const payment = key.transaction(genesis.hash, nonce, action);
+    const { island } = node;
     const { error } = await node.link.call("author_submitExtrinsic", [payment]);
-    if (error?.code === Code.NoAnswer) rivals.push(hashOf(payment));
+    if (isUndecided(error)) rivals.push(hashOf(payment));
     if (error) continue;
 
     count("transactions accepted");
-    if (node.isCutOff) count("transactions accepted while cut off");
-    const debt = { hash: hashOf(payment), node, rivals, acceptedAt: new Date().toISOString() };
+    if (island) count("transactions accepted while cut off");
+    const debt = {
+      hash: hashOf(payment),
+      node,
+      rivals,
+      island,
+      acceptedAt: new Date().toISOString(),
+    };
     if (wallet.finalNonce <= nonce) debts.set(`${key.id} ${nonce}`, debt);
     [wallet.nonce, rivals] = [nonce + 1, []];
     node.hasLetOut("accept");
+  }
+}
+
+/** After a cut. What it accepted on its island cannot be final, so its own disk must have that. */
+export async function auditAccepted(node: Machine): Promise<void> {
+  const owed = [...debts.values()].filter(({ node: acceptor, island, rivals }) => {
+    return acceptor === node && island && island === node.island && rivals.length === 0;
+  });
+  if (owed.length === 0) return;
+  const saved = new Set((await node.exportAccepted()).map(hashOf));
+  for (const { hash } of owed) {
+    count("accepted transactions sought on their node's disk");
+    if (!saved.has(hash)) fail("an accepted transaction was not saved", node.name, hash);
   }
 }
 

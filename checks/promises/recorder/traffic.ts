@@ -1,5 +1,5 @@
 // The users' transactions. None is ever sent to a second node, or to a second run of a node. Where
-// one was refused or got no answer, its sender signs a different one with that nonce.
+// one was refused, not confirmed or not answered, its sender signs a different one with that nonce.
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { bytes, call } from "../../attacks/protocol/transactions.js";

@@ -123,17 +123,23 @@ export const LOST_DISKS: Record<string, Act> = {
     await age(list, 6);
     await bounce(list, () => restore(list, "data"));
   },
-};
 
-/** Each stages a bug that is still open (docs/known-issues.md). */
-export const OPEN_BUGS: Record<string, Act> = {
-  // one-copy
   "journal-lost-while-cut-off": async () => {
     const list = oneOfEach();
-    cut(apart(list));
+    cut(list.flatMap((node) => apart([node])));
     await slots(1);
     await stop(list);
     empty(list, "journal");
+    heal();
+  },
+
+  // Each has the only copies of what the other accepts.
+  "journal-lost-beside-its-keeper": async () => {
+    const list = oneOfEach();
+    cut(apart(list));
+    await slots(10);
+    await stop(list);
+    empty([plan.pick(list)], "journal");
     heal();
   },
 };

@@ -4,7 +4,7 @@ import { type Act, withQuorum } from "../faults.js";
 import { plan, slots } from "../run.js";
 import { CHANGES } from "./changes.js";
 import { chaos } from "./chaos.js";
-import { LOST_DISKS, OPEN_BUGS } from "./disks.js";
+import { LOST_DISKS } from "./disks.js";
 import { LONG_OUTAGES, OUTAGES } from "./outages.js";
 
 const USUAL: Record<string, Act> = { ...OUTAGES, ...LOST_DISKS, ...CHANGES, chaos };
@@ -24,7 +24,6 @@ export const ACTS: Record<string, Act> = {
   calm: withQuorum(() => slots(8)),
   ...USUAL,
   ...LONG_OUTAGES,
-  ...OPEN_BUGS,
 };
 
 /** Those of a list with commas, or else the usual ones in an order that the seed decides. */
