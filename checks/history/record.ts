@@ -18,6 +18,7 @@ export const Code = {
   Pruned: 4002,
   UnknownBlock: 4003,
   Diverged: 4004,
+  Behind: 4005,
   Unconfirmed: 4006,
 };
 export const DENIALS = [Code.CatchingUp, Code.Pruned, Code.UnknownBlock];
@@ -100,6 +101,8 @@ export interface LineTypes {
     t: number;
     until?: number;
     disk?: boolean;
+    /** What the signer of these nodes came back without. */
+    lost?: string[];
   };
   end: { t: number };
   block: { block: Hex; events?: Hex; more_events?: Hex[]; last_block?: Hex };

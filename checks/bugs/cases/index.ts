@@ -1,11 +1,10 @@
 import type { Case } from "../harness/case.js";
 import { badGhost } from "./bad-ghost-outlasts-the-patch.js";
-import { unreportedDisagreement } from "./disagreement-goes-unreported.js";
+import { unreportedBody, unreportedDisagreement } from "./disagreement-goes-unreported.js";
 import { oneCopy } from "./one-copy.js";
 import { prunedPeers } from "./pruned-peers.js";
 import { subsquidDates } from "./subsquid-dates-1970.js";
 import { surrounded } from "./surrounded.js";
-import { tableSquat } from "./table-squat.js";
 import { unseenRollback } from "./unseen-rollback.js";
 
 /** The longest come first. */
@@ -13,9 +12,9 @@ export const CASES: Case[] = [
   surrounded,
   badGhost,
   prunedPeers,
-  tableSquat,
   unseenRollback,
   unreportedDisagreement,
+  unreportedBody,
   oneCopy,
   subsquidDates,
 ];

@@ -20,6 +20,7 @@ const ALLOWED: Record<string, number[]> = {
     Code.PoolFull,
     Code.CatchingUp,
     Code.Diverged,
+    Code.Behind,
     Code.Unconfirmed,
   ],
   chain_getBlock: [Code.CatchingUp, Code.Pruned],

@@ -36,7 +36,7 @@ record EffectRouter(
       case Effect.Serve serve -> peers.serve(serve);
       case Effect.Admit admit -> transactions.admit(admit.transactions());
       case Effect.Store store -> disk.store(store.block());
-      case Effect.Forget forget -> disk.forget(forget.blocks());
+      case Effect.Forget forget -> blocks.forget(forget.blocks());
       case Effect.Execute execute -> blocks.execute(execute.header());
       case Effect.Build build -> blocks.build(build);
       case Effect.Persist persist -> disk.persist(persist);
@@ -50,6 +50,7 @@ record EffectRouter(
       case Effect.Alarm alarm -> divergences.raise(alarm);
       case Effect.Diverged diverged -> divergences.record(diverged);
       case Effect.DivergedOnHeader diverged -> divergences.record(diverged);
+      case Effect.DivergedOnBody diverged -> divergences.record(diverged);
       case Effect.Equivocated proof -> {
         stake.offended(proof.evidence());
         divergences.keep(proof.evidence());
