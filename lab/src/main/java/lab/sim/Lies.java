@@ -2,10 +2,13 @@ package lab.sim;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -54,6 +57,10 @@ import lab.Dice;
 final class Lies {
   private static final int JUNK_BYTES = 8;
 
+  /** No simulated node waits for a copy (N15), so none sends Keep or Kept. */
+  static final Set<Tag> SIMULATED_TAGS =
+      Collections.unmodifiableSet(EnumSet.complementOf(EnumSet.of(Tag.KEEP, Tag.KEPT)));
+
   private final World world;
   private final Dice dice;
   private final Map<Tag, Integer> percents = new EnumMap<>(Tag.class);
@@ -67,7 +74,7 @@ final class Lies {
     this.world = world;
     this.dice = world.dice;
     this.forges = dice.percent(25);
-    for (Tag tag : Tag.values()) {
+    for (Tag tag : SIMULATED_TAGS) {
       percents.put(tag, dice.oneOf(0, 30, 100, 100));
     }
   }

@@ -379,6 +379,7 @@ final class SimulatedNode {
       case Effect.Execute(Header header) -> executor.execute(header);
       case Effect.Build build -> executor.build(build);
       case Effect.Admit(List<Transaction> transactions) -> executor.admit(transactions, false);
+      case Effect.ForCopies _ -> throw new IllegalStateException("no simulated node sends Keep");
       case Effect.Persist persist -> {
         world.promises.persisting(machine, persist, engine.consensus());
         after(workMillis(), () -> save(persist));

@@ -74,7 +74,7 @@ final class Strangers {
     this.home = dice.oneOf(List.of(Home.values()));
     this.slowestMillis = world.slots(dice.oneOf(1, 2, 4, 8)) / 4;
     this.offerGapMillis = world.slots(dice.oneOf(1, 2, 40)) / 4;
-    for (Tag tag : Tag.values()) {
+    for (Tag tag : Lies.SIMULATED_TAGS) {
       if (tag != Tag.HELLO && tag != Tag.STATUS && dice.percent(tag == Tag.ANNOUNCE ? 75 : 40)) {
         raced.add(tag);
       }

@@ -120,6 +120,9 @@ public final class Engine {
       case Event.Congested congested -> protocol.congested(congested);
       case Event.Pooled pooled -> protocol.pooled(pooled.transactions(), pooled.local());
       case Event.Unpooled unpooled -> protocol.unpooled(unpooled.transactions());
+      case Event.CopiesAwaited change -> protocol.copiesAwaited(change);
+      case Event.CopiesJudged judged -> protocol.copiesJudged(judged);
+      case Event.CopiesSaved saved -> protocol.copiesSaved(saved);
       case Event.Executed verdict -> complete(() -> executed(verdict));
       case Event.Built block -> complete(() -> built(block));
       case Event.BuildFailed _ -> complete(consensus::buildFailed);
@@ -149,6 +152,10 @@ public final class Engine {
 
   public List<PeerSummary> peers() {
     return protocol.peers();
+  }
+
+  public boolean hasVettedPeer() {
+    return protocol.hasVettedPeer();
   }
 
   /** The addresses that are most worth keeping for the next run (N5). */

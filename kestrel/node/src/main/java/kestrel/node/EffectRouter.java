@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.node.service.BlockService;
+import kestrel.node.service.CopyService;
 import kestrel.node.service.DiskService;
 import kestrel.node.service.DivergenceService;
 import kestrel.node.service.PairService;
@@ -20,6 +21,7 @@ record EffectRouter(
     BlockService blocks,
     DiskService disk,
     PoolService transactions,
+    CopyService copies,
     DivergenceService divergences,
     ShadowRecord shadow,
     StakeWatch stake,
@@ -35,6 +37,8 @@ record EffectRouter(
       case Effect.Verify verify -> peers.verify(verify);
       case Effect.Serve serve -> peers.serve(serve);
       case Effect.Admit admit -> transactions.admit(admit.transactions());
+      case Effect.KeepCopies keep -> transactions.keep(keep);
+      case Effect.Copied copied -> copies.copied(copied.transactions());
       case Effect.Store store -> disk.store(store.block());
       case Effect.Forget forget -> blocks.forget(forget.blocks());
       case Effect.Execute execute -> blocks.execute(execute.header());

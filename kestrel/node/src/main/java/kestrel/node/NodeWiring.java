@@ -20,6 +20,7 @@ import kestrel.node.monitor.Warnings;
 import kestrel.node.service.Activity;
 import kestrel.node.service.BlockService;
 import kestrel.node.service.ConflictWatch;
+import kestrel.node.service.CopyService;
 import kestrel.node.service.DiskService;
 import kestrel.node.service.DivergenceService;
 import kestrel.node.service.HeadPublisher;
@@ -71,6 +72,7 @@ final class NodeWiring {
   private final ShadowRecord shadow;
   private final SavedAddresses addresses;
   private final PoolService transactions;
+  private final CopyService copies;
   private final DiskService disk;
   private final ChainView view;
   private final StatusCollector collector;
@@ -114,6 +116,7 @@ final class NodeWiring {
             clock,
             activity,
             loop::post);
+    copies = new CopyService(chain.store().genesis().params(), threads, loop::post);
     launch.follow(chain.store().finalized());
     disk =
         new DiskService(
@@ -162,6 +165,7 @@ final class NodeWiring {
             chain.importer(),
             pool,
             transactions.journal(),
+            copies,
             transactions::wallSlot,
             Version.NUMBER,
             operator::peers,
@@ -184,6 +188,7 @@ final class NodeWiring {
                 chain, transactions.pool(), signer, clock, threads, activity, loop::post),
             disk,
             transactions,
+            copies,
             divergences,
             shadow,
             stake,
@@ -202,6 +207,7 @@ final class NodeWiring {
         event -> {
           Consensus consensus = engine.consensus();
           effects.handled(event);
+          copies.handled(event, engine);
           publisher.publish(consensus);
           collector.count(event, consensus);
           collector.warn(event, engine);

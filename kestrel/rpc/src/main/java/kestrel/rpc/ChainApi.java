@@ -18,6 +18,7 @@ public final class ChainApi {
       BlockImporter importer,
       TransactionPool pool,
       Journal journal,
+      Copies copies,
       LongSupplier wallSlot,
       String version,
       IntSupplier peers,
@@ -29,7 +30,7 @@ public final class ChainApi {
     state.addTo(methods);
     new ProgramMethods(view, importer).addTo(methods);
     new BlockMethods(view, results).addTo(methods);
-    new PoolMethods(view, importer, pool, journal, wallSlot).addTo(methods);
+    new PoolMethods(view, importer, pool, journal, copies, wallSlot).addTo(methods);
 
     methods.add("rpc_methods", _ -> Map.of("methods", methods.names()));
     methods.add("system_chain", _ -> "Tessera");

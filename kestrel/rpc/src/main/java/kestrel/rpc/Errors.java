@@ -44,6 +44,13 @@ final class Errors {
     return new RpcError(4004, "diverged", "this node rejected a finalized block and has stopped");
   }
 
+  static RpcError unconfirmed() {
+    return new RpcError(
+        4006,
+        "not confirmed",
+        "no second copy was confirmed in time, but it may still be finalized; send the same bytes again, and sign no new one in its place");
+  }
+
   static RpcError behind(String reason) {
     return new RpcError(
         4005,

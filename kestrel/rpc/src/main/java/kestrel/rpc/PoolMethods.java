@@ -1,6 +1,8 @@
 package kestrel.rpc;
 
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import kestrel.chain.BlockImporter;
@@ -21,6 +23,7 @@ record PoolMethods(
     BlockImporter importer,
     TransactionPool pool,
     Journal journal,
+    Copies copies,
     LongSupplier wallSlot) {
   private static final int SLOTS_BEHIND = 8;
 
@@ -28,48 +31,88 @@ record PoolMethods(
   private static final Set<String> LASTING_REASONS = Set.of("malformed", "fuel", "stale");
 
   void addTo(Methods methods) {
-    methods.add("author_submitExtrinsic", arguments -> submit(arguments, null).hash().toString());
+    methods.add("author_submitExtrinsic", this::submit);
     methods.addFeed(
         "author_submitAndWatchExtrinsic",
         "author_unwatchExtrinsic",
         "author_extrinsicUpdate",
         this::submitAndWatch);
-    methods.holdReplies("author_submitExtrinsic", journal::whenSafe);
-    methods.holdReplies("author_submitAndWatchExtrinsic", journal::whenSafe);
     methods.add("system_accountNextIndex", this::nextNonce);
   }
 
+  /** Hears a submission's fate, for its client's watch if there is one. */
+  private record Watcher(@Nullable Subscription subscription, CompletableFuture<Boolean> settled)
+      implements Consumer<TransactionStatus> {
+    @Override
+    public void accept(TransactionStatus fate) {
+      if (subscription != null) {
+        subscription.send(JsonShapes.fate(fate));
+        if (fate.isLast()) {
+          subscription.finish();
+        }
+      }
+      // What was dropped may still need to be finalized, and so needs its copy.
+      if (fate.isLast() && !(fate instanceof TransactionStatus.Dropped)) {
+        settled.complete(true);
+      }
+    }
+  }
+
+  private String submit(Arguments arguments) {
+    Transaction transaction = transactionIn(arguments);
+    Watcher watcher = new Watcher(null, new CompletableFuture<>());
+    submit(arguments, transaction, watcher)
+        .thenRun(() -> pool.unwatch(transaction.hash(), watcher));
+    return transaction.hash().toString();
+  }
+
   private Runnable submitAndWatch(Arguments arguments, Subscription subscription) {
-    Consumer<TransactionStatus> watcher =
-        fate -> {
-          subscription.send(JsonShapes.fate(fate));
-          if (fate.isLast()) {
-            subscription.finish();
-          }
-        };
-    Transaction transaction = submit(arguments, watcher);
+    Transaction transaction = transactionIn(arguments);
+    Watcher watcher = new Watcher(subscription, new CompletableFuture<>());
+    submit(arguments, transaction, watcher);
     return () -> pool.unwatch(transaction.hash(), watcher);
   }
 
-  private Transaction submit(Arguments arguments, @Nullable Consumer<TransactionStatus> watcher) {
-    Transaction transaction = arguments.parsed(0, hex -> Transaction.decode(Hex.decode(hex)));
+  private static Transaction transactionIn(Arguments arguments) {
+    return arguments.parsed(0, hex -> Transaction.decode(Hex.decode(hex)));
+  }
+
+  /** Returns what completes when the client can be answered (R5.3). */
+  private CompletableFuture<?> submit(
+      Arguments arguments, Transaction transaction, Watcher watcher) {
+    Copies.Standing standing = copies.standing();
+    keep(transaction, arguments.address(), watcher, standing);
+    journal.save();
+    CompletableFuture<Boolean> isAccepted =
+        standing == Copies.Standing.SUFFICIENT
+            ? journal.whenSafe().thenApply(_ -> true)
+            : copies.confirm(
+                transaction, arguments.address(), journal.whenSafe(), watcher.settled());
+    arguments.holdReply(
+        isAccepted.thenApply(is -> is ? Optional.empty() : Optional.of(Errors.unconfirmed())));
+    return isAccepted;
+  }
+
+  private void keep(
+      Transaction transaction, String address, Watcher watcher, Copies.Standing standing) {
     if (view.standing().diverged()) {
       throw Errors.diverged();
     }
     long slot = wallSlot.getAsLong();
     Header finalized = view.caughtUp().finalized();
     pool.reach(finalized);
-    return switch (pool.accept(transaction, arguments.address(), watcher)) {
-      case SubmitResult.Added _, SubmitResult.Known _ -> {
-        journal.save();
-        yield transaction;
-      }
+    SubmitResult result =
+        standing == Copies.Standing.ALONE
+            ? pool.acceptIfKnown(transaction, address, watcher)
+            : pool.accept(transaction, address, watcher);
+    switch (result) {
+      case SubmitResult.Added _, SubmitResult.Known _ -> {}
       case SubmitResult.Refused(String reason) when mayNotLast(reason, finalized, slot) ->
           throw Errors.behind(reason);
       case SubmitResult.Refused(String reason) -> throw Errors.refused(reason);
       case SubmitResult.Outbid(var needed) -> throw Errors.outbid(needed);
       case SubmitResult.Full(String reason) -> throw Errors.poolFull(reason);
-    };
+    }
   }
 
   /** Wallets take 1010 as final, but any block above F may be missing here, or on another fork. */

@@ -103,24 +103,17 @@ final class AcceptedTransactions {
     return changes;
   }
 
-  /**
-   * Where the transaction is kept, or can be. Null if there is no room.
-   *
-   * @param valid null for one that the pool or the head's chain holds already
-   */
+  /** For the reserves, of which replacements use none, since one fee buys dozens of them. */
+  long depthOf(Claim claim, long accountNonce) {
+    return byClaim.containsKey(claim) ? AcceptedRoom.NO_RESERVE : claim.nonce() - accountNonce;
+  }
+
+  /** Where the transaction is kept, or can be. Null if there is no room. */
   AcceptedRoom.@Nullable Place placeFor(
-      Transaction transaction,
-      Validity.@Nullable Valid valid,
-      String address,
-      boolean isBehindGap) {
+      Transaction transaction, long depth, String address, boolean isBehindGap) {
     if (get(transaction.hash()) instanceof AcceptedTransaction entry) {
       return entry.isReplaced && entry.isRevived ? null : entry.place;
     }
-    // Replacements use no reserve, since one fee buys dozens of them.
-    long depth =
-        valid == null || byClaim.containsKey(new Claim(valid.sender(), valid.nonce()))
-            ? AcceptedRoom.NO_RESERVE
-            : valid.nonce() - valid.accountNonce();
     return room.find(transaction, address, depth, isBehindGap);
   }
 

@@ -1,5 +1,7 @@
 package kestrel.txpool;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -61,6 +63,10 @@ final class SenderQueues {
       next++;
     }
     return next;
+  }
+
+  long accountNonceOf(PooledTransaction entry) {
+    return requireNonNull(queues.get(entry.sender)).accountNonce;
   }
 
   SubmitResult add(PooledTransaction entry, long accountNonce) {

@@ -4,6 +4,10 @@ import java.math.BigInteger;
 
 /** The pool's answer to a transaction. */
 public sealed interface SubmitResult {
+  default boolean isTaken() {
+    return this instanceof Added || this instanceof Known;
+  }
+
   record Added() implements SubmitResult {}
 
   /** It is pooled or kept already, or in a recent block of the head's chain. */

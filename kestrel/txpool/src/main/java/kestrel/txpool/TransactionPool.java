@@ -46,6 +46,12 @@ public final class TransactionPool {
     void headLost();
   }
 
+  private enum Origin {
+    CLIENT,
+    CLIENT_OF_A_LONE_NODE,
+    PEER
+  }
+
   public static final String TOO_LONG = "longer than " + Transaction.MAX_BYTES + " bytes";
 
   private static final int CHECKS_PER_HEAD = 8_192;
@@ -99,8 +105,27 @@ public final class TransactionPool {
    */
   public SubmitResult accept(
       Transaction transaction, String address, @Nullable Consumer<TransactionStatus> watcher) {
+    return accept(transaction, address, watcher, Origin.CLIENT);
+  }
+
+  /** The same on a node that has no peer for a copy, and so takes nothing that is new (R5.3). */
+  public SubmitResult acceptIfKnown(
+      Transaction transaction, String address, Consumer<TransactionStatus> watcher) {
+    return accept(transaction, address, watcher, Origin.CLIENT_OF_A_LONE_NODE);
+  }
+
+  /** The same for the client of a peer, whose address counts apart from a client's (N15). */
+  public SubmitResult acceptCopy(Transaction transaction, String peerAddress) {
+    return accept(transaction, "peer at " + peerAddress, null, Origin.PEER);
+  }
+
+  private SubmitResult accept(
+      Transaction transaction,
+      String address,
+      @Nullable Consumer<TransactionStatus> watcher,
+      Origin origin) {
     SubmitResult result =
-        admit(transaction, validity -> accept(transaction, validity, address, watcher));
+        admit(transaction, validity -> accept(transaction, validity, address, watcher, origin));
     if (result instanceof SubmitResult.Known) {
       identifyBeforeItsBlock(transaction);
     }
@@ -340,7 +365,7 @@ public final class TransactionPool {
   }
 
   private SubmitResult reported(SubmitResult result) {
-    if (!(result instanceof SubmitResult.Added || result instanceof SubmitResult.Known)) {
+    if (!result.isTaken()) {
       listener.refused(result);
     }
     return result;
@@ -373,30 +398,34 @@ public final class TransactionPool {
       Transaction transaction,
       @Nullable Validity validity,
       String address,
-      @Nullable Consumer<TransactionStatus> watcher) {
+      @Nullable Consumer<TransactionStatus> watcher,
+      Origin origin) {
     if (validity != null && accepted.get(transaction.hash()) instanceof AcceptedTransaction kept) {
       accepted.examined(kept, validity);
     }
-    SubmitResult result = takeFromClient(transaction, validity, address);
-    boolean isTaken = result instanceof SubmitResult.Added || result instanceof SubmitResult.Known;
-    if (!isTaken && !accepted.isPromised(transaction.hash())) {
+    SubmitResult result = takeFromClient(transaction, validity, address, origin);
+    if (!result.isTaken() && !accepted.isPromised(transaction.hash())) {
       return result;
     }
     watch(requireNonNull(accepted.get(transaction.hash())), watcher);
-    return isTaken ? result : new SubmitResult.Known();
+    return result.isTaken() ? result : new SubmitResult.Known();
   }
 
   private SubmitResult takeFromClient(
-      Transaction transaction, @Nullable Validity validity, String address) {
+      Transaction transaction, @Nullable Validity validity, String address, Origin origin) {
     if (validity instanceof Validity.Refused(String reason)) {
       return new SubmitResult.Refused(reason);
     }
     Validity.Valid valid = (Validity.Valid) validity;
+    if (valid != null && origin == Origin.CLIENT_OF_A_LONE_NODE) {
+      return new SubmitResult.Full("this node has no vetted peer to keep a second copy");
+    }
     boolean isBehindGap =
         valid != null
             ? valid.nonce() > queues.nextNonce(valid.sender(), valid.accountNonce())
             : queues.get(transaction.hash()) instanceof PooledTransaction known && !known.ready;
-    AcceptedRoom.Place place = accepted.placeFor(transaction, valid, address, isBehindGap);
+    AcceptedRoom.Place place =
+        accepted.placeFor(transaction, depthOf(transaction, valid, origin), address, isBehindGap);
     if (place == null) {
       return new SubmitResult.Full(
           isBehindGap
@@ -404,11 +433,22 @@ public final class TransactionPool {
               : "this node keeps no more for your address until some are final; no priority would do");
     }
     SubmitResult result = valid == null ? new SubmitResult.Known() : add(transaction, valid, true);
-    if (result instanceof SubmitResult.Added || result instanceof SubmitResult.Known) {
+    if (result.isTaken()) {
       AcceptedTransaction entry = accepted.keep(transaction, place);
       entry.earnsCredit |= result instanceof SubmitResult.Added;
     }
     return result;
+  }
+
+  /** Anyone can send again what is pooled, but gossip often brings a copy before its Keep does. */
+  private long depthOf(Transaction transaction, Validity.@Nullable Valid valid, Origin origin) {
+    if (valid != null) {
+      return accepted.depthOf(new Claim(valid.sender(), valid.nonce()), valid.accountNonce());
+    }
+    return origin == Origin.PEER
+            && queues.get(transaction.hash()) instanceof PooledTransaction pooled
+        ? accepted.depthOf(new Claim(pooled.sender, pooled.nonce), queues.accountNonceOf(pooled))
+        : AcceptedRoom.NO_RESERVE;
   }
 
   /** Adds the watcher, and says where the transaction is, if in the pool or in a block. */

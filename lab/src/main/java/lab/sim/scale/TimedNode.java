@@ -208,6 +208,7 @@ final class TimedNode {
           Effect.DivergedOnBody _,
           Effect.Alarm _,
           Effect.Equivocated _,
+          Effect.ForCopies _,
           Effect.ForPair _ ->
           throw new IllegalStateException("among honest nodes: " + effect);
     }

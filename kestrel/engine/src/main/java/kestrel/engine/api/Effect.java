@@ -135,6 +135,19 @@ public sealed interface Effect {
   /** Offer a peer's transactions to the pool, and answer that they are admitted. */
   record Admit(List<Transaction> transactions) implements Effect {}
 
+  /** What only a node with clients, or whose peers have some, asks for (N15). */
+  sealed interface ForCopies extends Effect {}
+
+  /**
+   * Accept these as from a client at this address. Answer that they are judged, and then that those
+   * which were taken are saved.
+   */
+  record KeepCopies(PeerId peer, String address, List<Transaction> transactions)
+      implements ForCopies {}
+
+  /** A vetted peer keeps these, so their clients may be answered (R5.3). Needs no answer. */
+  record Copied(List<Hash> transactions) implements ForCopies {}
+
   /** What only a node behind a signer asks for. */
   sealed interface ForPair extends Effect {}
 

@@ -122,6 +122,17 @@ public sealed interface Event {
   /** These have left the pool, for whatever reason, or have passed it by in a block. */
   record Unpooled(List<Transaction> transactions) implements Event {}
 
+  /** Clients no longer wait for copies of the first, and have begun to for the second (R5.3). */
+  record CopiesAwaited(List<Hash> ended, List<Submission> begun) implements Event {
+    public record Submission(Transaction transaction, String address) {}
+  }
+
+  /** The first answer to {@link Effect.KeepCopies}. */
+  record CopiesJudged(PeerId peer, List<Transaction> refused) implements Event {}
+
+  /** The second answer to {@link Effect.KeepCopies}: these would survive a power cut. */
+  record CopiesSaved(PeerId peer, List<Transaction> transactions) implements Event {}
+
   /** What matters only to a node behind a signer. */
   sealed interface OfPair extends Event {}
 

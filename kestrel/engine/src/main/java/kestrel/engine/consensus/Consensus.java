@@ -692,6 +692,14 @@ public final class Consensus {
     return keys.states();
   }
 
+  /** R5.3: whether the node signs for so many keys that the network cannot outlive it. */
+  public boolean isSufficient() {
+    return keyStates().stream()
+            .filter(key -> key.member() && key.voting() && !key.contested())
+            .count()
+        >= checkpoint().set().threshold();
+  }
+
   /** Takes time in proportion to the tree and the set, so it is not for every input. */
   public ConsensusStatus status() {
     return new ConsensusStatus(

@@ -40,7 +40,7 @@ public final class Peer {
 
   public final PeerId id;
   final Key identity;
-  final Origin origin;
+  public final Origin origin;
   final @Nullable Address dialled;
   boolean isBootNode;
   final long connectedMillis;

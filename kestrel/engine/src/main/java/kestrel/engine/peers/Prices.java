@@ -16,6 +16,8 @@ import kestrel.protocol.wire.HaveTransactions;
 import kestrel.protocol.wire.Heartbeats;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Justifications;
+import kestrel.protocol.wire.Keep;
+import kestrel.protocol.wire.Kept;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Missing;
 import kestrel.protocol.wire.Peers;
@@ -80,7 +82,7 @@ public final class Prices {
     };
   }
 
-  /** In {@link Budget#REFUSALS}. */
+  /** In {@link Budget#REFUSALS} and {@link Budget#REFUSED_COPIES}. */
   public static long ofValidating(Transaction transaction) {
     return 1L + transaction.encodedLength() / 1024;
   }
@@ -99,6 +101,8 @@ public final class Prices {
       case HaveTransactions offer -> offer.shortIds().size();
       case WantTransactions want -> want.shortIds().size();
       case Transactions batch -> batch.transactions().size();
+      case Keep keep -> keep.transactions().size();
+      case Kept kept -> kept.transactions().size();
       case GetMissing get -> get.indices().size();
       case GetBlocks get -> get.count();
       case Missing missing -> missing.transactions().size();

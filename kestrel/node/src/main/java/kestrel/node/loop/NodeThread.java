@@ -31,6 +31,8 @@ public enum NodeThread {
   ADMIT(Priority.SERVICE, Size.perTwoCores(1, 8), Wait.DISK, Wait.PROGRAM, Wait.POOL),
   /** Saves clients' transactions, and then lets their answers go. */
   JOURNAL(Priority.SERVICE, 1, Wait.DISK, Wait.POOL),
+  /** Lets clients' answers go once a peer keeps their transactions too, or it is too late. */
+  COPIES(Priority.SERVICE, 1, Wait.POOL),
   /** Tells RPC subscribers of new heads and changed values. */
   SUBSCRIBERS(Priority.SERVICE, 1, Wait.DISK, Wait.PROGRAM),
   /** Answers RPC requests. */

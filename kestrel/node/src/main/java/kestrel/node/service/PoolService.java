@@ -13,6 +13,7 @@ import kestrel.chain.BlockImporter;
 import kestrel.chain.Blockchain;
 import kestrel.chain.ChainHead;
 import kestrel.crypto.Key;
+import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.execution.Validity;
 import kestrel.node.loop.Clock;
@@ -122,8 +123,27 @@ public final class PoolService implements TransactionPool.Listener {
       transactions.forEach(pool::offer);
       batchesRunning.decrementAndGet();
       report();
-      saveWhatWasLetGo();
+      saveChanges();
       events.accept(new Event.Admitted(transactions.size()));
+    });
+  }
+
+  /** N15: takes a peer's clients' transactions as this node takes its own clients'. */
+  public void keep(Effect.KeepCopies copies) {
+    admitting.execute(() -> {
+      List<Transaction> taken = new ArrayList<>();
+      List<Transaction> refused = new ArrayList<>();
+      for (Transaction transaction : copies.transactions()) {
+        boolean isTaken = isCaughtUp && pool.acceptCopy(transaction, copies.address()).isTaken();
+        (isTaken ? taken : refused).add(transaction);
+      }
+      saveChanges();
+      events.accept(new Event.CopiesJudged(copies.peer(), refused));
+      if (!taken.isEmpty()) {
+        journal
+            .whenSafe()
+            .thenRun(() -> events.accept(new Event.CopiesSaved(copies.peer(), taken)));
+      }
     });
   }
 
@@ -158,10 +178,10 @@ public final class PoolService implements TransactionPool.Listener {
     } else if (hasSeemedCurrent) {
       resubmitter.offerAll();
     }
-    saveWhatWasLetGo();
+    saveChanges();
   }
 
-  private void saveWhatWasLetGo() {
+  private void saveChanges() {
     if (pool.hasUnsaved()) {
       journal.save();
     }

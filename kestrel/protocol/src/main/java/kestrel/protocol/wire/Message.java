@@ -21,6 +21,8 @@ public sealed interface Message extends Encodable
         HaveTransactions,
         WantTransactions,
         Transactions,
+        Keep,
+        Kept,
         GetPeers,
         Peers,
         Request,

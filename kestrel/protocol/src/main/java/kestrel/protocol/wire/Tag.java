@@ -30,7 +30,9 @@ public enum Tag {
   FOLDED(Lane.URGENT, Folded::read),
   WANTS(Lane.URGENT, Wants::read),
   WANT_VOTES(Lane.URGENT, WantVotes::read),
-  WANT_ENTRIES(Lane.URGENT, WantEntries::read);
+  WANT_ENTRIES(Lane.URGENT, WantEntries::read),
+  KEEP(Lane.BULK, Keep::read),
+  KEPT(Lane.BULK, Kept::read);
 
   private static final Tag[] ALL = values();
 
@@ -61,7 +63,7 @@ public enum Tag {
   }
 
   public boolean isAnswer() {
-    return ordinal() >= BLOCKS.ordinal() && lane == Lane.BULK;
+    return ordinal() >= BLOCKS.ordinal() && ordinal() <= WITNESS.ordinal() && lane == Lane.BULK;
   }
 
   Message readFields(ScaleReader in) {

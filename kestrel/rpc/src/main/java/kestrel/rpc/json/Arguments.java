@@ -2,6 +2,8 @@ package kestrel.rpc.json;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
@@ -13,6 +15,7 @@ import tools.jackson.databind.JsonNode;
 public final class Arguments {
   private final JsonNode values;
   private final String address;
+  private @Nullable CompletableFuture<Optional<RpcError>> hold;
 
   Arguments(JsonNode values, String address) {
     this.values = values;
@@ -22,6 +25,18 @@ public final class Arguments {
   /** Of the client, whose share pays for whatever the call leaves behind (R4). */
   public String address() {
     return address;
+  }
+
+  /**
+   * If the call succeeds, its reply waits for this, on no thread. An error takes the result's
+   * place.
+   */
+  public void holdReply(CompletableFuture<Optional<RpcError>> until) {
+    hold = until;
+  }
+
+  @Nullable CompletableFuture<Optional<RpcError>> hold() {
+    return hold;
   }
 
   public boolean has(int place) {

@@ -302,7 +302,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
       toldToBacklog = held;
       resources.backlog().add(channel, change);
     }
-    boolean hasRoom = requests.size() < MAX_WAITING_REQUESTS && !httpTurns.isFull();
+    boolean hasRoom = requests.inTheWay() < MAX_WAITING_REQUESTS && !httpTurns.isFull();
     channel.config().setAutoRead(hasRoom && intake.isEmpty());
     requests.startTurns();
   }

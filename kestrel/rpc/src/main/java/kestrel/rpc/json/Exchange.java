@@ -1,10 +1,7 @@
 package kestrel.rpc.json;
 
-import java.io.ByteArrayOutputStream;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -24,18 +21,16 @@ final class Exchange {
   private final RpcLimits limits;
   private final byte[] message;
   private final boolean isFromOperator;
-  private final List<Subscription> started = new ArrayList<>();
-  private final List<CompletableFuture<?>> holds = new ArrayList<>();
-  private Outgoing reply = Outgoing.NONE;
+  private Reply reply = new Reply(false);
+
+  // These are of the call that is being answered.
+  private @Nullable Subscription started;
+  private @Nullable CompletableFuture<Optional<RpcError>> hold;
 
   // These are for a batch.
-  private final ByteArrayOutputStream answers = new ByteArrayOutputStream(0);
   private @Nullable JsonNode batch;
   private int answered;
   private long values;
-
-  /** The first notifications wait for the reply, and so count as part of it. */
-  private long notifiedBytes;
 
   Exchange(Session session, RpcLimits limits, byte[] message, boolean isFromOperator) {
     this.session = session;
@@ -49,24 +44,14 @@ final class Exchange {
     return batch == null ? begin() : answerNext(batch);
   }
 
-  /**
-   * Call when no work is left. It replies exactly once, perhaps later; with no bytes if the message
-   * held only notifications.
-   */
-  CompletableFuture<?> replyTo(Consumer<Outgoing> client) {
-    // A held reply keeps only these, and not the parsed batch.
-    Outgoing whole = reply;
-    List<Subscription> subscriptions = started;
-    return CompletableFuture.allOf(holds.toArray(CompletableFuture<?>[]::new))
-        .thenRun(() -> {
-          client.accept(whole);
-          subscriptions.forEach(Subscription::open);
-        });
+  /** Call when no work is left. It does not refer to the parsed batch. */
+  Reply reply() {
+    return reply;
   }
 
   /** What a half-answered batch holds besides its text. */
   long heldBytes() {
-    return message.length + values * VALUE_BYTES + replyBytes();
+    return message.length + values * VALUE_BYTES + reply.heldBytes();
   }
 
   boolean isFromOperator() {
@@ -74,15 +59,21 @@ final class Exchange {
   }
 
   void started(Subscription subscription) {
-    started.add(subscription);
+    started = subscription;
   }
 
-  void holdUntil(CompletableFuture<?> release) {
-    holds.add(release);
+  void holdUntil(@Nullable CompletableFuture<Optional<RpcError>> release) {
+    hold = release;
   }
 
-  private long replyBytes() {
-    return answers.size() + notifiedBytes;
+  private void add(JsonNode request, Outgoing answer) {
+    reply.add(new Reply.Part(Session.idOf(request), answer, started, hold));
+    started = null;
+    hold = null;
+  }
+
+  private void fail(RpcError error) {
+    add(NullNode.instance, Session.failure(NullNode.instance, error));
   }
 
   /** Every value or name but the outermost follows one of these marks. */
@@ -98,48 +89,37 @@ final class Exchange {
     values = mostValuesIn(message);
     if (values > MAX_VALUES) {
       String why = "a request holds at most " + MAX_VALUES + " values";
-      reply = Session.failure(NullNode.instance, session.refuse(Refusal.REQUEST_SIZE, why));
+      fail(session.refuse(Refusal.REQUEST_SIZE, why));
       return false;
     }
     JsonNode request;
     try {
       request = Session.JSON.readTree(message);
     } catch (JacksonException notJson) {
-      reply = Session.failure(NullNode.instance, RpcError.parse());
+      fail(RpcError.parse());
       return false;
     }
     if (!request.isArray()) {
-      reply = session.answer(request, this);
+      add(request, session.answer(request, this));
     } else if (request.isEmpty() || request.size() > limits.batchLength()) {
       String why = "a batch holds 1 to " + limits.batchLength() + " requests";
-      reply = Session.failure(NullNode.instance, session.refuse(Refusal.BATCH_LENGTH, why));
+      fail(session.refuse(Refusal.BATCH_LENGTH, why));
     } else {
       batch = request;
+      reply = new Reply(true);
     }
     return batch != null;
   }
 
   private boolean answerNext(JsonNode requests) {
     JsonNode request = requests.get(answered++);
-    int before = started.size();
     Outgoing answer =
-        replyBytes() < limits.answerBytes()
+        reply.bytes() < limits.answerBytes()
             ? session.answer(request, this)
             : Session.failure(
                 Session.idOf(request),
                 session.refuse(Refusal.ANSWER_SIZE, "the batch's answer is too large"));
-    notifiedBytes += started.size() > before ? started.getLast().earlyBytes() : 0;
-    if (answer.length() > 0) {
-      answers.write(answers.size() == 0 ? '[' : ',');
-      answers.writeBytes(answer.toBytes());
-    }
-    if (answered < requests.size()) {
-      return true;
-    }
-    if (answers.size() > 0) {
-      answers.write(']');
-    }
-    reply = Outgoing.of(answers.toByteArray());
-    return false;
+    add(request, answer);
+    return answered < requests.size();
   }
 }

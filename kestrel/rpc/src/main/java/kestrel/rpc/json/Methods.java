@@ -1,13 +1,8 @@
 package kestrel.rpc.json;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The methods that a server offers, by name. Fill it before the server starts. */
@@ -34,8 +29,6 @@ public final class Methods {
 
   private final SortedMap<String, Method> byName = new TreeMap<>();
 
-  private final Map<String, Supplier<CompletableFuture<?>>> holds = new HashMap<>();
-
   public void add(String name, Call call) {
     byName.put(name, new Plain(call));
   }
@@ -48,15 +41,6 @@ public final class Methods {
   public void addFeed(String subscribe, String unsubscribe, String notification, Feed feed) {
     byName.put(subscribe, new Subscribe(notification, feed));
     byName.put(unsubscribe, new Unsubscribe());
-  }
-
-  /** After each success of this method, the reply waits for what this gives, on no thread. */
-  public void holdReplies(String name, Supplier<CompletableFuture<?>> until) {
-    holds.put(name, until);
-  }
-
-  Optional<CompletableFuture<?>> holdAfter(String name) {
-    return Optional.ofNullable(holds.get(name)).map(Supplier::get);
   }
 
   public List<String> names() {

@@ -3,6 +3,7 @@ package kestrel.rpc.json;
 import io.netty.channel.Channel;
 import java.util.Deque;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestQueue {
   private static final int MAX_TURNS = 8;
+  private static final long MAX_HELD_BYTES = 8 << 20;
   private static final long LOOK_FOR_ROOM_MILLIS = 50;
 
   /** A client counts as a bulk reader until it has had this many small answers in a row. */
@@ -44,6 +46,7 @@ final class RequestQueue {
   private final AtomicInteger unanswered = new AtomicInteger();
   private final AtomicLong unansweredBytes = new AtomicLong();
   private final Set<Turns> turns = ConcurrentHashMap.newKeySet();
+  private final Set<Held> held = ConcurrentHashMap.newKeySet();
   private final AtomicInteger awaitingRoom = new AtomicInteger();
   private final AtomicInteger smallAnswersOwed = new AtomicInteger();
 
@@ -62,6 +65,11 @@ final class RequestQueue {
 
   int size() {
     return unanswered.get();
+  }
+
+  /** Replies can be held for seconds, so up to a point they keep no later request out (R5.3). */
+  int inTheWay() {
+    return size() - (bytes() < MAX_HELD_BYTES ? held.size() : 0);
   }
 
   long bytes() {
@@ -89,6 +97,7 @@ final class RequestQueue {
    */
   void discard() {
     waiting.clear();
+    held.forEach(Held::release);
     turns.forEach(each -> each.begun = null);
   }
 
@@ -138,9 +147,7 @@ final class RequestQueue {
       if (!exchange.step()) {
         begun = null;
         count(0);
-        exchange
-            .replyTo(reply -> take(request, reply))
-            .whenComplete((_, failure) -> closeIfFailed(failure));
+        replyWhenReleased(request, exchange.reply());
       }
       return true;
     }
@@ -149,6 +156,56 @@ final class RequestQueue {
       unansweredBytes.addAndGet(bytes - countedBytes);
       countedBytes = bytes;
     }
+  }
+
+  /** A reply that a method holds back, which counts among the client's bytes meanwhile. */
+  private final class Held {
+    private @Nullable Request request;
+    private @Nullable Reply reply;
+    private long countedBytes;
+
+    Held(Request request, Reply reply) {
+      this.request = request;
+      this.reply = reply;
+    }
+
+    synchronized void count(long bytes) {
+      if (reply != null) {
+        countedBytes += bytes;
+        unansweredBytes.addAndGet(bytes);
+        changed.run();
+      }
+    }
+
+    /** Lets go of the reply, and returns what would send it. */
+    synchronized Runnable release() {
+      if (!(request instanceof Request asked && reply instanceof Reply answers)) {
+        return () -> {};
+      }
+      request = null;
+      reply = null;
+      held.remove(this);
+      unansweredBytes.addAndGet(-countedBytes);
+      return () -> answers.sendTo(whole -> take(asked, whole));
+    }
+  }
+
+  private void replyWhenReleased(Request request, Reply reply) {
+    CompletableFuture<?> released = reply.released();
+    Runnable send =
+        reply.isHeld() ? hold(request, reply) : () -> reply.sendTo(whole -> take(request, whole));
+    released.thenRun(send).whenComplete((_, failure) -> closeIfFailed(failure));
+  }
+
+  private Runnable hold(Request request, Reply reply) {
+    Held waits = new Held(request, reply);
+    held.add(waits);
+    waits.count(reply.heldBytes());
+    reply.meterNotifications(waits::count);
+    if (!channel.isActive()) {
+      waits.release();
+    }
+    return () -> waits.release().run();
   }
 
   private void closeIfFailed(@Nullable Throwable failure) {

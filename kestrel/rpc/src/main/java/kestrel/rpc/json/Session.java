@@ -94,7 +94,6 @@ final class Session {
     Outgoing answer;
     try {
       answer = envelope(id, "result", call(name.stringValue(), request.path("params"), exchange));
-      service.methods().holdAfter(name.stringValue()).ifPresent(exchange::holdUntil);
       if (answer.length() > service.limits().answerBytes()) {
         throw refuse(
             Refusal.ANSWER_SIZE,
@@ -116,6 +115,13 @@ final class Session {
       throw RpcError.invalidParams("parameters are positional");
     }
     Arguments arguments = new Arguments(params, address);
+    Object result = call(name, method, arguments, exchange);
+    exchange.holdUntil(arguments.hold());
+    return result;
+  }
+
+  private @Nullable Object call(
+      String name, Methods.Method method, Arguments arguments, Exchange exchange) {
     return switch (method) {
       case Methods.Plain(Methods.Call call) -> call.answer(arguments);
       case Methods.ForOperator(Methods.Call call) when exchange.isFromOperator() ->
@@ -159,7 +165,7 @@ final class Session {
     return id;
   }
 
-  private boolean unsubscribe(String id) {
+  boolean unsubscribe(String id) {
     Runnable stop = forget(id);
     if (stop != null) {
       stop.run();

@@ -3,6 +3,7 @@ package kestrel.rpc.json;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One client's stream of notifications. Sending never blocks, and any thread may do it. */
@@ -13,6 +14,8 @@ public final class Subscription {
 
   /** What was sent before the client had learned the id; null once it has. */
   private @Nullable List<byte[]> early = new ArrayList<>();
+
+  private LongConsumer earlyMeter = _ -> {};
 
   Subscription(Session session, String id, String notification) {
     this.session = session;
@@ -27,6 +30,7 @@ public final class Subscription {
             Map.of("jsonrpc", "2.0", "method", notification, "params", params));
     if (early != null) {
       early.add(message);
+      earlyMeter.accept(message.length);
     } else {
       session.push(message);
     }
@@ -46,7 +50,18 @@ public final class Subscription {
     return early == null ? 0 : early.stream().mapToLong(message -> message.length).sum();
   }
 
+  /** The meter hears the length of each notification that waits from now on. */
+  synchronized void meterEarly(LongConsumer meter) {
+    earlyMeter = meter;
+  }
+
+  /** For one whose client is told an error in place of its id. */
+  void cancel() {
+    session.unsubscribe(id);
+  }
+
   synchronized void open() {
+    earlyMeter = _ -> {};
     if (early != null) {
       early.forEach(session::push);
       early = null;

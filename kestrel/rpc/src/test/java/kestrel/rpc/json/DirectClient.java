@@ -67,7 +67,7 @@ public final class DirectClient {
     do {
       hasMore = exchange.step();
     } while (hasMore);
-    return exchange.replyTo(reply);
+    return exchange.reply().released().thenRun(() -> exchange.reply().sendTo(reply));
   }
 
   public boolean isDisconnected() {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -32,12 +33,12 @@ class HttpTurnsTest {
   HttpTurnsTest() throws IOException {
     Methods methods = new Methods();
     methods.add("quick", _ -> "quick");
-    methods.add("held", _ -> "held");
-    methods.holdReplies(
+    methods.add(
         "held",
-        () -> {
+        arguments -> {
+          arguments.holdReply(release.thenApply(_ -> Optional.empty()));
           begun.countDown();
-          return release;
+          return "held";
         });
     // One thread does everything, so another client's answer shows that all before it is done.
     server =

@@ -1,0 +1,146 @@
+package kestrel.engine.gossip;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import kestrel.crypto.Hash;
+import kestrel.engine.api.Drop;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
+import kestrel.engine.peers.Budget;
+import kestrel.engine.peers.Peer;
+import kestrel.engine.peers.PeerContext;
+import kestrel.engine.peers.Prices;
+import kestrel.engine.peers.Timer;
+import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.Keep;
+import kestrel.protocol.wire.Kept;
+import kestrel.protocol.wire.PeerId;
+
+/**
+ * Keeps copies of the transactions that peers' clients wait for (N15).
+ *
+ * <p>Peers are served in turn, each one batch at a time, so that a sender's transactions are judged
+ * in order. What finds no room is dropped, since the peer asks again.
+ */
+public final class CopyKeeper {
+  private static final long BATCH_BYTES = 128 << 10;
+  private static final int MAX_BATCHES = 4;
+  private static final long MAX_BYTES_PER_PEER = 2 << 20;
+
+  /** What checking any transaction costs, counted as if it were this much longer. */
+  private static final int OVERHEAD_BYTES = 256;
+
+  private static final class Line {
+    final Peer peer;
+    final Deque<Transaction> waiting = new ArrayDeque<>();
+
+    /** Those that wait, or are being judged or saved. */
+    final Set<Hash> unanswered = new HashSet<>();
+
+    long bytes;
+    boolean isBeingJudged;
+
+    Line(Peer peer) {
+      this.peer = peer;
+    }
+
+    void release(Transaction transaction) {
+      unanswered.remove(transaction.hash());
+      bytes -= bytesOf(transaction);
+    }
+  }
+
+  private final PeerContext context;
+  private final Timer timer;
+
+  /** In the order of their turns. */
+  private final SequencedMap<PeerId, Line> lines = new LinkedHashMap<>();
+
+  private int batches;
+
+  public CopyKeeper(PeerContext context) {
+    this.context = context;
+    this.timer = context.newTimer();
+  }
+
+  public void receive(Peer peer, Keep keep) {
+    if (peer.isLeaving() || !context.consensus.isCaughtUp() || context.consensus.isDiverged()) {
+      return;
+    }
+    Line line = lines.computeIfAbsent(peer.id, _ -> new Line(peer));
+    for (Transaction transaction : keep.transactions()) {
+      if (line.bytes >= MAX_BYTES_PER_PEER || transaction.encodedLength() > Transaction.MAX_BYTES) {
+        context.consensus.dropped(Drop.TRANSACTIONS_NO_ROOM, transaction);
+      } else if (line.unanswered.add(transaction.hash())) {
+        line.waiting.add(transaction);
+        line.bytes += bytesOf(transaction);
+      }
+    }
+    timer.now();
+  }
+
+  public void judged(Event.CopiesJudged judged) {
+    batches--;
+    if (lines.get(judged.peer()) instanceof Line line) {
+      line.isBeingJudged = false;
+      judged.refused().forEach(line::release);
+    }
+    timer.now();
+  }
+
+  public void saved(Event.CopiesSaved saved) {
+    if (lines.get(saved.peer()) instanceof Line line) {
+      for (Transaction transaction : saved.transactions()) {
+        line.peer.account.refund(Budget.REFUSED_COPIES, Prices.ofValidating(transaction));
+        line.release(transaction);
+      }
+      context.send(
+          line.peer, new Kept(saved.transactions().stream().map(Transaction::hash).toList()));
+      timer.now();
+    }
+  }
+
+  public void forget(Peer peer) {
+    lines.remove(peer.id);
+  }
+
+  public void advance() {
+    if (timer.fires()) {
+      for (Line line : List.copyOf(lines.values())) {
+        if (batches < MAX_BATCHES && !line.isBeingJudged && !line.waiting.isEmpty()) {
+          serveUnlessInDebt(line);
+        }
+      }
+    }
+  }
+
+  /** It pays first, so that leaving before the verdict saves it nothing. */
+  private void serveUnlessInDebt(Line line) {
+    long debtMillis = line.peer.account.debtMillis(Budget.REFUSED_COPIES);
+    if (debtMillis > 0) {
+      timer.after(debtMillis);
+      return;
+    }
+    List<Transaction> batch = new ArrayList<>();
+    for (long bytes = 0; bytes < BATCH_BYTES && !line.waiting.isEmpty(); ) {
+      Transaction next = line.waiting.removeFirst();
+      line.peer.account.charge(Budget.REFUSED_COPIES, Prices.ofValidating(next));
+      batch.add(next);
+      bytes += bytesOf(next);
+    }
+    batches++;
+    line.isBeingJudged = true;
+    lines.putLast(line.peer.id, line);
+    context.emit(new Effect.KeepCopies(line.peer.id, line.peer.origin.address(), batch));
+  }
+
+  private static long bytesOf(Transaction transaction) {
+    return (long) OVERHEAD_BYTES + transaction.encodedLength();
+  }
+}

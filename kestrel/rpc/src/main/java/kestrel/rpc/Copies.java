@@ -1,0 +1,28 @@
+package kestrel.rpc;
+
+import java.util.concurrent.CompletableFuture;
+import kestrel.protocol.block.Transaction;
+
+/** Has a peer keep each client's transaction too, so that it outlasts this node's disk (R5.3). */
+public interface Copies {
+  enum Standing {
+    /** The node signs for a quorum, and needs no copy. */
+    SUFFICIENT,
+    HAS_VETTED_PEER,
+    ALONE
+  }
+
+  Standing standing();
+
+  /**
+   * Gives true once the transaction is saved here and has a copy, or false once the client has
+   * waited too long. It completes on a thread that may take the pool's lock.
+   *
+   * @param settled completes if the transaction needs no copy after all
+   */
+  CompletableFuture<Boolean> confirm(
+      Transaction transaction,
+      String address,
+      CompletableFuture<?> saved,
+      CompletableFuture<?> settled);
+}

@@ -1,0 +1,109 @@
+package kestrel.rpc.json;
+
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** The answers to one message. A method may hold its answer back, and later fail it (R5.3). */
+final class Reply {
+  /** About what an answer costs beyond its bytes while it is held. */
+  private static final int HOLD_BYTES = 256;
+
+  /**
+   * @param answer with no bytes for a notification
+   * @param started the subscription whose id the answer gives
+   */
+  record Part(
+      JsonNode id,
+      Outgoing answer,
+      @Nullable Subscription started,
+      @Nullable CompletableFuture<Optional<RpcError>> hold) {
+    Optional<RpcError> lateError() {
+      return hold == null ? Optional.empty() : hold.join();
+    }
+
+    Outgoing settled() {
+      return lateError()
+          .filter(_ -> answer.length() > 0)
+          .map(error -> Session.failure(id, error))
+          .orElse(answer);
+    }
+  }
+
+  private final boolean isBatch;
+  private final List<Part> parts = new ArrayList<>();
+  private long bytes;
+  private int holds;
+
+  Reply(boolean isBatch) {
+    this.isBatch = isBatch;
+  }
+
+  void add(Part part) {
+    parts.add(part);
+    bytes += part.answer.length() == 0 ? 0 : part.answer.length() + 1;
+    bytes += part.started == null ? 0 : part.started.earlyBytes();
+    holds += part.hold == null ? 0 : 1;
+  }
+
+  /** The first notifications wait for the reply, and so count as part of it. */
+  long bytes() {
+    return bytes;
+  }
+
+  long heldBytes() {
+    return bytes + (long) holds * HOLD_BYTES;
+  }
+
+  boolean isHeld() {
+    return holds > 0;
+  }
+
+  /** Completes when no answer is held any longer. It does not refer to the reply. */
+  CompletableFuture<?> released() {
+    return CompletableFuture.allOf(
+        parts.stream()
+            .map(Part::hold)
+            .filter(Objects::nonNull)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  void meterNotifications(LongConsumer meter) {
+    for (Part part : parts) {
+      if (part.started != null) {
+        part.started.meterEarly(meter);
+      }
+    }
+  }
+
+  /** Call once it is released. It has no bytes if the message held only notifications. */
+  void sendTo(Consumer<Outgoing> client) {
+    client.accept(isBatch ? joined() : parts.getFirst().settled());
+    for (Part part : parts) {
+      if (part.started != null) {
+        part.lateError().ifPresentOrElse(_ -> part.started.cancel(), part.started::open);
+      }
+    }
+  }
+
+  private Outgoing joined() {
+    ByteArrayOutputStream answers = new ByteArrayOutputStream();
+    for (Part part : parts) {
+      if (part.answer.length() > 0) {
+        answers.write(answers.size() == 0 ? '[' : ',');
+        answers.writeBytes(part.settled().toBytes());
+      }
+    }
+    if (answers.size() > 0) {
+      answers.write(']');
+    }
+    return Outgoing.of(answers.toByteArray());
+  }
+}
