@@ -74,8 +74,10 @@ class NetworkedNodesTest {
     TestNode validators = network.start(0, 1, 2, 3);
     TestNode full = network.start();
     network.runUntil(() -> full.durable().number() == 2);
-    full.wires().cut();
+    validators.wires().confirmFalsely(true);
     full.rpc().call("author_submitExtrinsic", TRANSACTION);
+    full.wires().cut();
+    validators.wires().confirmFalsely(false);
     for (int cuts = 0; cuts < 2; cuts++) {
       full.kill();
       full.start();
@@ -153,10 +155,9 @@ class NetworkedNodesTest {
   @Test
   void aWalletCanStillAskAboutTheBlockThatHeldItsTransactionOnceFinalityHasDeletedIt() {
     TestNode minority = network.start(3);
-    network.start(0, 1, 2);
+    TestNode majority = network.start(0, 1, 2);
     network.runUntil(() -> minority.durable().number() == 2);
-    minority.wires().cut();
-    var fates = minority.rpc().subscribe("author_submitAndWatchExtrinsic", TRANSACTION);
+    var fates = submitAndCutOff(minority, majority);
     network.runUntil(() -> fates.get().getLast().has("inBlock"));
     String lost = fates.get().getLast().get("inBlock").asString();
     Supplier<List<JsonNode>> answers =
@@ -180,8 +181,7 @@ class NetworkedNodesTest {
     TestNode minority = network.start(3);
     TestNode majority = network.start(0, 1, 2);
     network.runUntil(() -> minority.durable().number() == 2);
-    minority.wires().cut();
-    var fates = minority.rpc().subscribe("author_submitAndWatchExtrinsic", TRANSACTION);
+    var fates = submitAndCutOff(minority, majority);
     network.runUntil(() -> fates.get().getLast().has("inBlock"));
     Hash lost = Hash.fromHex(fates.get().getLast().get("inBlock").asString());
     network.runSlots(5);
@@ -198,6 +198,15 @@ class NetworkedNodesTest {
     minority.threads().stick();
     network.runUntil(() -> fates.get().getLast().has("finalized"));
     assertThat(majority.rpc().call("state_getStorage", Hex.encode(Scribe.COPY)).isNull()).isFalse();
+  }
+
+  /** Leaves the node with the only copy, and returns what its watch has been told. */
+  private static Supplier<List<JsonNode>> submitAndCutOff(TestNode node, TestNode peer) {
+    peer.wires().confirmFalsely(true);
+    var fates = node.rpc().subscribe("author_submitAndWatchExtrinsic", TRANSACTION);
+    node.wires().cut();
+    peer.wires().confirmFalsely(false);
+    return fates;
   }
 
   @Test

@@ -89,7 +89,8 @@ class RandomClientsTest {
         node.start();
         follow(node);
       }
-      case 2, 3 -> node.wires().cut();
+      case 2 -> node.wires().cut();
+      case 3 -> node.wires().pull();
       case 4, 5 -> node.stickSomeThreads(random);
       default -> node.heal();
     }

@@ -38,6 +38,7 @@ final class TestNetwork implements AutoCloseable {
       new Validity.Valid(Key.fromBytes(new byte[32]), 5, 5, 9, Validity.Valid.NO_EXPIRY);
 
   private static final long STEP_MILLIS = 25;
+  private static final int LAST_SLOT = 1_000;
   private static final int PATIENCE_SLOTS = 60;
 
   final Path folder;
@@ -125,6 +126,21 @@ final class TestNetwork implements AutoCloseable {
     } while (ranAny);
   }
 
+  /**
+   * Runs one node's due tasks, or else lets a moment pass. Says whether there is reason to go on.
+   */
+  boolean step() {
+    if (running().noneMatch(node -> node.threads().runAll())) {
+      passAMoment();
+    }
+    return nowMillis < genesis.params().slotStartMillis(LAST_SLOT);
+  }
+
+  private void passAMoment() {
+    nowMillis += STEP_MILLIS;
+    running().forEach(node -> node.threads().advance(STEP_MILLIS));
+  }
+
   void runSlots(int slots) {
     long endMillis = nowMillis + slots * SLOT_MILLIS;
     runUntil(() -> nowMillis >= endMillis);
@@ -135,8 +151,7 @@ final class TestNetwork implements AutoCloseable {
     long endMillis = nowMillis + PATIENCE_SLOTS * SLOT_MILLIS;
     for (settle(); !condition.getAsBoolean(); settle()) {
       assertThat(nowMillis).as("the time spent waiting").isLessThan(endMillis);
-      nowMillis += STEP_MILLIS;
-      running().forEach(node -> node.threads().advance(STEP_MILLIS));
+      passAMoment();
     }
   }
 

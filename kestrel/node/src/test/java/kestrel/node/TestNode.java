@@ -90,7 +90,8 @@ final class TestNode {
                   random),
               new Launch(config.genesis()));
       TestWires wires = new TestWires(network, this, wiring::post);
-      DirectClient rpc = new DirectClient(wiring.rpc(), () -> threads.step(NodeThread.JOURNAL));
+      DirectClient rpc =
+          new DirectClient(wiring.rpc(), () -> threads.step(NodeThread.JOURNAL) || network.step());
       life = new Life(threads, chain, wiring, wires, rpc);
       wiring.run(wires);
     } catch (IOException | SignerException e) {

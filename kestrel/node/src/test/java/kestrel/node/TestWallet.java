@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
+import kestrel.node.loop.NodeThread;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.rpc.json.DirectClient;
@@ -21,6 +23,7 @@ import tools.jackson.databind.JsonNode;
 final class TestWallet {
   private static final int CATCHING_UP = 4001;
   private static final int BEHIND = 4005;
+  private static final int UNCONFIRMED = 4006;
   private static final int REFUSED = 1010;
   private static final int POOL_FULL = 1016;
   private static final long FLOOD_PRIORITY = 1_000;
@@ -36,6 +39,7 @@ final class TestWallet {
   private final byte[] key = new byte[Key.BYTES];
   private final List<Watch> watches = new ArrayList<>();
   private final Set<Long> contested = new HashSet<>();
+  private final Set<Integer> lateErrors = new HashSet<>();
   private long accepted;
 
   TestWallet(int index) {
@@ -87,6 +91,7 @@ final class TestWallet {
   /** A watch that was lost with its node may have ended anywhere. */
   void checkAgainst(TestNode judge) {
     assertThat(finalizedNonce(judge)).as("accepted transactions finalized").isEqualTo(accepted);
+    assertThat(lateErrors).isSubsetOf(UNCONFIRMED);
     for (Watch watch : watches) {
       String told = watch.client.told(watch.id).stream().map(TestWallet::word).collect(joining());
       assertThat(told).matches(SOUND_WATCH);
@@ -106,16 +111,29 @@ final class TestWallet {
   private boolean submit(TestNode node, long nonce, long priority, boolean isWatched) {
     Transaction transaction = transaction(nonce, priority);
     String method = isWatched ? "author_submitAndWatchExtrinsic" : "author_submitExtrinsic";
-    JsonNode answer = node.rpc().send(method, Hex.encode(transaction.encode()));
-    if (answer.has("error")) {
-      int code = answer.at("/error/code").asInt();
+    DirectClient client = node.rpc();
+    CompletableFuture<JsonNode> answer = client.begin(method, Hex.encode(transaction.encode()));
+    if (answer.isDone() && answer.join().has("error")) {
+      int code = answer.join().at("/error/code").asInt();
       boolean isTooLate = priority > 0 && (code == REFUSED || code == BEHIND);
-      assertThat(isTooLate || code == CATCHING_UP || code == POOL_FULL).as("%s", answer).isTrue();
-    } else if (isWatched) {
-      String hash = transaction.hash().toString();
-      watches.add(new Watch(node, node.rpc(), answer.get("result"), hash, nonce));
+      assertThat(isTooLate || code == CATCHING_UP || code == POOL_FULL)
+          .as("%s", answer.join())
+          .isTrue();
+      return false;
     }
-    return answer.has("result");
+    // Once it is saved the node must keep it, even if no copy is ever confirmed (R5.3).
+    while (node.threads().isDue(NodeThread.JOURNAL)) {
+      node.threads().step(NodeThread.JOURNAL);
+    }
+    answer.thenAccept(late -> {
+      if (late.has("error")) {
+        lateErrors.add(late.at("/error/code").asInt());
+      } else if (isWatched) {
+        watches.add(
+            new Watch(node, client, late.get("result"), transaction.hash().toString(), nonce));
+      }
+    });
+    return true;
   }
 
   private Transaction transaction(long nonce, long priority) {

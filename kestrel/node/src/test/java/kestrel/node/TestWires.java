@@ -7,10 +7,14 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import kestrel.engine.api.Event;
+import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.Keep;
+import kestrel.protocol.wire.Kept;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Origin;
 import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Transactions;
 import kestrel.transport.PeerNetwork;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +29,8 @@ final class TestWires implements PeerNetwork {
   private final List<Message> sent = new ArrayList<>();
   private long connectionsMade;
   private boolean isCut;
+  private boolean isPulled;
+  private boolean confirmsFalsely;
 
   private Predicate<Message> isLost = _ -> false;
 
@@ -50,7 +56,22 @@ final class TestWires implements PeerNetwork {
     isLost = which;
   }
 
+  /** Loses every message both ways, and allows no new connection, but tells nobody. */
+  void pull() {
+    isCut = true;
+    isPulled = true;
+  }
+
+  /** While this holds, every Keep is answered with Kept, and no transaction reaches the node. */
+  void confirmFalsely(boolean does) {
+    confirmsFalsely = does;
+  }
+
   void heal() {
+    if (isPulled) {
+      cut();
+    }
+    isPulled = false;
     isCut = false;
   }
 
@@ -79,10 +100,12 @@ final class TestWires implements PeerNetwork {
   @Override
   public void send(PeerId peer, Message message, Runnable whenGone) {
     if (connections.get(peer) instanceof FarEnd(TestWires far, PeerId id)
-        && !far.isLost.test(message)) {
+        && !far.isLost.test(message)
+        && !isPulled
+        && !far.isPulled) {
       byte[] bytes = message.encode();
       sent.add(message);
-      far.events.accept(new Event.Received(id, Message.decode(bytes), bytes.length));
+      far.receive(id, Message.decode(bytes), bytes.length);
     }
     whenGone.run();
   }
@@ -101,6 +124,14 @@ final class TestWires implements PeerNetwork {
     if (connections.remove(peer) instanceof FarEnd(TestWires far, PeerId id)) {
       events.accept(new Event.Disconnected(peer, reason, false));
       far.disconnect(id, "it closed the connection");
+    }
+  }
+
+  private void receive(PeerId peer, Message message, int bytes) {
+    if (confirmsFalsely && message instanceof Keep(List<Transaction> transactions)) {
+      send(peer, new Kept(transactions.stream().map(Transaction::hash).toList()));
+    } else if (!(confirmsFalsely && message instanceof Transactions)) {
+      events.accept(new Event.Received(peer, message, bytes));
     }
   }
 

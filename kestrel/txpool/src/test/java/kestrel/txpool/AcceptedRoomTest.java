@@ -47,6 +47,15 @@ class AcceptedRoomTest extends PoolFixture {
   }
 
   @Test
+  void aCopyMayUseAReserveThoughGossipBroughtItFirst() {
+    fillOrdinaryRoom();
+    Transaction payment = sentBy(WALLET, 0, 0);
+    offer(payment);
+    assertThat(pool.accept(payment, "client", null)).isInstanceOf(SubmitResult.Full.class);
+    assertThat(pool.acceptCopy(payment, "node")).isEqualTo(new SubmitResult.Known());
+  }
+
+  @Test
   void aReplacementUsesNoReserve() {
     fillOrdinaryRoom();
     assertThat(isAccepted(sentBy(WALLET, 0, 0))).isTrue();

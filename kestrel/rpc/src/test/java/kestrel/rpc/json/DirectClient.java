@@ -76,17 +76,20 @@ public final class DirectClient {
 
   /** The whole answer, be it a result or an error. */
   public JsonNode send(String method, Object... params) {
+    CompletableFuture<JsonNode> answer = begin(method, params);
+    while (!answer.isDone()) {
+      assertThat(step.getAsBoolean()).as("something will release the reply").isTrue();
+    }
+    return answer.join();
+  }
+
+  /** The same, but nothing is run for a reply that is held. */
+  public CompletableFuture<JsonNode> begin(String method, Object... params) {
     Map<String, Object> request =
         Map.of("jsonrpc", "2.0", "id", 1, "method", method, "params", params);
     List<byte[]> replies = new ArrayList<>();
-    var replied =
-        handle(
-            session,
-            Session.JSON.writeValueAsBytes(request),
-            reply -> replies.add(reply.toBytes()));
-    while (!replied.isDone()) {
-      assertThat(step.getAsBoolean()).as("something will release the reply").isTrue();
-    }
-    return Session.JSON.readTree(replies.getFirst());
+    return handle(
+            session, Session.JSON.writeValueAsBytes(request), reply -> replies.add(reply.toBytes()))
+        .thenApply(_ -> Session.JSON.readTree(replies.getFirst()));
   }
 }

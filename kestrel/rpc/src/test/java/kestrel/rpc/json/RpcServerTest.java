@@ -16,10 +16,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.WebSocket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -53,6 +55,7 @@ class RpcServerTest {
 
   private final CompletableFuture<Subscription> subscribed = new CompletableFuture<>();
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+  private final CompletableFuture<Optional<RpcError>> release = new CompletableFuture<>();
   private final AtomicInteger largeAnswers = new AtomicInteger();
   private final HttpClient client = HttpClient.newHttpClient();
   private final RpcServer server;
@@ -63,6 +66,12 @@ class RpcServerTest {
     methods.add("number", arguments -> arguments.number(0, 99));
     methods.add("shared", _ -> counted(SHARED));
     methods.add("fresh", _ -> counted(Encoded.hex(new byte[1 << 20])));
+    methods.add(
+        "held",
+        arguments -> {
+          arguments.holdReply(release);
+          return "held";
+        });
     methods.addFeed(
         "sub",
         "unsub",
@@ -95,6 +104,25 @@ class RpcServerTest {
     assertThat(post(call("nothing", "")).at("/error/code").intValue()).isEqualTo(-32601);
     assertThat(post(SUBSCRIBE).at("/error/code").intValue()).isEqualTo(-32601);
     assertThat(post(call("length", "\"0x1\"")).at("/error/code").intValue()).isEqualTo(-32602);
+  }
+
+  @Test
+  void aLateErrorTakesThePlaceOfOneAnswerInABatch() throws Exception {
+    release.complete(Optional.of(new RpcError(4006, "late", null)));
+    JsonNode answers = post("[" + call("held", "") + "," + call("number", "7") + "]");
+    assertThat(answers.at("/0/error/code").intValue()).isEqualTo(4006);
+    assertThat(answers.at("/1/result").intValue()).isEqualTo(7);
+  }
+
+  @Test
+  void heldRepliesKeepNoLaterRequestOfTheirWebSocketWaiting() throws Exception {
+    try (Socket socket = deafClient()) {
+      for (int i = 0; i < 2_000; i++) {
+        socket.getOutputStream().write(frame(call("held", "")));
+      }
+      socket.getOutputStream().write(frame(SUBSCRIBE));
+      assertThat(subscribed).succeedsWithin(Duration.ofMinutes(1));
+    }
   }
 
   @Test
