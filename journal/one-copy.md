@@ -12,7 +12,7 @@ That adds a message, a round trip and a second table in both clients, and every 
 ## In Ordo
 
 Ordo follows R5.3 and N15, in `network/seeking.ts` and `network/keeping.ts`. It remembers a Kept until it stops. At most 16 submissions wait for one transaction, and any more get 4006 at once.
-A peer may have 16 MiB of Keeps waiting, and strangers share one turn at the work.
+A peer may have 16 MiB of Keeps waiting, and strangers share one turn at the work. Its small and its large transactions have separate limits, since one client's flood of large ones had used up the writes that the keeper allows the whole node.
 
 An answer that waited for the disk used to hold up everything later on its connection. It can now wait for seconds, so only the notices of the subscriptions that it opened wait with it. Answers on a WebSocket can therefore overtake one another.
 

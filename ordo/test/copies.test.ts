@@ -23,8 +23,8 @@ const DEADLINE_MILLIS = 3 * 6000 + 5000;
 const hashesOf = (...texts: string[]) => texts.map((text) => hashOf(transaction(text)));
 
 /** Over the toy pool, with peers that only listen. The set has the keys a to d. */
-function newNode(ownKeys = "") {
-  const toy = newPool();
+function newNode(ownKeys = "", places?: number) {
+  const toy = newPool(places, undefined, places);
   const consensus = Object.assign(toy.consensus, {
     slots: { millis: 6000, T: 2 * HALF_T },
     set: { t: 3, has: (key: string) => key <= "d" },
@@ -151,6 +151,22 @@ test("a node keeps for any peer what it would accept, once it is caught up", asy
   await until("it answers", () => heard.length > 0);
   assert.deepEqual(heard, [{ type: "kept", hashes: hashesOf("a 0", "a 1") }]);
   assert.deepEqual([nextNonce("a"), nextNonce("c")], [2, 0]);
+});
+
+test("a peer's flood of large transactions leaves its small ones their copies", async (context) => {
+  context.mock.method(performance, "now", () => 0);
+  const { peer, heard, asks } = newNode("", 2 ** 18).join("member");
+  const large = (sender: number) => `${sender} 0 0 0 `.padEnd(2 ** 18, "x");
+  for (let sender = 0; sender < 66; sender++) {
+    asks(large(sender));
+    while (peer.keepingBytes > 0) await breathe();
+  }
+  asks("b 0");
+  while (peer.keepingBytes > 0) await breathe();
+  await breathe();
+  const kept = heard.flatMap((message) => (message.type === "kept" ? message.hashes : []));
+  const isKept = hashesOf(large(64), large(65), "b 0").map((hash) => kept.includes(hash));
+  assert.deepEqual(isKept, [true, false, true]);
 });
 
 test("an accepted payment outlives the node that accepted it", async (context) => {

@@ -3,7 +3,7 @@
 import type { Hash, Transaction } from "../codec/block.js";
 import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
-import { weightOf } from "../pool/arrivals.js";
+import { isSmall, weightOf } from "../pool/arrivals.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
 import { originOf } from "./addresses.js";
 import type { Message } from "./messages.js";
@@ -48,10 +48,12 @@ export class Keeping {
 
   *keeping(peer: Peer, transactions: Transaction[]): Steps<Hash[]> {
     const { accepted, consensus } = this.node;
-    const origin = `peer ${originOf(peer.remote.host)}`;
+    const address = originOf(peer.remote.host);
     const hashes = [];
     for (const transaction of transactions) {
       if (peer.closedBy || !consensus.answersClients || consensus.diverged) break;
+      // All its clients share a peer's limits, so large ones must not use up those of small ones.
+      const origin = `${isSmall(transaction) ? "small" : "large"} of peer ${address}`;
       // A copy, since it may be a small part of a large message.
       if (!accepted.accept(Buffer.from(transaction), origin)) hashes.push(hashOf(transaction));
       yield;
