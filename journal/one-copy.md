@@ -1,13 +1,26 @@
-# `one-copy`: an accepted payment is lost with its node's disk (open)
+# `one-copy`: an accepted payment was lost with its node's disk
 
-**How it shows.** A node that is cut off accepts payments, and then loses the folder that holds them. None is finalized. One damaged record costs its own payment in the same way ([journal-damage](journal-damage.md)).
+**How it showed.** A node that was cut off accepted payments, and then lost the folder that held them. None was finalized. The checker of the promises and a review of storage both found it.
 
-**Cause.** A node answers once the transaction is on its own disk, and a peer may not have it yet.
+**Cause.** A node answered once the transaction was on its own disk, and a peer might not have it yet.
 
-**Not tried yet.** The node would answer only once a vetted peer has saved the transaction too, and would refuse if it has no such peer. If no answer comes, the client needs a new error that says "it may still be finalized: send the same bytes again".
-That adds a message, a round trip and a second table in both clients, and every test that submits to a lone node must be staged again.
+**Fix.** A node answers only once a vetted peer has saved the transaction too, or it is final (R5.3, N15). With no such peer it refuses. If no word comes, it answers 4006: a lost request and a lost answer look alike.
 
-**Test.** `checks/bugs/cases/one-copy.ts` is expected to fail, for both clients.
+**Cost.** A round trip and a second sync for each answer, and twice the room and the writes. A node that is cut off alone accepts nothing. In a stall, a peer that has restarted confirms nothing, since it is not caught up.
+A vetted peer can say Kept and keep nothing, and any node that is dialled is vetted. The transaction then has one copy, as before. No message can prove that a peer will keep something.
+
+**Test.** `checks/bugs/cases/one-copy.ts`, for both clients.
+
+## In Kestrel
+
+`CopySeeker` asks, and prefers members to other vetted peers. `CopyKeeper` serves peers in turn, and `CopyService` holds the answers. A Kept is not remembered, so sending again seeks a copy again.
+Each client's address has at most 512 KiB asked for at a time, or slow keepers would be sent a whole backlog at every timeout.
+
+Gossip usually brings a transaction to its keeper before the Keep does. What is pooled already may use no reserve when a client sends it, so a copy is allowed to.
+
+A held reply used to count among its connection's 256 waiting requests, and its bytes did not count at all. It can now be held for seconds, so both are the other way round.
+
+The tests are `TwoCopiesTest` and `CopiesTest`. Tests and scenarios in which a lone node accepted now give it a keeper that lies or loses its disk, so that the node still has the only copy.
 
 ## In Ordo
 

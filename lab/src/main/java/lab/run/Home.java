@@ -26,7 +26,17 @@ import lab.scenario.Member;
 public final class Home {
   /** What a node can lose, by its name in a record. */
   private static final Map<String, String> PARTS =
-      Map.of("chain", "data/chain", "log", "data/signing", "mirror", "mirror");
+      Map.of(
+          "chain",
+          "data/chain",
+          "log",
+          "data/signing",
+          "mirror",
+          "mirror",
+          "accepted",
+          "data/transactions");
+
+  private static final String ORDOS_ACCEPTED = "data/accepted";
 
   private static final String PASSWORD = "password";
 
@@ -75,7 +85,8 @@ public final class Home {
   }
 
   public Path part(String name) {
-    return sideOf(client).resolve(requireNonNull(PARTS.get(name)));
+    boolean isOrdos = name.equals("accepted") && client == Client.ORDO;
+    return sideOf(client).resolve(isOrdos ? ORDOS_ACCEPTED : requireNonNull(PARTS.get(name)));
   }
 
   /** Where a snapshot keeps a part. */

@@ -28,6 +28,7 @@ final class Submission {
   private static final Set<Integer> REFUSALS = Set.of(1010, 1014, 1016, 4001, 4004, 4005);
 
   private static final int INVALID = 1010;
+  private static final int UNCONFIRMED = 4006;
 
   /** How far back to look for an earlier sending, through a node that has no index. */
   private static final int BLOCKS_SEARCHED_BACK = 64;
@@ -127,8 +128,11 @@ final class Submission {
       System.out.println("Sent " + transaction.hash() + ". Waiting for it to be finalized...");
       return null;
     }
-    trouble = "the node refuses it: " + reply.path("error");
     int code = reply.at("/error/code").asInt(0);
+    trouble =
+        code == UNCONFIRMED
+            ? "the node has it, but no peer has confirmed a copy"
+            : "the node refuses it: " + reply.path("error");
     if (isFirst && REFUSALS.contains(code)) {
       return new NotTaken(trouble);
     }

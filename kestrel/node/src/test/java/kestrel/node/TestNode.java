@@ -112,9 +112,15 @@ final class TestNode {
     life = null;
   }
 
-  /** About a quarter of them. */
+  /** About a quarter of them. The two that release clients' answers go together. */
   void stickSomeThreads(Random random) {
-    Stream<NodeThread> some = Stream.of(NodeThread.values()).filter(_ -> random.nextInt(4) == 0);
+    Stream<NodeThread> some =
+        Stream.of(NodeThread.values())
+            .filter(thread -> thread != NodeThread.COPIES && random.nextInt(4) == 0)
+            .flatMap(thread ->
+                thread == NodeThread.JOURNAL
+                    ? Stream.of(thread, NodeThread.COPIES)
+                    : Stream.of(thread));
     threads().stick(some.toArray(NodeThread[]::new));
   }
 

@@ -114,9 +114,10 @@ public final class TransactionPool {
     return accept(transaction, address, watcher, Origin.CLIENT_OF_A_LONE_NODE);
   }
 
-  /** The same for the client of a peer, whose address counts apart from a client's (N15). */
+  /** The same for the client of a peer, whose address counts as two apart from a client's (N15). */
   public SubmitResult acceptCopy(Transaction transaction, String peerAddress) {
-    return accept(transaction, "peer at " + peerAddress, null, Origin.PEER);
+    String address = (transaction.isSmall() ? "small from " : "large from ") + peerAddress;
+    return accept(transaction, address, null, Origin.PEER);
   }
 
   private SubmitResult accept(

@@ -59,7 +59,7 @@ final class Start implements Action {
   private static List<String> parts(Section in, String name) {
     List<String> parts = in.texts(name);
     if (!Home.parts().containsAll(parts)) {
-      throw in.wrong(name, "may list only chain, log and mirror");
+      throw in.wrong(name, "may list only chain, log, mirror and accepted");
     }
     return parts;
   }

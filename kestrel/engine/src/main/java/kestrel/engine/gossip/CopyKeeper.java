@@ -33,6 +33,9 @@ public final class CopyKeeper {
   private static final int MAX_BATCHES = 4;
   private static final long MAX_BYTES_PER_PEER = 2 << 20;
 
+  /** The rest is for small ones, so that one client's large ones keep no payment out. */
+  private static final long MAX_BYTES_FOR_LARGE = MAX_BYTES_PER_PEER / 2;
+
   /** What checking any transaction costs, counted as if it were this much longer. */
   private static final int OVERHEAD_BYTES = 256;
 
@@ -75,11 +78,16 @@ public final class CopyKeeper {
     }
     Line line = lines.computeIfAbsent(peer.id, _ -> new Line(peer));
     for (Transaction transaction : keep.transactions()) {
-      if (line.bytes >= MAX_BYTES_PER_PEER || transaction.encodedLength() > Transaction.MAX_BYTES) {
-        context.consensus.dropped(Drop.TRANSACTIONS_NO_ROOM, transaction);
-      } else if (line.unanswered.add(transaction.hash())) {
+      if (line.unanswered.contains(transaction.hash())) {
+        continue;
+      }
+      if (hasRoom(line, transaction)
+          && peer.account.afford(budgetOf(transaction), Prices.ofValidating(transaction))) {
+        line.unanswered.add(transaction.hash());
         line.waiting.add(transaction);
         line.bytes += bytesOf(transaction);
+      } else {
+        context.consensus.dropped(Drop.TRANSACTIONS_NO_ROOM, transaction);
       }
     }
     timer.now();
@@ -97,12 +105,11 @@ public final class CopyKeeper {
   public void saved(Event.CopiesSaved saved) {
     if (lines.get(saved.peer()) instanceof Line line) {
       for (Transaction transaction : saved.transactions()) {
-        line.peer.account.refund(Budget.REFUSED_COPIES, Prices.ofValidating(transaction));
+        line.peer.account.refund(budgetOf(transaction), Prices.ofValidating(transaction));
         line.release(transaction);
       }
       context.send(
           line.peer, new Kept(saved.transactions().stream().map(Transaction::hash).toList()));
-      timer.now();
     }
   }
 
@@ -114,23 +121,16 @@ public final class CopyKeeper {
     if (timer.fires()) {
       for (Line line : List.copyOf(lines.values())) {
         if (batches < MAX_BATCHES && !line.isBeingJudged && !line.waiting.isEmpty()) {
-          serveUnlessInDebt(line);
+          serve(line);
         }
       }
     }
   }
 
-  /** It pays first, so that leaving before the verdict saves it nothing. */
-  private void serveUnlessInDebt(Line line) {
-    long debtMillis = line.peer.account.debtMillis(Budget.REFUSED_COPIES);
-    if (debtMillis > 0) {
-      timer.after(debtMillis);
-      return;
-    }
+  private void serve(Line line) {
     List<Transaction> batch = new ArrayList<>();
     for (long bytes = 0; bytes < BATCH_BYTES && !line.waiting.isEmpty(); ) {
       Transaction next = line.waiting.removeFirst();
-      line.peer.account.charge(Budget.REFUSED_COPIES, Prices.ofValidating(next));
       batch.add(next);
       bytes += bytesOf(next);
     }
@@ -138,6 +138,16 @@ public final class CopyKeeper {
     line.isBeingJudged = true;
     lines.putLast(line.peer.id, line);
     context.emit(new Effect.KeepCopies(line.peer.id, line.peer.origin.address(), batch));
+  }
+
+  private static boolean hasRoom(Line line, Transaction transaction) {
+    return transaction.isSmall()
+        ? line.bytes < MAX_BYTES_PER_PEER
+        : line.bytes < MAX_BYTES_FOR_LARGE && transaction.encodedLength() <= Transaction.MAX_BYTES;
+  }
+
+  private static Budget budgetOf(Transaction transaction) {
+    return transaction.isSmall() ? Budget.SMALL_COPIES : Budget.LARGE_COPIES;
   }
 
   private static long bytesOf(Transaction transaction) {

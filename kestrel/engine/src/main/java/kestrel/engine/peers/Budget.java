@@ -14,8 +14,11 @@ public enum Budget {
   /** Transactions, and their KiB, that did not enter the pool. Those beyond it are dropped. */
   REFUSALS(500, 16_384, 400, 1600),
 
-  /** The same for those that it asked this node to keep (N15). The asks of a peer in debt wait. */
-  REFUSED_COPIES(500, 16_384, 400, 1600),
+  /** The same for the small transactions that it asked this node to keep in vain (N15). */
+  SMALL_COPIES(500, 16_384, 400, 1600),
+
+  /** The same for the large ones. */
+  LARGE_COPIES(500, 16_384, 400, 1600),
 
   /**
    * KiB of transactions, and of votes that it asked for, sent to the peer. What is beyond it is not

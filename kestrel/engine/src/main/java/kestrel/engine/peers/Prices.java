@@ -82,7 +82,7 @@ public final class Prices {
     };
   }
 
-  /** In {@link Budget#REFUSALS} and {@link Budget#REFUSED_COPIES}. */
+  /** In {@link Budget#REFUSALS} and the budgets for copies. */
   public static long ofValidating(Transaction transaction) {
     return 1L + transaction.encodedLength() / 1024;
   }
