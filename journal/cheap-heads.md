@@ -1,12 +1,28 @@
-# `cheap-heads`: cheap offenders still multiply the loss of two honest slips (open)
+# `cheap-heads`: cheap offenders multiplied the loss of two honest slips (partly open)
 
-It is what is left of [cheap-offenders](cheap-offenders.md), and is of rank 2.
+It is what was left of [cheap-offenders](cheap-offenders.md), and is of rank 2.
 
-**How it shows.** Two of ten members slip, and the second loses 16% of its stake. With two more offenders, of a thousandth of that stake each, it loses everything.
-By the rules, one cheap offence in each half of a lock also keeps the incident open, so the two slips may be any time apart.
+**How it showed.** Two of ten members slipped, and the second lost 16% of its stake. With two more offenders, of a thousandth of that stake each, it lost everything.
 
-**Cause.** The share still counts heads. The bound by the others' stakes protects a member only while none of them is as rich as it is.
+**Cause.** The share counted heads. The bound by the others' stakes protected a member only while none of them was as rich as it was.
 
-**Not mended.** Counting at most `staked` / S heads would cure it. But the richest of a third that does sign twice together would then keep most of its stake, which weakens the promise that matters more. We did not build it.
+**No rule keeps both promises whole.** One was that a third who sign twice lose everything, and the other that no offender adds more to a penalty than it staked.
+The four above are a third. The two cheap ones can sign twice afterwards, for the very rounds in which the others slipped, so the chain sees the same evidence as if all four had plotted. The first promise then takes all, and the second 16.2%.
 
-**Test.** In `runtime/test/slashing.test.ts`, "cheap offenders add no more than they staked, though another member has slipped too" is expected to fail.
+**Fix.** We keep the second promise, with the harshest rule that does. It bounds a penalty by what any group of the offenders would pay by its heads, plus what the rest staked. So the penalty is the least of those sums.
+The least is always found among groups of the richest, and an incident keeps their stakes.
+
+**Cost.** An offender now counts as less than a head if it staked under about 6 / `seats` of the one that is punished: a hundredth, with 600 seats. So a hundred rich members who plot with a hundred very poor ones lose a quarter, and not all.
+The cheapest attack costs what it did, since a third of the seats at the least stake lose everything. `Staking.Richest` takes up to 5 kB for an incident.
+
+**Tests.** In `runtime/test/slashing.test.ts`: "cheap offenders add no more than they staked, though another member has slipped too", and the next, which tries every group.
+
+## What is left
+
+One cheap offence in each half of a lock keeps an incident open, so slips that are any time apart count as made together. Among 600 seats it takes thirty such slips to cost 2%.
+Two small cures fail, on paper. Each lets one very rich offender, who loses little, split a third's offences between two incidents:
+
+- If a cheap offender does not keep the incident open, the rich one starts it, and the others straddle its end.
+- If an offender starts a new incident when the latest ones were cheap beside it, the rich one offends in the midst of the others.
+
+Incidents that overlap might do, and have not been tried. "A cheap offender does not join two slips that are over half a lock apart" is expected to fail.

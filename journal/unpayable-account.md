@@ -1,9 +1,14 @@
-# `unpayable-account`: a stranger can make an emptied account unpayable (open)
+# `unpayable-account`: a stranger could make an emptied account unpayable
 
-**How it shows.** With ten nibbles of its paths crowded, which takes a search of about 2^42 keys, every plain payment to a reaped account aborts and keeps its fee. A payer can get round it by padding a batch.
+**How it showed.** With ten nibbles of its paths crowded, which takes a search of about 2^42 keys, every plain payment to a reaped account aborted and kept its fee.
+It had a twin: a crowded account could not be emptied into another crowded one.
 
-**Cause.** That payment writes `Account` and clears `ReapedNonce`, which lie by the same hash. A transfer's reserve for tolls covers one such path.
+**Cause.** That payment wrote `Account` and cleared `ReapedNonce`, which lie by the same hash, and a transfer's reserve for tolls covers one such path. Reaping writes the sender's `ReapedNonce` beside the recipient's `Account`.
 
-**Not tried yet.** A reserve of 2,400,000 lets the payment through. It is free fuel, so the costliest blocks must be measured again, and the wallet, the model and the vectors must follow.
+**Fix.** `ReapedNonce` stays when its account returns, so a payment writes one path that its admission has not. A transaction that may reap its sender has a second reserve.
+Tripling every reserve would also have done, but would have doubled the fuel that a batch of transfers can burn for its fee.
 
-**Test.** `checks/clients/open-bugs.test.ts` has one that is expected to fail.
+**Cost.** An account that has returned keeps an item of 84 bytes. A transaction that may reap has 800,000 more free fuel, once.
+A search of about 2^56 keys would still pass a reserve, for an account that was never emptied too. That is by arithmetic.
+
+**Test.** `checks/clients/crowded-paths.test.ts`, on both clients.

@@ -1,9 +1,16 @@
-# `upgrade-breaks-fee-bound`: a payment pays more than its signature agreed to (open)
+# `upgrade-breaks-fee-bound`: a payment paid more than its signature agreed to
 
-**How it shows.** A payment that is quoted and signed before the shipped upgrade, and included after it, pays 1.41 times its quote. In a rising price it pays 2.83 times, where twice is promised.
+**How it showed.** A payment that was quoted and signed before the shipped upgrade, and included after it, paid 1.41 times its quote. In a rising price it paid 2.83 times, where twice is promised.
 
-**Cause.** Version 2 charges its own base fee, whatever the transaction's birth.
+**Cause.** Version 2 charged its own base fee, whatever the transaction's birth.
 
-**Not tried yet.** Version 2's migration would store its first block, and a mortal transaction born up to eight blocks after that would pay version 1's base fee. The ledger's model, the lab and the checks each reckon fees too, and must follow.
+**Fix.** Version 1's last block stores `OldFeesUntil`, eight blocks ahead, and a mortal transaction that is born before then pays version 1's base fee. Our first design had two flaws:
 
-**Test.** `runtime/test/upgrade.test.ts`, "an upgrade does not raise what a signature has agreed to pay", is expected to fail.
+- Version 2's migration was to store that block. But pools ask version 2 before it has run one, and would have refused a payment that could afford just the old fee.
+- Quotes were to follow the same rule. But a draft could then be quoted the old fee, and be signed a block too late for it. So version 2 always quotes its own.
+
+A transaction with no expiry does not say when it was signed. It could be spared only if no upgrade could ever raise its fee, so it pays version 2's, which is under twice any quote of version 1.
+
+**Cost.** Under version 2, admitting a mortal transaction reads one more item, for about 26,000 fuel. Anyone can pay the old fee by choosing an old birth, for at most 4,096 blocks more. For eight blocks a quote is above what is charged.
+
+**Tests.** In `runtime/test/upgrade.test.ts`: "an upgrade does not raise what a signature has agreed to pay", and the three that follow it.

@@ -5,7 +5,7 @@ import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { LIBRARIES, type Library } from "./libraries.js";
 import { Network, type Node } from "./network.js";
-import { AMOUNT, connect, FEES, sendUntilFinal } from "./payments.js";
+import { AMOUNT, connect, FEES, QUOTE_BLOCKS, sendUntilFinal } from "./payments.js";
 import { type Hex, program } from "./repository.js";
 import { sizeOf } from "./scale.js";
 import { eventually } from "./shell.js";
@@ -50,6 +50,12 @@ class User {
     await Promise.all(sendersOf(this.name).map((sender) => this.pays(sender, version)));
   }
 
+  async hearsOf(block: Hex): Promise<void> {
+    await eventually(`${this.name} heard that ${block} is final`, async () =>
+      this.finalized.has(block),
+    );
+  }
+
   private async pays(sender: Person, version: number): Promise<void> {
     const recipient = sr25519Person(`paid by ${sender.id} under version ${version}`);
     const { quoted, charged, block, index } = await this.library.pay(sender, recipient, AMOUNT);
@@ -58,9 +64,7 @@ class User {
     const fee = feeOf(extrinsics[index], version);
     assert.deepEqual({ quoted, charged }, { quoted: fee, charged: fee });
     assert.equal(await this.node.finalizedHash(Number(header.number)), block);
-    await eventually(`${this.name} heard that ${block} is final`, async () =>
-      this.finalized.has(block),
-    );
+    await this.hearsOf(block);
     assert.equal(await this.library.balance(recipient), AMOUNT);
     this.transfers.push({ sender, recipient, block, index, transaction: extrinsics[index], fee });
   }
@@ -132,7 +136,8 @@ test("client libraries, through Kestrel", { timeout: 600_000, concurrency: true 
       api.tx.upgrade.schedule(program(2), at),
     );
     assert.equal(dispatchError, undefined);
-    await node.finalizedHash(at + 1);
+    const firstBirth = await node.finalizedHash(at + QUOTE_BLOCKS);
+    await Promise.all(users.map((user) => user.hearsOf(firstBirth)));
     await allPay(2);
 
     const transfers = users.flatMap((user) => user.transfers);

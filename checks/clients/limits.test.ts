@@ -23,11 +23,12 @@ for (const client of CLIENTS) {
     after(() => target.close());
 
     /** Starts a chain, and gives a function that adds a block of Alice's calls to it. */
-    async function newChain(): Promise<(calls: Call[]) => Promise<Receipt[]>> {
+    async function newChain(...more: [Hex, Hex][]): Promise<(calls: Call[]) => Promise<Receipt[]>> {
       const pairs = [
         account(alice.id, 10n ** 21n),
         soleCouncillor(alice),
         stored("system.reapedNonce", 1, bob.id),
+        ...more,
       ];
       const genesis = await makeGenesis([validator], pairs);
       await target.ask("init", { genesis: genesis.file, seeds: [validator.seed] });
@@ -56,8 +57,8 @@ for (const client of CLIENTS) {
       const receipts = await block([
         run(999, 9, 9, 0, used),
         run(999, 9, 9, 0, used - 1),
-        run(0, 386, 23, 0, 1e7),
-        run(0, 365, 43, 0, 1e7),
+        run(0, 376, 32, 0, 1e7),
+        run(0, 355, 52, 0, 1e7),
         run(0, 0, 0, 2 ** 24, 1e7),
         run(0, 0, 0, 2 ** 24 + 1, 1e7),
       ]);
@@ -121,6 +122,19 @@ for (const client of CLIENTS) {
       const otherBlock = await newChain();
       receipts.push(...(await otherBlock([tx.balances.transferAll(bob.id, false)])));
       assert.deepEqual(new Set(outcomesOf(receipts)), new Set([Succeeded]));
+    });
+
+    test("an offender of the largest incident can settle within half of its limit", async () => {
+      const [stake, offenders] = [10n ** 15n, 334];
+      const incident = { offenders, seats: 1000, staked: BigInt(offenders) * stake };
+      const block = await newChain(
+        stored("staking.incidents", incident, 1),
+        stored("staking.richest", Array(offenders).fill(stake), 1),
+        stored("staking.stakers", { stake, incident: 1 }, alice.id),
+      );
+      const [{ outcome, dispatch_fuel: used }] = await block([tx.staking.unbond(stake)]);
+      assert.equal(outcome, Succeeded);
+      assert.ok(used < 2_000_000, `it used ${used}`);
     });
   });
 }

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { refusesItsFolderToOthers, verifiesAndRebuilds } from "./disks.js";
 import { Network } from "./network.js";
-import { connect, payNewAccount, sendUntilFinal } from "./payments.js";
+import { connect, payNewAccount, QUOTE_BLOCKS, sendUntilFinal } from "./payments.js";
 import { PROBES } from "./probes.js";
 import { program } from "./repository.js";
 import { eventually } from "./shell.js";
@@ -31,7 +31,7 @@ test(
     const at = (await api.rpc.chain.getHeader()).number.toNumber() + NOTICE;
     const { dispatchError } = await sendUntilFinal(alice, api.tx.upgrade.schedule(program(2), at));
     assert.equal(dispatchError, undefined);
-    assert.equal((await network.finalizedHashes(at + 1)).length, 1);
+    assert.equal((await network.finalizedHashes(at + QUOTE_BLOCKS)).length, 1);
 
     // The same connection carries on, having been told of the new version.
     const number = await payNewAccount(api, alice, carol, 2);

@@ -6,17 +6,13 @@ import { u8aToHex } from "@polkadot/util";
 import assembler from "wabt";
 import { makeGenesis } from "./genesis.js";
 import { type Client, CLIENTS, type Hex } from "./repository.js";
-import { Outcome, Target } from "./target.js";
-import { account, keyOf, person, soleCouncillor, tx, Wallet } from "./wallet.js";
+import { Target } from "./target.js";
+import { account, person, soleCouncillor, tx, Wallet } from "./wallet.js";
 
 const TSR = 10n ** 12n;
-/** A search of about 2^42 keys crowds so many. */
-const CROWDED_NIBBLES = 10;
-/** In a key's hex digits, after `0x` and the item's prefix. */
-const HASH_OFFSET = 66;
 const UPGRADE_AT = 3;
 
-const [author, payer, victim] = ["author", "payer", "victim"].map(person);
+const [author, payer] = ["author", "payer"].map(person);
 
 async function newChain(t: TestContext, client: Client, pairs: [Hex, Hex][]) {
   const target = new Target(client);
@@ -24,16 +20,6 @@ async function newChain(t: TestContext, client: Client, pairs: [Hex, Hex][]) {
   const genesis = await makeGenesis([author], [account(payer.id, 100n * TSR), ...pairs]);
   await target.ask("init", { genesis: genesis.file, seeds: [author.seed] });
   return { target, genesis: genesis.hash, wallet: new Wallet(genesis.hash) };
-}
-
-/** The pairs that a search would find, made up: every sibling of the key's first nibbles. */
-function crowd(key: Hex, value: Hex): [Hex, Hex][] {
-  const places = Array.from({ length: CROWDED_NIBBLES }, (_, nibble) => HASH_OFFSET + nibble);
-  return places.flatMap((at) =>
-    [..."0123456789abcdef"]
-      .filter((digit) => digit !== key[at])
-      .map((digit): [Hex, Hex] => [`0x${key.slice(2, at)}${digit}${key.slice(at + 1)}`, value]),
-  );
 }
 
 /** A valid program, every entry of which aborts. */
@@ -49,27 +35,6 @@ async function abortingProgram(): Promise<Hex> {
 }
 
 for (const client of CLIENTS) {
-  // Such a payment writes both the account and its reaped nonce, whose tolls together pass its reserve.
-  test(
-    `an emptied account whose paths are crowded can be paid (${client})`,
-    { todo: "known bug unpayable-account" },
-    async (t) => {
-      const [key, balance] = account(victim.id, TSR);
-      const { target, genesis, wallet } = await newChain(t, client, [
-        [key, balance],
-        ...crowd(key, balance),
-        ...crowd(keyOf("system.reapedNonce", victim.id), "0x01000000"),
-      ]);
-      const sweep = wallet.sign(victim, tx.balances.transferAll(payer.id, false));
-      const emptied = await target.build(genesis, 1, [sweep]);
-      assert.equal(emptied.receipts[0].outcome, Outcome.Succeeded, "the account was not emptied");
-
-      const payment = wallet.sign(payer, tx.balances.transferKeepAlive(victim.id, TSR));
-      const [{ outcome }] = (await target.build(emptied.hash, 2, [payment])).receipts;
-      assert.equal(Outcome[outcome], "Succeeded");
-    },
-  );
-
   test(
     `the chain outlives an upgrade to a program that always aborts (${client})`,
     { todo: "known bug bad-upgrade" },

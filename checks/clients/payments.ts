@@ -13,6 +13,9 @@ import type { Person } from "./wallet.js";
 export const AMOUNT = 10n ** 12n;
 const TRANSFER_LIMIT = 800_000n;
 
+/** What is born fewer blocks than this after the upgrade still pays version 1's fee. */
+export const QUOTE_BLOCKS = 8;
+
 /** From runtime/README.md, by program version. */
 export const FEES: Record<number, (length: bigint) => bigint> = {
   1: (length) => 100_000_000n + 100_000n * length + 100n * TRANSFER_LIMIT,

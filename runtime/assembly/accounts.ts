@@ -93,15 +93,12 @@ export class Account {
     events.emit(Event.KilledAccount).accountId(this.id);
   }
 
+  /** The reaped nonce stays, since clearing it would make the payer pay the tolls of a second path. */
   private create(events: Events): void {
     this.info = malloc(INFO_SIZE);
     store<u32>(this.info, 1, PROVIDERS_OFFSET);
-    const reapedKey = Keys.reapedNonce(this.id);
-    const reapedNonce = get(reapedKey);
-    if (reapedNonce != ABSENT) {
-      this.nonce = load<u32>(addressOf(reapedNonce));
-      clear(reapedKey);
-    }
+    const reapedNonce = get(Keys.reapedNonce(this.id));
+    if (reapedNonce != ABSENT) this.nonce = load<u32>(addressOf(reapedNonce));
     events.emit(Event.NewAccount).accountId(this.id);
   }
 }

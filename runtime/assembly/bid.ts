@@ -1,9 +1,9 @@
 // What a transaction pays, and how it ranks. Both follow from the price at its era's birth, which its
-// signature covers, so no later flood can make it cost more.
+// signature covers, so no later flood can make it cost more. Nor can an upgrade, if it is mortal.
 
 import { TRANSFER_FUEL } from "./calls";
 import { Context } from "./context";
-import { baseFee } from "./fees";
+import { baseFee, feeVersionFor } from "./fees";
 import { BASE_MULTIPLIER, multiplierOf, Price, stepOf } from "./price";
 import { Transaction } from "./transaction";
 
@@ -23,6 +23,7 @@ export class Bid {
   private weight: u64;
   private today: Price;
   private born: Price = new Price();
+  private feeVersion: u32 = PROGRAM_VERSION;
   /** The changes that the price had seen when it was signed, plus 1 if that was lately. */
   private date: u32;
   private isOld: bool = false;
@@ -36,7 +37,9 @@ export class Bid {
     if (transaction.hasBirth(context)) {
       const age = transaction.age(context);
       this.isOld = age > YOUNG;
-      if (today.changes > 0) this.born = Price.after(context.number - age);
+      const birth = context.number - age;
+      if (today.changes > 0) this.born = Price.after(birth);
+      this.feeVersion = feeVersionFor(birth);
       this.date = min(this.born.changes + LATE_CHANGES, today.changes) + u32(!this.isOld);
     } else {
       this.date = today.changes - today.step;
@@ -45,12 +48,13 @@ export class Bid {
 
   /** What it pays, without the tip. */
   price(): u64 {
-    return atStep(min(this.born.step, this.today.step), baseFee(this.length, this.weight));
+    const base = baseFee(this.feeVersion, this.length, this.weight);
+    return atStep(min(this.born.step, this.today.step), base);
   }
 
   /** For so many of its bytes and so much of its weight. It allows for being signed again at the head. */
   quote(length: u32, weight: u64): u64 {
-    return atStep(max(this.born.step, this.today.step), baseFee(length, weight));
+    return atStep(max(this.born.step, this.today.step), baseFee(PROGRAM_VERSION, length, weight));
   }
 
   /**

@@ -41,8 +41,8 @@ const MAX_CODE_SIZE: u32 = 262_144;
 
 // Each weight leaves slack over what the call needs, so that its outcome does not depend on fuel.
 export const TRANSFER_FUEL: u64 = 800_000;
-/** For tolls, so that nobody can make an account unpayable by crowding its path. It is free. */
-const TRANSFER_RESERVE: u64 = 800_000;
+/** For the tolls of one path, so that nobody can make a transfer abort by crowding it. It is free. */
+const PATH_RESERVE: u64 = 800_000;
 /** Mostly for reading the largest old value, and for tolls (spec H5). */
 const WRITE_FUEL: u64 = 2_000_000;
 /** Little for an ordinary key, and for the longest enough to lie under a branch at every nibble. */
@@ -66,6 +66,8 @@ function readCall(call: Reader): Call {
 export class CallFuel {
   weight: u64;
   transfers: u32;
+  /** Reaping writes one more path than the recipient's, and ends a batch's transfers. */
+  mayReap: bool;
 
   /** Reads one call, and fails the reader if it is malformed. */
   constructor(call: Reader) {
@@ -73,21 +75,23 @@ export class CallFuel {
   }
 
   get limit(): u64 {
-    return this.weight + TRANSFER_RESERVE * this.transfers;
+    return this.weight + PATH_RESERVE * (this.transfers + u32(this.mayReap));
   }
 }
 
 function weigh(call: Reader, fuel: CallFuel, inBatch: bool): u64 {
-  switch (readCall(call)) {
+  const kind = readCall(call);
+  switch (kind) {
     case Call.TransferAllowDeath:
     case Call.TransferKeepAlive:
       call.address();
       call.amount();
+      if (kind == Call.TransferAllowDeath) fuel.mayReap = true;
       fuel.transfers++;
       return TRANSFER_FUEL;
     case Call.TransferAll:
       call.address();
-      call.bool();
+      if (!call.bool()) fuel.mayReap = true;
       fuel.transfers++;
       return TRANSFER_FUEL;
     case Call.Put:

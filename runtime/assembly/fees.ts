@@ -5,12 +5,10 @@ import { Amount } from "./amount";
 import { AccountId, addressOf, span } from "./bytes";
 import { Event, Events } from "./events";
 import { clear, set, Span } from "./host";
-import { ABSENT, get, getOrZeros, Keys } from "./storage";
+import { ABSENT, get, getOrZeros, getU32, Keys, setU32 } from "./storage";
 
-// The build defines PROGRAM_VERSION.
-const BASE_FEE: u64 = PROGRAM_VERSION == 1 ? 100_000_000 : 150_000_000;
-const FEE_PER_BYTE: u64 = PROGRAM_VERSION == 1 ? 100_000 : 200_000;
-const FEE_PER_FUEL: u64 = PROGRAM_VERSION == 1 ? 100 : 120;
+/** A quote holds for a transaction that is born within this many blocks of it. */
+const QUOTE_BLOCKS: u32 = 8;
 
 const AMOUNT_SIZE: u32 = 16;
 const TOTALS_SIZE: u32 = 2 * AMOUNT_SIZE;
@@ -18,8 +16,23 @@ const INHERITED_OFFSET: u32 = 0;
 const COLLECTED_OFFSET: u32 = AMOUNT_SIZE;
 
 /** The fee follows the weight, not the fuel used, so a sender knows it before signing. */
-export function baseFee(length: u32, weight: u64): u64 {
-  return BASE_FEE + FEE_PER_BYTE * length + FEE_PER_FUEL * weight;
+export function baseFee(version: u32, length: u32, weight: u64): u64 {
+  return version == 1
+    ? 100_000_000 + 100_000 * u64(length) + 100 * weight
+    : 150_000_000 + 200_000 * u64(length) + 120 * weight;
+}
+
+/** Whose base fee a mortal transaction pays. The build defines `PROGRAM_VERSION`. */
+export function feeVersionFor(birth: u32): u32 {
+  return PROGRAM_VERSION == 1 || birth < getU32(Keys.oldFeesUntil()) ? 1 : PROGRAM_VERSION;
+}
+
+/**
+ * Keeps this version's fees for what it may have quoted. Its successor's migration would be too late,
+ * since pools ask the successor before it has run a block (spec X7).
+ */
+export function honourQuotes(lastBlock: u32): void {
+  if (PROGRAM_VERSION == 1) setU32(Keys.oldFeesUntil(), lastBlock + QUOTE_BLOCKS);
 }
 
 /** Pays the author the tips and half of the rest. The other half is burned, so that filling one's own block costs something. */

@@ -7,6 +7,7 @@ import { parentSlot } from "./clock";
 import { Event, Events } from "./events";
 import { set } from "./host";
 import { Reader } from "./reader";
+import { Richest } from "./richest";
 import { Seats } from "./seats";
 import { Rules, Staker, VotingKey } from "./stakers";
 import { get, getOrZeros, getU32, Keys, setU32 } from "./storage";
@@ -62,7 +63,7 @@ export function punish(key: VotingKey, events: Events): void {
 export function settlePenalty(account: Account, staker: Staker, events: Events): void {
   const stake = staker.stake.clone();
   stake.add(staker.slashed);
-  const owed = penalty(Incident.read(staker.incident), stake);
+  const owed = penalty(staker.incident, stake);
   if (!owed.exceeds(staker.slashed)) return;
 
   owed.subtract(staker.slashed);
@@ -72,16 +73,29 @@ export function settlePenalty(account: Account, staker: Staker, events: Events):
   events.emitAmount(Event.Slashed, staker.id, owed);
 }
 
-/** Heads can be cheap, so the others add no more to a lone offender's penalty than they staked. */
-function penalty(incident: Incident, stake: Amount): Amount {
-  const share = min(3 * incident.offenders - 2, incident.seats);
-  const byHeads = stake.clone();
-  byHeads.scale(share * share, incident.seats * incident.seats);
-  const most = stake.clone();
-  most.scale(1, incident.seats * incident.seats);
-  most.add(incident.staked);
-  most.subtract(stake);
-  return byHeads.exceeds(most) ? most : byHeads;
+/**
+ * Heads can be cheap, so no offender adds more to another's penalty than it staked. The richest few
+ * count as heads and the rest as their stakes, and the split that costs least decides.
+ */
+function penalty(id: u32, stake: Amount): Amount {
+  const incident = Incident.read(id);
+  const richest = new Richest(id);
+  const rest = incident.staked.clone();
+  let least = byHeads(stake, incident.offenders, incident.seats);
+  for (let heads: u32 = 1; heads <= richest.count; heads++) {
+    rest.subtract(richest.at(heads - 1));
+    const cost = byHeads(stake, heads, incident.seats);
+    cost.add(rest);
+    if (least.exceeds(cost)) least = cost;
+  }
+  return least;
+}
+
+function byHeads(stake: Amount, heads: u32, seats: u32): Amount {
+  const share = min(3 * heads - 2, seats);
+  const cost = stake.clone();
+  cost.scale(share * share, seats * seats);
+  return cost;
 }
 
 /**
@@ -110,5 +124,6 @@ function countOffender(slot: u64, lock: u64, stake: Amount): u32 {
   incident.offenders++;
   incident.staked.add(stake);
   incident.save(id);
+  new Richest(id).saveWith(stake, incident.seats / 3 + 1);
   return id;
 }

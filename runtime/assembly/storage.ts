@@ -109,6 +109,10 @@ export namespace Keys {
     return named(payment(), 0x7f296ae4eb7455b7, 0x2615cf5c69dfeb22).written();
   }
 
+  export function oldFeesUntil(): Span {
+    return named(payment(), 0xaa180d78006cead9, 0x8db7d141278de490).written();
+  }
+
   export function feeTotal(): Span {
     return named(payment(), 0xf43d6436dec51f09, 0xc3b71287a8fc9d48).written();
   }
@@ -169,6 +173,10 @@ export namespace Keys {
 
   export function incident(id: u32): Span {
     return named(staking(sizeof<u32>()), 0xefd7c2546e2981b7, 0x333cf3a27ab76905).u32(id).written();
+  }
+
+  export function richest(id: u32): Span {
+    return named(staking(sizeof<u32>()), 0x240c5c09e913aaec, 0x80981f64acff34a2).u32(id).written();
   }
 
   export function lastIncident(): Span {

@@ -2,6 +2,7 @@
 
 import { ACCOUNT_ID_SIZE, AccountId, HASH_SIZE, sameAccount, sameBytes, span } from "./bytes";
 import { Event, Events, Result } from "./events";
+import { honourQuotes } from "./fees";
 import { blake2_256, clear, set, Span } from "./host";
 import { Reader } from "./reader";
 import { get, getU32, Keys, setU32 } from "./storage";
@@ -106,6 +107,7 @@ export function enactIfDue(number: u32, events: Events): void {
   if (getU32(Keys.upgradeAt()) != number) return;
   set(Keys.code(), get(Keys.nextCode()));
   forgetUpgrade();
+  honourQuotes(number);
   events.emit(Event.CodeUpdated);
 }
 

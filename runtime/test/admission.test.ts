@@ -231,12 +231,16 @@ test("a block's time is its slot's start", () => {
   assert.equal(chain.read("timestamp.now").toNumber(), 6000);
 });
 
-test("each call's limit of fuel is its weight, and a reserve for each transfer", () => {
+test("each call's limit of fuel is its weight, a reserve for each transfer, and one if it may reap", () => {
   const { chain, pay } = story();
   const { balances, store, staking, upgrade, utility } = chain.tx;
+  const leave = balances.transferAllowDeath(bob.id, 1);
   const limits: [Call, number][] = [
     [pay, 1_600_000],
     [balances.transferAll(bob.id, true), 1_600_000],
+    [balances.transferAll(bob.id, false), 2_400_000],
+    [leave, 2_400_000],
+    [utility.batchAll([leave, leave, pay]), 100_000 + 4_800_000 + 800_000],
     [store.put("0x010203", "0x0102"), 2_000_000 + 600 * 9 + 60 * 2],
     [store.clearFrom("0x01", 3), 52_000_000 + 2_000_000 * 3],
     [utility.batchAll([pay, pay]), 100_000 + 3_200_000],

@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "5661efd8a85122daf18fb2f2891d3d003391910c767b221c8de854b72f629b74",
-  "a3ad4ab8c4d486660cd6d878b41838634eb6389b7c23ab1bc65469c8b1d81b8e",
+  "c0c83cba047aa0dbf2c5f6dad7de0f83806a62ebb1c1ad676410c9077e49abd7",
+  "6eae9938fb318ae3ca1ed3217dec47fab17abb149785c89fee2c80e604b1b550",
 ];
 
 test("the build gives the same bytes on every machine", () => {

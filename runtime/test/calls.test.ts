@@ -63,7 +63,7 @@ test("a reaped account comes back with its nonce, so nothing can be replayed", (
     "KilledAccount",
   ]);
   assert.equal(chain.refusal(last), "stale");
-  assert.equal(chain.read("system.reapedNonce", alice.id), undefined);
+  assert.equal(chain.read("system.reapedNonce", alice.id).toNumber(), 1);
 });
 
 test("stored bytes hold a deposit, which follows their size and comes back", () => {

@@ -5,7 +5,13 @@ import { blake2AsU8a } from "@polkadot/util-crypto";
 import { doubleSeal, header, item, seals, vote, votes } from "./evidence.js";
 import { hashOf, Person, u64 } from "./chain.js";
 import { StorageFuel } from "./fuel.js";
-import { EPOCH, LOCK, Network, STAKE } from "./network.js";
+import { EPOCH, LOCK, Network, type Operator, STAKE } from "./network.js";
+
+function offendWith(network: Network, { id, voter }: Operator, stake: bigint): void {
+  const staker = network.read("staking.stakers", id).toJSON();
+  network.write("staking.stakers", { ...staker, stake }, id);
+  network.block([doubleSeal(voter)]);
+}
 
 test("a lone offender loses little, at once, and its seat at the next handover", () => {
   const network = new Network(30);
@@ -245,34 +251,65 @@ test("cheap offenders raise a lone offender's penalty by no more than they stake
   const [victim, ...cheap] = network.members.slice(0, 5);
   const little = STAKE / 1000n;
   network.block();
-  for (const { id, voter } of cheap) {
-    const staker = network.read("staking.stakers", id).toJSON();
-    network.write("staking.stakers", { ...staker, stake: little }, id);
-    network.block([doubleSeal(voter)]);
-  }
+  for (const member of cheap) offendWith(network, member, little);
   network.block([doubleSeal(victim.voter)]);
 
   assert.equal(STAKE - network.stake(victim), STAKE / 100n + 4n * little);
 });
 
+test("cheap offenders add no more than they staked, though another member has slipped too", () => {
+  const lossOfTheSecond = (heads: number) => {
+    const network = new Network(10);
+    const [first, second, ...others] = network.members;
+    network.block();
+    network.block([doubleSeal(first.voter)]);
+    for (const member of others.slice(0, heads)) offendWith(network, member, STAKE / 1000n);
+    network.block([doubleSeal(second.voter)]);
+    return STAKE - network.stake(second);
+  };
+  assert.ok(lossOfTheSecond(2) - lossOfTheSecond(0) <= (2n * STAKE) / 1000n);
+});
+
+test("a penalty is the least that any group would pay by its heads, plus what the rest staked", () => {
+  const seats = 13n;
+  const stakes = [3n, 900n, 40n, 1000n, 1n, 250n, 1000n, 600n, 2n].map((one) => one * 10n ** 12n);
+  const leastOver = (own: bigint, others: bigint[], heads: bigint): bigint => {
+    const share = 3n * heads - 2n < seats ? 3n * heads - 2n : seats;
+    if (others.length === 0) return (own * share ** 2n) / seats ** 2n;
+    const [next, ...rest] = others;
+    const [inside, outside] = [
+      leastOver(own, rest, heads + 1n),
+      next + leastOver(own, rest, heads),
+    ];
+    return inside < outside ? inside : outside;
+  };
+
+  for (const order of [stakes, stakes.toReversed()]) {
+    const network = new Network(Number(seats));
+    network.block();
+    order.forEach((stake, index) => {
+      const member = network.members[index];
+      offendWith(network, member, stake);
+      assert.equal(stake - network.stake(member), leastOver(stake, order.slice(0, index), 1n));
+    });
+    assert.equal(network.read("staking.richest", 1).length, 5);
+  }
+});
+
 test(
-  "cheap offenders add no more than they staked, though another member has slipped too",
+  "a cheap offender does not join two slips that are over half a lock apart",
   { todo: "known bug cheap-heads" },
   () => {
-    const lossOfTheSecond = (heads: number) => {
-      const network = new Network(10);
-      const [first, second, ...others] = network.members;
-      network.block();
-      network.block([doubleSeal(first.voter)]);
-      for (const { id, voter } of others.slice(0, heads)) {
-        const staker = network.read("staking.stakers", id).toJSON();
-        network.write("staking.stakers", { ...staker, stake: STAKE / 1000n }, id);
-        network.block([doubleSeal(voter)]);
-      }
-      network.block([doubleSeal(second.voter)]);
-      return STAKE - network.stake(second);
-    };
-    assert.ok(lossOfTheSecond(2) - lossOfTheSecond(0) <= (2n * STAKE) / 1000n);
+    const network = new Network(10, 10, 1000);
+    const [first, cheap, second] = network.members;
+    network.block();
+    network.block([doubleSeal(first.voter)]);
+    network.runTo(network.number + LOCK / 2 - 2);
+    offendWith(network, cheap, STAKE / 1000n);
+    network.runTo(network.number + LOCK / 2 - 2);
+    network.block([doubleSeal(second.voter)]);
+
+    assert.ok(STAKE - network.stake(second) <= STAKE / 100n + STAKE / 1000n);
   },
 );
 

@@ -125,19 +125,59 @@ test("carrying a proposal clears the members' approvals, and nothing else", () =
   assert.deepEqual(cleared, approvals);
 });
 
-test(
-  "an upgrade does not raise what a signature has agreed to pay",
-  { todo: "known bug upgrade-breaks-fee-bound" },
-  () => {
-    const { chain, schedule } = story();
-    chain.send(alice, schedule(2, 3));
-    const era = { current: chain.number, period: 64 };
+test("an upgrade does not raise what a signature has agreed to pay", () => {
+  const { chain, schedule } = story();
+  chain.send(alice, schedule(2, 3));
+  const era = { current: chain.number, period: 64 };
+  const payment = chain.sign(bob, chain.tx.balances.transferKeepAlive(alice.id, MIN), { era });
+  const quote = chain.query("TransactionPaymentApi_query_info", payment, u32(payment.length));
+  chain.block();
+  chain.block();
+  const before = chain.free(bob)!;
+  chain.block([payment]);
+  assert.equal(before - chain.free(bob)! - MIN, quote.partialFee.toBigInt());
+});
+
+test("no payment that is born within eight blocks of a quote pays more, and later ones pay the new fee", () => {
+  const { chain, schedule } = story();
+  const at = 3;
+  chain.send(alice, schedule(2, at));
+  const [quotes, fees]: number[][] = [[], []];
+  for (let birth = 1; birth <= at + 9; birth++) {
+    const era = { current: birth, period: 64 };
     const payment = chain.sign(bob, chain.tx.balances.transferKeepAlive(alice.id, MIN), { era });
     const quote = chain.query("TransactionPaymentApi_query_info", payment, u32(payment.length));
-    chain.block();
-    chain.block();
     const before = chain.free(bob)!;
     chain.block([payment]);
-    assert.equal(before - chain.free(bob)! - MIN, quote.partialFee.toBigInt());
-  },
-);
+    quotes.push(quote.partialFee.toNumber());
+    fees.push(Number(before - chain.free(bob)! - MIN));
+  }
+
+  const [oldFee, newFee] = [quotes[0], quotes.at(-1)!];
+  assert.ok(newFee > oldFee);
+  assert.deepEqual(quotes, [oldFee, oldFee, ...Array(10).fill(newFee)]);
+  assert.deepEqual(fees, [...Array(10).fill(oldFee), newFee, newFee]);
+});
+
+test("a pool knows of the old fee before the new program has run a block", () => {
+  const { chain, schedule } = story();
+  chain.send(alice, schedule(2, 2));
+  const era = { current: chain.number, period: 64 };
+  const payment = chain.sign(bob, chain.tx.balances.transferKeepAlive(alice.id, MIN), { era });
+  const quote = chain.query("TransactionPaymentApi_query_info", payment, u32(payment.length));
+  chain.block();
+  const free = MIN + quote.partialFee.toBigInt();
+  chain.write("system.account", { providers: 1, data: { free } }, bob.id);
+
+  assert.equal(chain.refusal(payment), undefined);
+});
+
+test("an upgrade from version 2 does not bring the old fee back", () => {
+  const { chain, schedule } = story();
+  chain.send(alice, schedule(2, 2));
+  chain.block();
+  chain.send(alice, schedule(2, 4));
+  chain.block();
+
+  assert.equal(chain.read("transactionPayment.oldFeesUntil").toNumber(), 2 + 8);
+});

@@ -327,6 +327,7 @@ function transactionPayment(
       plain("Multiplier", u32),
       zerosIfAbsent(plain("Pressure", table.primitive("I32")), 4),
       zerosIfAbsent(map("Prices", "Identity", u32, price), 8),
+      zerosIfAbsent(plain("OldFeesUntil", u32), 4),
     ],
     events: {
       TransactionFeePaid: [0, { who: account, actual_fee: u128, tip: u128 }],
@@ -407,6 +408,7 @@ function staking(table: TypeTable, types: Common): Pallet {
       plain("Seed", hash),
       plain("Mix", hash),
       map("Incidents", "Identity", u32, incident),
+      zerosIfAbsent(map("Richest", "Identity", u32, table.vec(u128)), 1),
       zerosIfAbsent(plain("LastIncident", u32), 4),
     ],
     calls: {

@@ -57,7 +57,8 @@ export function billFor(
   { call, tip, length }: Signed,
   birth?: number,
 ): Bill {
-  const [base, perByte, perWeight] = FEES[version];
+  const paysOldFee = birth !== undefined && birth < state.uint(Key.OldFeesUntil);
+  const [base, perByte, perWeight] = FEES[paysOldFee ? 1 : version];
   const baseFee = BigInt(base + perByte * length + perWeight * call.weight);
   const priceAt = (step: number) => (baseFee * multiplierOf(step)) / 8n;
   const today = pricesAt(state, state.number - 1);

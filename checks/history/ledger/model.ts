@@ -19,6 +19,7 @@ import type { Trie } from "./trie.js";
 
 const MAX_LIMIT = 1e9;
 const HASHES_KEPT = 4096;
+const QUOTE_BLOCKS = 8;
 const FUEL_SIZE = 8;
 const PARAMS_SIZE = 53;
 const MAX_WEIGHT = 2 ** 30 - 1;
@@ -235,6 +236,7 @@ class BlockRun {
     state.set(Key.Code, state.trie.get(Key.NextCode));
     state.set(Key.NextCode, undefined);
     state.set(Key.At, undefined);
+    if (this.version === 1) state.set(Key.OldFeesUntil, uint(4, state.number + QUOTE_BLOCKS));
     state.events.emit("CodeUpdated");
   }
 }

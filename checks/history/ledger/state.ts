@@ -27,6 +27,7 @@ export const Key = {
   Multiplier: prefix("TransactionPayment", "Multiplier"),
   Pressure: prefix("TransactionPayment", "Pressure"),
   Prices: prefix("TransactionPayment", "Prices"),
+  OldFeesUntil: prefix("TransactionPayment", "OldFeesUntil"),
   Data: prefix("Store", "Data"),
   Stakers: prefix("Staking", "Stakers"),
   Keys: prefix("Staking", "Keys"),
@@ -37,6 +38,7 @@ export const Key = {
   ValidatorCount: prefix("Staking", "ValidatorCount"),
   MinStake: prefix("Staking", "MinStake"),
   Incidents: prefix("Staking", "Incidents"),
+  Richest: prefix("Staking", "Richest"),
   LastIncident: prefix("Staking", "LastIncident"),
   Stalled: prefix("Staking", "Stalled"),
   Mix: prefix("Staking", "Mix"),
@@ -132,9 +134,8 @@ export class State {
     let account = this.account(id);
     if (!account) {
       if (amount < MIN_BALANCE) return false;
-      const reapedKey = hashedKey(Key.ReapedNonce, id);
-      account = { id, nonce: Number(this.uint(reapedKey)), free: 0n, reserved: 0n };
-      if (account.nonce > 0) this.set(reapedKey, undefined);
+      const nonce = Number(this.uint(hashedKey(Key.ReapedNonce, id)));
+      account = { id, nonce, free: 0n, reserved: 0n };
       this.events.emit("NewAccount", id);
     }
     this.save({ ...account, free: account.free + amount });

@@ -47,8 +47,9 @@ export function partsOf(call: Call): Call[] {
 
 /** The fuel that its dispatch may use. */
 export function limitOf(call: Call): number {
-  const transfers = partsOf(call).filter(({ name }) => name === "transfer");
-  return call.weight + TOLL_RESERVE * transfers.length;
+  const transfers = partsOf(call).filter((one) => one.name === "transfer");
+  const mayReap = transfers.some(({ keepAlive }) => !keepAlive);
+  return call.weight + TOLL_RESERVE * (transfers.length + Number(mayReap));
 }
 
 export function readSigned(cursor: Cursor): Signed {

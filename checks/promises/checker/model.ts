@@ -7,6 +7,7 @@ import { Call, NUMBER_KEY, type Transaction } from "../common/program.js";
 
 const LEAST_BALANCE = 10n ** 9n;
 const DEPOSIT_PER_BYTE = 10n ** 6n;
+const QUOTE_BLOCKS = 8;
 const PRICES: Record<number, { base: number; perByte: number; perFuel: number }> = {
   1: { base: 1e8, perByte: 1e5, perFuel: 100 },
   2: { base: 1.5e8, perByte: 2e5, perFuel: 120 },
@@ -22,6 +23,7 @@ export class State {
   nonces = new Map<Hex, number>();
   private approvals = new Map<Hex, Hex>();
   private upgrade?: { at: number; version: number };
+  private oldFeesUntil = 0;
 
   /** `versions` gives each program's version by its hash. */
   constructor(
@@ -36,6 +38,7 @@ export class State {
     next.nonces = new Map(this.nonces);
     next.approvals = new Map(this.approvals);
     next.upgrade = this.upgrade;
+    next.oldFeesUntil = this.oldFeesUntil;
     next.values.set(NUMBER_KEY, hex(uint(4, number)));
     for (const transaction of body) {
       const { sender, nonce } = transaction;
@@ -45,9 +48,12 @@ export class State {
       }
       next.nonces.set(sender, nonce! + 1);
       next.govern(sender, transaction, number);
-      if (transaction.weight) next.spend(sender, transaction);
+      if (transaction.weight) next.spend(sender, transaction, number);
     }
-    if (next.upgrade?.at === number) next.version = next.upgrade.version;
+    if (next.upgrade?.at === number) {
+      if (this.version === 1) next.oldFeesUntil = number + QUOTE_BLOCKS;
+      next.version = next.upgrade.version;
+    }
     return next;
   }
 
@@ -63,9 +69,11 @@ export class State {
     this.approvals.clear();
   }
 
-  private spend(sender: Hex, { length, weight, tip, key, item, to, value }: Transaction): void {
+  private spend(sender: Hex, transaction: Transaction, number: number): void {
+    const { length, era, weight, tip, key, item, to, value } = transaction;
+    const birth = era ? number - ((number - era.phase) % era.period) : Infinity;
     const payer = this.account(sender)!;
-    const { base, perByte, perFuel } = PRICES[this.version];
+    const { base, perByte, perFuel } = PRICES[birth < this.oldFeesUntil ? 1 : this.version];
     payer.free -= BigInt(base + perByte * length + perFuel * weight!) + tip!;
     if (key) this.store(payer, key, item);
     else if (to !== sender) this.transfer(payer, to!, value!);

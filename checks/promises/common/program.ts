@@ -29,6 +29,8 @@ export interface Transaction {
   report?: number;
   sender?: Hex;
   nonce?: number;
+  /** Without one, it never expires. */
+  era?: { period: number; phase: number };
   tip?: bigint;
   call?: Hex;
   /** The fuel that it pays for, if the model follows its sender's balance. */
@@ -57,10 +59,16 @@ export function readTransaction(encoded: Hex): Transaction {
   cursor.take(1);
   if (isUnsigned) return { ...outline, report: cursor.number(1) };
   const [sender, _signature] = [cursor.hash(), cursor.take(65)];
-  const isMortal = cursor.number(1) !== 0;
-  if (isMortal) cursor.take(1);
+  const era = readEra(cursor);
   const [nonce, tip, call] = [cursor.count(), cursor.compact(ANY_AMOUNT), hex(cursor.take(2))];
-  return { ...outline, sender, nonce, tip, call, ...readArguments(call, sender, cursor) };
+  return { ...outline, sender, era, nonce, tip, call, ...readArguments(call, sender, cursor) };
+}
+
+function readEra(cursor: Cursor): Transaction["era"] {
+  const first = cursor.number(1);
+  if (first === 0) return undefined;
+  const era = first + 256 * cursor.number(1);
+  return { period: 2 << (era % 16), phase: era >> 4 };
 }
 
 function readArguments(call: Hex, sender: Hex, cursor: Cursor): Partial<Transaction> {

@@ -37,6 +37,8 @@ export interface Incident {
   offenders: number;
   seats: number;
   staked: bigint;
+  /** The greatest of those stakes, greatest first. */
+  richest: bigint[];
 }
 
 export class Stake {
@@ -107,18 +109,21 @@ export class Stake {
 
   incident(id: number): Incident {
     const cursor = this.state.read(keyOf(Key.Incidents, uint(4, id)), 32);
+    const list = this.state.read(keyOf(Key.Richest, uint(4, id)), 1);
     return {
       id,
       lastSlot: cursor.big(8),
       offenders: cursor.number(4),
       seats: cursor.number(4),
       staked: cursor.big(16),
+      richest: list.vec(() => list.big(16)),
     };
   }
 
-  saveIncident({ id, lastSlot, offenders, seats, staked }: Incident): void {
+  saveIncident({ id, lastSlot, offenders, seats, staked, richest }: Incident): void {
     const record = concat(uint(8, lastSlot), uint(4, offenders), uint(4, seats), uint(16, staked));
     this.state.set(keyOf(Key.Incidents, uint(4, id)), record);
+    this.state.set(keyOf(Key.Richest, uint(4, id)), vec(richest.map((one) => uint(16, one))));
     this.state.set(Key.LastIncident, uint(4, id));
   }
 
@@ -142,12 +147,7 @@ export class Stake {
 
   /** Burns what an offender has not yet paid of its penalty, and gives its record after that. */
   settle(staker: Staker): Staker {
-    const { offenders, seats, staked } = this.incident(staker.incident);
-    const share = BigInt(Math.min(3 * offenders - 2, seats));
-    const own = staker.stake + staker.slashed;
-    const byHeads = (own * share ** 2n) / BigInt(seats) ** 2n;
-    const most = own / BigInt(seats) ** 2n + staked - own;
-    const penalty = byHeads < most ? byHeads : most;
+    const penalty = penaltyOf(staker.stake + staker.slashed, this.incident(staker.incident));
     const due = penalty - staker.slashed;
     if (due <= 0n) return staker;
     const account = this.state.account(staker.id)!;
@@ -155,4 +155,13 @@ export class Stake {
     this.state.events.emit("Slashed", staker.id, uint(16, due));
     return { ...staker, stake: staker.stake - due, slashed: penalty };
   }
+}
+
+function penaltyOf(own: bigint, { offenders, seats, staked, richest }: Incident): bigint {
+  const byHeads = (heads: number) =>
+    (own * BigInt(Math.min(3 * heads - 2, seats)) ** 2n) / BigInt(seats) ** 2n;
+  const beyond = (heads: number) => richest.slice(0, heads).reduce((a, b) => a - b, staked);
+  return richest
+    .map((_, index) => byHeads(index + 1) + beyond(index + 1))
+    .reduce((a, b) => (a < b ? a : b), byHeads(offenders));
 }

@@ -123,7 +123,7 @@ function eject(stake: Stake, key: VotingKey): void {
   let incident = stake.incident(Number(state.uint(Key.LastIncident)));
   if (incident.id === 0 || now >= incident.lastSlot + lock / 2n) {
     const seats = Math.max(1, stake.list(Key.Validators).length);
-    incident = { id: incident.id + 1, lastSlot: now, offenders: 0, seats, staked: 0n };
+    incident = { id: incident.id + 1, lastSlot: now, offenders: 0, seats, staked: 0n, richest: [] };
   }
   const owner = stake.staker(key.owner);
   stake.saveIncident({
@@ -131,6 +131,9 @@ function eject(stake: Stake, key: VotingKey): void {
     lastSlot: now,
     offenders: incident.offenders + 1,
     staked: incident.staked + owner.stake,
+    richest: [...incident.richest, owner.stake]
+      .sort((a, b) => Number(b - a))
+      .slice(0, Math.floor(incident.seats / 3) + 1),
   });
   state.events.emit("Offended", key.owner, key.id);
 
