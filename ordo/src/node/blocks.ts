@@ -72,6 +72,10 @@ export class Blocks {
     const { hash } = header;
     if (!this.lacks(header)) return true;
     this.node.wake();
+    if (header.isMalformed) {
+      tree.failures++;
+      return false;
+    }
     tree.add(header, records.status(header));
     const waiting = tree.waiting.get(hash);
     if (waiting && sponsor && !this.sponsors.get(waiting)?.isNeeded)
@@ -84,6 +88,8 @@ export class Blocks {
     // D3: if members vote for a body that is too large, the node must come to reject it.
     const fits = isWithinLimits(store.params, body);
     if (!(fits || block.isBacked) || bodyRoot(body) !== header.bodyRoot) return false;
+    // A start finds a body only below a saved tip.
+    records.saveTips(tree);
     store.putBody(hash, body);
     this.note(hash, "received");
     tree.add(header, "whole");

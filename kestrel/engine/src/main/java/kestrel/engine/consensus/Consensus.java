@@ -43,6 +43,7 @@ import kestrel.engine.validator.SavedHeaders;
 import kestrel.engine.validator.ShadowVoter;
 import kestrel.engine.validator.Voter;
 import kestrel.engine.validator.WriteSequencer;
+import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
@@ -123,7 +124,7 @@ public final class Consensus {
     expiry = new Expiry(tree, clock);
     finalizing = new Finalizer(checkpoint, tree, votes, expiry, outbox);
     budget = new LiveHeaderBudget(genesis, limits, tree, this::isNeeded, outbox);
-    bodies = new WantedBodies(genesis.params(), tree, clock, this::isBacked);
+    bodies = new WantedBodies(genesis.params(), tree, clock, this::isBacked, this::decidedNumber);
     executions = new ExecutionOrder(tree, clock, limits, this::isBacked);
     voting = new Voter(genesis.params(), tree, votes, keys, shadow, outbox);
     holder =
@@ -233,6 +234,11 @@ public final class Consensus {
     }
   }
 
+  /** D3.1: the body has its header's root, but does not decode. */
+  public void malformedBody(Block block) {
+    finalizing.noteMalformed(block);
+  }
+
   public void votes(List<Vote> batch) {
     hear(hold(batch, false));
   }
@@ -338,6 +344,9 @@ public final class Consensus {
     if ((block.announcement() != null && progress.hasMissedFinality()) || keys.renewsLease(block)) {
       keys.listenAgainUnlessVotedFor(block.id());
     }
+    if (block.announcement() != null) {
+      keys.noteRoundEnded(block);
+    }
     clock.follow(block);
     progress.noteFinalized();
     keys.noteMark(new Position(position().setId(), mark.round()));
@@ -408,6 +417,7 @@ public final class Consensus {
     return finalizing.mark()
         || finalizing.diverge()
         || finalizing.divergeOnHeader(placement)
+        || finalizing.divergeOnBody()
         || beginFinalizing()
         || (!expiry.hasExpired() && takePart());
   }
@@ -469,6 +479,10 @@ public final class Consensus {
         turns.noteVoteOf(vote.voter());
       }
     }
+  }
+
+  private long decidedNumber() {
+    return Math.max(bestMarked().number(), awaitedNumber());
   }
 
   private int threshold() {
