@@ -59,6 +59,8 @@ final class JoinBench implements Callable<Integer> {
   @Option(names = "--heap-mb", description = "The joining node's heap.")
   private int heapMb = 2048;
 
+  // Reads as a node does by default; the gain was not measured. Off, so that a state which fits in
+  // memory does not hide the disk. Turn it on to measure a small chain. See journal/joining.md.
   @Option(names = "--page-cache", description = "Let Kestrel read through the page cache.")
   private boolean pageCache;
 
@@ -74,6 +76,8 @@ final class JoinBench implements Callable<Integer> {
   @Option(names = "--kill-every-seconds", description = "Go on killing it this often; 0 not to.")
   private long killEverySeconds;
 
+  // Proves that the joined state is whole; there is no gain to measure. Off, since it reads all of
+  // it again. Turn it on after a change to joining, or with kills. See journal/joining.md.
   @Option(names = "--verify", description = "At the end, hash the whole joined state again.")
   private boolean verify;
 

@@ -55,9 +55,14 @@ public final class SimCommand implements Callable<Integer> {
   @Option(names = "--max-violations", description = "Start no more runs after this many.")
   private int maxViolations = 100;
 
+  // Runs the real Ed25519 too. Off, since that would be most of a run's cost; the difference was
+  // not recorded. Turn it on after a change to what is signed, or how. See journal/simulator.md.
   @Option(names = "--real-signatures", description = "Use Ed25519, which gives other, slower runs.")
   private boolean realSignatures;
 
+  // Covers the signer and its nodes; there is no gain to measure. Off, since single nodes are the
+  // default way to validate. Turn it on after a change to pairs or to consensus. See
+  // journal/pairs.md.
   @Option(names = "--pairs", description = "Run most validators as two nodes behind a signer.")
   private boolean pairs;
 

@@ -30,6 +30,9 @@ public final class ConformCommand implements Callable<Integer> {
       description = "Threads that run ahead of a block; 1 for none. Default: one for each core.")
   private int threads = ExecutionOptions.defaults().threads();
 
+  // Shows that no answer depends on a cache. Off, since a node runs with them. Turn it on to
+  // compare the two, as after a change to a cache: that took 58 s for 486 blocks
+  // (docs/differential-testing.md). See journal/differential-runs.md.
   @Option(
       names = "--no-caches",
       description = "Compile, check signatures and read hash-checked trie nodes anew every time.")

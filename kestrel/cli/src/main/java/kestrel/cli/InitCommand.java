@@ -14,6 +14,9 @@ import picocli.CommandLine.Option;
 final class InitCommand implements Callable<Integer> {
   @Mixin private ConfigOptions config;
 
+  // Lets keys with no log sign from the start, which a new network needs. Off, since on any other
+  // network a key could sign twice. Turn it on once, before a network's first slot. There is no
+  // gain to measure. See journal/freshness-by-challenge.md.
   @Option(
       names = "--launch",
       description =

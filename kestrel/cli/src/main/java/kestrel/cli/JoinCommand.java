@@ -38,16 +38,26 @@ public final class JoinCommand implements Callable<Integer> {
       description = "Trust this, as kestrel checkpoint prints it on a node that you trust.")
   private @Nullable String checkpoint;
 
+  // Lets a node join with no checkpoint; there is no gain to measure. Off, since validators that
+  // left long ago could forge the history. Turn it on only if the chain is younger than the stake's
+  // lock, or has no elections. See journal/long-range-on-restart.md.
   @Option(
       names = "--from-genesis",
       description = "Instead, trust every set since genesis, or since this node's finalized block.")
   private boolean fromGenesis;
 
+  // Lets a node join from an old checkpoint; there is no gain to measure. Off, since its validators
+  // could forge a history at no cost. Turn it on only if no newer one can be had, and the block
+  // that the join ends on is then confirmed with someone trusted. See
+  // journal/long-range-on-restart.md.
   @Option(
       names = "--allow-expired",
       description = "Take a checkpoint whose validators may have withdrawn their stake.")
   private boolean allowExpired;
 
+  // Lets an archive catch up without executing what it missed; that gain was not measured. Off,
+  // since the history may be the only copy. Turn it on when that is backed up or no longer wanted.
+  // See journal/archive-join.md.
   @Option(
       names = "--discard-history",
       description = "Join although this node is an archive, which deletes all that it has kept.")

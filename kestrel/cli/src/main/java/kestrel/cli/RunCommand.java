@@ -13,6 +13,8 @@ import picocli.CommandLine.Option;
 public final class RunCommand implements Callable<Integer> {
   @Mixin private ConfigOptions config;
 
+  // Lets a program read the logs. Off, since people read plain lines more easily. Turn it on for a
+  // collector of logs. No gain was measured, and no journal entry is about it.
   @Option(names = "--json-logs", description = "Logs one JSON object a line.")
   private boolean jsonLogs;
 

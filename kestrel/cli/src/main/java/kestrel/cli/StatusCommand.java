@@ -21,6 +21,8 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Mixin private RunningNode node;
 
+  // Shows every key whole. Off, since a set may have hundreds. Turn it on to find or copy one.
+  // There is no gain to measure, and no journal entry is about it.
   @Option(names = "--all", description = "List every validator, in full.")
   private boolean all;
 

@@ -58,6 +58,10 @@ public record Config(
           table.number("max_peers", 25, 1, 1_000),
           table.number("validator_peers", 10, 1, 100),
           table.flag("discovery", true),
+          // On, a full node always receives votes, so `status` can say whose are missing. Off,
+          // since that costs it a validator's traffic of votes, and justifications are enough for
+          // it to finalize. Neither gain nor cost was measured on a full node. Turn it on for a
+          // node that is there to watch the validators. See journal/vote-gossip.md.
           table.flag("follow_votes", false));
     }
   }
@@ -144,6 +148,11 @@ public record Config(
       return new Serving(
           table.address("listen", "127.0.0.1:30444"),
           nodes,
+          // On, the signer signs on the word of whichever node asks first, so losing one costs no
+          // wait: when one fell silent, no block was missed and every vote was on time
+          // (docs/results/pairs.md). Off, since it then checks nothing, and one client's bug is
+          // signed. Turn it on only for two Kestrels, to outlive a machine. See journal/pairs.md
+          // for the checks that it gives up.
           table.flag("fail_over", false),
           table.optionalPath("identity_file"));
     }
@@ -174,7 +183,17 @@ public record Config(
               StoreOptions.MIN_KEPT_BODIES,
               Integer.MAX_VALUE),
           (long) table.number("history_gib", historyGib, 0, 1 << 20) << 30,
+          // On, every state and block is kept, and can be read for ever. Off, since the disk then
+          // grows without end: the states of 256 full blocks take about 2.7 GB. Turn it on for an
+          // indexer that may fall behind, and on at least one node of a network, for peers that
+          // must sync from the start. It gains no speed that was measured. See
+          // journal/state-layout.md.
           table.flag("archive", false),
+          // On, rows bypass the page cache, which bounds the memory that a large state takes: the
+          // peak was 6.8 to 7.1 GB over 145 million accounts (docs/results/import.md). The same run
+          // without it was not measured. Off, since a state that fits in memory would then be read
+          // from the disk. Turn it on if the state is far larger than the memory. See
+          // journal/replaying-calls.md.
           table.flag("direct_reads", false));
     }
   }
@@ -260,6 +279,10 @@ public record Config(
         root.table("http").address("listen", "127.0.0.1:9615"),
         Validator.from(root.table("validator"), data),
         Serving.from(root.table("signer")),
+        // With keys named, the node reports where it would have voted otherwise than they did, and
+        // signs nothing. None by default, since only the operator knows them. Name them before
+        // moving a validator to Kestrel. Its gain was not measured. See
+        // journal/switching-and-shadowing.md.
         root.table("shadow").keys("keys"),
         Storage.from(root.table("storage")),
         poolLimits(root.table("pool")),
