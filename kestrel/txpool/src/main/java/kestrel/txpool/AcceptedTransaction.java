@@ -43,6 +43,15 @@ final class AcceptedTransaction {
   /** Unsigned. */
   long lastBlock = Validity.Valid.NO_EXPIRY;
 
+  /**
+   * Whether the program last refused it for more than a lack of funds, which frees its nonce
+   * (R1.1).
+   */
+  boolean isDead;
+
+  /** How many reorgs and upgrades there had been when the program was last asked about it. */
+  long examinedAfterUpsets = -1;
+
   /** As it was in the pool, so that rivals are held to it while it is outside. */
   Bid bid = Bid.NONE;
 

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The pool's lock guards it.
  */
 final class AcceptedTransactions {
+  /** The program's reasons that a transfer to the sender would cure (R1.1). */
+  private static final Set<String> LACK_OF_FUNDS = Set.of("account", "fee");
+
   private final AcceptedRoom room;
   private final Map<Hash, AcceptedTransaction> byHash = new LinkedHashMap<>();
   private final Map<Claim, List<AcceptedTransaction>> byClaim = new HashMap<>();
@@ -44,6 +47,7 @@ final class AcceptedTransactions {
 
   private long finalizedNumber;
   private long bytes;
+  private long upsets;
 
   AcceptedTransactions(PoolLimits limits, Header finalized) {
     this.room = new AcceptedRoom(limits);
@@ -71,7 +75,7 @@ final class AcceptedTransactions {
   @Nullable AcceptedTransaction claimant(Claim claim, Header head) {
     return byClaim.getOrDefault(claim, List.of()).stream()
         .filter(entry -> !entry.isReplaced && !entry.hasExpiredAt(head.number()))
-        .reduce((older, newer) -> older.obstacle == Obstacle.REFUSED ? newer : older)
+        .reduce((older, newer) -> older.isDead ? newer : older)
         .orElse(null);
   }
 
@@ -143,9 +147,22 @@ final class AcceptedTransactions {
     }
   }
 
+  /** A reorg or an upgrade may have killed any of them. */
+  void suspectAll() {
+    upsets++;
+  }
+
+  /** Whether only the program can say if it holds its nonce. */
+  boolean isSuspect(AcceptedTransaction entry) {
+    return entry.isDead || entry.examinedAfterUpsets < upsets;
+  }
+
   /** The program has been asked about it at the head. */
   void examined(AcceptedTransaction entry, Validity validity) {
     unexamined.remove(entry);
+    entry.isDead =
+        validity instanceof Validity.Refused(String reason) && !LACK_OF_FUNDS.contains(reason);
+    entry.examinedAfterUpsets = upsets;
     if (validity instanceof Validity.Valid valid) {
       identified(entry, valid);
     } else if (isWaiting(entry)) {
@@ -177,6 +194,7 @@ final class AcceptedTransactions {
       setClaim(entry, new Claim(pooled.sender, pooled.nonce));
       entry.lastBlock = pooled.lastBlock;
       entry.bid = pooled.bid;
+      entry.isDead = false;
       entry.mayBeFinal = false;
       entry.meet(pooled.ready ? Obstacle.NONE : Obstacle.GAP);
       entry.tell(pooled.ready ? new TransactionStatus.Ready() : new TransactionStatus.Future());

@@ -2,7 +2,6 @@ package kestrel.txpool;
 
 import java.util.List;
 import kestrel.crypto.Key;
-import kestrel.txpool.AcceptedTransaction.Obstacle;
 import kestrel.txpool.SavedTransaction.Claim;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * transaction has, or one of the two would be lost; and skip none, or the new one could never run.
  */
 final class NextNonce {
-  /** A nonce that is free, unless the program has stopped refusing this kept transaction. */
-  private record Candidate(long nonce, @Nullable AcceptedTransaction refused) {}
+  /** A nonce that is free, unless the program finds that this kept transaction can still run. */
+  private record Candidate(long nonce, @Nullable AcceptedTransaction suspect) {}
 
   private final TransactionPool pool;
   private final AcceptedTransactions accepted;
@@ -27,8 +26,14 @@ final class NextNonce {
   long of(Key account, long least) {
     examineUnclaimed();
     Candidate candidate = firstFrom(least, account);
-    while (candidate.refused != null && pool.examine(candidate.refused)) {
-      candidate = firstFrom(candidate.nonce + 1, account);
+    while (candidate.suspect != null) {
+      // One that is dead may have a rival, which is kept too.
+      boolean holds = pool.examine(candidate.suspect);
+      Candidate next = firstFrom(holds ? candidate.nonce + 1 : candidate.nonce, account);
+      if (next.equals(candidate)) {
+        break;
+      }
+      candidate = next;
     }
     return candidate.nonce;
   }
@@ -54,7 +59,7 @@ final class NextNonce {
     while (true) {
       next = queues.nextNonce(account, next);
       AcceptedTransaction kept = accepted.claimant(new Claim(account, next), pool.head());
-      if (kept == null || kept.obstacle == Obstacle.REFUSED) {
+      if (kept == null || accepted.isSuspect(kept)) {
         return new Candidate(next, kept);
       }
       next++;

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import kestrel.crypto.Key;
+import kestrel.execution.Validity;
 import kestrel.txpool.AcceptedTransaction.Obstacle;
 import kestrel.txpool.SavedTransaction.Claim;
 
@@ -118,8 +119,10 @@ public final class Resubmitter {
   private SubmitResult offer(AcceptedTransaction entry) {
     SubmitResult result = pool.admit(entry.transaction, true);
     synchronized (pool) {
-      if (!(result instanceof SubmitResult.Added)) {
-        note(entry, result instanceof SubmitResult.Refused ? Obstacle.REFUSED : Obstacle.NONE);
+      if (result instanceof SubmitResult.Refused(String reason)) {
+        accepted.examined(entry, new Validity.Refused(reason));
+      } else if (!(result instanceof SubmitResult.Added)) {
+        note(entry, Obstacle.NONE);
       }
     }
     return result;

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -20,7 +22,6 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.store.api.StateGone;
-import kestrel.txpool.AcceptedTransaction.Obstacle;
 import kestrel.txpool.SavedTransaction.Claim;
 import org.jspecify.annotations.Nullable;
 
@@ -277,6 +278,7 @@ public final class TransactionPool {
   /** Has every transaction checked again, as after an upgrade. */
   public synchronized void suspectAll() {
     suspectBefore = ++now;
+    accepted.suspectAll();
   }
 
   /** Asks again about the transactions most likely to have changed. Call it after each new head. */
@@ -305,13 +307,13 @@ public final class TransactionPool {
     return queues;
   }
 
-  /** Asks the program about a kept transaction, and says whether it is valid at the head. */
+  /** Asks the program about a kept transaction, and says whether it holds its nonce (R1.1). */
   boolean examine(AcceptedTransaction entry) {
     return atHead(
         at -> validator.validate(at, entry.transaction),
         validity -> {
           accepted.examined(entry, validity);
-          return validity instanceof Validity.Valid;
+          return !entry.isDead;
         });
   }
 
@@ -390,9 +392,30 @@ public final class TransactionPool {
         return take.apply(null);
       }
     }
-    return atHead(
-        at -> validator.validate(at, transaction),
-        validity -> take.apply(knows(transaction.hash()) ? null : validity));
+    Supplier<SubmitResult> attempt =
+        () ->
+            atHead(
+                at -> validator.validate(at, transaction),
+                validity -> take.apply(knows(transaction.hash()) ? null : validity));
+    SubmitResult result = attempt.get();
+    return result instanceof SubmitResult.Outbid && findsKeptRivalDead(transaction)
+        ? attempt.get()
+        : result;
+  }
+
+  /** Nothing else asks the program about a kept transaction that waits behind a gap. */
+  private boolean findsKeptRivalDead(Transaction transaction) {
+    return atHead(at -> validator.validate(at, transaction), this::suspectRival)
+        .filter(rival -> !examine(rival))
+        .isPresent();
+  }
+
+  private Optional<AcceptedTransaction> suspectRival(Validity validity) {
+    return validity instanceof Validity.Valid valid
+        ? Optional.ofNullable(accepted.claimant(new Claim(valid.sender(), valid.nonce()), head))
+            .filter(
+                rival -> accepted.isSuspect(rival) && queues.get(rival.transaction.hash()) == null)
+        : Optional.empty();
   }
 
   private SubmitResult accept(
@@ -511,8 +534,8 @@ public final class TransactionPool {
       return queues.add(entry, accountNonce);
     }
     if (!rival.bid.yieldsTo(entry)) {
-      // The nonce of one that is refused is given out again (R1.1).
-      return rival.obstacle == Obstacle.REFUSED && !rival.bid.hasReplaced(entry)
+      // The nonce of one that is dead is given out again (R1.1).
+      return rival.isDead && !rival.bid.hasReplaced(entry)
           ? queues.add(entry, accountNonce)
           : new SubmitResult.Outbid(rival.bid.priorityToReplace());
     }

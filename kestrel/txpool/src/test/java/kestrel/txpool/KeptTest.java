@@ -42,13 +42,46 @@ class KeptTest extends PoolFixture {
   }
 
   @Test
-  void theNextNonceCountsARefusedTransactionAsSoonAsItCanPay() {
+  void theNextNonceCountsARefusedTransactionAsSoonAsItCanRun() {
+    watch(first);
+    chain.orphaned.add(first);
+    finalizeEmptyBlocks(4);
+    assertThat(nextNonce()).isZero();
+    chain.orphaned.clear();
+    assertThat(nextNonce()).isOne();
+  }
+
+  @Test
+  void whatCannotPayForNowHoldsItsNonce() {
     watch(first);
     chain.broke.add(1);
     finalizeEmptyBlocks(4);
-    assertThat(nextNonce()).isZero();
-    chain.broke.clear();
     assertThat(nextNonce()).isOne();
+    chain.broke.clear();
+    assertThat(pool.accept(sentBy(1, 0, 0, 4), "client", null))
+        .isInstanceOf(SubmitResult.Outbid.class);
+  }
+
+  @Test
+  void theNextNonceCountsNoneOfARunThatAReorgHasKilled() {
+    loseTheEraOfTwo();
+    assertThat(nextNonce()).isZero();
+    watch(sentBy(1, 0, 0, 4));
+    assertThat(nextNonce()).isOne();
+  }
+
+  @Test
+  void theNextNonceCountsTheLiveOneOfTwoRestoredRivals() {
+    chain.orphaned.add(first);
+    pool.restore(new SavedTransaction(first, claimOf(0), Validity.Valid.NO_EXPIRY, Bid.NONE));
+    pool.restore(new SavedTransaction(replacement, claimOf(0), Validity.Valid.NO_EXPIRY, Bid.NONE));
+    assertThat(nextNonce()).isOne();
+  }
+
+  @Test
+  void noneOfARunThatAReorgHasKilledKeepsARivalOut() {
+    loseTheEraOfTwo();
+    assertThat(pool.accept(sentBy(1, 1, 0, 4), "client", null)).isEqualTo(new SubmitResult.Added());
   }
 
   @Test
@@ -107,9 +140,8 @@ class KeptTest extends PoolFixture {
   @Test
   void aNonceThatARefusedTransactionLeftFreeCanBeUsedAtAnyPriority() {
     watch(replacement);
-    chain.broke.add(1);
+    chain.orphaned.add(replacement);
     finalizeEmptyBlocks(4);
-    chain.broke.clear();
     assertThat(pool.accept(first, "client", null)).isEqualTo(new SubmitResult.Added());
   }
 
@@ -205,6 +237,15 @@ class KeptTest extends PoolFixture {
 
   private void fillThePool() {
     IntStream.range(2, 2 + PLACES).forEach(sender -> offer(sentBy(sender, 0, 9)));
+  }
+
+  private void loseTheEraOfTwo() {
+    Block birth = extend();
+    watch(first);
+    watch(second);
+    pool.retract(birth, chain.genesis);
+    chain.orphaned.addAll(List.of(first, second));
+    finalizeEmptyBlocks(8);
   }
 
   private long nextNonce() {

@@ -26,6 +26,9 @@ final class ToyChain implements TransactionValidator {
       Header.genesis(ChainParams.preset(0, 6000), new ValidatorSet(List.of(account(0))), Hash.ZERO);
   final Set<Integer> broke = new HashSet<>();
 
+  /** These were signed for a block that has lost. */
+  final Set<Transaction> orphaned = new HashSet<>();
+
   /** Added to each tip, as the shipped program does once the price has changed. */
   long date;
 
@@ -74,7 +77,7 @@ final class ToyChain implements TransactionValidator {
     if (broke.contains(sender) || bytes[1] < accountNonce) {
       return new Validity.Refused(broke.contains(sender) ? "fee" : "stale");
     }
-    if (at.number() == lastBlock) {
+    if (at.number() == lastBlock || orphaned.contains(transaction)) {
       return new Validity.Refused("signature");
     }
     return new Validity.Valid(account(sender), bytes[1], accountNonce, date + bytes[2], lastBlock);

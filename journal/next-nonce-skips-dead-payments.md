@@ -1,0 +1,11 @@
+# `next-nonce-skips-dead-payments`: Kestrel counted payments that a reorg had killed
+
+**How it showed.** A tester of the wallets' libraries sent three payments whose era began at a block that then lost. The next nonces were 0, 3 and 4, so two new payments waited behind a gap until they expired.
+
+**Cause.** Only the first of a run was validated again. The rest were taken to be behind a gap, and so counted, and kept rivals out.
+
+**Fix.** After a reorg or an upgrade, a kept transaction that is not pooled is validated again before it counts in a next nonce, or outbids a rival.
+
+**Cost.** One validation for each such transaction after each reorg, if its sender asks. A transaction that is outbid is validated twice.
+
+**Test.** `KeptTest.theNextNonceCountsNoneOfARunThatAReorgHasKilled` and `noneOfARunThatAReorgHasKilledKeepsARivalOut`.
