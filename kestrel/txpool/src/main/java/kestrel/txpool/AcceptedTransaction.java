@@ -15,7 +15,7 @@ final class AcceptedTransaction {
   enum Obstacle {
     NONE(Integer.MAX_VALUE),
     GAP(Integer.MAX_VALUE),
-    /** The limit is only for one whose sender is unknown. */
+    /** The limit is only for one whose sender is unknown, and that lacks more than funds. */
     REFUSED(64),
     /** Short, or senders who sign again at each new price would use up their address's share. */
     REPLACED(10);
@@ -108,7 +108,8 @@ final class AcceptedTransaction {
       return true;
     }
     // One with no claim may be final, which the program would never tell.
-    return ++blocksAtObstacle > obstacle.patienceBlocks && (isReplaced || claim == null);
+    return ++blocksAtObstacle > obstacle.patienceBlocks
+        && (isReplaced || (claim == null && isDead));
   }
 
   /** The watcher hears at once what the others were last told, if that still stands. */

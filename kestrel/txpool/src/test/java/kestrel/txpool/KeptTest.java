@@ -146,6 +146,17 @@ class KeptTest extends PoolFixture {
   }
 
   @Test
+  void anImportIsLetGoIfItIsDeadButNotIfItsSenderCannotPay() {
+    Transaction dead = sentBy(2, 0, 0);
+    pool.restore(SavedTransaction.unclaimed(first));
+    pool.restore(SavedTransaction.unclaimed(dead));
+    chain.broke.add(1);
+    chain.orphaned.add(dead);
+    finalizeEmptyBlocks(80);
+    assertThat(pool.toSave()).extracting(SavedTransaction::transaction).containsExactly(first);
+  }
+
+  @Test
   void whatHasExpiredHoldsNoNonce() {
     chain.lastBlock = 1;
     List<TransactionStatus> fates = watch(first);

@@ -1,0 +1,11 @@
+# `switch-forgets-sender`: a change of client lost a payment whose sender could not pay for a while
+
+**How it showed.** A tester of the operator's tools switched a node while an accepted payment lacked funds. The new client let it go after 64 blocks. A node that was only restarted kept it.
+
+**Cause.** An export holds only bytes, and a refusal names no sender. R5 let such a transaction go after 64 blocks of refusals, since it might be final already.
+
+**Fix.** It is kept while the reason is `account` or `fee`.
+
+**Cost.** An imported transaction that never pays holds its room for 8,192 blocks, as any other does, and is validated at each head.
+
+**Test.** `KeptTest.anImportIsLetGoIfItIsDeadButNotIfItsSenderCannotPay`.
