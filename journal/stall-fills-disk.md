@@ -15,3 +15,10 @@
 ## In Ordo
 
 Ordo's authors follow the same rule of B7. The test is "an author more than 1,024 blocks above F takes no transactions" in `ordo/test/trust.test.ts`. Empty blocks, and faulty authors' blocks, still add to the disk.
+
+Ordo takes no filled body more than 2,048 above F, unless it is backed or a valid justification is as high (F10).
+It cannot drop a valid block, since it stores trie entries by hash and does not count who shares them. So once 64 bodies are off the head's chain, it takes no more that lead to nothing better than the head.
+That costs a deep fork up to T before its bodies are asked for. The tests are in `ordo/test/stall.test.ts`.
+
+**Still open in Ordo.** A faulty author can make a fork lead with headers whose bodies it never gives. Ordo then takes the filled block at its foot, and keeps it for good.
+Refusing that would also refuse an honest fork, which looks the same until it is executed. The cure is to delete states, which needs counts in the store. The last test in that file is expected to fail.

@@ -3,11 +3,16 @@
  * hold any number of one author's headers, but a vote counts without its target's body.
  */
 
+import { EMPTY_BODY_ROOT } from "../codec/block.js";
 import { CLOCK_SPREAD_MILLIS } from "./clock.js";
 import type { Consensus } from "./consensus.js";
-import type { TreeBlock } from "./tree.js";
+import type { BlockTree, TreeBlock } from "./tree.js";
 
 const BODIES_PER_AUTHOR_AND_SLOT = 2;
+/** No honest author fills a block half as far above F (B7). */
+const FILLED_BLOCKS = 2048;
+/** Ordo deletes no state, so past this many off the head's chain it takes no more that lose. */
+const LOSING_BLOCKS = 64;
 
 const needsTurn = ({ earlierRivals, hasHadTurn, isBacked }: TreeBlock) =>
   earlierRivals >= BODIES_PER_AUTHOR_AND_SLOT && !hasHadTurn && !isBacked;
@@ -17,12 +22,30 @@ const hasProvenAuthor = ({ announcer }: TreeBlock) => (announcer?.status ?? "val
 /** It is backed, or its author's only block for the slot. */
 export const isUndoubted = (block: TreeBlock) => block.isBacked || block.rivals.count === 1;
 
-export function wantsBody({ clock, slots }: Consensus, block: TreeBlock): boolean {
+export function wantsBody({ clock, slots, tree }: Consensus, block: TreeBlock): boolean {
   if (block.status !== "header" || !hasProvenAuthor(block)) return false;
   if (block.isBacked) return true;
+  if (fillsDisk(tree, block)) return false;
   const soonMillis = clock.now + Math.max(slots.millis, CLOCK_SPREAD_MILLIS);
   const isSoon = slots.start(block.header.slot) <= soonMillis;
   return isSoon && !needsTurn(block) && block.firstNotValid!.status !== "rejected";
+}
+
+/** In a long stall a faulty author can fill a valid block in each of its slots, and pays no fee. */
+function fillsDisk(tree: BlockTree, { header, isLeading }: TreeBlock): boolean {
+  const highest = Math.max(tree.finalized.header.number + FILLED_BLOCKS, tree.provenNumber);
+  if (header.number > highest && header.bodyRoot !== EMPTY_BODY_ROOT) return true;
+  return tree.hasManyLosers && !isLeading && !tree.isBetter(header, tree.head.header);
+}
+
+/** Once every T, since an honest chain may have to overtake the head from far below. */
+export function noteLosers(node: Consensus): void {
+  const { tree } = node;
+  const bare = [...tree.unexecuted].filter(({ status }) => status === "header");
+  const onHeadsChain = tree.head.header.number - tree.finalized.header.number;
+  tree.hasManyLosers = tree.live.size - bare.length - onHeadsChain >= LOSING_BLOCKS;
+  const leading = leadingBlocks(node);
+  for (const block of bare) block.isLeading = leading.has(block);
 }
 
 /** Which of the ready blocks to execute next. Faulty authors can seal more than there is time for. */
@@ -52,16 +75,21 @@ function heaviest({ tree, slot }: Consensus, blocks: TreeBlock[]): TreeBlock | u
   return blocks.reduce((a, b) => (weightOf(b) > weightOf(a) ? b : a));
 }
 
-/** Once every T, since an honest chain may run through a third block. */
-export function giveTurns(node: Consensus): void {
-  const { tree, slot } = node;
+/** The blocks that lead to one which is better than the head, and of no later slot than the next. */
+function leadingBlocks({ tree, slot }: Consensus): Set<TreeBlock> {
   const leading = new Set<TreeBlock>();
   for (const block of [...tree.unexecuted].reverse()) {
     const { header } = block;
     if (header.slot <= slot + 1 && tree.isBetter(header, tree.head.header)) leading.add(block);
     if (leading.has(block)) leading.add(block.parent!);
   }
-  const waiting = [...tree.unexecuted].filter((block) => {
+  return leading;
+}
+
+/** Once every T, since an honest chain may run through a third block. */
+export function giveTurns(node: Consensus): void {
+  const leading = leadingBlocks(node);
+  const waiting = [...node.tree.unexecuted].filter((block) => {
     return needsTurn(block) && block.parent!.status === "valid" && leading.has(block);
   });
   for (const block of [waiting.at(0), heaviest(node, waiting)]) if (block) block.hasHadTurn = true;

@@ -49,6 +49,8 @@ export class TreeBlock {
   /** F10: either makes its body needed, whatever its author has done. */
   isBacked = false;
   hasHadTurn = false;
+  /** F10: it leads to a block that is better than the head. */
+  isLeading = false;
   /** It is in the saved rounds, and so is never dropped (S3.2). */
   isSaved = false;
 
@@ -98,6 +100,10 @@ export class BlockTree {
   version = 0;
   /** How many headers have been discarded because they do not pass (D3). */
   failures = 0;
+  /** F10: the highest target of a valid justification that waits for it. */
+  provenNumber = 0;
+  /** F10: the bodies that are off the head's chain have used up their budget. */
+  hasManyLosers = false;
   /** A running node may discard a header that passes, and fetch it again if it matters (N4). */
   admits = (_block: TreeBlock, _parent: TreeBlock) => true;
   /** What came from the node's own disks. It is not fresh (S2), and is never dropped (S3.2). */

@@ -10,7 +10,7 @@ import { isMalformed } from "../codec/malformed.js";
 import { byteLength } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
 import { isValidJustification } from "../consensus/justification.js";
-import { giveTurns, noteBacking, wantsBody } from "../consensus/rationing.js";
+import { giveTurns, noteBacking, noteLosers, wantsBody } from "../consensus/rationing.js";
 import { REACH_BYTES, upToBytes, type TreeBlock } from "../consensus/tree.js";
 import type { Node } from "../node/node.js";
 import { attentiveMillis } from "../steps.js";
@@ -116,12 +116,15 @@ export class Sync {
     if (consensus.diverged) return;
     for (const peer of this.peers) this.applyJustifications(peer);
     noteBacking(consensus);
+    const provers = [...this.peers].filter((peer) => this.provesFinality(peer));
+    tree.provenNumber = Math.max(0, ...provers.map((it) => it.justifications[0].targetNumber));
     this.node.blocks.trim();
     this.tip = tree.best([tree.head, ...tree.unexecuted], () => true)!;
     // A little sooner than T, since passes come only now and then.
     if (consensus.clock.timer >= this.turnTimer + 0.75 * consensus.slots.T) {
       this.turnTimer = consensus.clock.timer;
       giveTurns(consensus);
+      noteLosers(consensus);
     }
 
     const earlier = this.inquiries;

@@ -1,0 +1,96 @@
+/** Which bodies a node takes in a long stall, when faulty authors would fill its disk (F10). */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { EMPTY_BODY_ROOT, sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/codec/block.js";
+import type { Header } from "../src/codec/block.js";
+import { PRECOMMIT, voteMessage } from "../src/codec/votes.js";
+import { Consensus, emptyChain } from "../src/consensus/consensus.js";
+import { back, wantsBody } from "../src/consensus/rationing.js";
+import type { Status } from "../src/consensus/tree.js";
+import type { Peer } from "../src/network/peer.js";
+import { Sync } from "../src/network/sync.js";
+import type { Node } from "../src/node/node.js";
+import { FULL_PRESET, genesisHeader } from "./program.js";
+import { member } from "./testnet.js";
+
+const author = member(0);
+const genesis = genesisHeader(FULL_PRESET, ZERO_HASH, [author.key]);
+const FILLED = ZERO_HASH;
+
+/** A node whose head is so far above genesis, which is F, and the peers that it will have. */
+function stalled(length: number) {
+  const start = { wallMillis: 2 ** 42, challenge: ZERO_CHALLENGE, isLaunch: false };
+  const consensus = new Consensus(genesis, emptyChain(genesis), [], start);
+  const { clock, slots, tree } = consensus;
+  const peers = new Set<Peer>();
+  const sync = new Sync({ consensus, tree, blocks: { trim() {} } } as unknown as Node, peers);
+  function add(parent: Header, slot: number, status: Status = "header", bodyRoot = FILLED) {
+    const place = { parentHash: parent.hash, number: parent.number + 1, slot, announcement: null };
+    const header = sealHeader({ ...genesis, params: undefined, ...place, bodyRoot }, author);
+    tree.add(header, status);
+    tree.place();
+    return header;
+  }
+  /** Once T has passed. */
+  function isWanted({ hash }: Header): boolean {
+    clock.advance(clock.wall + slots.T, clock.timer + slots.T);
+    sync.pass();
+    return wantsBody(consensus, tree.live.get(hash)!);
+  }
+  const chain = [genesis];
+  while (chain.length <= length) chain.push(add(chain.at(-1)!, chain.length, "valid"));
+  return { consensus, tree, peers, chain, add, isWanted };
+}
+
+test("a filled block more than 2,048 above F is taken only if it is backed, or below a proof", () => {
+  const { consensus, tree, peers, chain, add, isWanted } = stalled(2048);
+  assert.equal(isWanted(add(chain[2047], 3000)), true);
+  assert.equal(isWanted(add(chain[2048], 3000, "header", EMPTY_BODY_ROOT)), true);
+  const [backed, high] = [3001, 3002].map((slot) => add(chain[2048], slot));
+  back(tree.live.get(backed.hash)!);
+  assert.deepEqual([isWanted(backed), isWanted(high)], [true, false]);
+
+  const target = { round: 1, targetHash: ZERO_HASH, targetNumber: 5000 };
+  const signature = author.sign(
+    voteMessage({ ...target, kind: PRECOMMIT, setId: consensus.set.id }),
+  );
+  const precommits = [{ hash: ZERO_HASH, number: 5000, key: author.key, signature }];
+  const justifications = [{ ...target, precommits, ancestry: [] }];
+  peers.add({ justifications, status: { headNumber: 0 }, announced: [] } as unknown as Peer);
+  assert.equal(isWanted(high), true);
+});
+
+/** Its head is block 3, and 64 valid blocks have lost. */
+function crowded() {
+  const stall = stalled(3);
+  for (let slot = 10; slot < 73; slot++) stall.add(genesis, slot, "valid");
+  assert.equal(stall.isWanted(stall.add(genesis, 73)), true);
+  stall.add(genesis, 74, "valid");
+  return stall;
+}
+
+test("once 64 blocks have lost, a body is taken only if it may lead past the head", () => {
+  const { chain, add, isWanted } = crowded();
+  assert.equal(isWanted(add(chain[3], 100)), true);
+  const low = add(chain[1], 101);
+  const level = add(low, 102);
+  assert.deepEqual([isWanted(low), isWanted(level)], [false, false]);
+  add(level, 103);
+  assert.deepEqual([isWanted(low), isWanted(level)], [true, true]);
+});
+
+test(
+  "forks that lead only by headers are within that budget",
+  { todo: "known bug stall-fills-disk" },
+  () => {
+    const { tree, chain, add, isWanted } = crowded();
+    for (let slot = 100; slot < 400; slot += 3) {
+      const filled = add(chain[1], slot);
+      add(add(filled, slot + 1), slot + 2);
+      if (isWanted(filled)) tree.add(filled, "valid");
+    }
+    const valid = [...tree.live.values()].filter(({ status }) => status === "valid");
+    assert.ok(valid.length <= 128, `${valid.length} blocks are held`);
+  },
+);
