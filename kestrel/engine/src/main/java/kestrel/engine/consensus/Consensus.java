@@ -124,7 +124,7 @@ public final class Consensus {
     expiry = new Expiry(tree, clock);
     finalizing = new Finalizer(checkpoint, tree, votes, expiry, outbox);
     budget = new LiveHeaderBudget(genesis, limits, tree, this::isNeeded, outbox);
-    bodies = new WantedBodies(genesis.params(), tree, clock, this::isBacked);
+    bodies = new WantedBodies(genesis.params(), tree, clock, this::isBacked, this::decidedNumber);
     executions = new ExecutionOrder(tree, clock, limits, this::isBacked);
     voting = new Voter(genesis.params(), tree, votes, keys, shadow, outbox);
     holder =
@@ -344,6 +344,9 @@ public final class Consensus {
     if ((block.announcement() != null && progress.hasMissedFinality()) || keys.renewsLease(block)) {
       keys.listenAgainUnlessVotedFor(block.id());
     }
+    if (block.announcement() != null) {
+      keys.noteRoundEnded(block);
+    }
     clock.follow(block);
     progress.noteFinalized();
     keys.noteMark(new Position(position().setId(), mark.round()));
@@ -476,6 +479,10 @@ public final class Consensus {
         turns.noteVoteOf(vote.voter());
       }
     }
+  }
+
+  private long decidedNumber() {
+    return Math.max(bestMarked().number(), awaitedNumber());
   }
 
   private int threshold() {
