@@ -80,6 +80,9 @@ export function readConfig(file: string) {
     name: setting("name", "node"),
     genesis: path("genesis"),
     data,
+    // Lets a node go on that was away for longer than the lock (F12). It gains no speed. Off, since
+    // the node then trusts its operator's word: set it only when the node says that it has expired.
+    // See journal/long-range-on-restart.md.
     checkpoint: toml.checkpoint ? parseCheckpoint(setting("checkpoint", "")) : undefined,
     listen: address("network.listen", "0.0.0.0:30333"),
     advertise: setting("network.advertise", ""),
@@ -88,12 +91,18 @@ export function readConfig(file: string) {
     validatorPeers: count("network.validator_peers", 10),
     discovery: setting("network.discovery", true),
     rpc: address("rpc.listen", "127.0.0.1:9944"),
+    // These two let web pages call the node, and clients call it by a name. They gain no speed. Off,
+    // since any page that the operator opens could then make it work (R4): list only the pages and
+    // names that must reach it. See the row for R4 in journal/spec-amendments.md.
     rpcOrigins: setting<string[]>("rpc.origins", []),
     rpcHosts: setting<string[]>("rpc.hosts", []),
     signer: hasSigner ? signer() : undefined,
     pairs: hasKeys ? readSeeds(path("validator.seed_file", "seeds.txt")) : [],
     mirror,
     autoResume: setting("validator.auto_resume", true),
+    // These three let a test stage a wrong clock or a bug, as `--plant` does too. They gain nothing
+    // else, and are off since they make the node faulty: never set them on a real network. See
+    // journal/ordo-mutants.md for planted bugs; the clock's offsets have no entry.
     clockOffsetMillis: setting("test.clock_offset_millis", 0),
     clockOffsetFile: setting("test.clock_offset_file", "") && path("test.clock_offset_file"),
     plant: setting("test.plant", ""),
