@@ -27,7 +27,7 @@ function stalled(length: number) {
   const sync = new Sync({ consensus, tree, blocks: { trim() {} } } as unknown as Node, peers);
   function add(parent: Header, slot: number, status: Status = "header", bodyRoot = FILLED) {
     const place = { parentHash: parent.hash, number: parent.number + 1, slot, announcement: null };
-    const header = sealHeader({ ...genesis, params: undefined, ...place, bodyRoot }, author);
+    const header = sealHeader({ ...genesis, ...place, bodyRoot }, author);
     tree.add(header, status);
     tree.place();
     return header;
