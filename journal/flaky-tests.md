@@ -32,3 +32,6 @@ A call on such a core took about 130 ms at `eb5758e0` and 230 ms now, in one run
 **"Redials a boot node that comes back"** once waited in vain for Wants. Its four hand-driven peers share a process with tests that run commands and block it meanwhile.
 Holding that process for 5.8 s during a handshake gives the same picture: the peer thinks that it is connected, and the node has rightly closed it after 5 s. Without a hold, 1,320 of 1,320 such peers got Wants.
 Each of the four now dials again if it is closed. They only tell the test when the boot node has sent its Wants, and what it then checks is unchanged.
+
+**`RandomFaultsTest` could end before any recovery.** A developer's run of the node's tests found it. The test waited for eight blocks past the last final one, and a round from before the healing finalized those at once.
+The pool was then rightly ahead of finality. It now waits for eight blocks past the highest head, with the same seeds and patience.

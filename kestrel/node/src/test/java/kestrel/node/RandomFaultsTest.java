@@ -45,7 +45,9 @@ class RandomFaultsTest {
       }
 
       nodes.forEach(TestNode::heal);
-      long target = finalized.size() + 8L;
+      // A round from before the healing may finalize old blocks, which shows no recovery.
+      long highest = nodes.stream().mapToLong(node -> node.pool().head().number()).max().orElse(0);
+      long target = Math.max(highest, finalized.size()) + 8;
       network.runUntil(() -> nodes.stream().allMatch(node -> node.durable().number() > target));
       for (TestNode node : nodes) {
         checkFinality(node);
