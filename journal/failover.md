@@ -56,3 +56,5 @@ A second reader took each line of S4 out of Ordo in turn. The vectors noticed al
 
 Ordo also listens again when a round ends late (S6.2), and a key with an untrusted log waits for `STANDBY` (S5). Each condition has a script in `restarts.jsonl`, which fails when that condition is taken out.
 Seven older scripts had an untrusted key rejoin at once. Six now wait for `STANDBY`, and one has a trusted log instead.
+
+After that wait a key has already listened, so in a pair it could wish a vote before its node had sent Rejoined, which G8 wants at once. "a key with an untrusted log rejoins…" in `ordo/test/pairing.test.ts` then failed in three runs of five. Rejoined now comes first.

@@ -44,6 +44,17 @@ async function subscribe(method: string, ...params: unknown[]): Promise<any[]> {
   return results;
 }
 
+test("no two connections are given the same subscription id", async () => {
+  async function firstId(): Promise<string> {
+    const client = new WebSocket(`ws://${node.rpcAddress}`);
+    clients.push(client);
+    await once(client, "open");
+    client.send(JSON.stringify({ jsonrpc: "2.0", id: 1, method: "chain_subscribeNewHeads" }));
+    return JSON.parse(String((await once(client, "message"))[0])).result;
+  }
+  assert.notEqual(await firstId(), await firstId());
+});
+
 test("a client follows a transfer to finality, and can prove its effect", async () => {
   const [alice, bob] = net.users;
   const key = "0x" + accountKey(bob);

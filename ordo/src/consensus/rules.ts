@@ -50,19 +50,8 @@ const MAX_ECHOED = 2000;
 const FIRED: Firing = [];
 /** Rules 1 to 4. No other fires while F has expired (F12). */
 const FINALITY: Rule[] = [contest, confirm, mark, diverge, finalize];
-const COMING_BACK: Rule[] = [rejoin, beat, resume, clear];
-const RULES = [
-  ...FINALITY,
-  jump,
-  ...COMING_BACK,
-  author,
-  wake,
-  propose,
-  prevote,
-  precommit,
-  leave,
-  tellRejoined,
-];
+const COMING_BACK: Rule[] = [rejoin, tellRejoined, beat, resume, clear];
+const RULES = [...FINALITY, jump, ...COMING_BACK, author, wake, propose, prevote, precommit, leave];
 
 /** Fires the first rule that applies, again and again, until none does. */
 export function* fire(node: Consensus): Generator<Effect> {

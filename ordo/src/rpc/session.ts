@@ -1,5 +1,6 @@
 /** One WebSocket client's subscriptions (R2). Notifications wait their turn, as requests do. */
 
+import { randomBytes } from "node:crypto";
 import { types } from "node:util";
 import type { WebSocket } from "ws";
 import { byteLength } from "../codec/scale.js";
@@ -32,6 +33,8 @@ export function* resultOf(given: unknown): Work<unknown> {
 
 export class Session {
   private readonly subscriptions = new Map<string, { bytes: number; stop(): void }>();
+  /** After a reconnection, libraries still use the old ids, which must then name nothing (R2). */
+  private readonly idPrefix = randomBytes(8).toString("hex");
   private nextId = 1;
 
   constructor(
@@ -54,7 +57,7 @@ export class Session {
     if (!client.clients.subscriptions.fits(client.origin, bytes)) {
       throw new RpcError("full", "this address has too many subscriptions");
     }
-    const id = String(this.nextId++);
+    const id = `${this.idPrefix}${this.nextId++}`;
     const subscriber: Subscriber = {
       client,
       notifying: (result) => this.notifying(notification, id, result),
