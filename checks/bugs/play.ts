@@ -1,14 +1,16 @@
-// Usage: node play.js BUG CLIENT
+// Usage: node play.js BUG CLIENT [TITLE]
 // Plays one case, in a process of its own, so that nothing that it leaves behind can harm another.
+// The title chooses among the cases of a bug that has several.
 
 import { AssertionError } from "node:assert";
 import type { Client } from "../clients/repository.js";
 import { CASES } from "./cases/index.js";
 import { Ending } from "./harness/case.js";
 
-const [name, client] = process.argv.slice(2);
+const [name, client, wanted] = process.argv.slice(2);
 try {
-  await CASES.find(({ bug }) => bug === name)!.play(client as Client);
+  const found = CASES.find(({ bug, title }) => bug === name && (!wanted || title === wanted));
+  await found!.play(client as Client);
   process.exit(Ending.Held);
 } catch (error: any) {
   console.log(error.message);

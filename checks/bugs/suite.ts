@@ -14,9 +14,9 @@ const CASE_MILLIS = 240_000;
 const CORES_FOR_A_CASE = 2;
 const PLAY = fileURLToPath(new URL("play.js", import.meta.url));
 
-function play(bug: string, client: string): Promise<{ ending: unknown; words: string }> {
+function play(...choice: string[]): Promise<{ ending: unknown; words: string }> {
   return new Promise((resolve) =>
-    execFile(process.execPath, [PLAY, bug, client], { timeout: CASE_MILLIS }, (error, out, err) =>
+    execFile(process.execPath, [PLAY, ...choice], { timeout: CASE_MILLIS }, (error, out, err) =>
       resolve({ ending: error ? error.code : Ending.Held, words: (out || err).trim() }),
     ),
   );
@@ -31,7 +31,7 @@ describe("the bugs", { concurrency }, () => {
     const todo = !isMended && `known bug ${bug}`;
     for (const client of clients) {
       test(`${title} (${client})`, { todo }, async (context) => {
-        const { ending, words } = await play(bug, client);
+        const { ending, words } = await play(bug, client, title);
         if (ending === Ending.Broken) assert.fail(words);
         if (ending === Ending.Held) return;
         context.diagnostic(words || "it ran out of time");
