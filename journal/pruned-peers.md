@@ -1,15 +1,22 @@
 # `pruned-peers`: an old or empty disk never caught up once its peers had pruned
 
-**How it showed.** A Kestrel and an Ordo started empty beside a Kestrel that had run for longer than it kept blocks. Both stayed at block 0.
+**How it showed.** A Kestrel and an Ordo started empty beside a Kestrel that had run for longer than it kept blocks. Both stayed at block 0. The first review found it.
 
 **Cause.** A Kestrel kept 4,800 blocks, which is eight hours, however little room they took. Only `join` got past that, which takes an operator, and which an Ordo cannot do.
 
-**Fix, in part.** By default a Kestrel now keeps older blocks while all fit in `storage.history_gib`, which is 20. By arithmetic that is five days of full blocks, the whole lock of 28 days at a sixth of that load, and nine years of empty blocks.
-A node that is away for less comes back by itself, in either client. An Ordo keeps every block.
+**Fix.** By default a Kestrel now keeps every block for as long as its disk has room, as N11 asks. An Ordo keeps every block.
+Old blocks go only when less than 64 GiB is free, which leaves room for a join and a stall, and the last 20 GiB stay even then.
+A first fix kept just those 20 GiB, which are five days of full blocks, although a node may safely come back by itself for the whole lock of 28.
 
-**Cost.** Up to about 20 GiB more disk, which fits the advised 100 GB beside a state of 40 GB and a stall's 11. The size is RocksDB's estimate for the bodies, and 1 KiB a block for the rest.
+So a node of either client catches up by itself, if it can reach one peer that has had room since it left. After longer than the lock it needs an operator's checkpoint in any case (F12).
 
-**Still open.** Past that, or among peers that have joined or have set `kept_bodies`, a Kestrel says `must_join` and waits for its operator, and an Ordo needs a peer with every block.
-Keeping the whole lock at full load would take 117 GB on every node. A `run` that joins by itself while its set is locked would close it for Kestrel, and has not been tried.
+**Cost.** Disk. By arithmetic a lock of full blocks takes 117 GB, so the guide now advises 250 GB, where it said 100. A node on the smaller disk keeps about what it did before.
+`storage.history_gib` sets a limit. The size is RocksDB's estimate for the bodies, and 1 KiB a block for the rest.
 
-**Tests.** What is still open is an expected failure, `checks/bugs/cases/pruned-peers.ts`. For the rest, `ConfigTest.oldBlocksAreKeptUnlessTheOperatorHasSaidHowMany` and `OldBlocksTest.olderBlocksStayWhileThereIsRoomForThem`.
+**Still open.** If every peer that a node can reach has joined since, has been given a limit, or has run out of room, nobody has the blocks.
+A Kestrel then says `must_join` and waits for its operator, and an Ordo needs a peer with every block.
+
+Only a download of the state could cure that, which Ordo cannot do. We decided against a Kestrel that joins by itself, since a join trusts a quorum for the blocks that it skips.
+A node cannot tell blocks that its peers have pruned from a finalized one that it cannot read (D3.1), or that they withhold. It would then take on a state that it should have rejected, and answer from it. That is worse than waiting.
+
+**Tests.** What is still open is an expected failure, `checks/bugs/cases/pruned-peers.ts`. For the rest, `HistoryRoomTest`, `ConfigTest.oldBlocksAreKeptUnlessTheOperatorHasSaidHowMany` and `OldBlocksTest.olderBlocksStayWhileThereIsRoomForThem`. No real node has held 20 GiB of blocks.

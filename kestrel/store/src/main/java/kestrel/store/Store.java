@@ -84,7 +84,8 @@ public final class Store implements AutoCloseable {
       closers.add(rows::close);
       states = new StateStore(stateDatabase, rows, blocks);
       closers.add(states::close);
-      upkeep = new BlockUpkeep(chain, blocks, states, options);
+      upkeep =
+          new BlockUpkeep(chain, blocks, states, options, folder.chain().toFile()::getUsableSpace);
       closers.add(upkeep::close);
       if (isStateless()) {
         folder.claim();

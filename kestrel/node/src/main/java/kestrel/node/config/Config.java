@@ -156,12 +156,12 @@ public record Config(
       long historyBytes,
       boolean archive,
       boolean directReads) {
-    /** Five days of full blocks, and years of empty ones. */
-    private static final int HISTORY_GIB = 20;
+    /** More than any disk, so that only its room decides. */
+    private static final int MAX_HISTORY_GIB = 1 << 20;
 
     static Storage from(TomlTable table) {
       // An operator who has said how many blocks to keep has sized the disk for that.
-      int historyGib = table.has("kept_bodies") ? 0 : HISTORY_GIB;
+      int historyGib = table.has("kept_bodies") ? 0 : MAX_HISTORY_GIB;
       return new Storage(
           (long)
                   table.number(
@@ -173,7 +173,7 @@ public record Config(
               StoreOptions.KEPT_BODIES,
               StoreOptions.MIN_KEPT_BODIES,
               Integer.MAX_VALUE),
-          (long) table.number("history_gib", historyGib, 0, 1 << 20) << 30,
+          (long) table.number("history_gib", historyGib, 0, MAX_HISTORY_GIB) << 30,
           table.flag("archive", false),
           table.flag("direct_reads", false));
     }

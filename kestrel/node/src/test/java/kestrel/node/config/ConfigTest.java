@@ -33,7 +33,7 @@ class ConfigTest {
 
   @Test
   void oldBlocksAreKeptUnlessTheOperatorHasSaidHowMany() throws IOException {
-    assertThat(read("", Map.of()).storeOptions().historyBytes()).isEqualTo(20L << 30);
+    assertThat(read("", Map.of()).storeOptions().historyBytes()).isEqualTo(1L << 50);
     assertThat(read("storage.kept_bodies = 5000", Map.of()).storeOptions().historyBytes()).isZero();
   }
 

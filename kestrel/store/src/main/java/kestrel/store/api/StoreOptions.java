@@ -9,7 +9,8 @@ package kestrel.store.api;
  * @param historyBlocks how many finalized blocks below the last keep their state
  * @param keptBodies how many keep their header and body, and can be searched for a transaction. A
  *     block is also kept for as long as its state is
- * @param historyBytes older blocks are kept too, for peers that were away, while all fit in this
+ * @param historyBytes older blocks are kept too, for peers that were away, while all fit in this,
+ *     and the disk has room
  * @param rowBytes the largest subtree that goes in one row; 0 gives each node a row
  * @param fileBytes an update with this many bytes of rows gets a file of its own
  * @param synced false to sync only on closing, which no node may do (F11)

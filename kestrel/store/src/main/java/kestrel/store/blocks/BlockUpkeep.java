@@ -36,19 +36,23 @@ public final class BlockUpkeep implements AutoCloseable {
   private final TransactionIndex index;
   private final States states;
   private final long keptBodies;
-  private final long historyBytes;
+  private final HistoryRoom room;
   private final WriteBehind thread = new WriteBehind("block-upkeep", 1, 2);
   private final AtomicBoolean scheduled = new AtomicBoolean();
   private volatile LongSupplier oldestNeeded = () -> Long.MAX_VALUE;
   private volatile boolean closing;
 
   public BlockUpkeep(
-      RocksDatabase database, BlockStore blocks, States states, StoreOptions options) {
+      RocksDatabase database,
+      BlockStore blocks,
+      States states,
+      StoreOptions options,
+      LongSupplier freeBytes) {
     this.blocks = blocks;
     this.index = new TransactionIndex(database, blocks, options.keptBodies());
     this.states = states;
     this.keptBodies = options.keptBodies();
-    this.historyBytes = options.historyBytes();
+    this.room = new HistoryRoom(options.historyBytes(), freeBytes);
   }
 
   public void spareFrom(LongSupplier number) {
@@ -102,7 +106,9 @@ public final class BlockUpkeep implements AutoCloseable {
   }
 
   private long keptFrom(long oldestState) {
-    long kept = Math.max(keptBodies, historyBytes / blocks.bytesPerBlock());
+    long bytesEach = blocks.bytesPerBlock();
+    long heldBytes = bytesEach * (blocks.finalized().number() - blocks.oldest());
+    long kept = Math.max(keptBodies, room.bytes(heldBytes) / bytesEach);
     long wanted = Math.min(blocks.finalized().number() - kept, oldestNeeded.getAsLong());
     long number = Math.clamp(wanted, 0, oldestState);
     return number - number % JUSTIFIED_SPAN;
