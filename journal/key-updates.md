@@ -12,7 +12,7 @@ A record is judged once it has been opened, so each connection can have one reco
 
 **The tests.** `TransportTest.aKeyUpdateIsTakenButARunOfThemEndsTheConnection`, and `bin/attack key-updates`.
 
-**A second reader** packed 3,276 updates into each record, and sent them from 1, 32 and 200 subnets. Every vote was on time, but from 32 on [callers were kept out](packed-key-updates.md) until the attacker left.
+**A second reader** packed 3,276 updates into each record, and sent them from 1, 32 and 200 subnets. Every vote was on time, but from 32 on [callers were kept out](packed-key-updates.md) until the attacker left. That is mended too.
 
 ## In Ordo
 

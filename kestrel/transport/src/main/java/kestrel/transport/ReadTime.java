@@ -21,6 +21,26 @@ final class ReadTime {
     boolean readNext();
   }
 
+  private static final class Payer {
+    final TokenBucket time;
+
+    /**
+     * A balance is full again within seconds, so among equals the one that is earliest in this goes
+     * first. A piece puts it a thousand times its cost ahead. Costs are not added up, so a busy
+     * payer of cheap pieces stays before those that send a dear one now and then.
+     */
+    long dearUntilMillis = Long.MIN_VALUE;
+
+    Payer(TokenBucket time) {
+      this.time = time;
+    }
+
+    void pay(long micros, long nowMillis) {
+      time.spend(micros, nowMillis);
+      dearUntilMillis = Math.max(dearUntilMillis, nowMillis + micros);
+    }
+  }
+
   private static final long BURST_MICROS = 250_000;
   private static final long MICROS_PER_PERCENT = 10_000;
   private static final int MAX_PAYERS = 1024;
@@ -28,10 +48,10 @@ final class ReadTime {
   private final EventExecutor loop;
   private final int percentEach;
   private final TokenBucket together;
-  private final Map<String, TokenBucket> byPayer = new BoundedMap<>(MAX_PAYERS);
+  private final Map<String, Payer> byPayer = new BoundedMap<>(MAX_PAYERS);
 
-  /** Longest waiting first, each with its payer's balance. */
-  private final Map<Reader, TokenBucket> waiting = new LinkedHashMap<>();
+  /** Longest waiting first, each with its payer. */
+  private final Map<Reader, Payer> waiting = new LinkedHashMap<>();
 
   private @Nullable Future<?> timer;
 
@@ -43,7 +63,8 @@ final class ReadTime {
 
   /** The reader has its turn before this returns, unless there is a debt. */
   void ask(Reader reader, String payer) {
-    waiting.putIfAbsent(reader, byPayer.computeIfAbsent(payer, _ -> newBalance(percentEach)));
+    waiting.putIfAbsent(
+        reader, byPayer.computeIfAbsent(payer, _ -> new Payer(newBalance(percentEach))));
     serve();
   }
 
@@ -59,9 +80,10 @@ final class ReadTime {
     while (!waiting.isEmpty()) {
       long beganNanos = loop.ticker().nanoTime();
       long nowMillis = TimeUnit.NANOSECONDS.toMillis(beganNanos);
-      Reader reader = leastSpent(nowMillis);
-      TokenBucket own = waiting.getOrDefault(reader, together);
-      long debtMillis = Math.max(own.debtMillis(nowMillis), together.debtMillis(nowMillis));
+      Map.Entry<Reader, Payer> next = leastSpent(nowMillis);
+      Reader reader = next.getKey();
+      Payer own = next.getValue();
+      long debtMillis = Math.max(own.time.debtMillis(nowMillis), together.debtMillis(nowMillis));
       if (debtMillis > 0) {
         timer = loop.schedule(this::serve, debtMillis, TimeUnit.MILLISECONDS);
         return;
@@ -73,14 +95,16 @@ final class ReadTime {
       // Anything longer was a pause of the whole process, which is nobody's doing.
       long micros =
           Math.min(BURST_MICROS, Math.ceilDiv(loop.ticker().nanoTime() - beganNanos, 1000));
-      own.spend(micros, nowMillis);
+      own.pay(micros, nowMillis);
       together.spend(micros, nowMillis);
     }
   }
 
-  private Reader leastSpent(long nowMillis) {
-    Comparator<TokenBucket> byBalance = Comparator.comparingLong(each -> each.balance(nowMillis));
-    return Collections.max(waiting.entrySet(), Map.Entry.comparingByValue(byBalance)).getKey();
+  private Map.Entry<Reader, Payer> leastSpent(long nowMillis) {
+    Comparator<Payer> byTurn =
+        Comparator.<Payer>comparingLong(each -> -each.time.balance(nowMillis))
+            .thenComparingLong(each -> each.dearUntilMillis);
+    return Collections.min(waiting.entrySet(), Map.Entry.comparingByValue(byTurn));
   }
 
   private TokenBucket newBalance(int percent) {

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
-import kestrel.crypto.KnownBug;
 import kestrel.protocol.wire.Origin;
 import org.junit.jupiter.api.Test;
 
@@ -77,7 +76,6 @@ class InflowTest {
   }
 
   @Test
-  @KnownBug("packed-key-updates")
   void aQuietStrangerGoesFirstThoughManySubnetsEachSendACostlyRecordNowAndThen() {
     for (int subnet = 0; subnet < 32; subnet++) {
       Caller attacker = new Caller(subnet, 1);
@@ -89,6 +87,22 @@ class InflowTest {
     Caller quiet = new Caller(100, 1).send(1);
     passUntil(32_000);
     assertThat(quiet.recordsRead).isOne();
+  }
+
+  @Test
+  void aBusyStrangerOfCheapRecordsIsNotLeftBehindThoseSubnets() {
+    Caller busy = new Caller(100, 1).send(500);
+    passUntil(30_000);
+    for (int subnet = 0; subnet < 32; subnet++) {
+      Caller attacker = new Caller(subnet, 1);
+      attacker.recordMillis = 130;
+      attacker.send(500);
+    }
+    passUntil(60_000);
+
+    busy.send(20);
+    passUntil(68_000);
+    assertThat(busy.recordsRead).isEqualTo(520);
   }
 
   @Test
