@@ -7,8 +7,8 @@ Each of these takes a local user, or only spoils a log.
 | A node logged every peer that misbehaved, however often it came back. The signer did the like for refused connections, and now thins those out too | `LogAllowance`: 100 such lines, and then one in 10 s | In a flood, a true refusal may show only at DEBUG | `StrangersInTheLogTest` |
 | A message that quotes a stranger, as TLS's errors do, could hold a newline, and so forge a line | The plain log prints control characters as `?` | A message is always one line | `StrangersInTheLogTest` |
 | Any local user could open `data/signing/lock` or a database's `LOCK`, hold a lock on it, and keep the node from starting | Only the owner can open them | A signing lock that an older version made keeps its mode | `FileDiskTest`, `StoreTest` |
+| One client could hold all 64 connections of the status page, since the JDK's server cannot be told whom to close | `PageServer`: a newcomer takes the oldest place of the address that holds most | Each request takes a new connection | `StatusPagePlacesTest` |
 
 Not mended in Kestrel:
 
 - `VoteGossip` remembers every ballot of a far round that a peer asks for, until that peer leaves or the set changes. It takes a member's votes.
-- The status page has 64 connections, and one client can hold them all for as long as it stays. It listens on loopback by default. The JDK's server cannot be told whom to close, so the cure is another server. `StatusPagePlacesTest` shows it, and is expected to fail.

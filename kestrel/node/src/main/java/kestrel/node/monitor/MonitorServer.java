@@ -3,16 +3,13 @@ package kestrel.node.monitor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
-import com.sun.net.httpserver.HttpServer;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import kestrel.node.monitor.PageServer.Answer;
 import kestrel.node.service.Activity;
 import kestrel.protocol.wire.Address;
 import kestrel.rpc.json.Refusal;
@@ -27,16 +24,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class MonitorServer implements AutoCloseable {
   private static final String JSON = "application/json";
 
-  static {
-    // The JDK's server takes its bounds only from properties.
-    System.setProperty("jdk.httpserver.maxConnections", "64");
-    System.setProperty("sun.net.httpserver.maxReqTime", "10");
-    System.setProperty("sun.net.httpserver.maxRspTime", "30");
-  }
-
-  private record Answer(int status, String type, byte[] body) {}
-
-  private final HttpServer server;
+  private final PageServer server;
   private final Supplier<Overview> overview;
   private final Metrics metrics;
   private final RpcAccess access;
@@ -53,42 +41,16 @@ public final class MonitorServer implements AutoCloseable {
     this.activity = activity;
     this.overview = overview;
     this.metrics = new Metrics(activity, traffic);
-    this.server = listen(address, this::serve);
-  }
-
-  public static HttpServer listen(Address address, HttpHandler handler) throws IOException {
-    HttpServer server;
-    try {
-      server = HttpServer.create(new InetSocketAddress(address.host(), address.port()), 0);
-    } catch (IOException e) {
-      throw new IOException(
-          "cannot serve the status page on " + address + ": " + e.getMessage(), e);
-    }
-    server.createContext("/", handler);
-    server.setExecutor(Thread::startVirtualThread);
-    server.start();
-    return server;
+    this.server = new PageServer(address, this::serve);
   }
 
   @Override
   public void close() {
-    server.stop(0);
+    server.close();
   }
 
-  private void serve(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      Answer answer =
-          access.allowsHost(exchange.getRequestHeaders().getFirst("Host"))
-              ? answer(exchange.getRequestURI().getPath())
-              : refuseHost();
-      boolean headOnly = exchange.getRequestMethod().equals("HEAD");
-      exchange.getResponseHeaders().set("Content-Type", answer.type());
-      exchange.getResponseHeaders().set("Cache-Control", "no-store");
-      exchange.sendResponseHeaders(answer.status(), headOnly ? -1 : answer.body().length);
-      if (!headOnly) {
-        exchange.getResponseBody().write(answer.body());
-      }
-    }
+  private Answer serve(@Nullable String host, String path) throws IOException {
+    return access.allowsHost(host) ? answer(path) : refuseHost();
   }
 
   private Answer refuseHost() {

@@ -2,8 +2,6 @@ package kestrel.node.signer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -13,8 +11,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.function.Supplier;
 import kestrel.node.config.Config;
-import kestrel.node.monitor.MonitorServer;
+import kestrel.node.monitor.PageServer;
+import kestrel.node.monitor.PageServer.Answer;
 import kestrel.signer.pair.SignerStatus;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -25,42 +25,34 @@ final class SignerPage implements AutoCloseable {
 
   private final Config config;
   private final Supplier<SignerStatus> status;
-  private final HttpServer server;
+  private final PageServer server;
 
   SignerPage(Config config, Supplier<SignerStatus> status) throws IOException {
     this.config = config;
     this.status = status;
-    this.server = MonitorServer.listen(config.http(), this::serve);
+    this.server = new PageServer(config.http(), this::serve);
   }
 
   @Override
   public void close() {
-    server.stop(0);
+    server.close();
   }
 
-  private void serve(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      SignerStatus now = status.get();
-      if (!config.rpc().access().allowsHost(exchange.getRequestHeaders().getFirst("Host"))) {
-        answer(exchange, 403, "text/plain", "This Host is not in rpc.hosts.\n");
-        return;
-      }
-      switch (exchange.getRequestURI().getPath()) {
-        case "/", "/status.json" -> answer(exchange, 200, "application/json", json(now));
-        case "/health" -> answer(exchange, isReady(now) ? 200 : 503, "application/json", json(now));
-        case "/metrics" ->
-            answer(exchange, 200, PrometheusTextFormatWriter.CONTENT_TYPE, metrics(now));
-        default -> answer(exchange, 404, "text/plain", "Try /, /metrics or /health.\n");
-      }
+  private Answer serve(@Nullable String host, String path) throws IOException {
+    if (!config.rpc().access().allowsHost(host)) {
+      return answer(403, "text/plain", "This Host is not in rpc.hosts.\n");
     }
+    SignerStatus now = status.get();
+    return switch (path) {
+      case "/", "/status.json" -> answer(200, "application/json", json(now));
+      case "/health" -> answer(isReady(now) ? 200 : 503, "application/json", json(now));
+      case "/metrics" -> answer(200, PrometheusTextFormatWriter.CONTENT_TYPE, metrics(now));
+      default -> answer(404, "text/plain", "Try /, /metrics or /health.\n");
+    };
   }
 
-  private static void answer(HttpExchange exchange, int code, String type, String body)
-      throws IOException {
-    byte[] bytes = body.getBytes(UTF_8);
-    exchange.getResponseHeaders().set("Content-Type", type);
-    exchange.sendResponseHeaders(code, bytes.length);
-    exchange.getResponseBody().write(bytes);
+  private static Answer answer(int status, String type, String body) {
+    return new Answer(status, type, body.getBytes(UTF_8));
   }
 
   private static boolean isReady(SignerStatus now) {
