@@ -20,6 +20,8 @@ We did not settle for an alarm on an answer that does not decode. Any peer could
 **Tests.** `CatchingUpTest.aBodyOverTheLimitsIsExecutedOnlyIfAQuorumHasFinalizedIt` and `aFinalizedHeaderThatDoesNotPassIsADivergenceHoweverDeepItLies`; `TrustTest.aDivergenceOnAHeaderIsReportedAndOutlastsARestart`.
 For what does not decode, the tests beside those, with `aLiarsMalformedHeadersAndBodiesStopNothing`, and on real nodes `checks/bugs/cases/disagreement-goes-unreported.ts`.
 
+A liar cannot make a sound block look malformed by using up N2's budget of items just before it. Kestrel judges a header by its own bytes alone, and a spent budget only costs the peer its connection.
+
 **A second reader** looked for a way in which f members or a stranger could make a node diverge, and by reading found none: a header's hash covers its seal, a body has one root, and both rules need a quorum's mark.
 
 ## In Ordo

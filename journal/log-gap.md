@@ -8,5 +8,6 @@ Found by reading the fix of [manifest-hole](manifest-hole.md), and shown by putt
 The serial numbers find the hole, which used to go unseen. It would be better to drop the new log.
 
 **Not mended.** RocksDB's `track_and_verify_wals` should do that. We did not try it: it is marked as experimental, and a false alarm would drop writes that were synced.
+Dropping the new log ourselves has the same danger: an old log that was damaged later looks just the same, and the new one then holds synced writes. Refusing loses nothing.
 
 **Test.** `RocksDatabaseTest.aPowerCutThatKeepsANewLogButNotTheEndOfTheOldOneCostsOnlyUnsyncedWrites` is expected to fail.

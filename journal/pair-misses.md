@@ -16,12 +16,14 @@ In the second the builder had run out of time, and the partner said `time`. G3.3
 **Tests.** In `PairSignerTest`: `aConcessionThatFollowsTheProgressWhichEndsItsDraftStillCounts` and `aPartnerMayWaitForTWithAShortDraftAndThenLoseTheSlotToItsWork`.
 
 **A third false alarm is open.** Under one-way cuts, one node had a better block than its partner's draft, and rightly said `better` for half a turn. The partner got that block late, both finalized another, and the alarm was raised for 16 slots.
-The signer cannot tell that from a node that lies, unless the wisher concedes. It was seen once, on real processes, and has no test of its own.
+The signer cannot tell that from a node that lies, unless the wisher concedes. It was seen once, on real processes. `aSoundWisherThatLearnsOfTheBetterBlockLateRaisesNoAlarm` stages a concession that comes too late, and is expected to fail.
+
+Waiting longer for the concession would pass that test, but is no cure. A wisher concedes to any head with a higher number (G6), so within a slot it concedes every draft, also one that a faulty partner held up. The true alarms would go with the false one.
+The wisher would have to say which block beat its draft, and take one that it learns of after finality has passed it by. That needs a new message in both clients.
 
 ## In Ordo
 
 Ordo listens for 2T from a partner's heartbeat of a later slot (G8.1, step 5). Scripts have no signer, so the test is `ordo/test/listening.test.ts`.
-The signer cannot tell that from a node that lies, unless the wisher concedes. It was seen once, on real processes. `aSoundWisherThatLearnsOfTheBetterBlockLateRaisesNoAlarm` stages a concession that comes too late, and is expected to fail.
 
 ## A twin's answer was hidden
 
