@@ -23,7 +23,10 @@ We did not require the two to agree on a set, since a liar could then stay unbou
 That costs a lone node one exchange, and the signer t signature checks, in each round. A lone node that cannot show a change block, or whose partner showed a false set before it left, signs no votes until the alarm is answered by choosing it.
 The tests are `PairSignerTest.aNodeThatIsAloneCannotHaveAVoteSignedThatBarsEveryRealRound` and those after it. The first was an expected failure, and now begins with the partner showing its set.
 
-**Still open.** The signer keeps the set in memory only. If it starts while the partner is away, or the partner has pruned the last change block, it has no keys to check a proof against, and signs as before.
+**That fix had a bug,** which its developer found by reading. A partner that synced from genesis gave the signer the first set, and a node that had joined could prove none after it. The key was silent until the partner had caught up, as in [lagging-partner](lagging-partner.md).
+A partner now gives the signer its first set only once it is up to date, or in the node's own set. The test is `aPartnerThatSyncsFromGenesisSilencesNoNodeThatHasJoined`.
+
+**Still open.** The signer keeps the set in memory only. If it starts while the partner is away or far behind, or the partner has pruned the last change block, it has no keys to check a proof against, and signs as before.
 `PairSignerTest.norCanOneWhosePartnerHasShownTheSignerNoSetSinceItStarted` is expected to fail. Saving the set beside the logs would leave only a signer's first start.
 A lone liar can also still set a lost log's floors too high (G8).
 

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Block;
@@ -12,6 +13,7 @@ import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.pair.SignerMessage.Ask;
 import kestrel.protocol.pair.SignerMessage.AskBlock;
 import kestrel.protocol.pair.SignerMessage.AskVotes;
+import kestrel.protocol.pair.SignerMessage.Progress;
 import kestrel.protocol.pair.SignerMessage.Show;
 import kestrel.protocol.pair.SignerMessage.ShowBlock;
 import kestrel.protocol.pair.SignerMessage.ShowVotes;
@@ -29,9 +31,12 @@ final class Frontier {
   /** A set's id, and the change block that is said to announce it. */
   private record Change(long setId, BlockId block) {}
 
+  private static final int BEHIND_SLOTS = 16;
+
   private final long firstSetId;
   private final ValidatorSet firstSet;
   private final long retryMillis;
+  private final LongSupplier wallSlot;
   private Position reached = Position.ZERO;
 
   /** Of the set {@link #setId}. Null until the partner has shown any. */
@@ -50,10 +55,11 @@ final class Frontier {
   /** One Show is checked for each Ask, so that the node cannot keep the signer busy. */
   private boolean awaitsVotes;
 
-  Frontier(long firstSetId, ValidatorSet firstSet, long gossipMillis) {
+  Frontier(long firstSetId, ValidatorSet firstSet, long gossipMillis, LongSupplier wallSlot) {
     this.firstSetId = firstSetId;
     this.firstSet = firstSet;
     this.retryMillis = gossipMillis / 2;
+    this.wallSlot = wallSlot;
   }
 
   /** With no set to check signatures against, nothing could be proved, so nothing is asked. */
@@ -63,8 +69,18 @@ final class Frontier {
 
   // The partner's word.
 
-  void partnerIsAt(Position position) {
+  /**
+   * A partner that is far behind binds nobody yet. A node that has joined or pruned could not prove
+   * the sets between them, and would be silent until the partner had caught up.
+   */
+  void partnerTells(Progress partner, @Nullable Progress node) {
+    Position position = partner.position();
     reach(position);
+    boolean isRecent = wallSlot.getAsLong() - partner.finalizedSlot() <= BEHIND_SLOTS;
+    boolean isInSameSet = node != null && node.position().setId() == position.setId();
+    if (members == null && !isRecent && !isInSameSet) {
+      return;
+    }
     toldSetId = position.setId();
     if (toldSetId == firstSetId) {
       enter(firstSetId, firstSet);

@@ -80,7 +80,7 @@ public final class PairSigner {
             params,
             attendance,
             failsOver,
-            () -> new Frontier(firstSetId, firstSet, params.gossipMillis()),
+            () -> new Frontier(firstSetId, firstSet, params.gossipMillis(), wallSlot),
             wish -> wish.isKeyless() || !ordersFor(wish).isEmpty());
     this.rejoining = new Rejoining(params, failsOver, wallMillis);
     this.run = Challenge.draw(random);

@@ -128,7 +128,7 @@ final class Scheduler {
       }
       seat.progress = progress;
       seat.client = progress.client();
-      frontierOf(partner).partnerIsAt(progress.position());
+      frontierOf(partner).partnerTells(progress, partner.progress);
       attendance.admit();
     } else if (seat.isRunning() && !attendance.isSetAside(seat)) {
       switch (message) {

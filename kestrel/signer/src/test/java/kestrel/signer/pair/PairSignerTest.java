@@ -54,6 +54,7 @@ import kestrel.signer.SignerException;
 import kestrel.signer.SlashingProtection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -767,6 +768,36 @@ class PairSignerTest {
     step();
 
     assertThat(votes()).containsExactly(BLOCK);
+  }
+
+  @Test
+  void aPartnerThatSyncsFromGenesisSilencesNoNodeThatHasJoined() throws SignerException {
+    timerMillis = PARAMS.slotStartMillis(1000);
+    say(B, new Progress("test", false, Position.first(GENESIS), GENESIS, 0));
+    signer.disconnected(B);
+
+    Position far = new Position(Position.first(GENESIS).setId() + 50, 3);
+    say(A, new Progress("test", false, far, GENESIS, 999));
+    say(A, new Wish.ToVote(new Ballot(far, VoteKind.PREVOTE, BLOCK), List.of(KEY)));
+
+    assertThat(votes()).containsExactly(BLOCK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"999, 50", "0, 0"})
+  void aPartnerBindsANodeIfItIsUpToDateOrInTheSameSet(long finalizedSlot, long setsAhead)
+      throws SignerException {
+    timerMillis = PARAMS.slotStartMillis(1000);
+    Position first = Position.first(GENESIS);
+    say(A, new Progress("test", false, new Position(first.setId() + setsAhead, 1), GENESIS, 999));
+    say(B, new Progress("test", false, first, GENESIS, finalizedSlot));
+    signer.disconnected(B);
+
+    Position far = new Position(first.setId() + 50, 3);
+    say(A, new Progress("test", false, far, GENESIS, 999));
+    say(A, new Wish.ToVote(new Ballot(far, VoteKind.PREVOTE, BLOCK), List.of(KEY)));
+
+    assertThat(votes()).isEmpty();
   }
 
   @Test
