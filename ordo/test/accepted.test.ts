@@ -205,15 +205,25 @@ test("the first next nonce after an import counts it, whatever room there is", (
   assert.equal(newPool(4, records, 4).nextNonce("a"), 9);
 });
 
-test("one that has expired at the head, or cannot pay, leaves its nonce to another", async () => {
+test("one that has expired at the head, or whose fork has lost, leaves its nonce to another", async () => {
   const { watch, accept, move, finalize, nextNonce, ready } = newPool();
   const heard = watch("a 0 9 5");
-  accept("b 0");
-  for (const _ of [1, 2]) await move({ number: 5, "b is broke": 1 }, [], []);
+  for (const nonce of [0, 1, 2]) accept(`b ${nonce} 9 99`);
+  for (const _ of [1, 2]) await move({ number: 5, "b's fork has lost": 1 }, [], []);
   assert.deepEqual([nextNonce("a"), nextNonce("b")], [0, 0]);
   assert.deepEqual([accept("a 0 1"), ready()], [undefined, ["a 0 1"]]);
   await finalize({ number: 5 }, []);
   assert.deepEqual(heard, ["ready", "invalid"]);
+  assert.deepEqual([accept("b 0"), nextNonce("b")], [undefined, 1]);
+});
+
+test("one that cannot pay for now holds its nonce, until a better one replaces it", async () => {
+  const { watch, accept, move, nextNonce, ready } = newPool();
+  const heard = watch("a 0 5 99");
+  for (const _ of [1, 2]) await move({ "a is short": 1 }, [], []);
+  assert.deepEqual([ready(), nextNonce("a"), accept("a 0 5")], [[], 1, "pooled"]);
+  assert.deepEqual(heard, ["ready"]);
+  assert.deepEqual([accept("a 0 6"), ready()], [undefined, ["a 0 6"]]);
 });
 
 test("a kept one that the pool lacks is replaced only by a better, and then for good", async () => {
@@ -271,14 +281,12 @@ test("a peer's rival pays the same price whether or not the pool has the kept on
 test("a worse rival that came while the kept one was refused gives way to it", async () => {
   const records = new Map<string, unknown>();
   const earlier = newPool(100, records);
-  for (const text of ["a 0 5", "a 0 6", "a 0 8"]) earlier.accept(text);
+  for (const text of ["a 0 5", "a 0 6", "a 0 8 99"]) earlier.accept(text);
   const { pool, move, ready } = newPool(100, records);
-  const rival = transaction("a 0 7");
-  const validation = pool.validate(rival) as Validation;
-  await move({ "a is broke": 1 }, [], []);
-  assert.equal(pool.submit(rival, false, validation), undefined);
+  await move({ "a's fork has lost": 1 }, [], []);
+  assert.equal(pool.submit(transaction("a 0 7"), false), undefined);
   await move({}, [], []);
-  assert.deepEqual(ready(), ["a 0 8"]);
+  assert.deepEqual(ready(), ["a 0 8 99"]);
 });
 
 test("a program that admits a used nonce makes no submission throw", () => {

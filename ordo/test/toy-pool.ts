@@ -33,6 +33,9 @@ export function newPool(
       const [sender, own, tip = 0, last] = String(bytes).split(" ");
       const priority = BigInt(tip) + BigInt(nonce(at, "bonus"));
       const accountNonce = nonce(at, sender);
+      // These two spare a transaction with no era, so that a test can send a rival.
+      if (nonce(at, `${sender} is short`) && last) return { refused: "fee" };
+      if (nonce(at, `${sender}'s fork has lost`) && last) return { refused: "signature" };
       if (nonce(at, `${sender} is broke`)) return { refused: "fee" };
       if (Number(own) < accountNonce) return { refused: "stale" };
       const lastBlock = Number(last) || undefined;

@@ -21,6 +21,8 @@ export const REFUSED_BLOCKS = 64;
 const LIFETIME_BLOCKS = 8192;
 /** As many as the price of replacing allows (X11). */
 const MAX_REPLACED = 64;
+/** The refusals that any transfer can end (X3). */
+const LACK_OF_FUNDS = ["account", "fee"];
 
 const TOO_FAST: Refusal = { why: "full", reason: "this address sends too fast" };
 const NO_PEER: Refusal = { why: "full", reason: "this node has no peer that could keep a copy" };
@@ -183,16 +185,17 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     return next;
   }
 
-  /** R1.1: it has not expired at the head, and the program does not refuse it there. */
+  /** R1.1: it has not expired at the head, and it lacks nothing there but perhaps funds. */
   private holdsNonce(kept: Kept): boolean {
     const { pool, told } = this.node;
     if (!this.byHash.has(kept.hash) || this.hasExpired(kept)) return false;
     if (kept.verdict?.head !== told.head) {
       const transaction = this.read(kept);
-      const isRefused = !transaction || "refused" in pool.validate(transaction);
-      kept.verdict = { head: told.head, isRefused };
+      const result = transaction && pool.validate(transaction);
+      const mayRun = !!result && (!("refused" in result) || LACK_OF_FUNDS.includes(result.refused));
+      kept.verdict = { head: told.head, mayRun };
     }
-    return !kept.verdict.isRefused;
+    return kept.verdict.mayRun;
   }
 
   /** For a block of the head's chain. */
@@ -356,7 +359,7 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
       if (!transaction) continue;
       const validation = pool.validate(transaction);
       if ("refused" in validation) {
-        kept.verdict = { head: told.head, isRefused: true };
+        kept.verdict = { head: told.head, mayRun: false };
         if (consensus.answersClients) kept.refusedSince ??= this.finalizations;
         const since = kept.refusedSince ?? Infinity;
         if (this.finalizations >= since + REFUSED_BLOCKS) this.letGo(kept, "dropped");

@@ -49,7 +49,7 @@ export interface Kept {
   /** Only while its sender is unknown: how often F had moved when the program began to refuse it. */
   refusedSince?: number;
   /** What the program last said of it, while it was not pooled. */
-  verdict?: { head: Header; isRefused: boolean };
+  verdict?: { head: Header; mayRun: boolean };
 }
 
 /**
