@@ -12,3 +12,8 @@
 So is the nonce of one that was imported (R5.2) and has been refused ever since, because a refusal names no sender.
 
 **Test.** `KeptTest.whatCannotPayForNowHoldsItsNonce`.
+
+## In Ordo
+
+Ordo follows the same rule. The test is "one that cannot pay for now holds its nonce, until a better one replaces it" in `ordo/test/accepted.test.ts`.
+Three older tests used a lack of funds to show a kept transaction that holds no nonce, or is let go. They now use an era that has lost.

@@ -9,3 +9,7 @@
 **Cost.** An imported transaction that never pays holds its room for 8,192 blocks, as any other does, and is validated at each head.
 
 **Test.** `KeptTest.anImportIsLetGoIfItIsDeadButNotIfItsSenderCannotPay`.
+
+## In Ordo
+
+Ordo follows the same rule, at the same cost. The first next nonce at each head waits for those validations. The test is "an import is let go if it is dead, but not if its sender cannot pay" in `ordo/test/accepted.test.ts`.

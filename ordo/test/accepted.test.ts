@@ -205,6 +205,17 @@ test("the first next nonce after an import counts it, whatever room there is", (
   assert.equal(newPool(4, records, 4).nextNonce("a"), 9);
 });
 
+test("an import is let go if it is dead, but not if its sender cannot pay", async () => {
+  const records = new Map(["a 0", "b 0 0 999"].map((it) => [`imported/${it}`, transaction(it)]));
+  const { move, finalize, ready } = newPool(100, records);
+  for (let number = 1; number <= 80; number++) {
+    await move({ number, "a is broke": 1, "b's fork has lost": 1 }, [], []);
+    await finalize({ number }, []);
+  }
+  for (const _ of [1, 2]) await move({ number: 81 }, [], []);
+  assert.deepEqual(ready(), ["a 0"]);
+});
+
 test("one that has expired at the head, or whose fork has lost, leaves its nonce to another", async () => {
   const { watch, accept, move, finalize, nextNonce, ready } = newPool();
   const heard = watch("a 0 9 5");
@@ -325,7 +336,7 @@ test("nor is it if the block that holds it also funded its sender, and it is the
   const records = new Map<string, unknown>();
   const { accept, watch, setParent, move, finalize, nextNonce } = newPool(100, records);
   setParent({ "a is broke": 1, "b is broke": 1, "c is broke": 1 });
-  const body = ["a 0", "b 0", "c 0"];
+  const body = ["a 0", "b 0 0 99", "c 0"];
   await move({ number: 1, a: 1, b: 1, c: 1 }, [], body);
   assert.equal(accept("a 0"), undefined);
   const [funded, unfunded, rivalled] = body.map(watch);
@@ -336,7 +347,7 @@ test("nor is it if the block that holds it also funded its sender, and it is the
 
   await move({ "b is broke": 1 }, body, []);
   assert.deepEqual([nextNonce("a"), nextNonce("b")], [1, 0]);
-  const later = { a: 1, "b is broke": 1, c: 1 };
+  const later = { a: 1, "b's fork has lost": 1, c: 1 };
   await move(later, [], ["a 0", "c 0 9"]);
   await finalize(later, ["a 0", "c 0 9"]);
   for (let blocks = 1; blocks <= 64; blocks++) {

@@ -17,7 +17,7 @@ import type { Refusal } from "./pool.js";
 import { highestFirst } from "./priority.js";
 import { Rooms } from "./rooms.js";
 
-export const REFUSED_BLOCKS = 64;
+const REFUSED_BLOCKS = 64;
 const LIFETIME_BLOCKS = 8192;
 /** As many as the price of replacing allows (X11). */
 const MAX_REPLACED = 64;
@@ -39,6 +39,11 @@ export type Disk = Pick<Journal, "keys" | "read" | "write" | "delete" | "flush">
 export type Host = Pick<Node, "on" | "pool" | "chain" | "store" | "told"> & {
   consensus: { answersClients: boolean; diverged: boolean; slot: number };
 };
+
+/** R5: for how many blocks one whose sender is unknown is kept, if this is why it is refused. */
+export function patienceFor(reason: string): number {
+  return LACK_OF_FUNDS.includes(reason) ? LIFETIME_BLOCKS : REFUSED_BLOCKS;
+}
 
 /** R5: any other head would judge by an old state. In a stall a restarted node has no better. */
 export function hasRecentHead({ consensus, told }: Host): boolean {
@@ -131,16 +136,16 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     return undefined;
   }
 
-  /** R5.2: whatever room there is. Returns false if the program refuses it, and so names no sender. */
-  adopt(transaction: Transaction): boolean {
+  /** R5.2: whatever room there is. If the program refuses it, and so names no sender, gives why. */
+  adopt(transaction: Transaction): string | undefined {
     const hash = hashOf(transaction);
     const block = this.included.blockOf(hash);
-    if ((block && this.isFinal(block)) || this.byHash.has(hash)) return true;
+    if ((block && this.isFinal(block)) || this.byHash.has(hash)) return undefined;
     const validation = this.validate(transaction, hash, block);
-    if ("refused" in validation) return false;
+    if ("refused" in validation) return validation.refused;
     this.keep(transaction, validation, { origin: "imported", room: 0, block: block?.hash });
     this.reviewSoon();
-    return true;
+    return undefined;
   }
 
   saved(): Promise<void> {
@@ -362,7 +367,8 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
         kept.verdict = { head: told.head, mayRun: false };
         if (consensus.answersClients) kept.refusedSince ??= this.finalizations;
         const since = kept.refusedSince ?? Infinity;
-        if (this.finalizations >= since + REFUSED_BLOCKS) this.letGo(kept, "dropped");
+        if (this.finalizations >= since + patienceFor(validation.refused))
+          this.letGo(kept, "dropped");
       } else {
         this.remove(kept);
         this.keep(transaction, validation, { origin: kept.origin, room: kept.room });

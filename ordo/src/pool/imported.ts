@@ -12,7 +12,7 @@ import { fromHex, toHex, tryDecode } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
 import { removeFile, replaceFile } from "../disk.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
-import { hasRecentHead, REFUSED_BLOCKS } from "./accepted.js";
+import { hasRecentHead, patienceFor } from "./accepted.js";
 import type { Accepted, Disk, Host } from "./accepted.js";
 import { Stored } from "./kept.js";
 
@@ -102,8 +102,8 @@ export class Imported {
       if (this.isStopped || consensus.diverged) return;
       if (refusedAt === told.head) continue;
       const transaction = this.disk.read(Transaction, key);
-      const isRefused = transaction && !this.accepted.adopt(transaction);
-      if (isRefused && (!refusedAt || this.finalizations <= REFUSED_BLOCKS)) {
+      const reason = transaction && this.accepted.adopt(transaction);
+      if (reason !== undefined && (!refusedAt || this.finalizations <= patienceFor(reason))) {
         this.waiting.set(key, told.head);
       } else {
         this.waiting.delete(key);
