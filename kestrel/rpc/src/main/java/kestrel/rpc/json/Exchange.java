@@ -21,7 +21,7 @@ final class Exchange {
   private final RpcLimits limits;
   private final byte[] message;
   private final boolean isFromOperator;
-  private Reply reply = new Reply(false);
+  private Response reply = new Response(false);
 
   // These are of the call that is being answered.
   private @Nullable Subscription started;
@@ -45,7 +45,7 @@ final class Exchange {
   }
 
   /** Call when no work is left. It does not refer to the parsed batch. */
-  Reply reply() {
+  Response reply() {
     return reply;
   }
 
@@ -67,7 +67,7 @@ final class Exchange {
   }
 
   private void add(JsonNode request, Outgoing answer) {
-    reply.add(new Reply.Part(Session.idOf(request), answer, started, hold));
+    reply.add(new Response.Part(Session.idOf(request), answer, started, hold));
     started = null;
     hold = null;
   }
@@ -106,7 +106,7 @@ final class Exchange {
       fail(session.refuse(Refusal.BATCH_LENGTH, why));
     } else {
       batch = request;
-      reply = new Reply(true);
+      reply = new Response(true);
     }
     return batch != null;
   }

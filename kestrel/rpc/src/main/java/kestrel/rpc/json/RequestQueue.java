@@ -161,10 +161,10 @@ final class RequestQueue {
   /** A reply that a method holds back, which counts among the client's bytes meanwhile. */
   private final class Held {
     private @Nullable Request request;
-    private @Nullable Reply reply;
+    private @Nullable Response reply;
     private long countedBytes;
 
-    Held(Request request, Reply reply) {
+    Held(Request request, Response reply) {
       this.request = request;
       this.reply = reply;
     }
@@ -179,7 +179,7 @@ final class RequestQueue {
 
     /** Lets go of the reply, and returns what would send it. */
     synchronized Runnable release() {
-      if (!(request instanceof Request asked && reply instanceof Reply answers)) {
+      if (!(request instanceof Request asked && reply instanceof Response answers)) {
         return () -> {};
       }
       request = null;
@@ -190,14 +190,14 @@ final class RequestQueue {
     }
   }
 
-  private void replyWhenReleased(Request request, Reply reply) {
+  private void replyWhenReleased(Request request, Response reply) {
     CompletableFuture<?> released = reply.released();
     Runnable send =
         reply.isHeld() ? hold(request, reply) : () -> reply.sendTo(whole -> take(request, whole));
     released.thenRun(send).whenComplete((_, failure) -> closeIfFailed(failure));
   }
 
-  private Runnable hold(Request request, Reply reply) {
+  private Runnable hold(Request request, Response reply) {
     Held waits = new Held(request, reply);
     held.add(waits);
     waits.count(reply.heldBytes());

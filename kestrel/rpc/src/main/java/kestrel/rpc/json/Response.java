@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** The answers to one message. A method may hold its answer back, and later fail it (R5.3). */
-final class Reply {
+final class Response {
   /** About what an answer costs beyond its bytes while it is held. */
   private static final int HOLD_BYTES = 256;
 
@@ -42,7 +42,7 @@ final class Reply {
   private long bytes;
   private int holds;
 
-  Reply(boolean isBatch) {
+  Response(boolean isBatch) {
     this.isBatch = isBatch;
   }
 
