@@ -6,10 +6,12 @@
 // Must hold: no watch ends with "invalid" until a rival is finalized (spec R2).
 
 import type { Node } from "../harness/node.js";
+import type { Peer } from "../harness/peer.js";
 import { Session } from "../harness/rpc.js";
 import type { Attack, Scene } from "../harness/scene.js";
 import { waitFor } from "../harness/time.js";
 import type { Signer } from "../protocol/transactions.js";
+import { keptAll, Tag } from "../protocol/wire.js";
 
 const SENDERS_PER_SLOT = 4;
 const MOST_SLOTS = 25;
@@ -33,6 +35,13 @@ export const falseInvalid: Attack = {
     const watches: Watch[] = [];
     let outrun: Watch[] = [];
 
+    // Neither node would keep a copy of the other's rival, so a member says that it does (spec R5.3).
+    const onMessage = (message: Buffer, peer: Peer) => {
+      if (message[0] === Tag.Keep) peer.send(keptAll(message));
+    };
+    for (const node of [target, other]) {
+      await scene.mustConnect({ prove: network.spareKey, onMessage }, node);
+    }
     scene.stallFinality();
     for (let slot = 0; slot < MOST_SLOTS && outrun.length === 0; slot++) {
       for (const sender of network.takeAccounts(SENDERS_PER_SLOT)) {

@@ -29,7 +29,8 @@ export const poolSquat: Attack = {
       const action = scene.bulkyCall(size);
       for (const squatter of squatters) {
         const transaction = squatter.transaction(network.genesis, 1 + index, action, 1000n * TSR);
-        if (!(await scene.submit([transaction]))) continue;
+        const [refusal] = await scene.press([transaction]);
+        if (refusal !== undefined) continue;
         pooled++;
         pooledBytes += size;
         await sleep(PAUSE_MILLIS);

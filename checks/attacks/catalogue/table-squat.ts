@@ -19,7 +19,7 @@ export const tableSquat: Attack = {
   name: "table-squat",
   summary: "Many addresses fill the table of accepted transactions with ones that never pay",
   async run(scene: Scene) {
-    const { network, target } = scene;
+    const { network } = scene;
     const [sink, ...senders] = network.takeAccounts(1 + ADDRESSES);
     let [addresses, acceptedBytes, refusals] = [0, 0, 0];
 
@@ -27,15 +27,15 @@ export const tableSquat: Attack = {
       let nonce = 0;
       const submit = async (action: Buffer) => {
         const transaction = sender.transaction(network.genesis, nonce, action);
-        const [{ error }] = await target.submit([transaction], from);
-        if (!error) nonce++;
-        return error;
+        const [refusal] = await scene.press([transaction], from);
+        if (refusal === undefined) nonce++;
+        return refusal;
       };
       await submit(call.transferAll(sink.id));
       for (let [size, held] = [LARGEST, 0]; size >= SMALLEST && held < MOST_FROM_A_SENDER;) {
-        const error = await submit(scene.bulkyCall(size));
-        if (error && error.code !== NO_ROOM) return;
-        if (error) {
+        const refusal = await submit(scene.bulkyCall(size));
+        if (refusal !== undefined && refusal !== NO_ROOM) return;
+        if (refusal) {
           refusals++;
           size /= 2;
         } else {
