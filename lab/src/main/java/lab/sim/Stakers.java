@@ -178,8 +178,18 @@ final class Stakers {
       return !mayRun(operator);
     }
     long silent =
-        operators.stream().filter(each -> isSeated(each) && !each.machine.role.mustVote()).count();
+        operators.stream()
+            .filter(each -> isSeated(each) && !each.machine.role.mustVote() && !answers(each))
+            .count();
     return silent > (set.size() - 2) / 3;
+  }
+
+  /** A twin answers the roll call until it gives up its key, and a dissenter until it halts. */
+  private boolean answers(Operator operator) {
+    return operator.machine.highestFinalized >= finalized().number() - 1
+        && operator.machine.process instanceof SimulatedNode node
+        && node.engine.consensus().keyStates().stream()
+            .anyMatch(state -> state.voting() && set.contains(state.key()));
   }
 
   /** A twin or a dissenter may or may not answer, and is right to keep its seat while it does. */
