@@ -71,7 +71,7 @@ final class TwinPromises {
         continue;
       }
       if (order instanceof SigningRequest.Seal || order instanceof SigningRequest.Cast) {
-        signsFirst(process, order instanceof SigningRequest.Seal && cannotAsk(process));
+        signsFirst(process);
       } else if (order instanceof SigningRequest.SignBeat(Key key, Beat beat)
           && (!process.engine.consensus().needsEcho() || isAtLaunch(process, beat))) {
         listen(process, key);
@@ -89,7 +89,7 @@ final class TwinPromises {
       return;
     }
     if (message instanceof Wish wish && !wish.isKeyless()) {
-      signsFirst(process, wish instanceof Wish.ToSeal && cannotAsk(process));
+      signsFirst(process);
     } else if (message instanceof SignerMessage.Sign(_, Key key, byte[] statement)
         && Arrays.equals(statement, 0, BEAT.length, BEAT, 0, BEAT.length)
         && !process.engine.consensus().needsEcho()) {
@@ -97,11 +97,10 @@ final class TwinPromises {
     }
   }
 
-  private void signsFirst(SimulatedNode process, boolean needNotHaveListened) {
+  private void signsFirst(SimulatedNode process) {
     Key key = requireNonNull(keyOf(process));
-    if (needNotHaveListened) {
+    if (process.engine.consensus().isIncoming(key)) {
       world.count("twins that sealed before they were members");
-      world.promises.excuse(key);
     }
     Twin own = twinOf(process);
     for (Twin twin : signers.keySet()) {
@@ -115,7 +114,7 @@ final class TwinPromises {
                 .filter(node -> hasGivenUp || !hasGivenUp(node))
                 .anyMatch(node -> earshot.contains(new Listener(node, twin)));
         Promises.require(
-            !couldHear || needNotHaveListened || hasGivenUp,
+            !couldHear || hasGivenUp,
             "twins that can hear each other never both sign",
             process.machine,
             "signed too");
@@ -208,7 +207,7 @@ final class TwinPromises {
     Consensus theirs = other.engine.consensus();
     long apartMillis = Math.abs(other.aheadMillis() - sender.aheadMillis());
     return other.followsVotes()
-        && theirs.checkpoint().set().contains(key)
+        && (theirs.checkpoint().set().contains(key) || theirs.isIncoming(key))
         && apartMillis <= CLOCK_ERROR_MILLIS;
   }
 
@@ -218,10 +217,5 @@ final class TwinPromises {
 
   private static boolean isAtLaunch(SimulatedNode process, Beat beat) {
     return process.wasLaunched && beat.slot() == 0;
-  }
-
-  /** Only members' heartbeats are relayed, but a set authors before its change block is final. */
-  private static boolean cannotAsk(SimulatedNode process) {
-    return !process.engine.consensus().checkpoint().set().contains(requireNonNull(keyOf(process)));
   }
 }

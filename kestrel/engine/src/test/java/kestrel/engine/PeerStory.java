@@ -195,7 +195,7 @@ public final class PeerStory {
     return block(parent, slot, Body.EMPTY, set);
   }
 
-  private Block block(Header parent, long slot, Body body, @Nullable ValidatorSet announcement) {
+  Block block(Header parent, long slot, Body body, @Nullable ValidatorSet announcement) {
     UnsealedHeader fields =
         new UnsealedHeader(
             parent.hash(), parent.number() + 1, Hash.ZERO, body.root(), slot, 0, announcement);

@@ -114,7 +114,7 @@ public final class Consensus {
     progress = new ChainProgress(tree, clock, start.launch() && clock.slot() < 0);
     placement = new HeaderAdmission(genesis, limits, tree, outbox);
     votes = new VotePool(start, limits, tree, placement, outbox);
-    heartbeats = new HeartbeatPool(genesis.params(), clock, votes, outbox);
+    heartbeats = new HeartbeatPool(genesis.params(), clock, tree, votes, outbox);
     savedHeaders = new SavedHeaders(tree, placement);
     writes = new WriteSequencer(votes, savedHeaders, outbox);
     keys = new LocalValidators(start, clock, tree, progress, votes, heartbeats, writes);
@@ -356,7 +356,7 @@ public final class Consensus {
       votes.enterSet(checkpoint());
       keys.noteSetChanged(before);
       turns.noteSetChanged();
-      heartbeats.dropFormerMembers();
+      heartbeats.noteSetChanged();
       voting = new Voter(genesis.params(), tree, votes, keys, shadow, outbox);
       holdSavedVotes();
     }
@@ -644,6 +644,15 @@ public final class Consensus {
 
   public List<Heartbeat> heldHeartbeats() {
     return heartbeats.all();
+  }
+
+  /** S6.4: the held heartbeats of keys that are not members. */
+  public List<Heartbeat> heldCalls() {
+    return heartbeats.calls();
+  }
+
+  public boolean isIncoming(Key key) {
+    return heartbeats.isIncoming(key);
   }
 
   /** N6: the targets of held votes, and the parents of waiting headers, that are not held. */

@@ -46,7 +46,8 @@ public final class HeartbeatGossip {
 
   public void receive(Peer peer, Heartbeats message) {
     for (Heartbeat heartbeat : message.heartbeats()) {
-      if (context.currentSet().contains(heartbeat.member())) {
+      Key key = heartbeat.member();
+      if (context.currentSet().contains(key) || context.consensus.isIncoming(key)) {
         learns(peer, heartbeat);
       }
     }
@@ -84,13 +85,20 @@ public final class HeartbeatGossip {
         .mapToInt(proof -> context.currentSet().indexOf(proof.key()))
         .filter(member -> member >= 0)
         .forEach(own::set);
-    for (Peer peer : held.isEmpty() ? List.<Peer>of() : Followers.of(context)) {
+    List<Heartbeat> calls = context.consensus.heldCalls();
+    for (Peer peer : held.isEmpty() && calls.isEmpty() ? List.<Peer>of() : Followers.of(context)) {
       List<Heartbeat> lacks = new ArrayList<>();
       for (int i = 0; i < members.length; i++) {
         boolean isWanted =
             !peer.isCongested && (held.size() <= FEW || peer.wants.members().names(members[i]));
         if ((isWanted || own.get(members[i])) && learns(peer, held.get(i))) {
           lacks.add(held.get(i));
+        }
+      }
+      // No Wants can name a key that is not a member.
+      for (Heartbeat call : calls) {
+        if (!peer.isCongested && learns(peer, call)) {
+          lacks.add(call);
         }
       }
       for (List<Heartbeat> batch : Batches.of(lacks, ValidatorSet.MAX_MEMBERS)) {

@@ -74,6 +74,11 @@ public final class ChainProgress {
     caughtUp |= hasFinalizedEcho;
   }
 
+  /** S6.4: whether finality has stalled, or will have within a slot. */
+  boolean isStallNear() {
+    return slotsSinceFinality() >= STALL_SLOTS - 1;
+  }
+
   void noteRoundEntered() {
     roundMillis = clock.timerMillis();
   }

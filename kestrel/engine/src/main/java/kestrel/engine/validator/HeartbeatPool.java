@@ -10,6 +10,7 @@ import kestrel.crypto.Key;
 import kestrel.engine.api.Drop;
 import kestrel.engine.api.News;
 import kestrel.engine.api.Outbox;
+import kestrel.engine.forkchoice.BlockTree;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.VotePool;
 import kestrel.protocol.block.ChainParams;
@@ -20,7 +21,7 @@ import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import org.jspecify.annotations.Nullable;
 
-/** S7: the latest heartbeats of each member of the current set. */
+/** S7: the latest heartbeats of each member of the current set, and of each incoming key. */
 public final class HeartbeatPool {
   /** So that a key which is in two places shows in both, though one is a pair of nodes. */
   private static final int PER_MEMBER = 3;
@@ -42,18 +43,24 @@ public final class HeartbeatPool {
   private final long nearSlots;
   private final long echoedSlotsBehind;
   private final SlotClock clock;
+  private final BlockTree tree;
   private final VotePool votes;
   private final Outbox outbox;
 
   /** No list is empty. */
   private final Map<Key, List<Held>> byMember = new LinkedHashMap<>();
 
+  /** S6.4: likewise, of keys that are not members. These count for nothing but to show a twin. */
+  private final Map<Key, List<Held>> calls = new LinkedHashMap<>();
+
   private long agreedMillis = NEVER;
 
-  public HeartbeatPool(ChainParams params, SlotClock clock, VotePool votes, Outbox outbox) {
+  public HeartbeatPool(
+      ChainParams params, SlotClock clock, BlockTree tree, VotePool votes, Outbox outbox) {
     this.nearSlots = clock.nearSlots();
     this.echoedSlotsBehind = 2 * SlotClock.CLOCK_ERROR_MILLIS / params.slotMillis();
     this.clock = clock;
+    this.tree = tree;
     this.votes = votes;
     this.outbox = outbox;
   }
@@ -72,7 +79,7 @@ public final class HeartbeatPool {
     if (!isNear(beat)) {
       return Drop.HEARTBEAT_FAR_SLOT;
     }
-    if (!votes.set().contains(heartbeat.member())) {
+    if (!votes.set().contains(heartbeat.member()) && !isIncoming(heartbeat.member())) {
       return Drop.HEARTBEAT_NOT_A_MEMBER;
     }
     List<Beat> rivals =
@@ -87,7 +94,8 @@ public final class HeartbeatPool {
 
   public void hold(Heartbeat heartbeat) {
     if (wouldHold(heartbeat)) {
-      List<Held> held = byMember.computeIfAbsent(heartbeat.member(), _ -> new ArrayList<>());
+      List<Held> held =
+          placeOf(heartbeat.member()).computeIfAbsent(heartbeat.member(), _ -> new ArrayList<>());
       Beat beat = heartbeat.beat();
       // One from far ahead, which anyone can replay, must not hide those that agree.
       held.removeIf(
@@ -97,12 +105,26 @@ public final class HeartbeatPool {
     }
   }
 
+  /** S6.4: whether the key may author a child of the head, though it is no member yet. */
+  public boolean isIncoming(Key key) {
+    return !votes.set().contains(key) && tree.head().nextAuthors.contains(key);
+  }
+
+  private Map<Key, List<Held>> placeOf(Key key) {
+    return votes.set().contains(key) ? byMember : calls;
+  }
+
   public void dropStale() {
-    for (List<Held> held : byMember.values()) {
+    dropStale(byMember);
+    dropStale(calls);
+  }
+
+  private void dropStale(Map<Key, List<Held>> byKey) {
+    for (List<Held> held : byKey.values()) {
       held.removeIf(
           each -> !isNear(each.beat()) || clock.slotsSince(each.sinceMillis) >= KEPT_SLOTS);
     }
-    byMember.values().removeIf(List::isEmpty);
+    byKey.values().removeIf(List::isEmpty);
   }
 
   /**
@@ -208,8 +230,8 @@ public final class HeartbeatPool {
         .toList();
   }
 
-  List<Beat> of(Key member) {
-    return byMember.getOrDefault(member, List.of()).stream().map(Held::beat).toList();
+  List<Beat> of(Key key) {
+    return placeOf(key).getOrDefault(key, List.of()).stream().map(Held::beat).toList();
   }
 
   /** The members that were heard in this slot or the last. */
@@ -224,7 +246,12 @@ public final class HeartbeatPool {
     return byMember.values().stream().flatMap(List::stream).map(Held::heartbeat).toList();
   }
 
-  public void dropFormerMembers() {
+  public List<Heartbeat> calls() {
+    return calls.values().stream().flatMap(List::stream).map(Held::heartbeat).toList();
+  }
+
+  public void noteSetChanged() {
+    calls.clear();
     byMember.keySet().removeIf(key -> !votes.set().contains(key));
   }
 

@@ -10,6 +10,7 @@ import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Beat;
+import kestrel.protocol.vote.Position;
 import org.jspecify.annotations.Nullable;
 
 /** S7: when this node's keys sign heartbeats, and what those say. */
@@ -54,25 +55,42 @@ public final class HeartbeatSender {
 
   /** F9's Beat. */
   public boolean beat() {
+    if (clock.slot() < 0) {
+      return false;
+    }
     boolean any = false;
-    List<LocalValidator> members = clock.slot() < 0 ? List.of() : keys.members();
-    for (LocalValidator own : members) {
-      long slot = slotFor(own);
-      Challenge carried = own.lastBeatSlot == slot ? null : dueChallenge(own, members.getFirst());
-      if (carried != null) {
-        Beat beat =
-            new Beat(
-                votes.position(),
-                slot,
-                tree.head().header.hash(),
-                carried,
-                own.standingAt(votes.position()));
-        keys.order(own, new SigningRequest.SignBeat(own.key, beat));
-        own.twins.noteBeat(beat, tree.head().isFresh, clock.timerMillis());
-        any = true;
-      }
+    List<LocalValidator> members = keys.members();
+    for (LocalValidator own : keys.beating()) {
+      any |= own.calls.isCalling() ? call(own) : beat(own, members.getFirst());
     }
     return any;
+  }
+
+  private boolean beat(LocalValidator own, LocalValidator lowest) {
+    long slot = slotFor(own);
+    Challenge carried = own.lastBeatSlot == slot ? null : dueChallenge(own, lowest);
+    if (carried != null) {
+      own.twins.noteBeat(sign(own, slot, carried), tree.head().isFresh, clock.timerMillis());
+    }
+    return carried != null;
+  }
+
+  /** S6.4. */
+  private boolean call(LocalValidator own) {
+    long slot = slotFor(own);
+    boolean isDue = own.calls.isDue(slot, clock.timerMillis());
+    if (isDue) {
+      own.twins.noteCall(sign(own, slot, freshness.challenge()));
+      own.calls.noteCall(slot, clock.timerMillis());
+    }
+    return isDue;
+  }
+
+  private Beat sign(LocalValidator own, long slot, Challenge carried) {
+    Position here = votes.position();
+    Beat beat = new Beat(here, slot, tree.head().header.hash(), carried, own.standingAt(here));
+    keys.order(own, new SigningRequest.SignBeat(own.key, beat));
+    return beat;
   }
 
   /** When a heartbeat stops waiting for the current slot's block, which it would like to name. */

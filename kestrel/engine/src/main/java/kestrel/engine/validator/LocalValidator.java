@@ -14,6 +14,7 @@ public sealed class LocalValidator permits SharedValidator {
   final Key key;
 
   final TwinWatch twins;
+  final IncomingWatch calls;
 
   SigningLog log;
   boolean voting;
@@ -40,6 +41,7 @@ public sealed class LocalValidator permits SharedValidator {
     this.key = log.key();
     this.log = log;
     this.twins = new TwinWatch(params);
+    this.calls = new IncomingWatch(params);
   }
 
   /** A key that is ahead of its node must not vouch that it has voted no further (S8.1). */
@@ -102,6 +104,9 @@ public sealed class LocalValidator permits SharedValidator {
   /** Keeps the memory of what was signed here in step with an order. */
   final void apply(SigningRequest order) {
     record(order);
+    if (calls.isCalling()) {
+      return; // Neither of two twins is at work yet, so each goes on heeding the other (S6.4).
+    }
     switch (order) {
       case SigningRequest.Cast _, SigningRequest.Seal _ -> twins.noteActed();
       case SigningRequest.SignBeat(_, Beat beat) -> lastBeatSlot = beat.slot();

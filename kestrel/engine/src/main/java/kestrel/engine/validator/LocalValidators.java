@@ -159,6 +159,9 @@ public final class LocalValidators {
     if (!hasListened(own) && clock.timerMillis() < answeredMillis()) {
       return false;
     }
+    if (!isMember(own) && clock.timerMillis() < own.calls.heardMillis()) {
+      return false;
+    }
     if (heartbeats.agreeOnTheTime()) {
       return true;
     }
@@ -216,6 +219,7 @@ public final class LocalValidators {
   public void noteSetChanged(ValidatorSet before) {
     noteRoundEntered();
     for (LocalValidator own : keys.values()) {
+      own.calls.stop();
       if (own.mayHaveLeftSet) {
         own.setVoting(false);
       }
@@ -266,6 +270,8 @@ public final class LocalValidators {
       long due =
           own.twins.hasShownItself() ? own.twins.listenedMillis() : own.twins.mayBeatMillis();
       next = Math.min(next, Math.min(upcoming(due), upcoming(own.twins.quietMillis())));
+      next = Math.min(next, upcoming(own.calls.mayCallMillis()));
+      next = Math.min(next, upcoming(own.calls.heardMillis()));
       if (own.anchor != null) {
         next = Math.min(next, upcoming(standbyMillis(own)));
       }
@@ -399,6 +405,19 @@ public final class LocalValidators {
   /** When S8 may first apply in the current slot: its heartbeats have had 2T to arrive. */
   public long resumeMillis() {
     return params.slotStartMillis(clock.slot()) + 2 * params.gossipMillis();
+  }
+
+  /** S6.4: brings up to date which keys call, and gives all that may sign heartbeats. */
+  List<LocalValidator> beating() {
+    boolean maySoonSeal = !progress.isCaughtUp() || progress.isStallNear();
+    for (LocalValidator own : active()) {
+      if (maySoonSeal && heartbeats.isIncoming(own.key)) {
+        own.calls.keepCalling(clock.timerMillis());
+      } else {
+        own.calls.stop();
+      }
+    }
+    return active().stream().filter(own -> isMember(own) || own.calls.isCalling()).toList();
   }
 
   /** The member keys that may sign, in ascending order. */

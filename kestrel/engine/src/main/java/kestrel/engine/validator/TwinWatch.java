@@ -127,6 +127,13 @@ final class TwinWatch {
     }
   }
 
+  /** S6.4: a call is this process's own, but does not show the key. */
+  void noteCall(Beat call) {
+    recentBeats.add(call);
+    beats.add(call);
+    highestSlot = Math.max(highestSlot, call.slot());
+  }
+
   /** One of the same or a later slot may have hidden the key's own, or a twin's answer (S7.2). */
   void noteAgreeing(Beat held) {
     if (!hasActed && held.slot() >= shownSlot && !beatsSinceShown.contains(held)) {

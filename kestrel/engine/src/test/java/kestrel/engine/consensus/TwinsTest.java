@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import kestrel.crypto.Key;
-import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
@@ -303,7 +302,6 @@ class TwinsTest {
   }
 
   @Test
-  @KnownBug("other-ways-to-sign-twice")
   void aKeyOfASetThatHasYetToTakeOverHearsItsTwinBeforeItSeals() {
     Story story = new Story(4, 0);
     changeSet(story, new ValidatorSet(story.set.members().subList(1, 4)));
@@ -317,6 +315,75 @@ class TwinsTest {
     story.at(story.now + 2 * Story.T);
 
     assertThat(story.sealed).isEmpty();
+  }
+
+  @Test
+  void withNoTwinItCallsAndThenSeals() {
+    Story story = incomingInAStall();
+
+    passSlotsBeside(story, 1, 2, 3);
+
+    assertThat(story.beats).hasSizeGreaterThan(20);
+    assertThat(story.sealed).isNotEmpty();
+  }
+
+  @Test
+  void itSealsNothingUntilItsFirstCallCouldHaveBeenAnswered() {
+    Story story = new Story(4, 0);
+    changeSet(story, new ValidatorSet(story.set.members().subList(1, 4)));
+    long slot = story.slotWhere(0, 0, story.finalized().slot() + 4);
+    story.atSlot(slot - 1);
+    story.beat(1, 2, 3);
+    story.atSlot(slot);
+    story.sealed.clear();
+
+    story.valid(story.block(story.finalized(), slot - 1, 0, story.set));
+    story.at(story.now + Story.T);
+    story.at(story.now + 2 * Story.T - 1);
+    assertThat(story.sealed).isEmpty();
+
+    story.at(story.now + 1);
+    assertThat(story.sealed).hasSize(1);
+  }
+
+  @Test
+  void itStillHeedsATwinOnceItHasSealed() {
+    Story story = incomingInAStall();
+    passSlotsBeside(story, 1, 2, 3);
+    story.sealed.clear();
+
+    passSlotsBeside(story, 0, 1, 2, 3);
+
+    assertThat(story.sealed).isEmpty();
+  }
+
+  @Test
+  void aCallCountsInNoQuorum() {
+    Story story = incomingInAStall();
+
+    passSlotsBeside(story, 1, 2);
+
+    assertThat(story.node.heldCalls()).isNotEmpty();
+    assertThat(story.sealed).isEmpty();
+  }
+
+  /** Member 0 has left the set, and the head announces one with it. */
+  private static Story incomingInAStall() {
+    Story story = new Story(4, 0);
+    changeSet(story, new ValidatorSet(story.set.members().subList(1, 4)));
+    long slot = story.finalized().slot() + 1;
+    story.atSlot(slot);
+    story.valid(story.block(story.finalized(), slot, 0, story.set));
+    story.sealed.clear();
+    story.beats.clear();
+    return story;
+  }
+
+  private static void passSlotsBeside(Story story, int... beating) {
+    for (int step = 0; step < 6 * 30; step++) {
+      story.beat(beating);
+      story.at(story.now + Story.T);
+    }
   }
 
   private static void changeSet(Story story, ValidatorSet next) {
