@@ -121,7 +121,7 @@ export class Consensus {
     if (chain.highSlot) this.clock.resumeAt(chain.highSlot);
     this.rounds = new Rounds(this.tree, chain.set, 1);
     this.justifications = chain.justifications;
-    this.heartbeats = new Heartbeats(this.clock, chain.set);
+    this.heartbeats = new Heartbeats(this.clock, chain.set, (key) => this.isIncoming(key));
     this.startKeys(start.isLaunch);
     this.tree.freshValues.add(start.challenge);
     for (const { header, status } of chain.blocks) this.reload(header, status);
@@ -202,6 +202,16 @@ export class Consensus {
   /** The keys that may sign heartbeats. */
   get beaters(): Signer[] {
     return this.signers.filter(({ key, contested }) => !contested && this.set.has(key));
+  }
+
+  /** S6.4: it is no member, but its set authors the head's children. */
+  isIncoming(key: Key): boolean {
+    return !this.set.has(key) && this.tree.head.nextAuthors.includes(key);
+  }
+
+  /** S6.4: twins that are not members go on heeding each other, even once they have sealed. */
+  noteSealing(key: Key): void {
+    if (this.set.has(key)) this.signer(key)?.noteSigning();
   }
 
   /** The silent keys that may take an anchor, or resume (S5, S8). */
@@ -324,8 +334,7 @@ export class Consensus {
     for (const signer of this.signers) {
       // An earlier run may have voted in the new set (S8.1).
       if (signer.resumed?.isCleared === false) signer.fallSilent();
-      if (!next.has(signer.key)) signer.beginAgain(undefined);
-      else if (!this.set.has(signer.key)) signer.beginAgain(joined);
+      if (!next.has(signer.key) || !this.set.has(signer.key)) signer.beginAgain(joined);
     }
     this.rounds = new Rounds(this.tree, next, 1);
     this.heartbeats.changeSet(next);

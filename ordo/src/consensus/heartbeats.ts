@@ -16,20 +16,32 @@ type Held = Heartbeat & { atTimer: number };
 
 export class Heartbeats {
   readonly byMember = new Map<Key, Held[]>();
+  /** S6.4: those of incoming keys. They only let twins hear each other, and so are kept apart. */
+  private readonly callsByKey = new Map<Key, Held[]>();
   /** Since when t members have agreed on the time, while they do (S4). */
   agreedAtTimer?: number;
 
   constructor(
     private readonly clock: Clock,
     private set: ValidatorSet,
+    private readonly isIncoming: (key: Key) => boolean,
   ) {}
 
   get all(): Held[] {
     return [...this.byMember.values()].flat();
   }
 
+  get calls(): Held[] {
+    return [...this.callsByKey.values()].flat();
+  }
+
+  /** Its calls, if it is not a member. */
   of(key: Key): Held[] {
-    return this.byMember.get(key) ?? [];
+    return this.tableOf(key).get(key) ?? [];
+  }
+
+  private tableOf(key: Key): Map<Key, Held[]> {
+    return this.set.has(key) ? this.byMember : this.callsByKey;
   }
 
   /** B7: those whose challenges a child of that block echoes. */
@@ -40,7 +52,7 @@ export class Heartbeats {
 
   /** All but the signature, so that a heartbeat that is already held costs no check. */
   wants(beat: Heartbeat): boolean {
-    if (!this.set.has(beat.key) || !this.isNear(beat)) return false;
+    if (!this.isNear(beat) || !(this.set.has(beat.key) || this.isIncoming(beat.key))) return false;
     // One from far ahead, which anyone can replay, must not hide one that agrees.
     const rivals = this.of(beat.key).filter((held) => {
       return held.slot >= beat.slot && (this.agrees(held) || !this.agrees(beat));
@@ -54,23 +66,24 @@ export class Heartbeats {
     const kept = this.of(beat.key).filter((held) => {
       return held.slot >= beat.slot || (this.agrees(held) && !this.agrees(beat));
     });
-    this.byMember.set(beat.key, [...kept, { ...beat, atTimer: this.clock.timer }]);
+    this.tableOf(beat.key).set(beat.key, [...kept, { ...beat, atTimer: this.clock.timer }]);
   }
 
   changeSet(next: ValidatorSet): void {
     this.set = next;
+    this.callsByKey.clear();
     for (const key of this.byMember.keys()) if (!next.has(key)) this.byMember.delete(key);
   }
 
   /** Drops those that are old or no longer near. Returns true if the others then move the clock. */
   keepTime(): boolean {
     const { clock } = this;
-    for (const [key, held] of this.byMember) {
+    for (const [key, held] of [...this.byMember, ...this.callsByKey]) {
       const kept = held.filter(
         (it) => this.isNear(it) && clock.slotsSince(it.atTimer) < HELD_SLOTS,
       );
-      if (kept.length > 0) this.byMember.set(key, kept);
-      else this.byMember.delete(key);
+      if (kept.length > 0) this.tableOf(key).set(key, kept);
+      else this.tableOf(key).delete(key);
     }
     if (!clock.isLed) return false;
     const slots = [...this.byMember.values()]

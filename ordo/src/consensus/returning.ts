@@ -98,20 +98,33 @@ function challengeToSend(node: Consensus, signer: Signer): Challenge | undefined
   return isWanted ? ZERO_CHALLENGE : undefined;
 }
 
+/** S6.4: brings `calling` up to date, and gives what a key that is no member sends now, if anything. */
+function challengeToCallWith(node: Consensus, signer: Signer): Challenge | undefined {
+  const { clock, slots } = node;
+  const mayStall = !node.caughtUp || clock.finalityAge >= STALL_AGE - 1;
+  const isCalling = mayStall && node.isIncoming(signer.key);
+  signer.calling = isCalling ? (signer.calling ?? { sinceTimer: clock.timer }) : undefined;
+  if (!signer.calling || clock.timer < signer.calling.sinceTimer + slots.T) return undefined;
+  return signer.calling.lastSlot === slotToBeatFor(node, signer) ? undefined : node.challenge;
+}
+
 export function beat(node: Consensus): Firing | undefined {
   const { clock, tree, heartbeats } = node;
   if (clock.slot < 0) return undefined;
-  const due = node.beaters
-    .map((signer) => ({ signer, challenge: challengeToSend(node, signer) }))
+  const due = node.signers
+    .filter(({ contested }) => !contested)
+    .map((signer) => {
+      const choose = node.set.has(signer.key) ? challengeToSend : challengeToCallWith;
+      return { signer, challenge: choose(node, signer) };
+    })
     .filter(({ challenge }) => challenge);
   if (due.length === 0) return undefined;
   return due.map(({ signer, challenge }) => {
     const slot = slotToBeatFor(node, signer);
     const view = { ...node.position, slot, head: tree.head.header.hash };
     const beat = { ...view, challenge: challenge!, standing: signer.standingAt(node.position) };
-    signer.lastBeatSlot = slot;
-    if (challenge === signer.fold) signer.fold = undefined;
-    signer.noteBeat(beat, tree.head.isFresh, clock.timer);
+    if (signer.calling) signer.noteCall(beat, clock.timer);
+    else signer.noteBeat(beat, tree.head.isFresh, clock.timer);
     if (!signer.pair) return { type: "wishBeat", key: signer.key, beat };
     const heartbeat = signer.beat(node.genesis.hash, beat);
     heartbeats.hold(heartbeat);

@@ -211,6 +211,8 @@ function maySeal(node: Consensus, { signer, slot }: Duty): boolean {
   // No head can be fresh before somebody seals, so a twin gets this time to answer instead.
   const { agreedAtTimer = Infinity } = heartbeats;
   if (!hasListened && clock.timer < agreedAtTimer + 2 * slots.T) return false;
+  const { calledAtTimer = Infinity } = signer.calling ?? {};
+  if (!set.has(signer.key) && clock.timer < calledAtTimer + 2 * slots.T) return false;
   if (heartbeats.quorumAgrees) return true;
   if (!signer.voting || !hasListened) return false;
   // A node that is cut off must stop before a standby can seal with its key.
@@ -247,7 +249,7 @@ function* seal(node: Consensus, duty: Duty): Firing {
     return yield { type: "wishSeal", key: signer.key, header: withEcho(node, duty) };
   }
   signer.log.recordSlots([duty.slot], node.tree.finalized.header.slot);
-  signer.noteSigning();
+  node.noteSealing(signer.key);
   yield* saveLogs(node);
   // S6.1 may have come to doubt the log during the wait.
   if (!signer.log.trusted) return;

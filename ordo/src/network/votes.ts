@@ -67,7 +67,8 @@ export class VoteGossip {
   onStatus(peer: Peer, earlier?: Message<"status">): void {
     if (earlier && earlier.round > 0 && earlier.setId === peer.status.setId) return;
     peer.knownVotes.clear();
-    this.sendHeartbeats(peer, this.node.consensus.heartbeats.all);
+    const { all, calls } = this.node.consensus.heartbeats;
+    this.sendHeartbeats(peer, [...all, ...calls]);
   }
 
   takeWants(peer: Peer, wants: Message<"wants">): void {
@@ -281,7 +282,8 @@ export class VoteGossip {
 
   private sendHeartbeats(peer: Peer, all: Heartbeat[], members = peer.wants.members | this.own) {
     const { set } = this.node.consensus;
-    const due = all.filter(({ key }) => members & set.bitsOf([key]));
+    // No Wants can name an incoming key, so its calls go to all.
+    const due = all.filter(({ key }) => !set.has(key) || members & set.bitsOf([key]));
     while (due.length > 0 && peer.status.round > 0 && peer.allowance.wantedBytes > 0) {
       const message = frame({ type: "heartbeats", heartbeats: due.splice(0, 1000) });
       peer.allowance.wantedBytes -= byteLength(message.frames);

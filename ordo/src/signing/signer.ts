@@ -35,6 +35,8 @@ export class Signer {
   /** When a foreign heartbeat of it was last held. Its own next one drops that (S4). */
   foreignAtTimer = -Infinity;
   joined?: { setId: number; atTimer: number };
+  /** S6.4: since when it has been calling, and its first and last call since then. */
+  calling?: { sinceTimer: number; calledAtTimer?: number; lastSlot?: number };
   /** For its next heartbeat to carry (N12). */
   fold?: Challenge;
   /** Held votes of this key that its log did not know. */
@@ -76,6 +78,8 @@ export class Signer {
 
   /** For each heartbeat that it signs, or asks a signer for. */
   noteBeat(beat: Beat, isHeadFresh: boolean, timer: number): void {
+    this.lastBeatSlot = beat.slot;
+    if (beat.challenge === this.fold) this.fold = undefined;
     if ((isHeadFresh || this.isLaunched) && this.shownAtTimer === undefined) {
       this.shownAtTimer = timer;
       this.showing = { slot: beat.slot, beats: new Set(), latestSlot: beat.slot };
@@ -87,6 +91,14 @@ export class Signer {
     for (const own of this.ownBeats) {
       if (this.ownBeats.size > REMEMBERED_BEATS) this.ownBeats.delete(own);
     }
+  }
+
+  /** S6.4: unlike a member's heartbeat, a call shows nothing. */
+  noteCall(beat: Beat, timer: number): void {
+    this.calling!.calledAtTimer ??= timer;
+    this.calling!.lastSlot = beat.slot;
+    this.ownBeats.add(hexOf(beat));
+    this.highestBeatSlot = Math.max(this.highestBeatSlot, beat.slot);
   }
 
   /** It has acted: from its first vote or seal on, it is the other process that must give way. */
@@ -110,11 +122,12 @@ export class Signer {
     this.hasActed = false;
   }
 
-  /** S6.2, when it leaves the set or joins it. */
+  /** S6.2, when the set changes and it is not a member of both. */
   beginAgain(joined: Signer["joined"]): void {
     this.forgetShowing();
     this.ownUntilSlot = -1;
-    this.joined = joined ?? this.joined;
+    this.joined = joined;
+    this.calling = undefined;
   }
 
   /** S6.2, when its node has been away, and a standby may have taken over. */

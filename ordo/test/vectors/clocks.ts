@@ -608,9 +608,10 @@ const SEALS: Stories = {
 
   "S4: a voting key that has not listened seals only with a quorum's heartbeats": (s, genesis) => {
     const change = s.child(genesis, 1, { announce: [4] });
-    s.start(authorOnly(4), { voting: [4] })
-      .valid(change)
-      .tick(3, 2 * T, { head: change });
+    const callIn = (slot: number) => s.beats([4], slot, { head: change, challenge: FIRST });
+    s.start(authorOnly(4), { voting: [4] }).valid(change);
+    s.tick(2).tick(2, T, { signed: callIn(2) });
+    s.tick(3, 2 * T, { head: change, signed: callIn(3) });
     s.heartbeats(s.beats(OTHERS, 3)).tick(3, 4 * T - 1);
     return s.tick(3, 4 * T, authored(s.child(change, 3)));
   },
@@ -618,7 +619,10 @@ const SEALS: Stories = {
   "S4: and, if its node is caught up, only in a stall": (s, genesis) => {
     const change = s.child(genesis, 1, { announce: [4] });
     s.start(authorOnly(4)).valid(change).tick(2).heartbeats(s.beats(OTHERS, 2));
-    return s.tick(3, -2, { head: change }).tick(3, 0, authored(s.child(change, 3)));
+    const callIn = (slot: number) => s.beats([4], slot, { head: change, challenge: FIRST });
+    s.tick(2, T, { signed: callIn(2) }).tick(3, -2, { head: change });
+    const head = s.child(change, 3);
+    return s.tick(3, 0, { head, signed: [...callIn(3), { header: head.bytes }] });
   },
 
   "S4: a led node seals alone for under 16 slots' time": ledAlone(114, 16 * SLOT - 1, true),

@@ -3,6 +3,8 @@
 import { authored, authorOnly, byKey, FIRST, PREVOTE, SECOND, SLOT, T, timeOf } from "./story.js";
 import { unknown, type Block, type Log, type Stories, type Story } from "./story.js";
 
+type Beats = ReturnType<Story["beats"]>;
+
 const OTHERS = [1, 2, 3];
 const othersThan = (own: number) => byKey([0, 1, 2, 3]).filter((member) => member !== own);
 
@@ -49,11 +51,22 @@ function waiting(length: number, inNextSet: number[], seals: boolean): Stories[s
       ...s.beats(skipped, slot, { round: 9 }),
       ...s.beats(inNextSet, slot, { set: 1 }),
     ]);
-    return s
-      .tick(slot, -1, { head })
-      .tick(slot, 0, seals ? authored(s.child(head, slot)) : { head });
+    s.tick(slot - 1, T, { signed: s.asks([4], slot - 1, { head }) }).tick(slot, -1, { head });
+    const next = s.child(head, slot);
+    const signed = [...s.asks([4], slot, { head }), ...(seals ? authored(next).signed : [])];
+    return s.tick(slot, 0, { head: seals ? next : head, signed });
   };
 }
+
+/** The one key of the next set has restarted. As slot 2 starts it gets the change block, and calls. */
+function incoming(s: Story, change: Block, members = OTHERS, earlier: Beats = []): Story {
+  s.start({ own: [4], now: timeOf(1), log: { lastSlot: 1 } }).tick(2);
+  s.heartbeats([...s.beats(members, 2), ...earlier]).valid(change);
+  return s.tick(2, T - 1).tick(2, T, { signed: s.asks([4], 2, { head: change }) });
+}
+
+const seating = (s: Story) => s.fresh(s.genesis, 1, { announce: [4] });
+const twinsCall = (s: Story, head: Block) => s.asks([4], 2, { head, challenge: SECOND });
 
 /** F is in slot 1 when the first author of a later slot comes to it, alone. */
 function cutOff(s: Story, a: Block, slot: number, seals: boolean): Story {
@@ -268,4 +281,48 @@ export const STANDBYS: Stories = {
     return s.votes(s.precommits([1, 2], 1, head, 1), { round: 2 });
   },
   "S6.2: but the wait for slot 0 is no stall": changedAt(9 * SLOT, 3 * SLOT - 1, false),
+
+  "S6.4: an incoming key calls after T, and seals 2T later, without echoing its call": (s) => {
+    const change = seating(s);
+    incoming(s, change).tick(2, 3 * T - 1);
+    return s.tick(2, 3 * T, authored(s.child(change, 2)));
+  },
+  "S6.4: a call is in no quorum": (s) => incoming(s, seating(s), [1, 2]).tick(2, 5 * T),
+  "S6.4: it seals nothing until 2T after it last held a twin's call": (s, genesis) => {
+    const change = seating(s);
+    incoming(s, change).heartbeats(twinsCall(s, genesis), { contested: [] });
+    s.tick(2, 5 * T).tick(3, 0, { signed: s.asks([4], 3, { head: change }) });
+    return s.tick(3, 2 * T - 1).tick(3, 2 * T, authored(s.child(change, 3)));
+  },
+  "S6.4: a call that came before the key was incoming is ignored": (s) => {
+    const change = seating(s);
+    incoming(s, change, OTHERS, twinsCall(s, change));
+    return s.tick(2, 3 * T, { contested: [], ...authored(s.child(change, 2)) });
+  },
+  "S6.4: a twin's call that names a fresh head contests the key, even after a seal": (s) => {
+    const change = seating(s);
+    incoming(s, change).tick(2, 3 * T, authored(s.child(change, 2)));
+    return s.heartbeats(twinsCall(s, change), { contested: [4] }).tick(3, 3 * T);
+  },
+  "S6.4: a change of set drops the calls, and the new member then shows itself": (s, genesis) => {
+    const head = seating(s);
+    incoming(s, head, []).heartbeats(twinsCall(s, genesis));
+    s.finalize(head, 1, { set: 1, voting: [4] }).tick(2, 2 * T - 1);
+    return s.tick(2, 2 * T, { signed: s.beats([4], 2, { head, set: 1, challenge: FIRST }) });
+  },
+  "S6.4: a key that is caught up calls once finality is two slots old": (s, genesis) => {
+    const head = s.child(genesis, 1, { announce: [4] });
+    s.start({ own: [4] }).tick(1);
+    s.valid(head).tick(1, 4 * T);
+    s.tick(2).tick(2, T - 1);
+    s.tick(2, T, { signed: s.beats([4], 2, { head, challenge: FIRST }) }).tick(3, -1);
+    return s.tick(3, 0, { signed: s.beats([4], 3, { head, challenge: FIRST }) });
+  },
+  "S6.4: a member does not echo a call": (s, genesis) => {
+    const announce = s.author(2, 0, [0, 4]) === 0 ? [0, 4] : [4, 0];
+    const change = s.child(genesis, 1, { announce });
+    s.start({ own: [0], log: { floor: 1, lastSlot: 1 } }).slotZero();
+    s.tick(1).valid(change).heartbeats(twinsCall(s, change));
+    return s.tick(2, 0, authored(s.child(change, 2)));
+  },
 };
