@@ -16,13 +16,12 @@
 It excused second signatures in 5 of 500 runs. These excuses are gone, each with the way that it hid:
 
 - a second vote of a machine that was restored with its mirror, and anything at all that such a signer signed (`restored-machine`);
-- twins that were launched together, or whose first seal came in a stall or before catching up (`other-ways-to-sign-twice`).
+- twins that were launched together, or whose first seal came in a stall, before catching up, or for a set that had yet to take over (`other-ways-to-sign-twice`).
 
 These are left, and [the guide](../docs/simulation.md#what-is-excused) lists them:
 
 | Excused | Why it stays |
 |---|---|
 | Twins that both began with a trusted log, and could not hear each other | Each sees just what a lone process would. A standby with no log gets no such excuse in `OutageStoriesTest` |
-| Twins that seal for a set which has yet to take over | Open, with an expected failure |
 | A restored machine's seal, within six slots of one by a fast clock | Open, with an expected failure |
 | A lost log's seal, after a quorum's time went back by over 12 slots | Nothing anywhere remembers the first seal |

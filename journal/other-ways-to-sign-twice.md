@@ -9,17 +9,20 @@
 | A dishonest author's block of an old slot is a lost log's anchor | Closed. The slot floor counts from the confirmed clock (S5) | `ComingBackTest` |
 | The time goes back, and the mirror survives | Closed. The mirror has every sealed slot (S10) | `MirrorTest` |
 | A second launch, and a skip that others do not join | See `signer-launch-never-ends` and `lone-skip` | |
-| Twins seal in a stall for a set that has yet to take over | **Open** | `TwinsTest`, expected to fail |
+| Twins seal in a stall for a set that has yet to take over | Closed. Such a key calls for its twin (S6.4) | `TwinsTest`, `CallGossipTest` |
 | A machine is restored with its mirror within six slots of a seal by a fast clock | **Open** | `WrongClocksTest`, expected to fail |
 
 The first attempt at the first way only waited for the quorum. The simulator broke it in 8 runs of 500: a key's own next heartbeat drops its twin's last, and it then sealed at once.
 
 **Cost.** After a restart of many, the first block comes up to a third of a slot later.
 
-**Why two are open.** Only members' heartbeats are relayed, so the twins of a coming set cannot hear each other. Barring them would halt a chain whose members all restart while a change block waits, since only that set can make the fresh block that they need.
-A cure would have to relay the heartbeats of announced sets. Peers ask for heartbeats by a member's place in the current set (N8, N13), so that changes the messages too. It has not been tried.
+**A set that has yet to take over.** Only members' heartbeats were relayed, so its twins could not hear each other. Barring them would halt a chain whose members all restart while a change block waits, since only that set can make the fresh block that they need.
+Such a key now sends a heartbeat each slot, from just before a stall would let it seal. These **calls** go to every peer, so no message changed, and they count in no quorum. Only a valid head makes a key's calls welcome, so a made-up set gains nothing.
 
-A restored machine could wait for `AHEAD` + `NEAR` slots before it seals. But it cannot tell itself from one that was restarted, so every restart of over a third would stop the chain for six more slots.
+A twin that was still catching up may have dropped the other's call. So a seal does not put such a key at work: both go on heeding each other, and both may give the key up.
+The cost is a heartbeat a slot on each link for each new key, in a stall, and half a slot before that key's first seal. The simulator and the history checker no longer excuse these twins.
+
+**Why one is open.** A restored machine could wait for `AHEAD` + `NEAR` slots before it seals. But it cannot tell itself from one that was restarted, so every restart of over a third would stop the chain for six more slots.
 That cure is left to build, in both clients and in every vector with a restart. Tried in Kestrel alone, it broke no promise in 150 simulated runs, and the p99 of recovery was 9.5 slots, where the bound after wrong clocks is 10.
 The short scenarios allow 8 slots and 5 s from a restart to finality, and starting a process takes most of the 5 s. So the wait does not fit, unless a restart first becomes quicker.
 Until then, `auto_resume = false` closes it for those who prefer that.
