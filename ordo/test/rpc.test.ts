@@ -55,6 +55,28 @@ test("no two connections are given the same subscription id", async () => {
   assert.notEqual(await firstId(), await firstId());
 });
 
+/** Gives the answer as it came. */
+async function postText(body: string, headers = {}): Promise<string> {
+  const sent = request(`http://${node.rpcAddress}`, { method: "POST", headers }).end(body);
+  const [response] = await once(sent, "response");
+  return Buffer.concat(await response.toArray()).toString();
+}
+
+test("an id of 64 bits comes back as it was sent", async () => {
+  const ids = ["9007199254740993", "-9223372036854775807", "18446744073709551615"];
+  const calls = ids.map((id, index) => {
+    return `{"jsonrpc":"2.0", "id": ${id}, "method":"${index ? "system_name" : "none"}"}`;
+  });
+  const answers = await postText(`[${calls}]`);
+  assert.deepEqual(answers.match(/(?<="id":)[-\d]+/g), ids);
+});
+
+test("an offer to upgrade to HTTP/2 is ignored", async () => {
+  const call = JSON.stringify({ jsonrpc: "2.0", id: 1, method: "system_name" });
+  const offer = { connection: "Upgrade, HTTP2-Settings", upgrade: "h2c", "http2-settings": "" };
+  for (const _ of [1, 2]) assert.equal(await postText(call, offer), await postText(call));
+});
+
 test("a client follows a transfer to finality, and can prove its effect", async () => {
   const [alice, bob] = net.users;
   const key = "0x" + accountKey(bob);

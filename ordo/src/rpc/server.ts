@@ -1,7 +1,7 @@
 /** JSON-RPC 2.0 over WebSocket and HTTP POST, on one port (R1). */
 
 import { once } from "node:events";
-import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
+import { createServer, IncomingMessage, type ServerResponse } from "node:http";
 import { isIP } from "node:net";
 import { WebSocketServer } from "ws";
 import { byteLength } from "../codec/scale.js";
@@ -11,6 +11,7 @@ import type { Config } from "../node/config.js";
 import type { Node } from "../node/node.js";
 import { report } from "../report.js";
 import { Clients, type Client, type Work } from "./clients.js";
+import { answerTo, isId, parseKeepingIds } from "./ids.js";
 import { MAX_ANSWER_BYTES, methods, submit, type Methods } from "./methods.js";
 import { RpcError } from "./params.js";
 import { Reply } from "./reply.js";
@@ -66,8 +67,23 @@ function respond(client: Client, response: ServerResponse, answer = ""): void {
   response.writeHead(answer ? 200 : 204, { "content-type": "application/json" }).end(answer);
 }
 
+/** Node would take any offer to upgrade, such as `h2c`, for a WebSocket's. Others may be ignored. */
+class Request extends IncomingMessage {
+  declare private offersUpgrade: boolean;
+
+  get upgrade(): boolean {
+    return this.offersUpgrade && this.headers.upgrade?.toLowerCase() === "websocket";
+  }
+
+  set upgrade(isOffered: boolean) {
+    this.offersUpgrade = isOffered;
+  }
+}
+
 export class RpcServer {
-  private readonly http = createServer((request, response) => this.post(request, response));
+  private readonly http = createServer({ IncomingMessage: Request }, (request, response) =>
+    this.post(request, response),
+  );
   private readonly sockets = new WebSocketServer({
     noServer: true,
     maxPayload: MAX_REQUEST_BYTES,
@@ -169,7 +185,7 @@ export class RpcServer {
     yield ITEM_BYTES * items;
     let request: unknown;
     try {
-      request = JSON.parse(text);
+      request = parseKeepingIds(text);
     } catch {
       return failure(null, new RpcError("parse"));
     }
@@ -182,7 +198,7 @@ export class RpcServer {
     for (const one of request) {
       const answer: Answer =
         bytes > MAX_ANSWER_BYTES
-          ? failure(one?.id, new RpcError("internal", "the batch is too large"))
+          ? failure(one, new RpcError("internal", "the batch is too large"))
           : yield* this.calling(one, caller, reply);
       answers.push(answer);
       const length = typeof answer === "string" ? answer.length : 0;
@@ -197,14 +213,14 @@ export class RpcServer {
   private *calling(request: unknown, caller: Caller, reply: Reply): Work<Answer> {
     const { jsonrpc, id, method, params } = (request ?? {}) as Record<string, unknown>;
     if (jsonrpc !== "2.0" || typeof method !== "string" || (id != null && !isId(id))) {
-      return failure(id, new RpcError("request"));
+      return failure(request, new RpcError("request"));
     }
     const succeed = (result: unknown) =>
-      id === undefined ? undefined : JSON.stringify({ jsonrpc: "2.0", id, result: result ?? null });
+      id === undefined ? undefined : answerTo(request, "result", result ?? null);
     const fail = (error: unknown) => {
       if (error instanceof DiskFault) throw error;
       const known = error instanceof RpcError ? error : new RpcError("internal", `${error}`);
-      return id === undefined ? undefined : failure(id, known);
+      return id === undefined ? undefined : failure(request, known);
     };
     try {
       const handler = this.handlers.get(method);
@@ -236,10 +252,6 @@ function countItems(text: string): number {
   return count;
 }
 
-function isId(id: unknown): boolean {
-  return typeof id === "string" || typeof id === "number";
-}
-
 function isOperator({ request, client }: Caller): boolean {
   return request.headers.origin === undefined && isLoopback(client.socket.remoteAddress ?? "");
 }
@@ -249,6 +261,6 @@ function needs(session?: Session): Session {
   return session;
 }
 
-function failure(id: unknown, error: RpcError): string {
-  return JSON.stringify({ jsonrpc: "2.0", id: isId(id) ? id : null, error });
+function failure(request: unknown, error: RpcError): string {
+  return answerTo(request, "error", error);
 }
