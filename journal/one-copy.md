@@ -27,6 +27,8 @@ The tests are `TwoCopiesTest` and `CopiesTest`. Tests and scenarios in which a l
 Ordo follows R5.3 and N15, in `network/seeking.ts` and `network/keeping.ts`. It remembers a Kept until it stops. At most 16 submissions wait for one transaction, and any more get 4006 at once.
 A peer may have 16 MiB of Keeps waiting, and strangers share one turn at the work. Its small and its large transactions have separate limits, since one client's flood of large ones had used up the writes that the keeper allows the whole node.
 
+It doubles the wait before each new Keep of a large transaction. Without that, each one of `bin/attack pool-squat` that no peer would keep was sent again every T/2, which is 46 times with slots of 6 s.
+
 An answer that waited for the disk used to hold up everything later on its connection. It can now wait for seconds, so only the notices of the subscriptions that it opened wait with it. Answers on a WebSocket can therefore overtake one another.
 
 The tests are in `ordo/test/copies.test.ts`, and "so does Kept" in `durable.test.ts`. Two older tests submitted to a lone node. They now give it a peer that only says Kept, so the node's own disk still has the only copy.

@@ -117,6 +117,16 @@ test("with no copy a client is told in time, and the transaction stays", async (
   assert.deepEqual([second, third, heard], [{ isSafe: true }, { isSafe: true }, []]);
 });
 
+test("a large transaction that nobody keeps is sent only a few times", async (context) => {
+  const { seeking, join, send } = newNode();
+  const pass = holdTime(context, seeking);
+  const { heard } = join("member");
+  send("a 0 0 0 ".padEnd(513, "x"));
+  await breathe();
+  for (let millis = 0; millis < DEADLINE_MILLIS; millis += HALF_T) await pass(HALF_T);
+  assert.equal(heard.length, 6);
+});
+
 test("finality or a replacement ends the wait well, and a divergence does not", async () => {
   const { send, accept, move, finalize, diverge } = newNode();
   const answers = ["a 0", "b 0", "c 0"].map(send);

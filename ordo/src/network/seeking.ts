@@ -2,6 +2,7 @@
 
 import type { Hash, Transaction } from "../codec/block.js";
 import type { Node } from "../node/node.js";
+import { isSmall } from "../pool/arrivals.js";
 import { sample } from "./addresses.js";
 import type { Message } from "./messages.js";
 import type { Peer } from "./peer.js";
@@ -20,6 +21,7 @@ interface Search {
   /** Those that have had their turn, in order. */
   asked: Peer[];
   askedMillis: number;
+  asks: number;
 }
 
 export class Seeking {
@@ -73,7 +75,13 @@ export class Seeking {
 
   /** Those of one turn of the event loop share a message. */
   private begin(hash: Hash, transaction: Transaction): Search {
-    const search: Search = { transaction, clients: new Set(), asked: [], askedMillis: -Infinity };
+    const search: Search = {
+      transaction,
+      clients: new Set(),
+      asked: [],
+      askedMillis: -Infinity,
+      asks: 0,
+    };
     this.searches.set(hash, search);
     if (this.fresh.push(hash) === 1) setImmediate(() => this.ask(this.fresh.splice(0)));
     return search;
@@ -112,6 +120,7 @@ export class Seeking {
       const peer = unasked ?? keepers[0];
       search.asked.push(peer);
       search.askedMillis = now;
+      search.asks++;
       asking.get(peer)!.push(search.transaction);
     }
     for (const [peer, all] of asking) {
@@ -121,8 +130,11 @@ export class Seeking {
     }
   }
 
-  private isDue({ asked, askedMillis }: Search, now: number): boolean {
-    return now - askedMillis >= this.node.consensus.slots.T / 2 || !!asked.at(-1)?.closedBy;
+  /** A large one that nobody will keep would otherwise be sent, and validated, dozens of times. */
+  private isDue({ transaction, asked, askedMillis, asks }: Search, now: number): boolean {
+    const halves = isSmall(transaction) ? 1 : 2 ** (asks - 1);
+    const waitMillis = (halves * this.node.consensus.slots.T) / 2;
+    return now - askedMillis >= waitMillis || !!asked.at(-1)?.closedBy;
   }
 
   /** Anyone can have itself dialled, so members come before the rest. Chance spreads the load. */
