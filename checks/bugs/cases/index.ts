@@ -1,6 +1,7 @@
 import type { Case } from "../harness/case.js";
 import { badGhost } from "./bad-ghost-outlasts-the-patch.js";
 import { unreportedBody, unreportedDisagreement } from "./disagreement-goes-unreported.js";
+import { importTrustsOldKeys } from "./import-trusts-old-keys.js";
 import { oneCopy } from "./one-copy.js";
 import { prunedPeers } from "./pruned-peers.js";
 import { subsquidDates } from "./subsquid-dates-1970.js";
@@ -12,6 +13,7 @@ export const CASES: Case[] = [
   surrounded,
   badGhost,
   prunedPeers,
+  importTrustsOldKeys,
   unseenRollback,
   unreportedDisagreement,
   unreportedBody,

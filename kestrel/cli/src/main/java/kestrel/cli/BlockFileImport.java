@@ -2,6 +2,7 @@ package kestrel.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.LongPredicate;
 import kestrel.chain.Blockchain;
 import kestrel.chain.ImportResult;
 import kestrel.crypto.Hash;
@@ -16,8 +17,11 @@ import kestrel.protocol.vote.ValidJustification;
 import kestrel.store.Store;
 
 /** Takes a file's blocks in order, by the rules for a peer's. It stops at the first that fails. */
-record BlockFileImport(Blockchain chain) {
-  void take(BlockFile.Item item) {
+record BlockFileImport(Blockchain chain, LongPredicate isTrustedAt) {
+  /**
+   * @param place how many blocks of the file came before it
+   */
+  void take(BlockFile.Item item, long place) {
     Store store = chain.store();
     Header header = item.block().header();
     if (header.number() <= store.finalized().number()) {
@@ -26,6 +30,12 @@ record BlockFileImport(Blockchain chain) {
           ours == null || ours.equals(header.hash()), header, "conflicts with a finalized block");
       return;
     }
+    require(
+        isTrustedAt.test(place),
+        header,
+        "follows a block that is older than the lock, whose validators could forge it (F12)."
+            + " Set checkpoint to a fresh one whose block is in the file, or add --allow-expired"
+            + " if the file is your own");
     execute(item.block());
     Justification justification = item.justification();
     if (justification == null) {

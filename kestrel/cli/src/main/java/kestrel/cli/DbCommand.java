@@ -105,19 +105,28 @@ public final class DbCommand {
       description = "Executes and finalizes exported blocks. It may be repeated.")
   void importBlocks(
       @Mixin ConfigOptions options,
-      @Option(names = "--file", required = true, paramLabel = "FILE") Path file)
+      @Option(names = "--file", required = true, paramLabel = "FILE") Path file,
+      // Lets an old backup be restored with no checkpoint; there is no gain to measure. Off, since
+      // validators that have left could forge a file. Turn it on only for one that a node of your
+      // own wrote. See journal/import-trusts-old-keys.md.
+      @Option(
+              names = "--allow-expired",
+              description = "Trust the file, though its validators may have withdrawn their stake.")
+          boolean allowExpired)
       throws IOException {
-    try (Blockchain chain = options.read().openChain()) {
+    Config config = options.read();
+    try (Blockchain chain = config.openChain()) {
       if (chain.store().divergence() != null) {
         throw new OperatorError("this node has diverged, and imports nothing (docs/operating.md)");
       }
       ProgressLine progress = new ProgressLine("blocks");
-      BlockFileImport blocks = new BlockFileImport(chain);
+      BlockFileTrust trust = new BlockFileTrust(chain, file, config.checkpoint());
+      BlockFileImport blocks = new BlockFileImport(chain, place -> allowExpired || trust.allows(place));
       BlockFile.read(
           file,
           chain.store().genesis().hash(),
           item -> {
-            blocks.take(item);
+            blocks.take(item, progress.count());
             progress.step();
           });
       System.out.printf(

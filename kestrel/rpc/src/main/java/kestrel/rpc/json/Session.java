@@ -2,6 +2,8 @@ package kestrel.rpc.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.security.SecureRandom;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +22,7 @@ final class Session {
   static final JsonMapper JSON = JsonMapper.shared();
 
   private static final Logger log = LoggerFactory.getLogger(Session.class);
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Service service;
   private final @Nullable Consumer<byte[]> socket;
@@ -27,6 +30,10 @@ final class Session {
   private final Shares places;
   private final String address;
   private final Map<String, Runnable> stopsById = new ConcurrentHashMap<>();
+
+  /** R2: stock libraries keep ids across a reconnection, so none may come twice. */
+  private final String idPrefix = HexFormat.of().toHexDigits(RANDOM.nextLong());
+
   private final AtomicLong ids = new AtomicLong();
   private volatile boolean closed;
 
@@ -140,7 +147,7 @@ final class Session {
     if (!places.tryTake(address, 1)) {
       throw noRoom("this node has no room for more subscriptions from your address");
     }
-    String id = Long.toString(ids.incrementAndGet(), Character.MAX_RADIX);
+    String id = idPrefix + Long.toString(ids.incrementAndGet(), Character.MAX_RADIX);
     Subscription subscription = new Subscription(this, id, method.notification());
     // The feed may finish, or the connection close, before start returns.
     stopsById.put(id, () -> {});
