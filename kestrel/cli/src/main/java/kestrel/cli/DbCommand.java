@@ -121,7 +121,8 @@ public final class DbCommand {
       }
       ProgressLine progress = new ProgressLine("blocks");
       BlockFileTrust trust = new BlockFileTrust(chain, file, config.checkpoint());
-      BlockFileImport blocks = new BlockFileImport(chain, place -> allowExpired || trust.allows(place));
+      BlockFileImport blocks =
+          new BlockFileImport(chain, place -> allowExpired || trust.allows(place));
       BlockFile.read(
           file,
           chain.store().genesis().hash(),

@@ -289,6 +289,17 @@ class RpcServerTest {
   }
 
   @Test
+  void aSubscriptionsIdDoesNotComeAgainOnAnotherConnection() {
+    Methods methods = new Methods();
+    methods.addFeed("sub", "unsub", "news", (_, _) -> () -> {});
+    JsonNode before = new DirectClient(serviceOf(methods), () -> false).call("sub");
+    DirectClient reconnected = new DirectClient(serviceOf(methods), () -> false);
+
+    assertThat(reconnected.call("sub")).isNotEqualTo(before);
+    assertThat(reconnected.call("unsub", before).booleanValue()).isFalse();
+  }
+
+  @Test
   void aClientThatPingsAndDoesNotReadIsDropped() throws Exception {
     byte[] ping = Arrays.copyOf(new byte[] {(byte) 0x89, (byte) (0x80 | 125)}, 6 + 125);
     try (Socket deaf = deafClient()) {
