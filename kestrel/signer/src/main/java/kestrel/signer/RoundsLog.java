@@ -15,6 +15,7 @@ import java.util.function.Function;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
@@ -158,9 +159,16 @@ public final class RoundsLog {
     if (contents.ending() == RecordFile.Ending.DAMAGED) {
       warnings.add(file + " is damaged. The node goes on, but check the disk");
     }
-    return contents.records().stream()
-        .flatMap(record -> ScaleReader.decode(record, this::readRecord).stream())
-        .toList();
+    return contents.records().stream().flatMap(record -> decode(record).stream()).toList();
+  }
+
+  /** The files name no version, and earlier ones saved no proof. A checksum rules out damage. */
+  private List<SavedBlock> decode(byte[] record) {
+    try {
+      return ScaleReader.decode(record, in -> readRecord(in, SavedRounds::read));
+    } catch (DecodeException _) {
+      return ScaleReader.decode(record, in -> readRecord(in, SavedRounds::readWithoutProof));
+    }
   }
 
   private Set<BlockId> neededOf(Map<BlockId, BlockId> parents) {
@@ -174,9 +182,9 @@ public final class RoundsLog {
     return needed;
   }
 
-  private List<SavedBlock> readRecord(ScaleReader in) {
+  private List<SavedBlock> readRecord(ScaleReader in, Function<ScaleReader, SavedRounds> reader) {
     if (in.bool()) {
-      rounds = SavedRounds.read(in);
+      rounds = reader.apply(in);
     }
     return in.list(SavedBlock::read);
   }

@@ -15,6 +15,7 @@ import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.FinalityProof;
@@ -41,6 +42,22 @@ class RoundsLogTest {
 
     assertThat(reopen().rounds()).isEqualTo(rounds(0));
     assertThat(found.getLast()).isEqualTo(new RoundsLog.SavedBlock(header(1), LARGE));
+  }
+
+  @Test
+  void roundsThatAnEarlierVersionSavedWithNoProofAreRead() throws IOException {
+    for (int count : List.of(0, 1, 64)) {
+      List<RoundsLog.SavedBlock> blocks =
+          LongStream.rangeClosed(8, 7 + count)
+              .mapToObj(number -> new RoundsLog.SavedBlock(header(number), Body.EMPTY))
+              .toList();
+      ScaleWriter old = new ScaleWriter().bool(true).u64(7).put(rounds(7).position());
+      old.list(rounds(7).votes(), ScaleWriter::put).list(blocks, ScaleWriter::put);
+      new RecordFile(disk, "rounds-1").rewrite(old.toBytes());
+
+      assertThat(reopen().rounds()).isEqualTo(rounds(7));
+      assertThat(found).containsAll(blocks);
+    }
   }
 
   @Test

@@ -1,0 +1,13 @@
+# `subscription-ids-reused`: a wallet's balance went stale after a reconnection
+
+**Found by** a tester of the clients and connectors. Rank 2; it breaks P20.
+
+**How it showed.** After a node restarted, polkadot.js stopped watching one account, and so cancelled its subscription to another. After two restarts, dedot's subscriptions fell silent by themselves. Each showed an old balance, and no error.
+
+**Cause.** Both nodes numbered each connection's subscriptions from 1. Both libraries keep ids across a reconnection, since Polkadot's are random. The spec was silent.
+
+**Fix.** R2 now says that an id never comes twice. Each node begins a connection's ids with 64 random bits.
+
+**Cost.** Each notification is about 16 bytes longer.
+
+**Tests.** `RpcServerTest.aSubscriptionsIdDoesNotComeAgainOnAnotherConnection`, which failed without the fix, and "no two connections are given the same subscription id" in `ordo/test/rpc.test.ts`.
