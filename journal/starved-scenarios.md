@@ -18,3 +18,5 @@ A Kestrel took about 6 s of one core to start, as the tests did not make the sta
 A machine that is three times slower than ours will still miss these deadlines.
 
 **Test.** `ShortFormsTest` itself. It now keeps a failed run's record and logs, in `lab/target/short-forms`.
+
+**A second cause, found later.** On busy cores the lab killed the rehearsed node after 10 s, while it was still writing its classes, so the archive had no cache, and its test failed once. A node that records now has two minutes to stop.

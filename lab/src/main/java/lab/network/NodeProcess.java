@@ -28,6 +28,10 @@ public final class NodeProcess {
           System.getenv().getOrDefault("KESTREL_OPTS", "-Xmx1g -XX:ActiveProcessorCount=4"));
 
   private static final int STOP_SECONDS = 10;
+
+  /** A JVM that records for a start-up cache writes all its classes as it exits. */
+  private static final int RECORDING_STOP_SECONDS = 120;
+
   private static final Path SETPRIV = Path.of("/usr/bin/setpriv");
   private static final Set<NodeProcess> RUNNING = ConcurrentHashMap.newKeySet();
 
@@ -41,8 +45,10 @@ public final class NodeProcess {
 
   private final Process process;
   private final Path log;
+  private final int stopSeconds;
 
-  private NodeProcess(Process process, Path log) {
+  private NodeProcess(Process process, Path log, int stopSeconds) {
+    this.stopSeconds = stopSeconds;
     this.process = process;
     this.log = log;
   }
@@ -91,8 +97,10 @@ public final class NodeProcess {
             .put("FIRST_CLASSES", folder.resolve(KestrelMutants.FOLDER).toString());
       }
     }
+    boolean records = environment.getOrDefault("KESTREL_OPTS", "").contains("-XX:AOTMode=record");
+    Process process = CompletableFuture.supplyAsync(() -> launch(builder), PARENT).join();
     NodeProcess node =
-        new NodeProcess(CompletableFuture.supplyAsync(() -> launch(builder), PARENT).join(), log);
+        new NodeProcess(process, log, records ? RECORDING_STOP_SECONDS : STOP_SECONDS);
     RUNNING.add(node);
     node.process.onExit().thenRun(() -> RUNNING.remove(node));
     return node;
@@ -102,9 +110,10 @@ public final class NodeProcess {
   public static void stopAll(Collection<NodeProcess> nodes) {
     List<NodeProcess> stopping = List.copyOf(nodes);
     stopping.forEach(node -> node.process.destroy());
+    int seconds = stopping.stream().mapToInt(node -> node.stopSeconds).max().orElse(0);
     CompletableFuture.allOf(
             stopping.stream().map(NodeProcess::exit).toArray(CompletableFuture<?>[]::new))
-        .completeOnTimeout(null, STOP_SECONDS, SECONDS)
+        .completeOnTimeout(null, seconds, SECONDS)
         .join();
     stopping.forEach(NodeProcess::kill);
   }

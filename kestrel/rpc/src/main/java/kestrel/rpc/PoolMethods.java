@@ -4,12 +4,15 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import kestrel.chain.BlockImporter;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
+import kestrel.execution.Validity;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.rpc.json.Arguments;
 import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.Subscription;
+import kestrel.store.api.TransactionSearch;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.TransactionPool;
 import kestrel.txpool.TransactionStatus;
@@ -25,7 +28,9 @@ record PoolMethods(
   private static final int SLOTS_BEHIND = 8;
 
   /** The program's reasons that no block could cure, short of an upgrade (R3.1). */
-  private static final Set<String> LASTING_REASONS = Set.of("malformed", "fuel", "stale");
+  private static final Set<String> LASTING_REASONS = Set.of("malformed", "fuel");
+
+  private static final String STALE = "stale";
 
   void addTo(Methods methods) {
     methods.add("author_submitExtrinsic", arguments -> submit(arguments, null).hash().toString());
@@ -64,7 +69,10 @@ record PoolMethods(
         journal.save();
         yield transaction;
       }
-      case SubmitResult.Refused(String reason) when mayNotLast(reason, finalized, slot) ->
+      case SubmitResult.Refused _ when reportIfFinalized(transaction, finalized, watcher) ->
+          transaction;
+      case SubmitResult.Refused(String reason)
+          when mayNotLast(transaction, reason, finalized, slot) ->
           throw Errors.behind(reason);
       case SubmitResult.Refused(String reason) -> throw Errors.refused(reason);
       case SubmitResult.Outbid(var needed) -> throw Errors.outbid(needed);
@@ -72,10 +80,32 @@ record PoolMethods(
     };
   }
 
+  /** R2: the pool remembers only the last blocks, and none from before a restart. */
+  private boolean reportIfFinalized(
+      Transaction transaction, Header finalized, @Nullable Consumer<TransactionStatus> watcher) {
+    TransactionSearch.Place place = view.store().findTransaction(transaction.hash()).place();
+    if (place == null || place.number() > finalized.number()) {
+      return false;
+    }
+    if (watcher != null) {
+      Hash block = view.finalizedHeader(place.number()).hash();
+      watcher.accept(new TransactionStatus.InBlock(block));
+      watcher.accept(new TransactionStatus.Finalized(block));
+    }
+    return true;
+  }
+
   /** Wallets take 1010 as final, but any block above F may be missing here, or on another fork. */
-  private boolean mayNotLast(String reason, Header finalized, long slot) {
-    return pool.head().slot() <= slot - SLOTS_BEHIND
-        || (finalized.slot() < slot && !isLasting(reason));
+  private boolean mayNotLast(Transaction transaction, String reason, Header finalized, long slot) {
+    if (pool.head().slot() <= slot - SLOTS_BEHIND) {
+      return true;
+    }
+    if (reason.equals(STALE)) {
+      // An unfinalized block may hold this very transaction, where no search would find it.
+      Validity atFinalized = view.at(finalized.hash(), at -> importer.validate(at, transaction));
+      return !atFinalized.equals(new Validity.Refused(STALE));
+    }
+    return finalized.slot() < slot && !isLasting(reason);
   }
 
   private static boolean isLasting(String reason) {

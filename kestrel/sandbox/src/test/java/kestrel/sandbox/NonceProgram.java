@@ -40,7 +40,7 @@ public final class NonceProgram {
 
   public static byte[] program() {
     return new ModuleSource()
-        .data(REFUSAL, new byte[] {1, 5 << 2, 'n', 'o', 'n', 'c', 'e'})
+        .data(REFUSAL, new byte[] {1, 5 << 2, 's', 't', 'a', 'l', 'e'})
         .data(ADMISSION, new byte[] {0, 0, 0, 1, 0, 0, 0, 0, 0, 0})
         .entry("Tessera_admit", admit())
         .entry("Tessera_dispatch", span(ZERO, 1))
