@@ -1,16 +1,19 @@
-# `excused-failures`: tests that excused what the brief does not (partly open)
+# `excused-failures`: tests that excused what the brief does not
 
-**How it showed.** By reading the history: several fault tests had been loosened after they failed.
+**How it showed.** The first review read the project's history: several fault tests had been loosened after they failed.
 
 | Excuse | Now |
 |---|---|
 | The simulator excused second signatures by twins and restored machines | Narrowed as each way was closed: see [other-ways-to-sign-twice](other-ways-to-sign-twice.md) and [restored-machine](restored-machine.md) |
 | `evicted-handover` evicted nobody | It evicts two members, and fails if it does not: see [evicted-handover-late](evicted-handover-late.md) |
-| `all-faults` lost its bound on lost transactions | Open. That figure also counts rivals and payments that expire in the stall, so it needs a count for each stream |
-| `tipping-transfers`, `backdated` and `transfers` do not judge ordinary payments | Open. They would fail: a flood of transfers left 11% of payments unfinished, and nothing tells it from wallets |
-| `accepted-is-kept` can miss a loss | Open, and not worked on. `bin/promises` looks up every accepted payment |
+| `all-faults` lost its bound on lost transactions | Each stream of wallets has a bound of 0. The old figure also counted beaten rivals and what had expired. The new one counts what has not ended, though its nonce and era would let it into the next block |
+| `tipping-transfers`, `backdated` and `transfers` did not judge ordinary payments | They do, by the bounds of the other floods, and are expected to fail: see [transfer-flood](transfer-flood.md) |
+| `accepted-is-kept` excused a loss if blocks were full or the run ended, and any drop after 64 blocks | At the end the lab asks each node for the next nonce of every sender that it still owes. A node that gives out an accepted transaction's own nonce has lost it. A drop is excused only if the program refused the transaction |
 
-**Test.** `ScenarioTest.floodsAndFaultsAreHeldToTheirBoundsOnPayments` is expected to fail. It shows only that the bounds are missing.
+A loss can still pass that check if it lies behind a gap, or if its node is down at the end. The report counts both.
+
+**Tests.** `ScenarioTest.floodsAndFaultsAreHeldToTheirBoundsOnPayments`, `FinalNoncesTest`, and three lies in `checks/history/doctored.test.ts`: two that are "forgotten", and one "dropped after a long wait".
+
 ## In the simulator
 
 It excused second signatures in 5 of 500 runs. These excuses are gone, each with the way that it hid:

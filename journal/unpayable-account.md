@@ -1,6 +1,6 @@
 # `unpayable-account`: a stranger could make an emptied account unpayable
 
-**How it showed.** With ten nibbles of its paths crowded, which takes a search of about 2^42 keys, every plain payment to a reaped account aborted and kept its fee.
+**How it showed.** The first review of the program found it. With ten nibbles of its paths crowded, which takes a search of about 2^42 keys, every plain payment to a reaped account aborted and kept its fee.
 It had a twin: a crowded account could not be emptied into another crowded one.
 
 **Cause.** That payment wrote `Account` and cleared `ReapedNonce`, which lie by the same hash, and a transfer's reserve for tolls covers one such path. Reaping writes the sender's `ReapedNonce` beside the recipient's `Account`.

@@ -1,6 +1,6 @@
 # `upgrade-breaks-fee-bound`: a payment paid more than its signature agreed to
 
-**How it showed.** A payment that was quoted and signed before the shipped upgrade, and included after it, paid 1.41 times its quote. In a rising price it paid 2.83 times, where twice is promised.
+**How it showed.** The first review of what clients are told found it. A payment that was quoted and signed before the shipped upgrade, and included after it, paid 1.41 times its quote. In a rising price it paid 2.83 times, where twice is promised.
 
 **Cause.** Version 2 charged its own base fee, whatever the transaction's birth.
 

@@ -159,6 +159,12 @@ function accept({ lines }: Story, changes: Partial<LineTypes["watch"]> = {}): vo
   lines.watch.push({ ...watch, hash: transactionHash(transaction), ...changes });
 }
 
+/** At the end, for the sender of the spare transactions. */
+function giveNextNonce({ lines }: Story, next: number): void {
+  const t = time(LAST, 900);
+  lines.nonce.push({ node: "kestrel-0", sent: t, t, account: validators[3].id, next });
+}
+
 /** In place of the partition, these nodes lose that part of their disks, and start again at once. */
 function restartAtStall({ lines }: Story, nodes: string[], lost: string[]): void {
   const [{ t }] = lines.partition.splice(0);
@@ -626,6 +632,17 @@ const LIES: Record<string, Record<string, Doctor>> = {
       story.record.manifest.deadlines.finality_millis = time(LAST) - time(0);
       accept(story, { transaction: mortal });
     },
+    "it is forgotten too late for any block to show it": (story) => {
+      accept(story, { sent: time(LAST - 2) });
+      giveNextNonce(story, 0);
+    },
+    "it is forgotten behind one that is still kept": (story) => {
+      accept(story, { sent: time(LAST - 2) });
+      accept(story, { sent: time(LAST - 2), transaction: spare[1] });
+      giveNextNonce(story, 1);
+    },
+    "it is dropped after a long wait, though it could run": (story) =>
+      accept(story, { t: time(LAST, 800), updates: ["ready", "dropped"] }),
     "it is dropped at once": (story) => accept(story, { updates: ["ready", "dropped"] }),
     "it is dropped, and finalized when it is sent again": (story) =>
       accept(story, { transaction: main[5].transactions[0], updates: ["ready", "dropped"] }),
@@ -762,6 +779,19 @@ const ALIBIS: Record<string, Doctor> = {
   "one is dropped after 64 blocks": (story) =>
     accept(story, { transaction: spare[1], t: time(LAST), updates: ["future", "dropped"] }),
   "one is accepted too late to be finalized": (story) => accept(story, { sent: time(LAST - 2) }),
+  "a backlog is still kept at the end": (story) => {
+    accept(story, { sent: time(LAST - 2) });
+    accept(story, { sent: time(LAST - 2), transaction: spare[1] });
+    giveNextNonce(story, 2);
+  },
+  "one is still kept behind a gap": (story) => {
+    accept(story, { transaction: spare[1] });
+    giveNextNonce(story, 0);
+  },
+  "a nonce was asked for before it was accepted": (story) => {
+    accept(story, { sent: time(LAST - 2), t: time(LAST, 950) });
+    giveNextNonce(story, 0);
+  },
   "one is accepted by a node that is cut off, and later restarts too late": (story) =>
     accept(story, { sent: time(FORK_POINT + 2) }),
   "one is dropped by a node that diverges": (story) => {

@@ -5,21 +5,26 @@ import { advances, groupBy, lastBefore } from "../collections.js";
 import type { Check } from "../findings.js";
 import type { Finality, History } from "../history.js";
 import { model } from "../ledger/model.js";
+import { State } from "../ledger/state.js";
 import type { Signed } from "../ledger/transactions.js";
 import type { Trie } from "../ledger/trie.js";
 import type { LineTypes } from "../record.js";
 import { unhex } from "../scale.js";
 import { spendingIn } from "./spending.js";
 
-/** Spec R5's shortest wait. */
+/** Spec R5. */
 const REFUSED_BLOCKS = 64;
+const LIFETIME_BLOCKS = 8192;
 /** A transaction is lost once this many blocks could have held it, and did not. */
 const CHANCES = 3;
 /** The stock libraries' era. A shorter one is its sender's risk. */
 const USUAL_ERA = 64;
+/** A node's head may be this far above what the record and the clock suggest. */
+const UNSEEN_BLOCKS = 8;
 
 type Watch = LineTypes["watch"];
-type Suspect = { watch: Watch; parents: Block[] };
+/** It is guilty if the program admits the transaction on each of these blocks. */
+type Suspect = { watch: Watch; parents: Block[]; charge: string; isQueued?: boolean };
 
 export const acceptedIsKept: Check = {
   name: "accepted-is-kept",
@@ -34,10 +39,10 @@ export const acceptedIsKept: Check = {
     for (const watch of accepted) {
       // One that was sent again may be final, and yet have been dropped wrongly the first time.
       if (watch.updates.includes("dropped")) {
-        findings.expect(
-          fates.mayDrop(watch),
-          () => `${claim(watch)}, and dropped it by ${watch.t}`,
-        );
+        const parents = fates.whereItWasKept(watch);
+        const charge = `dropped it by ${watch.t}`;
+        if (parents) suspects.push({ watch, parents, charge });
+        else findings.evidence++;
       } else if (history.finalIn.has(watch.hash)) {
         findings.evidence++;
         if (fates.outlivedPowerCut(watch)) findings.count("first in a block after a power cut");
@@ -46,16 +51,22 @@ export const acceptedIsKept: Check = {
       } else if (watch.updates.some((one) => typeof one !== "string" && one.usurped)) {
         findings.count("replaced");
       } else {
-        const parents = fates.whereItWasDue(watch);
-        if (parents) suspects.push({ watch, parents });
-        else findings.count("outrun by a rival, its expiry or the end");
+        const [forgotten, due] = [fates.whereItWasForgotten(watch), fates.whereItWasDue(watch)];
+        if (forgotten) {
+          suspects.push({ watch, parents: [forgotten], charge: "forgot it", isQueued: true });
+        } else if (due) {
+          suspects.push({ watch, parents: due, charge: "lost it" });
+        } else {
+          findings.count(fates.excuseFor(watch));
+        }
       }
     }
 
     const states = history.statesAt(new Set(suspects.flatMap(({ parents }) => parents)));
-    for (const { watch, parents } of suspects) {
-      if (parents.every((parent) => isAdmitted(history, watch, parent, states.get(parent)!))) {
-        findings.expect(false, () => `${claim(watch)}, and lost it`);
+    for (const suspect of suspects) {
+      const { watch, parents, charge } = suspect;
+      if (parents.every((parent) => isAdmitted(history, suspect, parent, states.get(parent)!))) {
+        findings.expect(false, () => `${claim(watch)}, and ${charge}`);
       } else {
         findings.count("refused by the program");
       }
@@ -63,20 +74,37 @@ export const acceptedIsKept: Check = {
   },
 };
 
-function isAdmitted({ chain }: History, watch: Watch, parent: Block, state: Trie): boolean {
+function isAdmitted(history: History, suspect: Suspect, parent: Block, trie: Trie): boolean {
+  const { chain } = history;
+  const { watch, isQueued } = suspect;
+  const state = new State(trie, parent.number, chain.root.hash);
+  const signed = isQueued ? spendingIn(history).of(watch.hash) : undefined;
+  const account = signed && state.account(signed.sender);
+  // Its sender's earlier ones may be waiting still.
+  if (account) state.save({ ...account, nonce: signed.nonce });
+
   const body = [{ hash: watch.hash, bytes: unhex(watch.transaction!) }];
   const place = { parent, parentHash: parent.hash, number: parent.number + 1 };
   const child = { ...parent, ...place, body, events: undefined, draw: undefined };
-  const result = model(child, state, chain.root.hash);
+  const result = model(child, state.trie, chain.root.hash);
   return result.kind !== "invalid" || !result.inadmissible;
 }
 
 class Fates {
   private readonly everyones: Finality[];
+  private readonly highest: Block;
+  private readonly nonces: Map<string, LineTypes["nonce"][]>;
   private readonly chances = new Map<string, Block[]>();
 
   constructor(private readonly history: History) {
     this.everyones = advances(history.finalities);
+    this.highest = [...history.chain.blocks.values()].reduce((a, b) =>
+      b.number > a.number ? b : a,
+    );
+    this.nonces = groupBy(
+      history.honest(history.lines.nonce),
+      ({ node, account }) => node + account,
+    );
   }
 
   outlivedPowerCut({ node, t, hash }: Watch): boolean {
@@ -84,14 +112,44 @@ class Fates {
     return exitCause === "power" && (this.history.finalIn.get(hash)!.seen ?? 0) > exit;
   }
 
-  mayDrop({ node, sent, t }: Watch): boolean {
+  /**
+   * For one that was dropped: the blocks that must admit it, for the drop to be wrong. There are none
+   * if it came too soon for any reason, and no list if it needed none.
+   */
+  whereItWasKept({ node, sent, t, transaction }: Watch): Block[] | undefined {
     const { history } = this;
     // Notices come late, so this counts from the node's last word to anyone's next.
     const heardBy = t + history.manifest.deadlines.finality_millis;
     const blocks =
       (lastBefore(this.everyones, heardBy)?.number ?? 0) -
       Math.max(0, history.finalizedBefore(node, sent).highest);
-    return blocks >= REFUSED_BLOCKS || this.hasDiverged(node, heardBy);
+    if (blocks >= LIFETIME_BLOCKS || this.hasDiverged(node, heardBy)) return undefined;
+    return blocks < REFUSED_BLOCKS || !transaction ? [] : [this.finalizedBy(node, t)];
+  }
+
+  /**
+   * If its node later gave out its very nonce (spec R1.1): what that node had finalized by then. This
+   * needs no block with room, and no deadline, so it tells a loss from a backlog.
+   */
+  whereItWasForgotten(watch: Watch): Block | undefined {
+    const answer = this.lastAnswerOn(watch);
+    const signed = spendingIn(this.history).of(watch.hash);
+    if (!answer || answer.next !== signed?.nonce || this.isDecidedBy(signed, answer.t))
+      return undefined;
+    const heardBy = answer.t + this.history.manifest.deadlines.finality_millis;
+    return this.hasDiverged(watch.node, heardBy)
+      ? undefined
+      : this.finalizedBy(watch.node, answer.sent);
+  }
+
+  /** For one that is not final, and that nothing shows to be lost. */
+  excuseFor(watch: Watch): string {
+    const signed = spendingIn(this.history).of(watch.hash);
+    const answer = this.lastAnswerOn(watch);
+    if (!signed || this.isDecidedBy(signed, answer?.t ?? 0))
+      return "outrun by a rival or its expiry";
+    if (!answer) return "unfinished, and its node did not say whether it keeps it";
+    return answer.next > signed.nonce ? "unfinished, and still kept" : "unfinished, behind a gap";
   }
 
   /**
@@ -117,6 +175,25 @@ class Fates {
       ({ number, seen }) => number < last.number && (seen ?? Infinity) < last.seen! - wait,
     );
     return [earlier ?? finalChain[0], last.parent!];
+  }
+
+  /** Its node's last word on its sender's next nonce, if that was asked for after the watch. */
+  private lastAnswerOn({ node, t, hash }: Watch): LineTypes["nonce"] | undefined {
+    const sender = spendingIn(this.history).of(hash)?.sender;
+    return this.nonces.get(node + sender)?.findLast(({ sent }) => sent >= t);
+  }
+
+  /** Whether a rival has won, or it may have expired at some node's head by then. */
+  private isDecidedBy(signed: Signed, t: number): boolean {
+    const { number, seen = t } = this.highest;
+    const slots = Math.max(0, t - seen) / this.history.chain.genesis.slotMillis;
+    return (spendingIn(this.history).decidedAt(signed) ?? 0) <= number + slots + UNSEEN_BLOCKS;
+  }
+
+  private finalizedBy(node: string, t: number): Block {
+    const { finalChain } = this.history;
+    const { highest } = this.history.finalizedBefore(node, t);
+    return finalChain[Math.min(Math.max(0, highest), finalChain.length - 1)];
   }
 
   /**

@@ -23,11 +23,12 @@ record Fees(History history, Latency latency) {
     return json;
   }
 
-  ObjectNode ofStreams() {
+  ObjectNode ofStreams(long loadEndMillis) {
     ObjectNode streams = Json.object();
     for (Traffic stream : history.plan().scenario().streams()) {
       Spread waits = latency.of(stream);
       ObjectNode json = streams.putObject(stream.name()).set("latency_s", Latency.json(waits));
+      json.put("lost", Happenings.lost(history, stream.name(), loadEndMillis));
       List<JsonNode> sums =
           history.lines("fees").stream()
               .map(block -> block.get("streams").path(stream.name()))

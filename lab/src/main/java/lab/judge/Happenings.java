@@ -75,6 +75,19 @@ final class Happenings {
     return json;
   }
 
+  /**
+   * A stream's transactions that were next in line at the end. The run need not wait for a stream,
+   * so those of the load's last deadline count only if they must be finalized.
+   */
+  static long lost(History history, String stream, long loadEndMillis) {
+    long dueMillis = loadEndMillis - history.plan().scenario().pass().finalityMillis();
+    return history.lines("transaction").stream()
+        .filter(line -> line.path("stream").asString("").equals(stream))
+        .filter(line -> line.path("next_in_line").asBoolean(false))
+        .filter(line -> line.has("expect") || line.get("sent").asLong() < dueMillis)
+        .count();
+  }
+
   /** What the steps measured, by step and figure. */
   static ObjectNode steps(History history) {
     ObjectNode json = Json.object();

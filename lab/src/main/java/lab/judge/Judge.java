@@ -144,7 +144,7 @@ public final class Judge {
           .putIfAbsent("count", steps.numberNode(0));
     }
     Fees fees = new Fees(history, latency);
-    figures.set("price", fees.ofPrice()).set("streams", fees.ofStreams());
+    figures.set("price", fees.ofPrice()).set("streams", fees.ofStreams(loadEnd));
 
     ObjectNode windows = figures.putObject("windows");
     for (Scenario.Window window : plan.scenario().windows()) {

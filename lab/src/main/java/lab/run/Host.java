@@ -321,9 +321,15 @@ public final class Host implements AutoCloseable {
           .max(comparingLong(node -> requireNonNull(node.watcher().finalized()).number()))
           .ifPresent(node -> chain.closeWith(node.endpoint().rpc()));
     }
-    Activities.onAll(nodes, node -> node.watcher().askWhatIsKept(node.endpoint().rpc()));
+    Activities.onAll(nodes, this::askWhatIsKept);
     Thread.sleep(site.isTimed() ? FETCH_MILLIS : 0);
     awaitUntil(System.currentTimeMillis() + FETCH_MILLIS, () -> !chain.isFetching());
+  }
+
+  /** A next nonce shows whether an unfinished transaction is still kept, or is lost (spec R1.1). */
+  private void askWhatIsKept(LiveNode node) {
+    new Questions(node.name(), node.endpoint().rpc(), record).nonces(load.owedBy(node));
+    node.watcher().askWhatIsKept(node.endpoint().rpc());
   }
 
   private void showProgress() {

@@ -1,9 +1,11 @@
 package lab.run;
 
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -17,7 +19,9 @@ import kestrel.crypto.Key;
 import kestrel.protocol.block.Transaction;
 import lab.load.Endpoint;
 import lab.load.FeeQueries;
+import lab.load.FinalNonces;
 import lab.load.FinalizedBlocks;
+import lab.load.Spend;
 import lab.load.Ticket;
 import lab.load.Wallet;
 import lab.load.Wallet.Resending;
@@ -46,6 +50,8 @@ public final class Load implements AutoCloseable {
   private final AtomicReferenceArray<Key> recentSenders =
       new AtomicReferenceArray<>(RECENT_SENDERS);
   private final AtomicInteger heldBack = new AtomicInteger();
+  private final FinalNonces nonces = new FinalNonces();
+  private final Map<String, Set<Key>> owed = new ConcurrentHashMap<>();
   private final FinalizedBlocks chain;
   private final FeeRecord fees;
 
@@ -61,6 +67,15 @@ public final class Load implements AutoCloseable {
 
   FeeRecord fees() {
     return fees;
+  }
+
+  FinalNonces nonces() {
+    return nonces;
+  }
+
+  /** After the load: the senders of what this node has accepted, and that has not ended. */
+  Set<Key> owedBy(LiveNode node) {
+    return owed.getOrDefault(node.name(), Set.of());
   }
 
   /**
@@ -121,6 +136,7 @@ public final class Load implements AutoCloseable {
       for (Wallet wallet : wallets.values()) {
         block.transactions().forEach(transaction -> wallet.found(transaction.hash(), notice));
       }
+      nonces.add(block);
       recordFees(block);
     }
     recordEnded(false);
@@ -151,6 +167,18 @@ public final class Load implements AutoCloseable {
         next.ticket().watches().stream()
             .filter(watch -> wasRefused(watch) || !watch.updates().isEmpty())
             .forEach(watch -> record.write(describe(next.ticket(), watch)));
+        if (!next.ticket().hasEnded()) {
+          noteOwed(next.ticket());
+        }
+      }
+    }
+  }
+
+  private void noteOwed(Ticket ticket) {
+    for (Watch watch : ticket.watches()) {
+      if (!watch.updates().isEmpty()) {
+        Set<Key> senders = owed.computeIfAbsent(watch.node(), _ -> new HashSet<>());
+        Spend.of(ticket.transaction()).map(Spend::sender).ifPresent(senders::add);
       }
     }
   }
@@ -175,7 +203,7 @@ public final class Load implements AutoCloseable {
     return line;
   }
 
-  private static ObjectNode describe(Open ended) {
+  private ObjectNode describe(Open ended) {
     Ticket ticket = ended.ticket();
     ObjectNode line =
         Recorder.answer("transaction", ended.node(), ticket.intendedMillis())
@@ -193,6 +221,8 @@ public final class Load implements AutoCloseable {
           .put("block", block.toString());
     } else if (ticket.invalid() instanceof Ticket.Invalid(String node, long atMillis)) {
       line.put("node", node).put("t", atMillis).put("outcome", "invalid");
+    } else {
+      line.put("next_in_line", nonces.isNextInLine(ticket.transaction()));
     }
     return line;
   }

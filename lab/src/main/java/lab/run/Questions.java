@@ -2,6 +2,7 @@ package lab.run;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -122,6 +123,20 @@ public record Questions(String node, RpcClient rpc, Recorder record) {
         (line, next) -> line.put("account", account.toString()).set("next", next),
         "system_accountNextIndex",
         account.toString());
+  }
+
+  /** Asks in turn, until the node fails to answer. It may be down, so that is not recorded. */
+  void nonces(Collection<Key> accounts) {
+    try {
+      for (Key account : accounts) {
+        long sent = System.currentTimeMillis();
+        JsonNode next = rpc.call("system_accountNextIndex", account.toString()).join();
+        ObjectNode line = Recorder.answer("nonce", node, sent).put("account", account.toString());
+        record.write(line.set("next", next));
+      }
+    } catch (CompletionException unanswered) {
+      // The checker counts the transactions that it could not judge.
+    }
   }
 
   /** Asks for the justification of each block, and records which of them the node still has. */

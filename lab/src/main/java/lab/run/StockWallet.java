@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.function.Consumer;
 import kestrel.crypto.SigningKey;
+import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Transaction;
 import kestrel.wallet.Draft;
 import kestrel.wallet.Era;
@@ -21,10 +22,12 @@ record StockWallet(Host host, LiveNode node, double tipQuotes) {
   /** A payment that gets no quote is sent without one. */
   void sign(Draft order, SigningKey sender, Consumer<Transaction> send) {
     new FeeQueries(node.endpoint().rpc())
-        .quote(dated(order, 0))
+        .quote(dated(order, finalized(), 0))
         .exceptionally(_ -> 0L)
         .thenAcceptAsync(quote -> {
-          Transaction signed = dated(order, (long) (tipQuotes * quote)).sign(sender);
+          BlockId birth = finalized();
+          Transaction signed = dated(order, birth, (long) (tipQuotes * quote)).sign(sender);
+          host.load().nonces().expires(signed, birth.number() + ERA_BLOCKS - 1);
           if (quote > 0) {
             host.load().fees().quoted(signed, quote);
           }
@@ -32,9 +35,12 @@ record StockWallet(Host host, LiveNode node, double tipQuotes) {
         });
   }
 
-  private Draft dated(Draft order, long tip) {
-    Era era =
-        Era.mortal(requireNonNullElse(node.watcher().finalized(), host.genesis().id()), ERA_BLOCKS);
+  private BlockId finalized() {
+    return requireNonNullElse(node.watcher().finalized(), host.genesis().id());
+  }
+
+  private static Draft dated(Draft order, BlockId birth, long tip) {
+    Era era = Era.mortal(birth, ERA_BLOCKS);
     return new Draft(order.genesis(), era, order.nonce(), tip, order.call());
   }
 }

@@ -78,6 +78,18 @@ class JudgingTest {
   }
 
   @Test
+  void aStreamHasLostWhatWasNextInLineAndOverdue() {
+    History history = history("");
+    String line = "'type': 'transaction', 't': 0, 'stream': '%s', 'next_in_line': %s, 'sent': %d";
+    add(history, line.formatted("racing", true, 1_000));
+    add(history, line.formatted("racing", false, 1_000));
+    add(history, line.formatted("racing", true, 99_000));
+    add(history, line.formatted("everyday", true, 99_000) + ", 'expect': 'finalized'");
+    assertThat(Happenings.lost(history, "racing", 100_000)).isOne();
+    assertThat(Happenings.lost(history, "everyday", 100_000)).isOne();
+  }
+
+  @Test
   void finalityResumesWithABlockMadeAfterTheQuorumReturned() {
     History history = history("");
     add(history, "'type': 'exit', 't': 10000, 'node': 'v-0', 'cause': 'kill'");

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import kestrel.crypto.KnownBug;
 import lab.Folders;
 import lab.Repository;
 import lab.network.Client;
@@ -30,11 +29,14 @@ class ScenarioTest {
   }
 
   @Test
-  @KnownBug("excused-failures")
   void floodsAndFaultsAreHeldToTheirBoundsOnPayments() {
-    assertThat(boundedFigures("floods/tipping-transfers.toml"))
-        .contains("streams.ordinary.latency_s.p99");
-    assertThat(boundedFigures("all-faults.toml")).contains("transactions.lost");
+    for (String flood : List.of("tipping-transfers", "backdated", "transfers")) {
+      assertThat(boundedFigures("floods/" + flood + ".toml"))
+          .contains("streams.ordinary.latency_s.p99");
+    }
+    assertThat(boundedFigures("all-faults.toml"))
+        .contains("streams.everyday.lost", "streams.racing.lost")
+        .contains("streams.untipped.lost", "streams.stock.lost");
   }
 
   @Test
