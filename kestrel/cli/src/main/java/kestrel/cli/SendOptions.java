@@ -1,6 +1,7 @@
 package kestrel.cli;
 
 import java.math.BigInteger;
+import java.security.SecureRandom;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
@@ -16,6 +17,12 @@ import picocli.CommandLine.Option;
 
 /** The options of every command that signs with an account's key. */
 final class SendOptions {
+  /**
+   * Two runs can be given the same nonce. A random tip below this many units makes their bytes
+   * differ, so that neither takes the other's payment for its own. It is too small to buy a place.
+   */
+  private static final long RANDOM_TIPS = 1 << 22;
+
   @Mixin private AccountFile account;
   @Mixin private RunningNode node;
 
@@ -56,12 +63,14 @@ final class SendOptions {
     if (offline == null && !isAfterPending) {
       requireNonePending(key.key(), nonce);
     }
+    long fullTip =
+        tip.longValue() + (offline != null ? 0 : new SecureRandom().nextLong(RANDOM_TIPS));
     Transaction transaction =
-        key.sign(new Draft(genesis, Era.immortal(genesis), nonce, tip.longValue(), call));
+        key.sign(new Draft(genesis, Era.immortal(genesis), nonce, fullTip, call));
     if (offline != null) {
       System.out.println(Hex.encode(transaction.encode()));
     } else {
-      new Submission(node, transaction).sendNew();
+      new Submission(node, transaction).sendNew(key.key(), nonce);
     }
   }
 

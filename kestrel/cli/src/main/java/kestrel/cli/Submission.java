@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Transaction;
 import kestrel.wallet.CallError;
@@ -40,13 +41,20 @@ final class Submission {
 
   private record NotTaken(String why) implements Outcome {}
 
+  private record Beaten() implements Outcome {}
+
   private record Unknown(String why) implements Outcome {}
+
+  private record Spend(Key sender, long nonce) {}
 
   private final RunningNode node;
   private final Transaction transaction;
 
   /** The last finalized block that is known not to hold it. */
   private long searched;
+
+  /** Given only if no block before the search can hold it, so that a used nonce proves a rival. */
+  private @Nullable Spend spend;
 
   private boolean mayBeOut;
   private boolean isAccepted;
@@ -64,7 +72,8 @@ final class Submission {
   }
 
   /** For one that has just been signed. It is kept in a file for as long as its fate is unknown. */
-  void sendNew() throws InterruptedException {
+  void sendNew(Key sender, long nonce) throws InterruptedException {
+    spend = new Spend(sender, nonce);
     searched = RemoteBlock.lastFinalized(node).number();
     Path file = saveCopy();
     System.out.println("Signed. If this is cut short, finish it with: " + commandFor(file));
@@ -140,7 +149,8 @@ final class Submission {
   }
 
   private @Nullable Outcome search() throws InterruptedException {
-    for (long last = RemoteBlock.lastFinalized(node).number(); searched < last; searched++) {
+    RemoteBlock last = RemoteBlock.lastFinalized(node);
+    for (; searched < last.number(); searched++) {
       RemoteBlock block = RemoteBlock.numbered(node, searched + 1);
       int index = block.indexOf(transaction);
       if (index >= 0) {
@@ -149,7 +159,7 @@ final class Submission {
             : new Included(block.number(), index, block.events());
       }
     }
-    return null;
+    return spend != null && last.nonceOf(spend.sender()) > spend.nonce() ? new Beaten() : null;
   }
 
   private static void report(Outcome outcome, Path file) {
@@ -169,6 +179,10 @@ final class Submission {
                       + " has that block's events. Ask an archive before you sign it again.")
                   .formatted(number));
       case NotTaken(String why) -> throw new OperatorError("nothing was sent, since " + why);
+      case Beaten() ->
+          throw new OperatorError(
+              "it can never be finalized, since another transaction of this account has used its"
+                  + " nonce. Run the command again, unless that one was an earlier try at this.");
       case Unknown(String why) ->
           throw new OperatorError(
               why

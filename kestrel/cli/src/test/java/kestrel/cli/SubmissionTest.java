@@ -18,6 +18,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import kestrel.crypto.Hex;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.store.disk.DurableFiles;
+import kestrel.wallet.AccountKey;
 import kestrel.wallet.Amounts;
 import kestrel.wallet.StorageItem;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ import tools.jackson.databind.json.JsonMapper;
 class SubmissionTest {
   private static final String SUBMIT = "author_submitExtrinsic";
   private static final String TRANSACTION = "0x0401";
+  private static final byte[] SEED = Hex.decode("0x" + "01".repeat(32));
 
   /** Each block after genesis holds one transaction, and is final at once. */
   private final List<String> blocks = new CopyOnWriteArrayList<>();
@@ -43,6 +45,10 @@ class SubmissionTest {
   private final List<String> unanswered = new CopyOnWriteArrayList<>();
 
   private volatile boolean isFull;
+
+  /** The node knows of no block until it has accepted a transaction, which then comes too late. */
+  private volatile boolean isCutOff;
+
   private volatile int nextNonce;
   private HttpServer node;
   private Path folder;
@@ -51,7 +57,7 @@ class SubmissionTest {
   void start(@TempDir Path temporary) throws IOException {
     folder = temporary;
     Files.writeString(folder.resolve("signed"), TRANSACTION);
-    DurableFiles.writePrivate(folder.resolve("key"), "0x" + "01".repeat(32));
+    DurableFiles.writePrivate(folder.resolve("key"), Hex.encode(SEED));
     store(StorageItem.EVENTS.key(), new ScaleWriter().compact(0));
     node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     node.createContext("/", this::serve);
@@ -99,6 +105,13 @@ class SubmissionTest {
   }
 
   @Test
+  void twoEqualPaymentsWithOneNonceAreNotBothCalledDone() {
+    bond();
+    isCutOff = true;
+    assertThatThrownBy(this::bond).hasMessageContaining("has used its nonce");
+  }
+
+  @Test
   void aFailureIsFoundOnALaterPageOfEvents() {
     ScaleWriter abortOfTheFirst = new ScaleWriter().compact(1).u8(0).u32(0).u8(0).u8(1).u8(0);
     store(StorageItem.moreEvents(1), abortOfTheFirst.compact(0).raw(new byte[3 + 16 + 1]));
@@ -140,9 +153,9 @@ class SubmissionTest {
     return switch (method) {
       case SUBMIT -> submit(first.asString());
       case "system_accountNextIndex" -> result(nextNonce);
-      case "chain_getFinalizedHead" -> result(hashOf(blocks.size()));
+      case "chain_getFinalizedHead" -> result(hashOf(height()));
       case "chain_getBlockHash" -> result(hashOf(first.asInt()));
-      case "chain_getHeader" -> result(Map.of("number", "0x" + blocks.size()));
+      case "chain_getHeader" -> result(Map.of("number", "0x" + height()));
       case "chain_getBlock" -> {
         String transaction = blocks.get(Integer.decode(first.asString()) - 1);
         yield result(Map.of("block", Map.of("extrinsics", List.of(transaction))));
@@ -152,7 +165,16 @@ class SubmissionTest {
     };
   }
 
+  private int height() {
+    return isCutOff ? 0 : blocks.size();
+  }
+
   private Object submit(String transaction) {
+    if (isCutOff) {
+      isCutOff = false;
+      store(StorageItem.reapedNonce(new AccountKey(SEED).key()), new ScaleWriter().u32(1));
+      return result(hashOf(0));
+    }
     if (isFull || blocks.contains(transaction)) {
       return error(isFull ? 1016 : 1010);
     }
