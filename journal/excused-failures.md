@@ -10,6 +10,8 @@
 | `tipping-transfers`, `backdated` and `transfers` did not judge ordinary payments | They do, by the bounds of the other floods, and are expected to fail: see [transfer-flood](transfer-flood.md) |
 | `accepted-is-kept` excused a loss if blocks were full or the run ended, and any drop after 64 blocks | At the end the lab asks each node for the next nonce of every sender that it still owes. A node that gives out an accepted transaction's own nonce has lost it. A drop is excused only if the program refused the transaction |
 
+One run of `all-faults`, with seed 1 on eight shared cores, lost nothing and had no violation. It missed its bound on the price, which never rose: [a known issue](../docs/known-issues.md#fees-and-floods). The three floods have not been run again.
+
 A loss can still pass that check if it lies behind a gap, or if its node is down at the end. The report counts both.
 
 **Tests.** `ScenarioTest.floodsAndFaultsAreHeldToTheirBoundsOnPayments`, `FinalNoncesTest`, and three lies in `checks/history/doctored.test.ts`: two that are "forgotten", and one "dropped after a long wait".
@@ -19,13 +21,12 @@ A loss can still pass that check if it lies behind a gap, or if its node is down
 It excused second signatures in 5 of 500 runs. These excuses are gone, each with the way that it hid:
 
 - a second vote of a machine that was restored with its mirror, and anything at all that such a signer signed (`restored-machine`);
-- twins that were launched together, or whose first seal came in a stall or before catching up (`other-ways-to-sign-twice`).
+- twins that were launched together, or whose first seal came in a stall, before catching up, or for a set that had yet to take over (`other-ways-to-sign-twice`).
 
 These are left, and [the guide](../docs/simulation.md#what-is-excused) lists them:
 
 | Excused | Why it stays |
 |---|---|
 | Twins that both began with a trusted log, and could not hear each other | Each sees just what a lone process would. A standby with no log gets no such excuse in `OutageStoriesTest` |
-| Twins that seal for a set which has yet to take over | Open, with an expected failure |
 | A restored machine's seal, within six slots of one by a fast clock | Open, with an expected failure |
 | A lost log's seal, after a quorum's time went back by over 12 slots | Nothing anywhere remembers the first seal |
