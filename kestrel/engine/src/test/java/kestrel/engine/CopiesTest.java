@@ -34,6 +34,13 @@ class CopiesTest {
   }
 
   @Test
+  void theWaitForALargeOneDoubles() {
+    await("wallet", List.of(Transaction.ofContent(new byte[1000])));
+    story.pass(7 * TIMEOUT_MILLIS);
+    assertThat(asked()).hasSize(4);
+  }
+
+  @Test
   void aStrangersWordIsIgnoredAndALateMembersCounts() {
     await("wallet", List.of(PAYMENT));
     PeerId first = asked().getFirst();

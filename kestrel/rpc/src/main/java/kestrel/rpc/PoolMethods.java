@@ -113,7 +113,8 @@ record PoolMethods(
     switch (result) {
       case SubmitResult.Added _, SubmitResult.Known _ -> {}
       case SubmitResult.Refused _ when reportIfFinalized(transaction, finalized, watcher) -> {}
-      case SubmitResult.Refused(String reason) when mayNotLast(transaction, reason, finalized, slot) ->
+      case SubmitResult.Refused(String reason)
+          when mayNotLast(transaction, reason, finalized, slot) ->
           throw Errors.behind(reason);
       case SubmitResult.Refused(String reason) -> throw Errors.refused(reason);
       case SubmitResult.Outbid(var needed) -> throw Errors.outbid(needed);
@@ -122,8 +123,7 @@ record PoolMethods(
   }
 
   /** R2: the pool remembers only the last blocks, and none from before a restart. */
-  private boolean reportIfFinalized(
-      Transaction transaction, Header finalized, Watcher watcher) {
+  private boolean reportIfFinalized(Transaction transaction, Header finalized, Watcher watcher) {
     TransactionSearch.Place place = view.store().findTransaction(transaction.hash()).place();
     if (place == null || place.number() > finalized.number()) {
       return false;

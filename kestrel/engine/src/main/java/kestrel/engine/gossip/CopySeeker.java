@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeSet;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
@@ -36,12 +37,18 @@ public final class CopySeeker {
   /** What checking any transaction costs, counted as if it were this much longer. */
   private static final int OVERHEAD_BYTES = 256;
 
+  private static final int MAX_DOUBLINGS = 8;
   private static final long MESSAGE_BYTES = 1 << 20;
 
-  /** One address's transactions. Each is in one of the two sets. */
+  private record Source(String address, boolean isSmall) {}
+
+  /** One address's small transactions, or its large ones. Each is in one of the two sets. */
   private static final class Line {
     final SequencedSet<Sought> unasked = new LinkedHashSet<>();
-    final SequencedSet<Sought> asked = new LinkedHashSet<>();
+    final SequencedSet<Sought> asked =
+        new TreeSet<>(
+            Comparator.<Sought>comparingLong(each -> each.dueMillis)
+                .thenComparingLong(each -> each.arrival));
     long askedBytes;
 
     void remove(Sought each) {
@@ -65,6 +72,7 @@ public final class CopySeeker {
 
     @Nullable PeerId lastAsked;
     long dueMillis;
+    int doublings;
 
     Sought(Transaction transaction, Line line, long arrival) {
       this.transaction = transaction;
@@ -80,7 +88,7 @@ public final class CopySeeker {
   private final PeerContext context;
   private final Timer timer;
   private final Map<Hash, Sought> sought = new HashMap<>();
-  private final Map<String, Line> lines = new LinkedHashMap<>();
+  private final Map<Source, Line> lines = new LinkedHashMap<>();
   private @Nullable PeerId lastKeeper;
   private long arrivals;
 
@@ -93,7 +101,9 @@ public final class CopySeeker {
     change.ended().forEach(this::stopSeeking);
     for (Event.CopiesAwaited.Submission next : change.begun()) {
       stopSeeking(next.transaction().hash());
-      Line line = lines.computeIfAbsent(next.address(), _ -> new Line());
+      Line line =
+          lines.computeIfAbsent(
+              new Source(next.address(), next.transaction().isSmall()), _ -> new Line());
       Sought added = new Sought(next.transaction(), line, arrivals++);
       sought.put(next.transaction().hash(), added);
       line.unasked.add(added);
@@ -171,7 +181,9 @@ public final class CopySeeker {
     }
     next.tried.add(peer.id);
     next.lastAsked = peer.id;
-    next.dueMillis = context.now() + context.timeoutMillis();
+    next.dueMillis = context.now() + (context.timeoutMillis() << next.doublings);
+    // A flood of large ones that nobody keeps would otherwise be sent dozens of times over.
+    next.doublings = next.transaction.isSmall() ? 0 : Math.min(next.doublings + 1, MAX_DOUBLINGS);
     next.line.asked.add(next);
     next.line.askedBytes += next.bytes();
     return peer;
