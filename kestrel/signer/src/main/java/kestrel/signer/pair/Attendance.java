@@ -66,6 +66,8 @@ final class Attendance {
       enter(seat);
     }
     seat.isConnected = true;
+    seat.isReturning = !seat.isPresent();
+    seat.connectedMillis = nowMillis;
     seat.heardMillis = nowMillis;
   }
 

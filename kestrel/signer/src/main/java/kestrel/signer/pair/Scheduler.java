@@ -211,6 +211,7 @@ final class Scheduler {
 
   private void take(Seat seat, Wish wish) {
     Seat partner = attendance.partnerOf(seat);
+    seat.isReturning = false;
     if (seat.changesKey(wish) || seat.isAheadOfItself(wish)) {
       return;
     }

@@ -98,6 +98,11 @@ final class Seat {
   /** For how long it has been alone, with a wish that is past its frontier (G12). */
   long unprovedMillis;
 
+  /** Whether it connected as absent, and has yet to wish, as it does once it is caught up. */
+  boolean isReturning;
+
+  long connectedMillis;
+
   /** For how long it has been absent, on this connection. */
   long absentMillis;
 

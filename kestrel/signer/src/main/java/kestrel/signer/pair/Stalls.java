@@ -9,6 +9,7 @@ import kestrel.protocol.pair.Wish;
 final class Stalls {
   private static final int STALL_SLOTS = 3;
   private static final int UNPROVED_SLOTS = 8;
+  private static final int CATCHING_UP_SLOTS = 16;
 
   private final ChainParams params;
   private final Attendance attendance;
@@ -50,7 +51,9 @@ final class Stalls {
           open.objection = wait;
           open.objectedMillis += millis;
         }
-        if (seat.unmetMillis.merge(kind, millis, Long::sum) >= params.slotMillis() * 5 / 4) {
+        boolean isExcused = wait == Reply.Wait.BETTER && isCatchingUp(partner, nowMillis);
+        if (!isExcused
+            && seat.unmetMillis.merge(kind, millis, Long::sum) >= params.slotMillis() * 5 / 4) {
           dispute.stuck(partner, seat, open.wish, wait, nowMillis);
         }
       }
@@ -98,6 +101,12 @@ final class Stalls {
         dispute.stuck(attendance.partnerOf(seat), seat, lost.wish, lost.objection, nowMillis);
       }
     }
+  }
+
+  /** It shows the chain that it prefers only by its own wishes, and has none until then (G2). */
+  private boolean isCatchingUp(Seat seat, long nowMillis) {
+    return seat.isReturning
+        && nowMillis - seat.connectedMillis < CATCHING_UP_SLOTS * params.slotMillis();
   }
 
   /** Above F there are votes to wish for, and those show any disagreement. */

@@ -868,6 +868,46 @@ class PairSignerTest {
   }
 
   @Test
+  void aNodeThatHasYetToCatchUpMayPreferItsChainWithoutAnAlarm() throws SignerException {
+    restartAndObject();
+    pass(8 * 6000, A, B);
+
+    assertThat(last(A, Pair.class).dispute()).isEmpty();
+  }
+
+  @Test
+  void itsObjectionCountsOnceItHasAWishOfItsOwn() throws SignerException {
+    restartAndObject();
+    Wish own = prevote(5, 2);
+    say(B, own);
+    say(A, new Answer(own.id(), Reply.CONSENT));
+    Wish precommit =
+        new Wish.ToVote(new Ballot(new Position(7, 5), VoteKind.PRECOMMIT, BLOCK), List.of(KEY));
+    say(A, precommit);
+    say(B, new Answer(precommit.id(), Reply.Wait.BETTER));
+    pass(2 * 6000, A, B);
+
+    assertThat(last(A, Pair.class).dispute()).isNotEmpty();
+  }
+
+  @Test
+  void aNodeThatNeverWishesCannotObjectUnreportedForEver() throws SignerException {
+    restartAndObject();
+    pass(18 * 6000, A, B);
+
+    assertThat(last(A, Pair.class).dispute()).isNotEmpty();
+  }
+
+  private void restartAndObject() throws SignerException {
+    say(B, new Wish.ToVote(new Ballot(new Position(7, 5), VoteKind.PROPOSAL, BLOCK), List.of()));
+    signer.disconnected(B);
+    connect(B);
+    Wish wish = prevote(5, 1);
+    say(A, wish);
+    say(B, new Answer(wish.id(), Reply.Wait.BETTER));
+  }
+
+  @Test
   void aConcessionThatFollowsTheProgressWhichEndsItsDraftStillCounts() throws SignerException {
     Wish wish = draft(11, 1);
     say(A, wish);
