@@ -50,6 +50,10 @@ class User {
     await Promise.all(sendersOf(this.name).map((sender) => this.pays(sender, version)));
   }
 
+  async readsVersion2(): Promise<void> {
+    assert.ok((await this.library.feesCollected()) > 0n);
+  }
+
   async hearsOf(block: Hex): Promise<void> {
     await eventually(`${this.name} heard that ${block} is final`, async () =>
       this.finalized.has(block),
@@ -139,6 +143,12 @@ test("client libraries, through Kestrel", { timeout: 600_000, concurrency: true 
     const firstBirth = await node.finalizedHash(at + QUOTE_BLOCKS);
     await Promise.all(users.map((user) => user.hearsOf(firstBirth)));
     await allPay(2);
+    for (const user of users) {
+      const todo = user.name !== "polkadot.js" && "known bug subsquid-dates-1970";
+      await t.test(`${user.name} reads what the upgrade added`, { todo }, () =>
+        user.readsVersion2(),
+      );
+    }
 
     const transfers = users.flatMap((user) => user.transfers);
     await t.test("a Subsquid processor indexes every transfer, with its fee", () =>

@@ -28,6 +28,8 @@ export interface Library {
   /** An era of `NO_EXPIRY` blocks never ends. By default the library chooses. */
   pay(sender: Person, recipient: Person, amount: bigint, eraBlocks?: number): Promise<Payment>;
   balance(owner: Person): Promise<bigint>;
+  /** Of an item that only version 2 has. */
+  feesCollected(): Promise<bigint>;
   onFinalized(listener: (hash: Hex) => void): void;
 }
 
@@ -56,6 +58,10 @@ async function polkadotJs(t: TestContext, node: Node): Promise<Library> {
     },
     async balance({ pair }) {
       return (await api.derive.balances.all(pair.address)).freeBalance.toBigInt();
+    },
+    async feesCollected() {
+      const totals: any = await api.query.transactionPayment.totals();
+      return totals.collected.toBigInt();
     },
     onFinalized(listener) {
       void api.rpc.chain.subscribeFinalizedHeads((header) => listener(header.hash.toHex()));
@@ -90,6 +96,9 @@ async function polkadotApi(t: TestContext, node: Node): Promise<Library> {
     },
     async balance({ pair }) {
       return (await api.query.System.Account.getValue(pair.address)).data.free;
+    },
+    async feesCollected() {
+      return (await api.query.TransactionPayment.Totals.getValue()).collected;
     },
     onFinalized(listener) {
       client.finalizedBlock$.subscribe({ next: ({ hash }) => listener(hash as Hex), error() {} });
@@ -126,6 +135,9 @@ async function dedot(t: TestContext, node: Node): Promise<Library> {
     },
     async balance({ pair }) {
       return (await client.query.system.account(pair.address)).data.free;
+    },
+    async feesCollected() {
+      return (await client.query.transactionPayment.totals()).collected;
     },
     onFinalized(listener) {
       client.block.finalized(({ hash }) => listener(hash));
