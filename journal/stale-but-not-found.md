@@ -13,3 +13,7 @@ The guide now says that after a lost answer any error speaks only of the last se
 **Cost.** One more call of the program for each stale transaction. A rival of an unfinalized payment gets 4005 until that is final.
 
 **Test.** `SendingAgainTest.aNonceIsStaleForGoodOnlyOnceAFinalizedBlockHasUsedIt`, which failed without the fix.
+
+## In Ordo
+
+Ordo follows the same rule, at the same cost. The test is "a refusal that a missing block could change is final only with F of this slot" in `ordo/test/rpc.test.ts`.

@@ -331,9 +331,12 @@ test("a node that lags refuses nothing for good, and denies no justification tha
 });
 
 test("a refusal that a missing block could change is final only with F of this slot (R3.1)", () => {
-  function codes(finalizedSlot: number, headSlot: number) {
+  function codes(finalizedSlot: number, headSlot: number, atF: object = { refused: "stale" }) {
     const told = { finalized: { slot: finalizedSlot }, head: { slot: headSlot } };
-    const lagging = { told, now: () => 0, consensus: { slots: { at: () => 100 } } };
+    const chain = {
+      validate: (at: object) => (at === told.finalized ? atF : { refused: "stale" }),
+    };
+    const lagging = { told, chain, now: () => 0, consensus: { slots: { at: () => 100 } } };
     return ["signature", "malformed", "fuel", "stale"].map((reason) => {
       return invalid(lagging as unknown as Node, reason).toJSON().code;
     });
@@ -342,6 +345,8 @@ test("a refusal that a missing block could change is final only with F of this s
   assert.deepEqual(codes(99, 100), [4005, 1010, 1010, 1010]);
   assert.deepEqual(codes(93, 93), [4005, 1010, 1010, 1010]);
   assert.deepEqual(codes(92, 92), [4005, 4005, 4005, 4005]);
+  assert.deepEqual(codes(99, 100, { nonce: 0 }), [4005, 1010, 1010, 4005]);
+  assert.deepEqual(codes(100, 100, { refused: "account" }), [1010, 1010, 1010, 4005]);
 });
 
 test("until a node is caught up, its status gives blocks only as progress", async () => {

@@ -17,8 +17,10 @@ function isStuck(path: string): boolean {
 }
 
 async function turnOf(path: string): Promise<void> {
-  console.log(`${isStuck(path) ? "stuck" : "syncing"} ${path}`);
-  while (isStuck(path)) await sleep(20);
+  // Asked only once, or a sync that was told as under way could then hang, and no test would know.
+  const hangs = isStuck(path);
+  console.log(`${hangs ? "stuck" : "syncing"} ${path}`);
+  while (hangs && isStuck(path)) await sleep(20);
 }
 
 Object.assign(fs, {

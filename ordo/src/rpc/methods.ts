@@ -17,8 +17,8 @@ export const MAX_ANSWER_BYTES = 2 ** 25;
 
 /** R3.1: a node whose head is this old may lack even an upgrade, so no refusal of its is sure. */
 const BEHIND_SLOTS = 8;
-/** Only an upgrade or a rival could change these. */
-const LASTING_REASONS = ["malformed", "fuel", "stale"];
+/** Only an upgrade could change these. */
+const LASTING_REASONS = ["malformed", "fuel"];
 
 /** P12 */
 const RuntimeVersion = struct({
@@ -90,17 +90,24 @@ export function submit(node: Node, client: Client, param: unknown): Hash {
   const transaction = tryDecode(Transaction, asBytes(param));
   if (!transaction) throw invalid(node, "malformed");
   const refusal = node.accepted.accept(transaction, client.origin);
-  if (refusal?.why === "invalid") throw invalid(node, refusal.reason);
+  if (refusal?.why === "invalid") throw invalid(node, refusal.reason, transaction);
   if (refusal) throw new RpcError(refusal.why, refusal.reason);
   client.holdUntil(node.accepted.saved());
   return hashOf(transaction);
 }
 
 /** R3.1: wallets take 1010 as final, so it is not given if a block that the node lacks could matter. */
-export function invalid(node: Node, reason: string): RpcError {
+export function invalid(node: Node, reason: string, transaction?: Transaction): RpcError {
   const { head, finalized } = node.told;
   const slot = node.consensus.slots.at(node.now());
-  const mayChange = finalized.slot < slot && !LASTING_REASONS.includes(reason);
+  const isStaleForGood = () => {
+    const result = node.chain.validate(finalized, transaction!);
+    return "refused" in result && result.refused === "stale";
+  };
+  const mayChange =
+    reason === "stale"
+      ? !isStaleForGood()
+      : finalized.slot < slot && !LASTING_REASONS.includes(reason);
   return new RpcError(mayChange || slot >= head.slot + BEHIND_SLOTS ? "behind" : "invalid", reason);
 }
 
