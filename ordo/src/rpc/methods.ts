@@ -17,8 +17,8 @@ export const MAX_ANSWER_BYTES = 2 ** 25;
 
 /** R3.1: a node whose head is this old may lack even an upgrade, so no refusal of its is sure. */
 const BEHIND_SLOTS = 8;
-/** Only an upgrade or a rival could change these. */
-const LASTING_REASONS = ["malformed", "fuel", "stale"];
+/** Only an upgrade could change these. */
+const LASTING_REASONS = ["malformed", "fuel"];
 
 const UNCONFIRMED =
   "no peer has confirmed a copy, but it may still be finalized. Send the same bytes again, " +
@@ -96,7 +96,7 @@ export function submit(node: Node, client: Client, param: unknown) {
   const { accepted, seeking } = node;
   const isAlone = !seeking.isSufficient && seeking.vetted.length === 0;
   const refusal = accepted.accept(transaction, client.origin, isAlone);
-  if (refusal?.why === "invalid") throw invalid(node, refusal.reason);
+  if (refusal?.why === "invalid") throw invalid(node, refusal.reason, transaction);
   if (refusal) throw new RpcError(refusal.why, refusal.reason);
   const hash = hashOf(transaction);
   const confirmed = seeking.confirm(hash, transaction).then((isSafe) => {
@@ -107,10 +107,17 @@ export function submit(node: Node, client: Client, param: unknown) {
 }
 
 /** R3.1: wallets take 1010 as final, so it is not given if a block that the node lacks could matter. */
-export function invalid(node: Node, reason: string): RpcError {
+export function invalid(node: Node, reason: string, transaction?: Transaction): RpcError {
   const { head, finalized } = node.told;
   const slot = node.consensus.slots.at(node.now());
-  const mayChange = finalized.slot < slot && !LASTING_REASONS.includes(reason);
+  const isStaleForGood = () => {
+    const result = node.chain.validate(finalized, transaction!);
+    return "refused" in result && result.refused === "stale";
+  };
+  const mayChange =
+    reason === "stale"
+      ? !isStaleForGood()
+      : finalized.slot < slot && !LASTING_REASONS.includes(reason);
   return new RpcError(mayChange || slot >= head.slot + BEHIND_SLOTS ? "behind" : "invalid", reason);
 }
 
