@@ -35,3 +35,6 @@ Each of the four now dials again if it is closed. They only tell the test when t
 
 **`RandomFaultsTest` could end before any recovery.** A developer's run of the node's tests found it. The test waited for eight blocks past the last final one, and a round from before the healing finalized those at once.
 The pool was then rightly ahead of finality. It now waits for eight blocks past the highest head, with the same seeds and patience.
+
+**The guides' test could join before any block was final.** A developer's run found it: `kestrel join` rightly said "Ready to run from #0", two seconds before block 1. `bin/lab up` is up before its first slot, and the test did not wait.
+It now waits for a finalized block, and asks the same of the join.

@@ -62,6 +62,8 @@ describe("a reader of the guides to operating and upgrading", () => {
   test("joins from a checkpoint, and runs a healthy full node", async (t) => {
     const terminal = checkout.terminal();
     t.after(() => terminal.close());
+    // The network is up before its first slot, when there is nothing to join yet.
+    await terminal.repeat("cat runs/up/kestrel-0/*.log", /Finalized #[1-9]/);
     assert.match(await terminal.run(operating.block("kestrel join")), /Ready to run from #[1-9]/);
     await terminal.repeat(operating.block("kestrel status"), /healthy/i);
   });
