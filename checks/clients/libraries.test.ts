@@ -5,7 +5,7 @@ import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { LIBRARIES, type Library } from "./libraries.js";
 import { Network, type Node } from "./network.js";
-import { AMOUNT, connect, FEES, sendUntilFinal } from "./payments.js";
+import { AMOUNT, connect, FEES, QUOTE_BLOCKS, sendUntilFinal } from "./payments.js";
 import { type Hex, program } from "./repository.js";
 import { sizeOf } from "./scale.js";
 import { eventually } from "./shell.js";
@@ -50,6 +50,16 @@ class User {
     await Promise.all(sendersOf(this.name).map((sender) => this.pays(sender, version)));
   }
 
+  async readsVersion2(): Promise<void> {
+    assert.ok((await this.library.feesCollected()) > 0n);
+  }
+
+  async hearsOf(block: Hex): Promise<void> {
+    await eventually(`${this.name} heard that ${block} is final`, async () =>
+      this.finalized.has(block),
+    );
+  }
+
   private async pays(sender: Person, version: number): Promise<void> {
     const recipient = sr25519Person(`paid by ${sender.id} under version ${version}`);
     const { quoted, charged, block, index } = await this.library.pay(sender, recipient, AMOUNT);
@@ -58,9 +68,7 @@ class User {
     const fee = feeOf(extrinsics[index], version);
     assert.deepEqual({ quoted, charged }, { quoted: fee, charged: fee });
     assert.equal(await this.node.finalizedHash(Number(header.number)), block);
-    await eventually(`${this.name} heard that ${block} is final`, async () =>
-      this.finalized.has(block),
-    );
+    await this.hearsOf(block);
     assert.equal(await this.library.balance(recipient), AMOUNT);
     this.transfers.push({ sender, recipient, block, index, transaction: extrinsics[index], fee });
   }
@@ -132,8 +140,15 @@ test("client libraries, through Kestrel", { timeout: 600_000, concurrency: true 
       api.tx.upgrade.schedule(program(2), at),
     );
     assert.equal(dispatchError, undefined);
-    await node.finalizedHash(at + 1);
+    const firstBirth = await node.finalizedHash(at + QUOTE_BLOCKS);
+    await Promise.all(users.map((user) => user.hearsOf(firstBirth)));
     await allPay(2);
+    for (const user of users) {
+      const todo = user.name !== "polkadot.js" && "known bug subsquid-dates-1970";
+      await t.test(`${user.name} reads what the upgrade added`, { todo }, () =>
+        user.readsVersion2(),
+      );
+    }
 
     const transfers = users.flatMap((user) => user.transfers);
     await t.test("a Subsquid processor indexes every transfer, with its fee", () =>

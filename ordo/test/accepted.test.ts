@@ -9,7 +9,8 @@ import { decode, encode } from "../src/codec/scale.js";
 import { hashOf } from "../src/crypto.js";
 import { Stored } from "../src/pool/kept.js";
 import { Random } from "./random.js";
-import { Testnet, until, type TestNode } from "./testnet.js";
+import { dialler } from "./stranger.js";
+import { member, Testnet, until, type TestNode } from "./testnet.js";
 import { newPool, run, transaction } from "./toy-pool.js";
 
 test("a watch outlasts an unfinalized rival, and its transaction may yet be finalized", async () => {
@@ -204,15 +205,36 @@ test("the first next nonce after an import counts it, whatever room there is", (
   assert.equal(newPool(4, records, 4).nextNonce("a"), 9);
 });
 
-test("one that has expired at the head, or cannot pay, leaves its nonce to another", async () => {
+test("an import is let go if it is dead, but not if its sender cannot pay", async () => {
+  const records = new Map(["a 0", "b 0 0 999"].map((it) => [`imported/${it}`, transaction(it)]));
+  const { move, finalize, ready } = newPool(100, records);
+  for (let number = 1; number <= 80; number++) {
+    await move({ number, "a is broke": 1, "b's fork has lost": 1 }, [], []);
+    await finalize({ number }, []);
+  }
+  for (const _ of [1, 2]) await move({ number: 81 }, [], []);
+  assert.deepEqual(ready(), ["a 0"]);
+});
+
+test("one that has expired at the head, or whose fork has lost, leaves its nonce to another", async () => {
   const { watch, accept, move, finalize, nextNonce, ready } = newPool();
   const heard = watch("a 0 9 5");
-  accept("b 0");
-  for (const _ of [1, 2]) await move({ number: 5, "b is broke": 1 }, [], []);
+  for (const nonce of [0, 1, 2]) accept(`b ${nonce} 9 99`);
+  for (const _ of [1, 2]) await move({ number: 5, "b's fork has lost": 1 }, [], []);
   assert.deepEqual([nextNonce("a"), nextNonce("b")], [0, 0]);
   assert.deepEqual([accept("a 0 1"), ready()], [undefined, ["a 0 1"]]);
   await finalize({ number: 5 }, []);
   assert.deepEqual(heard, ["ready", "invalid"]);
+  assert.deepEqual([accept("b 0"), nextNonce("b")], [undefined, 1]);
+});
+
+test("one that cannot pay for now holds its nonce, until a better one replaces it", async () => {
+  const { watch, accept, move, nextNonce, ready } = newPool();
+  const heard = watch("a 0 5 99");
+  for (const _ of [1, 2]) await move({ "a is short": 1 }, [], []);
+  assert.deepEqual([ready(), nextNonce("a"), accept("a 0 5")], [[], 1, "pooled"]);
+  assert.deepEqual(heard, ["ready"]);
+  assert.deepEqual([accept("a 0 6"), ready()], [undefined, ["a 0 6"]]);
 });
 
 test("a kept one that the pool lacks is replaced only by a better, and then for good", async () => {
@@ -270,14 +292,12 @@ test("a peer's rival pays the same price whether or not the pool has the kept on
 test("a worse rival that came while the kept one was refused gives way to it", async () => {
   const records = new Map<string, unknown>();
   const earlier = newPool(100, records);
-  for (const text of ["a 0 5", "a 0 6", "a 0 8"]) earlier.accept(text);
+  for (const text of ["a 0 5", "a 0 6", "a 0 8 99"]) earlier.accept(text);
   const { pool, move, ready } = newPool(100, records);
-  const rival = transaction("a 0 7");
-  const validation = pool.validate(rival) as Validation;
-  await move({ "a is broke": 1 }, [], []);
-  assert.equal(pool.submit(rival, false, validation), undefined);
+  await move({ "a's fork has lost": 1 }, [], []);
+  assert.equal(pool.submit(transaction("a 0 7"), false), undefined);
   await move({}, [], []);
-  assert.deepEqual(ready(), ["a 0 8"]);
+  assert.deepEqual(ready(), ["a 0 8 99"]);
 });
 
 test("a program that admits a used nonce makes no submission throw", () => {
@@ -316,7 +336,7 @@ test("nor is it if the block that holds it also funded its sender, and it is the
   const records = new Map<string, unknown>();
   const { accept, watch, setParent, move, finalize, nextNonce } = newPool(100, records);
   setParent({ "a is broke": 1, "b is broke": 1, "c is broke": 1 });
-  const body = ["a 0", "b 0", "c 0"];
+  const body = ["a 0", "b 0 0 99", "c 0"];
   await move({ number: 1, a: 1, b: 1, c: 1 }, [], body);
   assert.equal(accept("a 0"), undefined);
   const [funded, unfunded, rivalled] = body.map(watch);
@@ -327,7 +347,7 @@ test("nor is it if the block that holds it also funded its sender, and it is the
 
   await move({ "b is broke": 1 }, body, []);
   assert.deepEqual([nextNonce("a"), nextNonce("b")], [1, 0]);
-  const later = { a: 1, "b is broke": 1, c: 1 };
+  const later = { a: 1, "b's fork has lost": 1, c: 1 };
   await move(later, [], ["a 0", "c 0 9"]);
   await finalize(later, ["a 0", "c 0 9"]);
   for (let blocks = 1; blocks <= 64; blocks++) {
@@ -391,6 +411,13 @@ test("whatever was accepted is finalized, through floods, reorgs and restarts", 
   }
 });
 
+/** Gives a lone node a vetted peer that only says it keeps copies (R5.3). */
+async function addFalseKeeper(net: Testnet, node: TestNode): Promise<void> {
+  const keeper = await dialler(net.genesis, member(0))(node);
+  keeper.confirmsCopies();
+  await keeper.isKept();
+}
+
 test("a node that is killed as soon as it has answered still has it finalized", async (context) => {
   const net = new Testnet(1);
   context.after(() => net.close());
@@ -398,6 +425,7 @@ test("a node that is killed as soon as it has answered still has it finalized", 
   await entry.reaches("it is caught up", ({ caughtUp }) => caughtUp);
   await author.stop();
   const [alice, bob] = net.users;
+  await addFalseKeeper(net, entry);
   await entry.call("author_submitExtrinsic", net.transfer(alice, bob, 0));
   await entry.stop();
   for (const node of [author, entry]) node.start();
@@ -412,6 +440,7 @@ test("what one node accepted moves to another, which has no chain yet", async (c
   await author.stop();
   const [alice, bob] = net.users;
   const transfers = [0, 1, 2].map((nonce) => net.transfer(alice, bob, nonce));
+  await addFalseKeeper(net, old);
   for (const transfer of transfers) await old.call("author_submitExtrinsic", transfer);
   const file = join(old.folder, "accepted.txt");
   const move = (node: TestNode, verb: string) => node.command("accepted", verb, "--file", file);

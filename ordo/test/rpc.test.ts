@@ -44,6 +44,39 @@ async function subscribe(method: string, ...params: unknown[]): Promise<any[]> {
   return results;
 }
 
+test("no two connections are given the same subscription id", async () => {
+  async function firstId(): Promise<string> {
+    const client = new WebSocket(`ws://${node.rpcAddress}`);
+    clients.push(client);
+    await once(client, "open");
+    client.send(JSON.stringify({ jsonrpc: "2.0", id: 1, method: "chain_subscribeNewHeads" }));
+    return JSON.parse(String((await once(client, "message"))[0])).result;
+  }
+  assert.notEqual(await firstId(), await firstId());
+});
+
+/** Gives the answer as it came. */
+async function postText(body: string, headers = {}): Promise<string> {
+  const sent = request(`http://${node.rpcAddress}`, { method: "POST", headers }).end(body);
+  const [response] = await once(sent, "response");
+  return Buffer.concat(await response.toArray()).toString();
+}
+
+test("an id of 64 bits comes back as it was sent", async () => {
+  const ids = ["9007199254740993", "-9223372036854775807", "18446744073709551615"];
+  const calls = ids.map((id, index) => {
+    return `{"jsonrpc":"2.0", "id": ${id}, "method":"${index ? "system_name" : "none"}"}`;
+  });
+  const answers = await postText(`[${calls}]`);
+  assert.deepEqual(answers.match(/(?<="id":)[-\d]+/g), ids);
+});
+
+test("an offer to upgrade to HTTP/2 is ignored", async () => {
+  const call = JSON.stringify({ jsonrpc: "2.0", id: 1, method: "system_name" });
+  const offer = { connection: "Upgrade, HTTP2-Settings", upgrade: "h2c", "http2-settings": "" };
+  for (const _ of [1, 2]) assert.equal(await postText(call, offer), await postText(call));
+});
+
 test("a client follows a transfer to finality, and can prove its effect", async () => {
   const [alice, bob] = net.users;
   const key = "0x" + accountKey(bob);
@@ -320,9 +353,12 @@ test("a node that lags refuses nothing for good, and denies no justification tha
 });
 
 test("a refusal that a missing block could change is final only with F of this slot (R3.1)", () => {
-  function codes(finalizedSlot: number, headSlot: number) {
+  function codes(finalizedSlot: number, headSlot: number, atF: object = { refused: "stale" }) {
     const told = { finalized: { slot: finalizedSlot }, head: { slot: headSlot } };
-    const lagging = { told, now: () => 0, consensus: { slots: { at: () => 100 } } };
+    const chain = {
+      validate: (at: object) => (at === told.finalized ? atF : { refused: "stale" }),
+    };
+    const lagging = { told, chain, now: () => 0, consensus: { slots: { at: () => 100 } } };
     return ["signature", "malformed", "fuel", "stale"].map((reason) => {
       return invalid(lagging as unknown as Node, reason).toJSON().code;
     });
@@ -331,6 +367,8 @@ test("a refusal that a missing block could change is final only with F of this s
   assert.deepEqual(codes(99, 100), [4005, 1010, 1010, 1010]);
   assert.deepEqual(codes(93, 93), [4005, 1010, 1010, 1010]);
   assert.deepEqual(codes(92, 92), [4005, 4005, 4005, 4005]);
+  assert.deepEqual(codes(99, 100, { nonce: 0 }), [4005, 1010, 1010, 4005]);
+  assert.deepEqual(codes(100, 100, { refused: "account" }), [1010, 1010, 1010, 4005]);
 });
 
 test("until a node is caught up, its status gives blocks only as progress", async () => {

@@ -50,19 +50,8 @@ const MAX_ECHOED = 2000;
 const FIRED: Firing = [];
 /** Rules 1 to 4. No other fires while F has expired (F12). */
 const FINALITY: Rule[] = [contest, confirm, mark, diverge, finalize];
-const COMING_BACK: Rule[] = [rejoin, beat, resume, clear];
-const RULES = [
-  ...FINALITY,
-  jump,
-  ...COMING_BACK,
-  author,
-  wake,
-  propose,
-  prevote,
-  precommit,
-  leave,
-  tellRejoined,
-];
+const COMING_BACK: Rule[] = [rejoin, tellRejoined, beat, resume, clear];
+const RULES = [...FINALITY, jump, ...COMING_BACK, author, wake, propose, prevote, precommit, leave];
 
 /** Fires the first rule that applies, again and again, until none does. */
 export function* fire(node: Consensus): Generator<Effect> {
@@ -211,6 +200,8 @@ function maySeal(node: Consensus, { signer, slot }: Duty): boolean {
   // No head can be fresh before somebody seals, so a twin gets this time to answer instead.
   const { agreedAtTimer = Infinity } = heartbeats;
   if (!hasListened && clock.timer < agreedAtTimer + 2 * slots.T) return false;
+  const { calledAtTimer = Infinity } = signer.calling ?? {};
+  if (!set.has(signer.key) && clock.timer < calledAtTimer + 2 * slots.T) return false;
   if (heartbeats.quorumAgrees) return true;
   if (!signer.voting || !hasListened) return false;
   // A node that is cut off must stop before a standby can seal with its key.
@@ -247,7 +238,7 @@ function* seal(node: Consensus, duty: Duty): Firing {
     return yield { type: "wishSeal", key: signer.key, header: withEcho(node, duty) };
   }
   signer.log.recordSlots([duty.slot], node.tree.finalized.header.slot);
-  signer.noteSigning();
+  node.noteSealing(signer.key);
   yield* saveLogs(node);
   // S6.1 may have come to doubt the log during the wait.
   if (!signer.log.trusted) return;

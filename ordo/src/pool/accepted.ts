@@ -17,12 +17,15 @@ import type { Refusal } from "./pool.js";
 import { highestFirst } from "./priority.js";
 import { Rooms } from "./rooms.js";
 
-export const REFUSED_BLOCKS = 64;
+const REFUSED_BLOCKS = 64;
 const LIFETIME_BLOCKS = 8192;
 /** As many as the price of replacing allows (X11). */
 const MAX_REPLACED = 64;
+/** The refusals that any transfer can end (X3). */
+const LACK_OF_FUNDS = ["account", "fee"];
 
 const TOO_FAST: Refusal = { why: "full", reason: "this address sends too fast" };
+const NO_PEER: Refusal = { why: "full", reason: "this node has no peer that could keep a copy" };
 const NO_ROOM: Refusal = {
   why: "full",
   reason: "this address has too many transactions that are not final",
@@ -36,6 +39,11 @@ export type Disk = Pick<Journal, "keys" | "read" | "write" | "delete" | "flush">
 export type Host = Pick<Node, "on" | "pool" | "chain" | "store" | "told"> & {
   consensus: { answersClients: boolean; diverged: boolean; slot: number };
 };
+
+/** R5: for how many blocks one whose sender is unknown is kept, if this is why it is refused. */
+export function patienceFor(reason: string): number {
+  return LACK_OF_FUNDS.includes(reason) ? LIFETIME_BLOCKS : REFUSED_BLOCKS;
+}
 
 /** R5: any other head would judge by an old state. In a stall a restarted node has no better. */
 export function hasRecentHead({ consensus, told }: Host): boolean {
@@ -95,8 +103,11 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     }
   }
 
-  /** The caller answers its client only once `saved` has settled. */
-  accept(transaction: Transaction, origin: string): Refusal | undefined {
+  /**
+   * The caller answers only once `saved` has settled. If no peer could keep a copy, it takes nothing
+   * that could not be finalized anyway (R5.3).
+   */
+  accept(transaction: Transaction, origin: string, isAlone = false): Refusal | undefined {
     const { pool } = this.node;
     const hash = hashOf(transaction);
     const earlier = this.byHash.get(hash);
@@ -111,6 +122,7 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     const room = this.rooms.find(transaction, origin, depth, hasRival);
     if (room === undefined) return NO_ROOM;
     const wasKnown = !!(block ?? pool.entry(hash));
+    if (isAlone && !wasKnown) return NO_PEER;
     const refusal = wasKnown ? undefined : this.submit(transaction, hash, validation);
     if (refusal) return refusal;
 
@@ -124,20 +136,30 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     return undefined;
   }
 
-  /** R5.2: whatever room there is. Returns false if the program refuses it, and so names no sender. */
-  adopt(transaction: Transaction): boolean {
+  /** R5.2: whatever room there is. If the program refuses it, and so names no sender, gives why. */
+  adopt(transaction: Transaction): string | undefined {
     const hash = hashOf(transaction);
     const block = this.included.blockOf(hash);
-    if ((block && this.isFinal(block)) || this.byHash.has(hash)) return true;
+    if ((block && this.isFinal(block)) || this.byHash.has(hash)) return undefined;
     const validation = this.validate(transaction, hash, block);
-    if ("refused" in validation) return false;
+    if ("refused" in validation) return validation.refused;
     this.keep(transaction, validation, { origin: "imported", room: 0, block: block?.hash });
     this.reviewSoon();
-    return true;
+    return undefined;
   }
 
   saved(): Promise<void> {
     return this.disk.flush();
+  }
+
+  lacksCopy(hash: Hash): boolean {
+    const kept = this.byHash.get(hash);
+    return !!kept && !kept.hasCopy;
+  }
+
+  noteCopy(hash: Hash): void {
+    const kept = this.byHash.get(hash);
+    if (kept) kept.hasCopy = true;
   }
 
   /** R2: what a new watch of an accepted transaction is told. */
@@ -168,16 +190,17 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     return next;
   }
 
-  /** R1.1: it has not expired at the head, and the program does not refuse it there. */
+  /** R1.1: it has not expired at the head, and it lacks nothing there but perhaps funds. */
   private holdsNonce(kept: Kept): boolean {
     const { pool, told } = this.node;
     if (!this.byHash.has(kept.hash) || this.hasExpired(kept)) return false;
     if (kept.verdict?.head !== told.head) {
       const transaction = this.read(kept);
-      const isRefused = !transaction || "refused" in pool.validate(transaction);
-      kept.verdict = { head: told.head, isRefused };
+      const result = transaction && pool.validate(transaction);
+      const mayRun = !!result && (!("refused" in result) || LACK_OF_FUNDS.includes(result.refused));
+      kept.verdict = { head: told.head, mayRun };
     }
-    return !kept.verdict.isRefused;
+    return kept.verdict.mayRun;
   }
 
   /** For a block of the head's chain. */
@@ -341,10 +364,11 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
       if (!transaction) continue;
       const validation = pool.validate(transaction);
       if ("refused" in validation) {
-        kept.verdict = { head: told.head, isRefused: true };
+        kept.verdict = { head: told.head, mayRun: false };
         if (consensus.answersClients) kept.refusedSince ??= this.finalizations;
         const since = kept.refusedSince ?? Infinity;
-        if (this.finalizations >= since + REFUSED_BLOCKS) this.letGo(kept, "dropped");
+        if (this.finalizations >= since + patienceFor(validation.refused))
+          this.letGo(kept, "dropped");
       } else {
         this.remove(kept);
         this.keep(transaction, validation, { origin: kept.origin, room: kept.room });

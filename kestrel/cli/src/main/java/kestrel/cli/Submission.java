@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import kestrel.crypto.Hex;
+import kestrel.crypto.Key;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Transaction;
 import kestrel.wallet.CallError;
@@ -28,6 +29,7 @@ final class Submission {
   private static final Set<Integer> REFUSALS = Set.of(1010, 1014, 1016, 4001, 4004, 4005);
 
   private static final int INVALID = 1010;
+  private static final int UNCONFIRMED = 4006;
 
   /** How far back to look for an earlier sending, through a node that has no index. */
   private static final int BLOCKS_SEARCHED_BACK = 64;
@@ -40,13 +42,20 @@ final class Submission {
 
   private record NotTaken(String why) implements Outcome {}
 
+  private record Beaten() implements Outcome {}
+
   private record Unknown(String why) implements Outcome {}
+
+  private record Spend(Key sender, long nonce) {}
 
   private final RunningNode node;
   private final Transaction transaction;
 
   /** The last finalized block that is known not to hold it. */
   private long searched;
+
+  /** Given only if no block before the search can hold it, so that a used nonce proves a rival. */
+  private @Nullable Spend spend;
 
   private boolean mayBeOut;
   private boolean isAccepted;
@@ -64,7 +73,8 @@ final class Submission {
   }
 
   /** For one that has just been signed. It is kept in a file for as long as its fate is unknown. */
-  void sendNew() throws InterruptedException {
+  void sendNew(Key sender, long nonce) throws InterruptedException {
+    spend = new Spend(sender, nonce);
     searched = RemoteBlock.lastFinalized(node).number();
     Path file = saveCopy();
     System.out.println("Signed. If this is cut short, finish it with: " + commandFor(file));
@@ -127,8 +137,11 @@ final class Submission {
       System.out.println("Sent " + transaction.hash() + ". Waiting for it to be finalized...");
       return null;
     }
-    trouble = "the node refuses it: " + reply.path("error");
     int code = reply.at("/error/code").asInt(0);
+    trouble =
+        code == UNCONFIRMED
+            ? "the node has it, but no peer has confirmed a copy"
+            : "the node refuses it: " + reply.path("error");
     if (isFirst && REFUSALS.contains(code)) {
       return new NotTaken(trouble);
     }
@@ -140,7 +153,8 @@ final class Submission {
   }
 
   private @Nullable Outcome search() throws InterruptedException {
-    for (long last = RemoteBlock.lastFinalized(node).number(); searched < last; searched++) {
+    RemoteBlock last = RemoteBlock.lastFinalized(node);
+    for (; searched < last.number(); searched++) {
       RemoteBlock block = RemoteBlock.numbered(node, searched + 1);
       int index = block.indexOf(transaction);
       if (index >= 0) {
@@ -149,7 +163,7 @@ final class Submission {
             : new Included(block.number(), index, block.events());
       }
     }
-    return null;
+    return spend != null && last.nonceOf(spend.sender()) > spend.nonce() ? new Beaten() : null;
   }
 
   private static void report(Outcome outcome, Path file) {
@@ -169,6 +183,10 @@ final class Submission {
                       + " has that block's events. Ask an archive before you sign it again.")
                   .formatted(number));
       case NotTaken(String why) -> throw new OperatorError("nothing was sent, since " + why);
+      case Beaten() ->
+          throw new OperatorError(
+              "it can never be finalized, since another transaction of this account has used its"
+                  + " nonce. Run the command again, unless that one was an earlier try at this.");
       case Unknown(String why) ->
           throw new OperatorError(
               why

@@ -15,7 +15,7 @@ final class AcceptedTransaction {
   enum Obstacle {
     NONE(Integer.MAX_VALUE),
     GAP(Integer.MAX_VALUE),
-    /** The limit is only for one whose sender is unknown. */
+    /** The limit is only for one whose sender is unknown, and that lacks more than funds. */
     REFUSED(64),
     /** Short, or senders who sign again at each new price would use up their address's share. */
     REPLACED(10);
@@ -42,6 +42,15 @@ final class AcceptedTransaction {
 
   /** Unsigned. */
   long lastBlock = Validity.Valid.NO_EXPIRY;
+
+  /**
+   * Whether the program last refused it for more than a lack of funds, which frees its nonce
+   * (R1.1).
+   */
+  boolean isDead;
+
+  /** How many reorgs and upgrades there had been when the program was last asked about it. */
+  long examinedAfterUpsets = -1;
 
   /** As it was in the pool, so that rivals are held to it while it is outside. */
   Bid bid = Bid.NONE;
@@ -99,7 +108,8 @@ final class AcceptedTransaction {
       return true;
     }
     // One with no claim may be final, which the program would never tell.
-    return ++blocksAtObstacle > obstacle.patienceBlocks && (isReplaced || claim == null);
+    return ++blocksAtObstacle > obstacle.patienceBlocks
+        && (isReplaced || (claim == null && isDead));
   }
 
   /** The watcher hears at once what the others were last told, if that still stands. */

@@ -2,6 +2,8 @@ package kestrel.rpc.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.security.SecureRandom;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +22,7 @@ final class Session {
   static final JsonMapper JSON = JsonMapper.shared();
 
   private static final Logger log = LoggerFactory.getLogger(Session.class);
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Service service;
   private final @Nullable Consumer<byte[]> socket;
@@ -27,6 +30,10 @@ final class Session {
   private final Shares places;
   private final String address;
   private final Map<String, Runnable> stopsById = new ConcurrentHashMap<>();
+
+  /** R2: stock libraries keep ids across a reconnection, so none may come twice. */
+  private final String idPrefix = HexFormat.of().toHexDigits(RANDOM.nextLong());
+
   private final AtomicLong ids = new AtomicLong();
   private volatile boolean closed;
 
@@ -94,7 +101,6 @@ final class Session {
     Outgoing answer;
     try {
       answer = envelope(id, "result", call(name.stringValue(), request.path("params"), exchange));
-      service.methods().holdAfter(name.stringValue()).ifPresent(exchange::holdUntil);
       if (answer.length() > service.limits().answerBytes()) {
         throw refuse(
             Refusal.ANSWER_SIZE,
@@ -116,6 +122,13 @@ final class Session {
       throw RpcError.invalidParams("parameters are positional");
     }
     Arguments arguments = new Arguments(params, address);
+    Object result = call(name, method, arguments, exchange);
+    exchange.holdUntil(arguments.hold());
+    return result;
+  }
+
+  private @Nullable Object call(
+      String name, Methods.Method method, Arguments arguments, Exchange exchange) {
     return switch (method) {
       case Methods.Plain(Methods.Call call) -> call.answer(arguments);
       case Methods.ForOperator(Methods.Call call) when exchange.isFromOperator() ->
@@ -140,7 +153,7 @@ final class Session {
     if (!places.tryTake(address, 1)) {
       throw noRoom("this node has no room for more subscriptions from your address");
     }
-    String id = Long.toString(ids.incrementAndGet(), Character.MAX_RADIX);
+    String id = idPrefix + Long.toString(ids.incrementAndGet(), Character.MAX_RADIX);
     Subscription subscription = new Subscription(this, id, method.notification());
     // The feed may finish, or the connection close, before start returns.
     stopsById.put(id, () -> {});
@@ -159,7 +172,7 @@ final class Session {
     return id;
   }
 
-  private boolean unsubscribe(String id) {
+  boolean unsubscribe(String id) {
     Runnable stop = forget(id);
     if (stop != null) {
       stop.run();

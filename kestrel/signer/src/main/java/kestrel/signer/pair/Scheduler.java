@@ -128,7 +128,7 @@ final class Scheduler {
       }
       seat.progress = progress;
       seat.client = progress.client();
-      frontierOf(partner).partnerIsAt(progress.position());
+      frontierOf(partner).partnerTells(progress, partner.progress);
       attendance.admit();
     } else if (seat.isRunning() && !attendance.isSetAside(seat)) {
       switch (message) {
@@ -211,6 +211,7 @@ final class Scheduler {
 
   private void take(Seat seat, Wish wish) {
     Seat partner = attendance.partnerOf(seat);
+    seat.isReturning = false;
     if (seat.changesKey(wish) || seat.isAheadOfItself(wish)) {
       return;
     }

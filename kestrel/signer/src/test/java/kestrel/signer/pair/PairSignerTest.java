@@ -54,6 +54,7 @@ import kestrel.signer.SignerException;
 import kestrel.signer.SlashingProtection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -770,6 +771,36 @@ class PairSignerTest {
   }
 
   @Test
+  void aPartnerThatSyncsFromGenesisSilencesNoNodeThatHasJoined() throws SignerException {
+    timerMillis = PARAMS.slotStartMillis(1000);
+    say(B, new Progress("test", false, Position.first(GENESIS), GENESIS, 0));
+    signer.disconnected(B);
+
+    Position far = new Position(Position.first(GENESIS).setId() + 50, 3);
+    say(A, new Progress("test", false, far, GENESIS, 999));
+    say(A, new Wish.ToVote(new Ballot(far, VoteKind.PREVOTE, BLOCK), List.of(KEY)));
+
+    assertThat(votes()).containsExactly(BLOCK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"999, 50", "0, 0"})
+  void aPartnerBindsANodeIfItIsUpToDateOrInTheSameSet(long finalizedSlot, long setsAhead)
+      throws SignerException {
+    timerMillis = PARAMS.slotStartMillis(1000);
+    Position first = Position.first(GENESIS);
+    say(A, new Progress("test", false, new Position(first.setId() + setsAhead, 1), GENESIS, 999));
+    say(B, new Progress("test", false, first, GENESIS, finalizedSlot));
+    signer.disconnected(B);
+
+    Position far = new Position(first.setId() + 50, 3);
+    say(A, new Progress("test", false, far, GENESIS, 999));
+    say(A, new Wish.ToVote(new Ballot(far, VoteKind.PREVOTE, BLOCK), List.of(KEY)));
+
+    assertThat(votes()).isEmpty();
+  }
+
+  @Test
   void aLoneNodesDraftOfAFarSlotBarsNoRealOne() throws SignerException {
     signer.disconnected(B);
     say(A, at(5, 1L << 40));
@@ -834,6 +865,46 @@ class PairSignerTest {
     pass(300);
 
     assertThat(last(A, Pair.class).dispute()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatHasYetToCatchUpMayPreferItsChainWithoutAnAlarm() throws SignerException {
+    restartAndObject();
+    pass(8 * 6000, A, B);
+
+    assertThat(last(A, Pair.class).dispute()).isEmpty();
+  }
+
+  @Test
+  void itsObjectionCountsOnceItHasAWishOfItsOwn() throws SignerException {
+    restartAndObject();
+    Wish own = prevote(5, 2);
+    say(B, own);
+    say(A, new Answer(own.id(), Reply.CONSENT));
+    Wish precommit =
+        new Wish.ToVote(new Ballot(new Position(7, 5), VoteKind.PRECOMMIT, BLOCK), List.of(KEY));
+    say(A, precommit);
+    say(B, new Answer(precommit.id(), Reply.Wait.BETTER));
+    pass(2 * 6000, A, B);
+
+    assertThat(last(A, Pair.class).dispute()).isNotEmpty();
+  }
+
+  @Test
+  void aNodeThatNeverWishesCannotObjectUnreportedForEver() throws SignerException {
+    restartAndObject();
+    pass(18 * 6000, A, B);
+
+    assertThat(last(A, Pair.class).dispute()).isNotEmpty();
+  }
+
+  private void restartAndObject() throws SignerException {
+    say(B, new Wish.ToVote(new Ballot(new Position(7, 5), VoteKind.PROPOSAL, BLOCK), List.of()));
+    signer.disconnected(B);
+    connect(B);
+    Wish wish = prevote(5, 1);
+    say(A, wish);
+    say(B, new Answer(wish.id(), Reply.Wait.BETTER));
   }
 
   @Test
