@@ -104,6 +104,24 @@ test("blocks that are finalized while the node catches up age nothing", async ()
   assert.equal(records.size, 0);
 });
 
+for (const [what, headAt, slot] of [
+  ["the blocks of a long stall", () => 9400, 100],
+  ["old blocks that a node fetches after a cut", (number: number) => number, 0],
+] as const) {
+  test(`${what} age nothing`, async () => {
+    const records = new Map<string, unknown>([["imported/b", transaction("b 0 0 99999")]]);
+    const { watch, move, finalize } = newPool(100, records);
+    const heard = watch("a 1");
+    for (let number = 64; number <= 9400; number += 64) {
+      await move({ number: headAt(number), "b's fork has lost": 1 }, [], []);
+      await finalize({ number, slot }, []);
+    }
+    assert.deepEqual([heard, records.size], [["future"], 2]);
+    for (const number of [9400, 9400 + 8192]) await finalize({ number, slot: 100 }, []);
+    assert.deepEqual(heard, ["future", "dropped"]);
+  });
+}
+
 test("a replaced transaction that comes again, ranking higher by now, usurps nothing", async () => {
   const { submit, watch, move } = newPool();
   submit("a 0 5", "a 0 6");

@@ -6,6 +6,7 @@
 import { EventEmitter } from "node:events";
 import type { Validation } from "../chain/chain.js";
 import type { Hash, Header, Key, Transaction } from "../codec/block.js";
+import { REACH } from "../consensus/tree.js";
 import { hashOf } from "../crypto.js";
 import type { Node } from "../node/node.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
@@ -50,6 +51,13 @@ export function hasRecentHead({ consensus, told }: Host): boolean {
   return consensus.answersClients || told.head.slot >= consensus.slot - 1;
 }
 
+/** R5: whether the blocks just finalized count. A stall's, or old ones, could hold nothing kept here. */
+export function areTimely({ consensus, told: { head, finalized } }: Host, count: number): boolean {
+  const lowest = finalized.number - count + 1;
+  const isLate = head.number > lowest + REACH || consensus.slot > finalized.slot + REACH;
+  return consensus.answersClients && !isLate;
+}
+
 export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: boolean] }> {
   private readonly byHash = new Map<Hash, Kept>();
   private readonly bySender = new Map<Key, Set<Kept>>();
@@ -57,8 +65,8 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
   private readonly rooms: Rooms;
   private readonly included: Included;
   private finalizations = 0;
-  /** F's number when this process caught up. No earlier block counts toward a lifetime (R5). */
-  private caughtUpAt?: number;
+  /** F's number when finality last became timely. No earlier block counts toward a lifetime (R5). */
+  private timelySince?: number;
   private isReviewDue = false;
   private isStopped = false;
   /** Settles when no review is under way. */
@@ -70,7 +78,7 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
     capacity?: number,
   ) {
     super();
-    this.noteCatchingUp();
+    if (node.consensus.answersClients) this.timelySince = node.told.finalized.number;
     this.included = new Included(node.store);
     this.rooms = new Rooms(capacity);
     node.pool.keptAt = (validation) =>
@@ -319,18 +327,15 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
   }
 
   private finalize(headers: Header[]): void {
-    this.finalizations++;
-    this.noteCatchingUp();
+    const isTimely = areTimely(this.node, headers.length);
+    if (isTimely) this.finalizations++;
+    this.timelySince = isTimely ? (this.timelySince ?? this.node.told.finalized.number) : undefined;
     for (const [kept, block] of this.within(headers)) {
       this.letGo(kept, { finalized: block });
       if (kept.earnsCredit) this.rooms.credit(kept.origin);
     }
     this.rooms.forgetPaid();
     this.reviewSoon();
-  }
-
-  private noteCatchingUp(): void {
-    if (this.node.consensus.answersClients) this.caughtUpAt ??= this.node.told.finalized.number;
   }
 
   /** They stay on disk, for a node that is patched. */
@@ -430,7 +435,7 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
   }
 
   private isOld({ acceptedAt }: Kept): boolean {
-    const since = Math.max(acceptedAt, this.caughtUpAt ?? Infinity);
+    const since = Math.max(acceptedAt, this.timelySince ?? Infinity);
     return this.node.told.finalized.number >= since + LIFETIME_BLOCKS;
   }
 

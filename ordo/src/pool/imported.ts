@@ -12,7 +12,7 @@ import { fromHex, toHex, tryDecode } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
 import { removeFile, replaceFile } from "../disk.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
-import { hasRecentHead, patienceFor } from "./accepted.js";
+import { areTimely, hasRecentHead, patienceFor } from "./accepted.js";
 import type { Accepted, Disk, Host } from "./accepted.js";
 import { Stored } from "./kept.js";
 
@@ -66,7 +66,7 @@ export async function takeOverDatabase(folder: string, disk: Disk): Promise<void
 export class Imported {
   /** By key, with the last head at which the program refused it. */
   private readonly waiting = new Map<string, Header | undefined>();
-  /** How often F has moved since the node caught up. */
+  /** How often F has moved in a way that counts (R5). */
   private finalizations = 0;
   private isStopped = false;
   /** Settles when no pass is under way. */
@@ -78,8 +78,8 @@ export class Imported {
     private readonly disk: Disk,
   ) {
     node.on("head", () => this.passSoon());
-    node.on("finalized", () => {
-      if (node.consensus.answersClients) this.finalizations++;
+    node.on("finalized", (headers) => {
+      if (areTimely(node, headers.length)) this.finalizations++;
       this.passSoon();
     });
   }
