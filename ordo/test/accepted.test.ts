@@ -246,6 +246,13 @@ test("one that has expired at the head, or whose fork has lost, leaves its nonce
   assert.deepEqual([accept("b 0"), nextNonce("b")], [undefined, 1]);
 });
 
+test("so does one whose fork has lost, though it is pooled behind one that can run", async () => {
+  const { accept, move, nextNonce } = newPool();
+  for (const text of ["a 0", "a 1 5 99", "b 0", "b 1 5 99"]) accept(text);
+  await move({ "a's fork has lost": 1, "b's fork has lost": 1 }, ["c 0"], []);
+  assert.deepEqual([nextNonce("a"), accept("b 1 5")], [1, undefined]);
+});
+
 test("one that cannot pay for now holds its nonce, until a better one replaces it", async () => {
   const { watch, accept, move, nextNonce, ready } = newPool();
   const heard = watch("a 0 5 99");

@@ -451,7 +451,28 @@ test("or more than f members are level with it", async (context) => {
   await signer.answers(wishFor("still"), waitFor("work"));
   assert.equal(signer.heard.filter((it) => it.type === "answer" && it.id === id).length, 1);
   await hear(3, {});
+  await signer.answers(wishFor("its own key does not count"), waitFor("work"));
+  await hear(1, {});
   await signer.answers(wishFor("level"), waitFor("block"));
+});
+
+test("a node says work for votes once more than f members have voted out of its reach", async (context) => {
+  const { net, signer, setId } = await inLongStall(context);
+  const onGenesis = { targetHash: net.genesis.hash, targetNumber: 0 };
+  let round = 20;
+  async function show(index: number, kind: number, targetNumber: number, what: "votes" | "work") {
+    const ballot = { kind, targetHash: ZERO_HASH, targetNumber, round: 9, setId };
+    const { key } = member(index);
+    const votes = [{ ...ballot, key, signature: member(index).sign(voteMessage(ballot)) }];
+    signer.send({ type: "show", shown: { type: "votes", votes } });
+    const id = signer.wishVote({ kind: PREVOTE, ...onGenesis, round: round++, setId });
+    await signer.answers(id, waitFor(what));
+  }
+  await show(1, PREVOTE, 900, "votes");
+  await show(1, PREVOTE, 901, "votes");
+  await show(2, PRECOMMIT, 900, "votes");
+  await show(2, PREVOTE, 64, "votes");
+  await show(3, PREVOTE, 65, "work");
 });
 
 test("a held vote that the signer has not told of is shown to it", async (context) => {

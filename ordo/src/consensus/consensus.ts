@@ -101,6 +101,8 @@ export class Consensus {
   diverged = false;
   /** D3: a justification covers this block, whose header does not pass or whose body is malformed. */
   failure?: { rejected: TreeBlock; justification: Justification };
+  /** G3: more than f members have voted this high, in one round and kind. Noted only out of reach. */
+  private votedNumber = 0;
   /** A log has changed, and must be durable before anything else happens. */
   logsChanged = false;
 
@@ -194,6 +196,11 @@ export class Consensus {
     return this.slot >= this.tree.finalized.header.slot + STALL_SLOTS;
   }
 
+  /** G3: an honest member has finalized more than this node, and its votes stand for nothing here. */
+  get isOutrun(): boolean {
+    return !this.tree.mayReach(this.votedNumber);
+  }
+
   /** Whether the node still has to get its challenge into a block (S7, N12). */
   get needsEcho(): boolean {
     return !this.isLaunched && !this.tree.head.isFresh;
@@ -273,6 +280,10 @@ export class Consensus {
   hold(vote: Vote): void {
     if (!this.rounds.wants(vote)) return;
     this.rounds.hold(vote);
+    if (vote.targetNumber > this.votedNumber && !this.tree.mayReach(vote.targetNumber)) {
+      const reached = this.rounds.poll(vote.round, vote.kind).numberReachedBy(this.set.f + 1);
+      this.votedNumber = Math.max(this.votedNumber, reached);
+    }
     if (this.signer(vote.key)?.notice(vote)) this.logsChanged = true;
   }
 

@@ -80,6 +80,13 @@ export class Poll {
     this.decided = undefined;
   }
 
+  /** The highest number that so many members' targets have, or pass. */
+  numberReachedBy(members: number): number {
+    if (this.byMember.size < members) return 0;
+    const highest = (votes: Vote[]) => Math.max(...votes.map(({ targetNumber }) => targetNumber));
+    return [...this.byMember.values()].map(highest).sort((a, b) => b - a)[members - 1];
+  }
+
   get size(): number {
     return this.byMember.size + this.equivocators.length;
   }

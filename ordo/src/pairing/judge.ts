@@ -102,7 +102,8 @@ export class Judge {
       if (what === "votes") this.showing.askForVotes();
       else this.showing.askForChain(wish.base.hash);
     }
-    const isLate = (isLacking && this.node.isBusy) || (what === "block" && this.isFarBehind);
+    const isBehind = () => (what === "votes" ? this.node.consensus.isOutrun : this.isFarBehind);
+    const isLate = isLacking && (this.node.isBusy || isBehind());
     const told = isLate ? "work" : what;
     if (told !== wish.told) this.line.send({ type: "answer", id: wish.id, answer: wait(told) });
     wish.told = told;
@@ -112,6 +113,7 @@ export class Judge {
   private get isFarBehind(): boolean {
     const { heartbeats, position, set } = this.node.consensus;
     const isLevel = (beat: Heartbeat) =>
+      !this.node.consensus.signer(beat.key) &&
       heartbeats.agrees(beat) &&
       beat.standing !== UNTRUSTED &&
       comparePositions(beat, position) <= 0;

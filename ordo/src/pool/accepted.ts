@@ -184,6 +184,7 @@ export class Accepted extends EventEmitter<{ progress: [Hash, Progress, isLast: 
   *findingNonce(sender: Key): Steps<number | undefined> {
     const { pool, told } = this.node;
     yield* this.learningSenders();
+    yield* pool.droppingDead(sender);
     const run = [...(this.bySender.get(sender) ?? [])].sort((a, b) => a.nonce - b.nonce);
     let [head, next] = [told.head, pool.nextNonce(sender)];
     for (const kept of run) {

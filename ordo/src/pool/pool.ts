@@ -10,6 +10,7 @@ import { isReport } from "../chain/stake.js";
 import { shortId } from "../codec/block.js";
 import type { Body, Hash, Header, Key, Transaction } from "../codec/block.js";
 import { hashOf } from "../crypto.js";
+import { finish, type Steps } from "../steps.js";
 import { Arrivals, weightOf } from "./arrivals.js";
 import { BuildingOrder } from "./building.js";
 import {
@@ -85,6 +86,8 @@ export class Pool extends EventEmitter<{
   private heads = 0;
   /** How many heads there had been when a block last held a report. */
   private reportedAt = 0;
+  /** And when a block was last retracted, which may have been where an era began. */
+  private retractedAt = 0;
   private submitted = 0;
   /** What outbids the last to go for want of room. It lapses once a block has made some. */
   private floor = 0n;
@@ -144,6 +147,19 @@ export class Pool extends EventEmitter<{
     return first === undefined ? undefined : this.nextMissing(key, first);
   }
 
+  /**
+   * R1.1: drops those of a sender's that a reorg has killed, or only the one with that nonce. To
+   * validate the whole pool after each reorg would take too long.
+   */
+  *droppingDead(key: Key, nonce?: number): Steps<void> {
+    const run = this.accounts.get(key)?.run ?? [];
+    for (const entry of run.filter((it) => (nonce ?? it.nonce) === it.nonce)) {
+      if (entry.checkedAt >= this.retractedAt || this.entry(entry.hash) !== entry) continue;
+      this.recheck(entry);
+      yield;
+    }
+  }
+
   /** The sender's first nonce, from this one on, that is not pooled. */
   nextMissing(key: Key, next: number): number {
     for (const { nonce } of this.accounts.get(key)?.run ?? []) if (nonce === next) next++;
@@ -163,6 +179,7 @@ export class Pool extends EventEmitter<{
     const result = validation ?? this.validate(transaction);
     if ("refused" in result) return { why: "invalid", reason: result.refused };
     const { sender: key, nonce, accountNonce, priority, lastBlock = Infinity } = result;
+    finish(this.droppingDead(key, nonce));
     const account: Account = this.accounts.get(key) ?? { key, run: [], nonce, weight: 0, bytes: 0 };
     const rival = account.run.find((other) => other.nonce === nonce);
     const kept = this.keptAt(result);
@@ -335,7 +352,9 @@ export class Pool extends EventEmitter<{
     this.heads++;
     this.floor = 0n;
     this.order = undefined;
-    for (const transaction of [...retracted].flat()) {
+    const lost = [...retracted];
+    if (lost.length > 0) this.retractedAt = this.heads;
+    for (const transaction of lost.flat()) {
       this.reconsider({ hash: hashOf(transaction), transaction: Buffer.from(transaction) });
     }
     const nonces = new Map<Account, number>();
