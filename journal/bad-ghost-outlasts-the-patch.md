@@ -6,6 +6,10 @@
 
 **No rule can end it.** Once more than f members have precommitted the block, a node cannot know that the rest have not. The block may then be final somewhere, and voting past it could finalize two chains.
 
+In the case above, four of seven precommit the block, and the seventh is never heard again. Had it precommitted too, and told only one unpatched node, that node would have finalized the block. The six hold the same messages either way.
+
+If at most f have precommitted it, a rule could end the round: precommit the ghost's highest valid ancestor. That helps only if the faulty client stops between its two votes, and has not been tried.
+
 **What changed.** `kestrel status` names the stall when the round's ghost, or the last round's estimate, is rejected, and gives the way out, which is `history skip`. `tessera_finality` has it as `restsOnRejected`. The guide lists it. The stall itself still needs operators.
 
 **Cost.** None.

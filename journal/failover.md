@@ -40,8 +40,11 @@ Three tests of a lost log now let the wait pass. Two that end a round late, to t
 Each has a test in `FailoverTest` that is expected to fail.
 
 - **Faulty members beat for the old process while they vote with the standby.** It then hears just what the smaller side of an honest split hears, and such a side must seal (`aSideWithMoreThanAThirdGoesOnSealing`).
-  The one cure is that no side without a quorum seals for over 16 slots, which gives up blocks during a split.
-- **A standby starts from a copy of both log and mirror.** It sees just what a restarted node sees. The one cure is that every restarted key waits out the lease, which stops the chain for 16 slots after each restart of all.
+  We tried ending every lease after 96 slots, with a lost log waiting for 112. It broke no promise in 500 simulated runs of lost logs and crashes, but by reading it does not close this.
+  Faulty members that are the old process's only peers can show it each finalized block, and hide the standby. It then sees a healthy network, where it must seal. And a chain would stop for up to 112 slots once all its members had lost their logs in turn. So we did not keep it.
+- **A standby starts from a copy of both log and mirror.** It sees just what a restarted node sees, so any cure makes every restarted key wait out the lease. After a restart of all, that stops the chain for 16 slots.
+  We tried making only a key that rejoins (S5) wait, which broke no promise in 300 simulated runs of crashes and wrong clocks. By reading, it still lets the copy seal in a stall, and a rolling restart within 16 slots leaves no author.
+  We did not keep it, since every restart would pay for a mistake that deleting the copy's `data/signing` avoids. It would narrow the bug, at that price.
 
 A key listens once each time that it comes back. If it is cut off again for just those 2T, it is a twin that cannot hear the other.
 
