@@ -25,7 +25,10 @@ final class Errors {
   }
 
   static RpcError catchingUp() {
-    return new RpcError(4001, "catching up", "no block has been finalized since this node started");
+    return new RpcError(
+        4001,
+        "catching up",
+        "no block has been finalized since this node started, or by its clock the last has expired");
   }
 
   static RpcError pruned() {

@@ -3,6 +3,7 @@ package kestrel.engine.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.pair.SignerMessage.Answer;
@@ -78,6 +79,18 @@ class ExpiryTest {
 
     story.setWallClockAhead(0);
     assertThat(story.finalized()).isEqualTo(next);
+  }
+
+  /** The test above has the same inputs, for a machine that was suspended and meets a forger. */
+  @Test
+  @KnownBug("clock-step-past-lock")
+  void aBriefStepOfTheClockCostsNothingHoweverFarItGoes() {
+    story.atSlot(block.slot());
+    story.setWallClockAhead(LOCK_SLOTS * Story.SLOT);
+
+    story.finalizeBy(story.valid(block), 1, 2, 3);
+
+    assertThat(story.finalized()).isEqualTo(block);
   }
 
   @ParameterizedTest
