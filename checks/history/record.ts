@@ -19,6 +19,7 @@ export const Code = {
   UnknownBlock: 4003,
   Diverged: 4004,
   Behind: 4005,
+  Unconfirmed: 4006,
 };
 export const DENIALS = [Code.CatchingUp, Code.Pruned, Code.UnknownBlock];
 

@@ -21,6 +21,7 @@ const ALLOWED: Record<string, number[]> = {
     Code.CatchingUp,
     Code.Diverged,
     Code.Behind,
+    Code.Unconfirmed,
   ],
   chain_getBlock: [Code.CatchingUp, Code.Pruned],
   chain_getBlockHash: [Code.CatchingUp, Code.Pruned],
