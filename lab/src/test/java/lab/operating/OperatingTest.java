@@ -69,6 +69,9 @@ class OperatingTest {
     Site site = Site.withKeyFolder(root, "kestrel", List.of(), List.of());
     String generated = site.run("keys", "generate").strip();
     Path seeds = Files.writeString(root.resolve("seeds"), MOVED_SEED);
+    Files.setPosixFilePermissions(seeds, PosixFilePermissions.fromString("rw-r--r--"));
+    assertThat(site.refusalOf("keys", "import", "--file", seeds.toString())).contains("chmod 600");
+    Files.setPosixFilePermissions(seeds, PosixFilePermissions.fromString("rw-------"));
     assertThat(site.run("keys", "import", "--file", seeds.toString()).strip()).isEqualTo(MOVED_KEY);
 
     Path file = site.folder.resolve("keys/" + MOVED_KEY + ".pem");

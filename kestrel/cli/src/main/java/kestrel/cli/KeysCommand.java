@@ -3,12 +3,12 @@ package kestrel.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import kestrel.crypto.Key;
 import kestrel.node.config.Config;
 import kestrel.node.keys.Keystore;
+import kestrel.node.keys.SecretInput;
 import kestrel.node.keys.ValidatorKeys;
 import kestrel.signer.KeyFile;
 import kestrel.signer.Signer;
@@ -54,7 +54,7 @@ public final class KeysCommand {
     String text =
         file.equals("-")
             ? new String(System.in.readAllBytes(), UTF_8)
-            : Files.readString(Path.of(file));
+            : SecretInput.read(Path.of(file), "key file");
     List<byte[]> seeds = secrets.parse(text, file);
     secrets.add(seeds);
     seeds.forEach(seed -> System.out.println(Signer.keyOf(seed)));

@@ -209,7 +209,14 @@ public record Config(
 
   /** Ordo's settings are a part of Kestrel's, but for its {@code [test]} table. */
   public static Config readOrdos(Path file) {
-    return from(file, parse(file).without("test"));
+    ObjectNode tree = parse(file).without("test");
+    // Ordo ignores a folder of keys, so a key that was put there would run nowhere.
+    if (tree.get("validator") instanceof ObjectNode validator
+        && validator.remove("keys") != null
+        && !validator.has("seed_file")) {
+      throw new OperatorError(file + ": Ordo reads no validator.keys. Set validator.seed_file");
+    }
+    return from(file, tree);
   }
 
   private static Config from(Path file, ObjectNode tree) {

@@ -58,6 +58,18 @@ class ConfigTest {
     refuses("= 1", "line 3");
   }
 
+  @Test
+  void ordosKeysAreInItsSeedFileWhateverElseItsFileNames() throws IOException {
+    read("[validator]\nkeys = 'keys'\npassword_file = 'password'\nseed_file = 'seeds'", Map.of());
+    Config.Validator ordos = Config.readOrdos(folder.resolve("node.toml")).validator();
+    assertThat(ordos.keys()).isNull();
+    assertThat(ordos.seedFile()).isEqualTo(folder.resolve("seeds"));
+
+    read("validator.keys = 'keys'", Map.of());
+    assertThatThrownBy(() -> Config.readOrdos(folder.resolve("node.toml")))
+        .hasMessageContaining("validator.seed_file");
+  }
+
   private void refuses(String settings, String message) {
     assertThatThrownBy(() -> read(settings, Map.of()))
         .isInstanceOf(OperatorError.class)

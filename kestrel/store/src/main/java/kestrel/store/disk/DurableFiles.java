@@ -45,7 +45,8 @@ public final class DurableFiles {
 
   /** Only its owner can read the file. */
   public static void writePrivate(Path file, String text) throws IOException {
-    replace(file, out -> out.write(text.getBytes(UTF_8)), Access.PRIVATE);
+    Path real = Files.exists(file) ? file.toRealPath() : file;
+    replace(real, out -> out.write(text.getBytes(UTF_8)), Access.PRIVATE);
   }
 
   /**

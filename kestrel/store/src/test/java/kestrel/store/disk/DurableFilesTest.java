@@ -13,6 +13,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DurableFilesTest {
   @Test
+  void aSecretIsReplacedWhereItsLinkLeads(@TempDir Path keys) throws IOException {
+    Path seeds = Files.writeString(keys.resolve("seeds"), "old");
+    DurableFiles.writePrivate(Files.createSymbolicLink(keys.resolve("link"), seeds), "new");
+    assertThat(seeds).hasContent("new");
+  }
+
+  @Test
   void aWriteThatFailsHalfWayLeavesWhatWasThere(@TempDir Path folder) throws IOException {
     Path file = folder.resolve("evidence/proof.json");
     DurableFiles.write(file, "whole");
