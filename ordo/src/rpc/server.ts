@@ -1,7 +1,7 @@
 /** JSON-RPC 2.0 over WebSocket and HTTP POST, on one port (R1). */
 
 import { once } from "node:events";
-import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
+import { createServer, IncomingMessage, type ServerResponse } from "node:http";
 import { isIP } from "node:net";
 import { WebSocketServer } from "ws";
 import { byteLength } from "../codec/scale.js";
@@ -11,8 +11,10 @@ import type { Config } from "../node/config.js";
 import type { Node } from "../node/node.js";
 import { report } from "../report.js";
 import { Clients, type Client, type Work } from "./clients.js";
+import { answerTo, isId, parseKeepingIds } from "./ids.js";
 import { MAX_ANSWER_BYTES, methods, submit, type Methods } from "./methods.js";
 import { RpcError } from "./params.js";
+import { Reply } from "./reply.js";
 import { resultOf, Session } from "./session.js";
 import { topics } from "./subscriptions.js";
 
@@ -32,7 +34,11 @@ interface Caller {
   session?: Session;
 }
 
-type Handler = (params: unknown[], caller: Caller) => unknown;
+/** A promise holds up this request's answer, and no other. */
+type Handler = (params: unknown[], caller: Caller, reply: Reply) => unknown;
+/** Nothing for a notification. */
+type Text = string | undefined;
+type Answer = Text | Promise<Text>;
 
 function hostIn(url: string): string {
   return URL.canParse(url) ? new URL(url).hostname.replace(/^\[|\]$/g, "") : "";
@@ -61,8 +67,23 @@ function respond(client: Client, response: ServerResponse, answer = ""): void {
   response.writeHead(answer ? 200 : 204, { "content-type": "application/json" }).end(answer);
 }
 
+/** Node would take any offer to upgrade, such as `h2c`, for a WebSocket's. Others may be ignored. */
+class Request extends IncomingMessage {
+  declare private offersUpgrade: boolean;
+
+  get upgrade(): boolean {
+    return this.offersUpgrade && this.headers.upgrade?.toLowerCase() === "websocket";
+  }
+
+  set upgrade(isOffered: boolean) {
+    this.offersUpgrade = isOffered;
+  }
+}
+
 export class RpcServer {
-  private readonly http = createServer((request, response) => this.post(request, response));
+  private readonly http = createServer({ IncomingMessage: Request }, (request, response) =>
+    this.post(request, response),
+  );
   private readonly sockets = new WebSocketServer({
     noServer: true,
     maxPayload: MAX_REQUEST_BYTES,
@@ -77,10 +98,15 @@ export class RpcServer {
     for (const [name, method] of Object.entries(table)) {
       this.handlers.set(name, (params) => method(...params));
     }
-    this.handlers.set("author_submitExtrinsic", ([it], { client }) => submit(node, client, it));
+    this.handlers.set(
+      "author_submitExtrinsic",
+      ([it], { client }) => submit(node, client, it).confirmed,
+    );
     for (const [name, topic] of Object.entries(topics(node))) {
       const unsubscribe = topic.unsubscribe ?? name.replace("subscribe", "unsubscribe");
-      this.handlers.set(name, (params, { session }) => needs(session).subscribe(topic, params));
+      this.handlers.set(name, (params, { session }, reply) =>
+        needs(session).subscribe(topic, params, reply),
+      );
       this.handlers.set(unsubscribe, ([id], { session }) =>
         needs(session).unsubscribe(isId(id) ? String(id) : ""),
       );
@@ -143,46 +169,59 @@ export class RpcServer {
   }
 
   private *answering(chunks: Buffer[], send: (answer?: string) => void, caller: Caller) {
-    const answer = yield* this.handling(Buffer.concat(chunks.splice(0)).toString(), caller);
-    caller.client.deliver(answer ?? "", () => send(answer));
+    const reply = new Reply(caller.client);
+    const answer = yield* this.handling(Buffer.concat(chunks.splice(0)).toString(), caller, reply);
+    const deliver = (text: Text) => {
+      send(text);
+      reply.noteSent();
+    };
+    return answer instanceof Promise ? answer.then(deliver) : deliver(answer);
   }
 
-  private *handling(text: string, caller: Caller): Work<string | undefined> {
+  private *handling(text: string, caller: Caller, reply: Reply): Work<Answer> {
     const items = countItems(text);
     if (items > MAX_ITEMS) return failure(null, new RpcError("request", "it has too many items"));
     // The budget must cover what the text becomes, before it does.
     yield ITEM_BYTES * items;
     let request: unknown;
     try {
-      request = JSON.parse(text);
+      request = parseKeepingIds(text);
     } catch {
       return failure(null, new RpcError("parse"));
     }
-    if (!Array.isArray(request)) return yield* this.calling(request, caller);
+    if (!Array.isArray(request)) return yield* this.calling(request, caller, reply);
     if (request.length === 0 || request.length > MAX_BATCH) {
       return failure(null, new RpcError("request", `a batch has 1 to ${MAX_BATCH} calls`));
     }
     let bytes = 0;
-    const answers = [];
+    const answers: Answer[] = [];
     for (const one of request) {
-      const answer: string | undefined =
+      const answer: Answer =
         bytes > MAX_ANSWER_BYTES
-          ? failure(one?.id, new RpcError("internal", "the batch is too large"))
-          : yield* this.calling(one, caller);
-      if (answer) answers.push(answer);
-      bytes += answer?.length ?? 0;
-      yield answer?.length ?? 0;
+          ? failure(one, new RpcError("internal", "the batch is too large"))
+          : yield* this.calling(one, caller, reply);
+      answers.push(answer);
+      const length = typeof answer === "string" ? answer.length : 0;
+      bytes += length;
+      yield length;
     }
-    return answers.length > 0 ? `[${answers.join(",")}]` : undefined;
+    const waits = answers.some((answer) => answer instanceof Promise);
+    return waits ? Promise.all(answers).then(asBatch) : asBatch(answers as Text[]);
   }
 
   /** A call with no id is a notification, which gets no answer. */
-  private *calling(request: unknown, caller: Caller): Work<string | undefined> {
+  private *calling(request: unknown, caller: Caller, reply: Reply): Work<Answer> {
     const { jsonrpc, id, method, params } = (request ?? {}) as Record<string, unknown>;
     if (jsonrpc !== "2.0" || typeof method !== "string" || (id != null && !isId(id))) {
-      return failure(id, new RpcError("request"));
+      return failure(request, new RpcError("request"));
     }
-    let answer;
+    const succeed = (result: unknown) =>
+      id === undefined ? undefined : answerTo(request, "result", result ?? null);
+    const fail = (error: unknown) => {
+      if (error instanceof DiskFault) throw error;
+      const known = error instanceof RpcError ? error : new RpcError("internal", `${error}`);
+      return id === undefined ? undefined : failure(request, known);
+    };
     try {
       const handler = this.handlers.get(method);
       if (!handler) throw new RpcError("method");
@@ -192,15 +231,17 @@ export class RpcServer {
       const list = params ?? [];
       if (!Array.isArray(list)) throw new RpcError("params", "expected a list");
       const given = list.map((param) => param ?? undefined);
-      const result = (yield* resultOf(handler(given, caller))) ?? null;
-      answer = JSON.stringify({ jsonrpc: "2.0", id, result });
+      const result = yield* resultOf(handler(given, caller, reply));
+      return result instanceof Promise ? result.then(succeed, fail) : succeed(result);
     } catch (error) {
-      if (error instanceof DiskFault) throw error;
-      const known = error instanceof RpcError ? error : new RpcError("internal", `${error}`);
-      answer = failure(id, known);
+      return fail(error);
     }
-    return id === undefined ? undefined : answer;
   }
+}
+
+function asBatch(answers: Text[]): Text {
+  const given = answers.filter(Boolean);
+  return given.length > 0 ? `[${given.join(",")}]` : undefined;
 }
 
 /** At least as many as the keys and values in this JSON. It stops once there are too many. */
@@ -209,10 +250,6 @@ function countItems(text: string): number {
   let count = 0;
   while (count <= MAX_ITEMS && marks.test(text)) count++;
   return count;
-}
-
-function isId(id: unknown): boolean {
-  return typeof id === "string" || typeof id === "number";
 }
 
 function isOperator({ request, client }: Caller): boolean {
@@ -224,6 +261,6 @@ function needs(session?: Session): Session {
   return session;
 }
 
-function failure(id: unknown, error: RpcError): string {
-  return JSON.stringify({ jsonrpc: "2.0", id: isId(id) ? id : null, error });
+function failure(request: unknown, error: RpcError): string {
+  return answerTo(request, "error", error);
 }

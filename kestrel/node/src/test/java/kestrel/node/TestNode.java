@@ -90,7 +90,8 @@ final class TestNode {
                   random),
               new Launch(config.genesis()));
       TestWires wires = new TestWires(network, this, wiring::post);
-      DirectClient rpc = new DirectClient(wiring.rpc(), () -> threads.step(NodeThread.JOURNAL));
+      DirectClient rpc =
+          new DirectClient(wiring.rpc(), () -> threads.step(NodeThread.JOURNAL) || network.step());
       life = new Life(threads, chain, wiring, wires, rpc);
       wiring.run(wires);
     } catch (IOException | SignerException e) {
@@ -111,9 +112,15 @@ final class TestNode {
     life = null;
   }
 
-  /** About a quarter of them. */
+  /** About a quarter of them. The two that release clients' answers go together. */
   void stickSomeThreads(Random random) {
-    Stream<NodeThread> some = Stream.of(NodeThread.values()).filter(_ -> random.nextInt(4) == 0);
+    Stream<NodeThread> some =
+        Stream.of(NodeThread.values())
+            .filter(thread -> thread != NodeThread.COPIES && random.nextInt(4) == 0)
+            .flatMap(thread ->
+                thread == NodeThread.JOURNAL
+                    ? Stream.of(thread, NodeThread.COPIES)
+                    : Stream.of(thread));
     threads().stick(some.toArray(NodeThread[]::new));
   }
 

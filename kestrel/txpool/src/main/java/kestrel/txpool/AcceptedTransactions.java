@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The pool's lock guards it.
  */
 final class AcceptedTransactions {
+  /** The program's reasons that a transfer to the sender would cure (R1.1). */
+  private static final Set<String> LACK_OF_FUNDS = Set.of("account", "fee");
+
   private final AcceptedRoom room;
   private final Map<Hash, AcceptedTransaction> byHash = new LinkedHashMap<>();
   private final Map<Claim, List<AcceptedTransaction>> byClaim = new HashMap<>();
@@ -44,6 +47,7 @@ final class AcceptedTransactions {
 
   private long finalizedNumber;
   private long bytes;
+  private long upsets;
 
   AcceptedTransactions(PoolLimits limits, Header finalized) {
     this.room = new AcceptedRoom(limits);
@@ -71,7 +75,7 @@ final class AcceptedTransactions {
   @Nullable AcceptedTransaction claimant(Claim claim, Header head) {
     return byClaim.getOrDefault(claim, List.of()).stream()
         .filter(entry -> !entry.isReplaced && !entry.hasExpiredAt(head.number()))
-        .reduce((older, newer) -> older.obstacle == Obstacle.REFUSED ? newer : older)
+        .reduce((older, newer) -> older.isDead ? newer : older)
         .orElse(null);
   }
 
@@ -103,24 +107,17 @@ final class AcceptedTransactions {
     return changes;
   }
 
-  /**
-   * Where the transaction is kept, or can be. Null if there is no room.
-   *
-   * @param valid null for one that the pool or the head's chain holds already
-   */
+  /** For the reserves, of which replacements use none, since one fee buys dozens of them. */
+  long depthOf(Claim claim, long accountNonce) {
+    return byClaim.containsKey(claim) ? AcceptedRoom.NO_RESERVE : claim.nonce() - accountNonce;
+  }
+
+  /** Where the transaction is kept, or can be. Null if there is no room. */
   AcceptedRoom.@Nullable Place placeFor(
-      Transaction transaction,
-      Validity.@Nullable Valid valid,
-      String address,
-      boolean isBehindGap) {
+      Transaction transaction, long depth, String address, boolean isBehindGap) {
     if (get(transaction.hash()) instanceof AcceptedTransaction entry) {
       return entry.isReplaced && entry.isRevived ? null : entry.place;
     }
-    // Replacements use no reserve, since one fee buys dozens of them.
-    long depth =
-        valid == null || byClaim.containsKey(new Claim(valid.sender(), valid.nonce()))
-            ? AcceptedRoom.NO_RESERVE
-            : valid.nonce() - valid.accountNonce();
     return room.find(transaction, address, depth, isBehindGap);
   }
 
@@ -150,9 +147,22 @@ final class AcceptedTransactions {
     }
   }
 
+  /** A reorg or an upgrade may have killed any of them. */
+  void suspectAll() {
+    upsets++;
+  }
+
+  /** Whether only the program can say if it holds its nonce. */
+  boolean isSuspect(AcceptedTransaction entry) {
+    return entry.isDead || entry.examinedAfterUpsets < upsets;
+  }
+
   /** The program has been asked about it at the head. */
   void examined(AcceptedTransaction entry, Validity validity) {
     unexamined.remove(entry);
+    entry.isDead =
+        validity instanceof Validity.Refused(String reason) && !LACK_OF_FUNDS.contains(reason);
+    entry.examinedAfterUpsets = upsets;
     if (validity instanceof Validity.Valid valid) {
       identified(entry, valid);
     } else if (isWaiting(entry)) {
@@ -184,6 +194,7 @@ final class AcceptedTransactions {
       setClaim(entry, new Claim(pooled.sender, pooled.nonce));
       entry.lastBlock = pooled.lastBlock;
       entry.bid = pooled.bid;
+      entry.isDead = false;
       entry.mayBeFinal = false;
       entry.meet(pooled.ready ? Obstacle.NONE : Obstacle.GAP);
       entry.tell(pooled.ready ? new TransactionStatus.Ready() : new TransactionStatus.Future());

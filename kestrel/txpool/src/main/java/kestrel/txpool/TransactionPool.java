@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -20,7 +22,6 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.store.api.StateGone;
-import kestrel.txpool.AcceptedTransaction.Obstacle;
 import kestrel.txpool.SavedTransaction.Claim;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,12 @@ public final class TransactionPool {
 
     /** Called outside the lock when finality has left the head behind: move the head on. */
     void headLost();
+  }
+
+  private enum Origin {
+    CLIENT,
+    CLIENT_OF_A_LONE_NODE,
+    PEER
   }
 
   public static final String TOO_LONG = "longer than " + Transaction.MAX_BYTES + " bytes";
@@ -99,8 +106,28 @@ public final class TransactionPool {
    */
   public SubmitResult accept(
       Transaction transaction, String address, @Nullable Consumer<TransactionStatus> watcher) {
+    return accept(transaction, address, watcher, Origin.CLIENT);
+  }
+
+  /** The same on a node that has no peer for a copy, and so takes nothing that is new (R5.3). */
+  public SubmitResult acceptIfKnown(
+      Transaction transaction, String address, Consumer<TransactionStatus> watcher) {
+    return accept(transaction, address, watcher, Origin.CLIENT_OF_A_LONE_NODE);
+  }
+
+  /** The same for the client of a peer, whose address counts as two apart from a client's (N15). */
+  public SubmitResult acceptCopy(Transaction transaction, String peerAddress) {
+    String address = (transaction.isSmall() ? "small from " : "large from ") + peerAddress;
+    return accept(transaction, address, null, Origin.PEER);
+  }
+
+  private SubmitResult accept(
+      Transaction transaction,
+      String address,
+      @Nullable Consumer<TransactionStatus> watcher,
+      Origin origin) {
     SubmitResult result =
-        admit(transaction, validity -> accept(transaction, validity, address, watcher));
+        admit(transaction, validity -> accept(transaction, validity, address, watcher, origin));
     if (result instanceof SubmitResult.Known) {
       identifyBeforeItsBlock(transaction);
     }
@@ -251,6 +278,7 @@ public final class TransactionPool {
   /** Has every transaction checked again, as after an upgrade. */
   public synchronized void suspectAll() {
     suspectBefore = ++now;
+    accepted.suspectAll();
   }
 
   /** Asks again about the transactions most likely to have changed. Call it after each new head. */
@@ -279,13 +307,13 @@ public final class TransactionPool {
     return queues;
   }
 
-  /** Asks the program about a kept transaction, and says whether it is valid at the head. */
+  /** Asks the program about a kept transaction, and says whether it holds its nonce (R1.1). */
   boolean examine(AcceptedTransaction entry) {
     return atHead(
         at -> validator.validate(at, entry.transaction),
         validity -> {
           accepted.examined(entry, validity);
-          return validity instanceof Validity.Valid;
+          return !entry.isDead;
         });
   }
 
@@ -340,7 +368,7 @@ public final class TransactionPool {
   }
 
   private SubmitResult reported(SubmitResult result) {
-    if (!(result instanceof SubmitResult.Added || result instanceof SubmitResult.Known)) {
+    if (!result.isTaken()) {
       listener.refused(result);
     }
     return result;
@@ -364,39 +392,64 @@ public final class TransactionPool {
         return take.apply(null);
       }
     }
-    return atHead(
-        at -> validator.validate(at, transaction),
-        validity -> take.apply(knows(transaction.hash()) ? null : validity));
+    Supplier<SubmitResult> attempt =
+        () ->
+            atHead(
+                at -> validator.validate(at, transaction),
+                validity -> take.apply(knows(transaction.hash()) ? null : validity));
+    SubmitResult result = attempt.get();
+    return result instanceof SubmitResult.Outbid && findsKeptRivalDead(transaction)
+        ? attempt.get()
+        : result;
+  }
+
+  /** Nothing else asks the program about a kept transaction that waits behind a gap. */
+  private boolean findsKeptRivalDead(Transaction transaction) {
+    return atHead(at -> validator.validate(at, transaction), this::suspectRival)
+        .filter(rival -> !examine(rival))
+        .isPresent();
+  }
+
+  private Optional<AcceptedTransaction> suspectRival(Validity validity) {
+    return validity instanceof Validity.Valid valid
+        ? Optional.ofNullable(accepted.claimant(new Claim(valid.sender(), valid.nonce()), head))
+            .filter(
+                rival -> accepted.isSuspect(rival) && queues.get(rival.transaction.hash()) == null)
+        : Optional.empty();
   }
 
   private SubmitResult accept(
       Transaction transaction,
       @Nullable Validity validity,
       String address,
-      @Nullable Consumer<TransactionStatus> watcher) {
+      @Nullable Consumer<TransactionStatus> watcher,
+      Origin origin) {
     if (validity != null && accepted.get(transaction.hash()) instanceof AcceptedTransaction kept) {
       accepted.examined(kept, validity);
     }
-    SubmitResult result = takeFromClient(transaction, validity, address);
-    boolean isTaken = result instanceof SubmitResult.Added || result instanceof SubmitResult.Known;
-    if (!isTaken && !accepted.isPromised(transaction.hash())) {
+    SubmitResult result = takeFromClient(transaction, validity, address, origin);
+    if (!result.isTaken() && !accepted.isPromised(transaction.hash())) {
       return result;
     }
     watch(requireNonNull(accepted.get(transaction.hash())), watcher);
-    return isTaken ? result : new SubmitResult.Known();
+    return result.isTaken() ? result : new SubmitResult.Known();
   }
 
   private SubmitResult takeFromClient(
-      Transaction transaction, @Nullable Validity validity, String address) {
+      Transaction transaction, @Nullable Validity validity, String address, Origin origin) {
     if (validity instanceof Validity.Refused(String reason)) {
       return new SubmitResult.Refused(reason);
     }
     Validity.Valid valid = (Validity.Valid) validity;
+    if (valid != null && origin == Origin.CLIENT_OF_A_LONE_NODE) {
+      return new SubmitResult.Full("this node has no vetted peer to keep a second copy");
+    }
     boolean isBehindGap =
         valid != null
             ? valid.nonce() > queues.nextNonce(valid.sender(), valid.accountNonce())
             : queues.get(transaction.hash()) instanceof PooledTransaction known && !known.ready;
-    AcceptedRoom.Place place = accepted.placeFor(transaction, valid, address, isBehindGap);
+    AcceptedRoom.Place place =
+        accepted.placeFor(transaction, depthOf(transaction, valid, origin), address, isBehindGap);
     if (place == null) {
       return new SubmitResult.Full(
           isBehindGap
@@ -404,11 +457,22 @@ public final class TransactionPool {
               : "this node keeps no more for your address until some are final; no priority would do");
     }
     SubmitResult result = valid == null ? new SubmitResult.Known() : add(transaction, valid, true);
-    if (result instanceof SubmitResult.Added || result instanceof SubmitResult.Known) {
+    if (result.isTaken()) {
       AcceptedTransaction entry = accepted.keep(transaction, place);
       entry.earnsCredit |= result instanceof SubmitResult.Added;
     }
     return result;
+  }
+
+  /** Anyone can send again what is pooled, but gossip often brings a copy before its Keep does. */
+  private long depthOf(Transaction transaction, Validity.@Nullable Valid valid, Origin origin) {
+    if (valid != null) {
+      return accepted.depthOf(new Claim(valid.sender(), valid.nonce()), valid.accountNonce());
+    }
+    return origin == Origin.PEER
+            && queues.get(transaction.hash()) instanceof PooledTransaction pooled
+        ? accepted.depthOf(new Claim(pooled.sender, pooled.nonce), queues.accountNonceOf(pooled))
+        : AcceptedRoom.NO_RESERVE;
   }
 
   /** Adds the watcher, and says where the transaction is, if in the pool or in a block. */
@@ -470,8 +534,8 @@ public final class TransactionPool {
       return queues.add(entry, accountNonce);
     }
     if (!rival.bid.yieldsTo(entry)) {
-      // The nonce of one that is refused is given out again (R1.1).
-      return rival.obstacle == Obstacle.REFUSED && !rival.bid.hasReplaced(entry)
+      // The nonce of one that is dead is given out again (R1.1).
+      return rival.isDead && !rival.bid.hasReplaced(entry)
           ? queues.add(entry, accountNonce)
           : new SubmitResult.Outbid(rival.bid.priorityToReplace());
     }
