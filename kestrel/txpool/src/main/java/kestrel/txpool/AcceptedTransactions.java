@@ -46,12 +46,14 @@ final class AcceptedTransactions {
   private final Map<Hash, List<AcceptedTransaction>> byBlock = new HashMap<>();
 
   private long finalizedNumber;
+  private long finalizedSlot;
   private long bytes;
   private long upsets;
 
   AcceptedTransactions(PoolLimits limits, Header finalized) {
     this.room = new AcceptedRoom(limits);
     this.finalizedNumber = finalized.number();
+    this.finalizedSlot = finalized.slot();
   }
 
   @Nullable AcceptedTransaction get(Hash transaction) {
@@ -69,6 +71,10 @@ final class AcceptedTransactions {
 
   long finalizedNumber() {
     return finalizedNumber;
+  }
+
+  long finalizedSlot() {
+    return finalizedSlot;
   }
 
   /** Of those with this claim that a child of the head might hold, the likeliest to run. */
@@ -252,6 +258,7 @@ final class AcceptedTransactions {
 
   void finalized(Header block) {
     finalizedNumber = block.number();
+    finalizedSlot = block.slot();
     for (AcceptedTransaction entry : endingIn(block)) {
       if (entry.ending instanceof Ending ending) {
         letGo(entry, ending.fate());

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import kestrel.crypto.Key;
 import kestrel.execution.Validity;
 import kestrel.txpool.AcceptedTransaction.Obstacle;
@@ -20,12 +21,17 @@ import kestrel.txpool.SavedTransaction.Claim;
  * <p>One thread runs it, and takes the pool's lock for all but the program's calls.
  */
 public final class Resubmitter {
+  /** In blocks, and in slots. */
+  private static final int RECENT = 64;
+
   private final TransactionPool pool;
   private final AcceptedTransactions accepted;
   private final SenderQueues queues;
+  private final LongSupplier wallSlot;
   private long agedAtNumber;
 
-  public Resubmitter(TransactionPool pool) {
+  public Resubmitter(TransactionPool pool, LongSupplier wallSlot) {
+    this.wallSlot = wallSlot;
     this.pool = pool;
     this.accepted = pool.accepted();
     this.queues = pool.queues();
@@ -68,13 +74,20 @@ public final class Resubmitter {
       return;
     }
     agedAtNumber = accepted.finalizedNumber();
+    boolean counts = isFinalityRecent();
     for (AcceptedTransaction entry : accepted.entries()) {
       if (entry.ending == null && entry.hasExpiredAt(agedAtNumber)) {
         accepted.giveUp(entry, new TransactionStatus.Invalid());
-      } else if (entry.ending == null && entry.age()) {
+      } else if (entry.ending == null && (counts || entry.isReplaced) && entry.age()) {
         accepted.giveUp(entry, new TransactionStatus.Dropped());
       }
     }
+  }
+
+  /** The blocks of a stall, or those fetched after a cut, gave it no chance to run either (R5). */
+  private boolean isFinalityRecent() {
+    return pool.head().number() - accepted.finalizedNumber() <= RECENT
+        && wallSlot.getAsLong() - accepted.finalizedSlot() <= RECENT;
   }
 
   /** Once the pool has no room for one of a sender's run, it has none for the later ones. */

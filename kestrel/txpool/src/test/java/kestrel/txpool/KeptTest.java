@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.crypto.KnownBug;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Block;
@@ -154,6 +155,25 @@ class KeptTest extends PoolFixture {
     chain.orphaned.add(dead);
     finalizeEmptyBlocks(80);
     assertThat(pool.toSave()).extracting(SavedTransaction::transaction).containsExactly(first);
+  }
+
+  @Test
+  void aStallsBlocksUseUpNoLifetimeThoughTheyAreFinalizedOneByOne() {
+    List<TransactionStatus> fates = watch(first);
+    List<Block> stall = Stream.generate(() -> extend()).limit(8_400).toList();
+    for (Block block : stall) {
+      pool.finalized(block.header());
+      resubmitter.run();
+    }
+    assertThat(fates).containsExactly(new TransactionStatus.Ready());
+  }
+
+  @Test
+  void neitherDoOldBlocksThatAreFetchedAfterACut() {
+    List<TransactionStatus> fates = watch(first);
+    wallSlot = 8_400;
+    finalizeEmptyBlocks(8_400);
+    assertThat(fates).containsExactly(new TransactionStatus.Ready());
   }
 
   @Test

@@ -17,10 +17,11 @@ abstract class PoolFixture implements TransactionPool.Listener {
   final List<SubmitResult> refusals = new ArrayList<>();
   final TransactionPool pool;
   final Resubmitter resubmitter;
+  long wallSlot;
 
   PoolFixture(PoolLimits limits) {
     pool = new TransactionPool(chain, limits, chain.genesis, this);
-    resubmitter = new Resubmitter(pool);
+    resubmitter = new Resubmitter(pool, () -> wallSlot);
   }
 
   @Override

@@ -85,7 +85,7 @@ public final class PoolService implements TransactionPool.Listener {
         new PoolMaintainer(
             chain, pool, limits, threads.executor(NodeThread.POOL_LOAD), recent::keep);
     this.journal = new TransactionJournal(journalDisk, pool, threads, clock);
-    this.resubmitter = new Resubmitter(pool);
+    this.resubmitter = new Resubmitter(pool, wallSlot);
     this.checkSoon = threads.coalescing(NodeThread.POOL_CHECK, this::check);
   }
 

@@ -182,7 +182,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     lastBlock = 1;
     save(small(1, 1));
     pool.finalized(enact(large(1)));
-    new Resubmitter(pool).run();
+    new Resubmitter(pool, () -> 0).run();
     journal.save();
     threads.runAll();
     assertThat(new JournalFile(disk).transactions()).isEmpty();
@@ -335,7 +335,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   private void restartAfterAPowerCut() {
     disk.cutPower(100);
     start();
-    new Resubmitter(pool).run();
+    new Resubmitter(pool, () -> 0).run();
   }
 
   private boolean isPooled(Transaction transaction) {

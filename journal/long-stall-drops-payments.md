@@ -1,0 +1,11 @@
+# `long-stall-drops-payments`: a long stall used up an accepted payment's lifetime
+
+**How it showed.** After a stall of 9,400 blocks, the checker of the promises saw Ordo tell an accepted payment "dropped" before any block could have held it. A unit test showed the same in Kestrel.
+
+**Cause.** R5 counted every finalized block towards the 8,192 of a lifetime. A stall's blocks are empty, and are finalized in steps once it ends.
+
+**Fix.** A block counts only if F is then at most 64 blocks below the head, and at most 64 slots old. The second is for a node that fetches the stall's chain after a cut, whose head is F. Ordo also begins the lifetime again.
+
+**Cost.** While finality lags by more than that, or the node's clock is that far ahead, transactions that never run hold their room. A payment with an era still expires in a stall, and is told "invalid".
+
+**Test.** `KeptTest.aStallsBlocksUseUpNoLifetimeThoughTheyAreFinalizedOneByOne` and `neitherDoOldBlocksThatAreFetchedAfterACut`.
