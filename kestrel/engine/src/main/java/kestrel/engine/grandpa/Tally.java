@@ -3,6 +3,7 @@ package kestrel.engine.grandpa;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,20 @@ public final class Tally {
 
   int voterCount() {
     return voters.cardinality();
+  }
+
+  /** The highest number that more than so many members name or pass, or 0. */
+  long numberNamedByOver(int members) {
+    BitSet named = new BitSet();
+    List<TargetVotes> targets = new ArrayList<>(targets());
+    targets.sort(Comparator.comparingLong(each -> -each.ballot().target().number()));
+    for (TargetVotes target : targets) {
+      named.or(target.members());
+      if (named.cardinality() > members) {
+        return target.ballot().target().number();
+      }
+    }
+    return 0;
   }
 
   private Vote firstVoteOf(int member) {

@@ -73,6 +73,9 @@ public final class VotePool {
 
   private long backedAtVersion;
 
+  /** G3: an honest member has voted for a block this high. Noted only when that is out of reach. */
+  private long votedNumber;
+
   /** S3.2: what an earlier run saved. */
   private final @Nullable SavedRounds saved;
 
@@ -148,6 +151,10 @@ public final class VotePool {
     Round round = rounds.computeIfAbsent(ballot.position().round(), _ -> new Round());
     boolean wasCredible = isCredible(ballot.position().round());
     Vote earlier = round.tally(ballot.kind()).add(set.indexOf(vote.voter()), vote);
+    if (isOutOfReach(ballot.target().number()) && ballot.target().number() > votedNumber) {
+      votedNumber =
+          Math.max(votedNumber, round.tally(ballot.kind()).numberNamedByOver(set.tolerated()));
+    }
     round.view = null;
     backed = null;
     round.mustKeep |= own || isSaved(ballot.position().round());
@@ -161,6 +168,15 @@ public final class VotePool {
       outbox.ask(new Effect.Equivocated(new Equivocation.DoubleVote(earlier, vote)));
     }
     return true;
+  }
+
+  /** G3: honest members vote beyond this node's reach, so they have finalized more than it has. */
+  public boolean isOutrun() {
+    return isOutOfReach(votedNumber);
+  }
+
+  private boolean isOutOfReach(long number) {
+    return number > tree.finalized().number() + Ballot.REACH_BLOCKS;
   }
 
   public boolean holdsRoundOf(Ballot vote) {

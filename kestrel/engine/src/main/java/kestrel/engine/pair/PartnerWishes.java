@@ -273,7 +273,7 @@ final class PartnerWishes {
   private boolean isOwnDelay(Reply reply) {
     return switch (reply) {
       case Reply.Wait.BLOCK -> session.isFarBehind() || isBusy();
-      case Reply.Wait.VOTES -> isBusy();
+      case Reply.Wait.VOTES -> votes.isOutrun() || isBusy();
       default -> false;
     };
   }

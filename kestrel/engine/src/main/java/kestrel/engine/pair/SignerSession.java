@@ -65,7 +65,7 @@ final class SignerSession {
 
   /** G3: the partner may have pruned what this node lacks. No stall alone makes this true. */
   boolean isFarBehind() {
-    return isAway && !parts.heartbeats().anHonestMemberIsLevel();
+    return isAway && !parts.heartbeats().anHonestMemberIsLevel(parts.keys()::holds);
   }
 
   /** A node that has diverged follows the chain no more, and its partner must not wait for it. */

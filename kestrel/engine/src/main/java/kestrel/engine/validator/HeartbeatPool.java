@@ -189,13 +189,18 @@ public final class HeartbeatPool {
   }
 
   /** G3: whether more than f members are level, so that the network has not left this node. */
-  public boolean anHonestMemberIsLevel() {
+  public boolean anHonestMemberIsLevel(Predicate<Key> isOwn) {
     long level =
-        countMembers(beat ->
-            agrees(beat)
-                && beat.standing() != Beat.Standing.UNTRUSTED
-                && !beat.position().isAfter(votes.position()));
+        byMember.keySet().stream()
+            .filter(key -> !isOwn.test(key) && of(key).stream().anyMatch(this::isLevel))
+            .count();
     return level > votes.set().tolerated();
+  }
+
+  private boolean isLevel(Beat beat) {
+    return agrees(beat)
+        && beat.standing() != Beat.Standing.UNTRUSTED
+        && !beat.position().isAfter(votes.position());
   }
 
   boolean hasQuorum(Predicate<Beat> counts) {

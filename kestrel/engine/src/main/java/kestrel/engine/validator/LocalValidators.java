@@ -85,6 +85,10 @@ public final class LocalValidators {
     return failed || keys.values().stream().allMatch(own -> own.contested);
   }
 
+  public boolean holds(Key key) {
+    return keys.containsKey(key);
+  }
+
   public boolean hasFailed() {
     return failed;
   }

@@ -10,6 +10,7 @@ import kestrel.crypto.Hash;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Challenge;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage.Answer;
 import kestrel.protocol.pair.SignerMessage.AskBlock;
@@ -85,6 +86,34 @@ class PartnerTest {
     beat(3, here, Beat.Standing.UNTRUSTED);
 
     assertThat(answerTo(here, UNKNOWN)).isEqualTo(Reply.Wait.WORK);
+  }
+
+  @Test
+  void aNodesOwnKeysAreNotLevelWithIt() {
+    story.atSlot(17);
+    story.restartBehindSigner(0);
+    story.beat(0, 1);
+
+    assertThat(answerTo(story.node.position(), UNKNOWN)).isEqualTo(Reply.Wait.WORK);
+  }
+
+  @Test
+  void aNodeIsNotWaitedForWhileOverAThirdVoteBeyondItsReach() {
+    story.atSlot(100);
+    story.restartBehindSigner(0);
+    List<Header> chain = story.chainOn(story.genesis, 65);
+    Position later = new Position(story.node.position().setId(), 40);
+
+    story.send(story.votes(PREVOTE, 40, chain.get(64), 1));
+    story.send(story.votes(PREVOTE, 40, chain.get(65), 2));
+    assertThat(answerTo(later, chain.get(65).id())).isEqualTo(Reply.Wait.VOTES);
+
+    story.send(story.votes(PREVOTE, 40, chain.get(65), 3));
+    assertThat(answerTo(later, chain.get(65).id())).isEqualTo(Reply.Wait.WORK);
+
+    story.finalizeBy(chain.get(1), 1, 2, 3);
+    Position furtherOn = new Position(later.setId(), 50);
+    assertThat(answerTo(furtherOn, chain.get(65).id())).isEqualTo(Reply.Wait.VOTES);
   }
 
   @Test
