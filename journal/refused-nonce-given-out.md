@@ -11,7 +11,7 @@
 **What is left.** The nonce of one whose era's block is not on the head's chain is still given out, since counting it [strands later payments](next-nonce-skips-dead-payments.md). If that block wins after all, the two are rivals, and one runs.
 So is the nonce of one that was imported (R5.2) and has been refused ever since, because a refusal names no sender.
 
-**Test.** `KeptTest.whatCannotPayForNowHoldsItsNonce`.
+**Test.** `KeptTest.whatCannotPayForNowHoldsItsNonce`. What is left has an expected failure beside it.
 
 ## In Ordo
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.execution.host.ProgramCache;
@@ -72,6 +73,21 @@ class SendingAgainTest {
     assertThat(node.rpc().subscribe("author_submitAndWatchExtrinsic", again).get())
         .map(fate -> fate.propertyNames().iterator().next())
         .containsExactly("inBlock", "finalized");
+  }
+
+  @Test
+  void nothingIsRefusedForGoodWhileTheSearchLagsBehindFinality() {
+    // The thread that indexes blocks asks this first, and so is held.
+    CompletableFuture<Long> held = new CompletableFuture<>();
+    node.chain().store().spareBlocksFrom(held::join);
+    try {
+      network.runSlots(20);
+      node.pool().offer(PAYMENT);
+      network.runSlots(4);
+      assertThat(node.rpc().errorOf("author_submitExtrinsic", RIVAL)).isEqualTo(4005);
+    } finally {
+      held.complete(Long.MAX_VALUE);
+    }
   }
 
   private boolean isFinalized() {

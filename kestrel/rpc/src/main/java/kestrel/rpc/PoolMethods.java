@@ -112,19 +112,24 @@ record PoolMethods(
             : pool.accept(transaction, address, watcher);
     switch (result) {
       case SubmitResult.Added _, SubmitResult.Known _ -> {}
-      case SubmitResult.Refused _ when reportIfFinalized(transaction, finalized, watcher) -> {}
-      case SubmitResult.Refused(String reason)
-          when mayNotLast(transaction, reason, finalized, slot) ->
-          throw Errors.behind(reason);
-      case SubmitResult.Refused(String reason) -> throw Errors.refused(reason);
+      case SubmitResult.Refused(String reason) -> {
+        // R2: the pool remembers only the last blocks, and none from before a restart.
+        TransactionSearch search = view.store().findTransaction(transaction.hash());
+        if (!reportIfFinalized(search, finalized, watcher)) {
+          // A block that the search has yet to reach may hold it.
+          boolean isUnsure =
+              search.last() < finalized.number()
+                  || mayNotLast(transaction, reason, finalized, slot);
+          throw isUnsure ? Errors.behind(reason) : Errors.refused(reason);
+        }
+      }
       case SubmitResult.Outbid(var needed) -> throw Errors.outbid(needed);
       case SubmitResult.Full(String reason) -> throw Errors.poolFull(reason);
     }
   }
 
-  /** R2: the pool remembers only the last blocks, and none from before a restart. */
-  private boolean reportIfFinalized(Transaction transaction, Header finalized, Watcher watcher) {
-    TransactionSearch.Place place = view.store().findTransaction(transaction.hash()).place();
+  private boolean reportIfFinalized(TransactionSearch search, Header finalized, Watcher watcher) {
+    TransactionSearch.Place place = search.place();
     if (place == null || place.number() > finalized.number()) {
       return false;
     }

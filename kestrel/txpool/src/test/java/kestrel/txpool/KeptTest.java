@@ -64,6 +64,16 @@ class KeptTest extends PoolFixture {
   }
 
   @Test
+  @KnownBug("refused-nonce-given-out")
+  void aNonceThatWasGivenOutAgainIsNotThatOfAPaymentWhoseEraWinsAfterAll() {
+    loseTheEraOfTwo();
+    long given = nextNonce();
+    chain.orphaned.clear();
+    finalizeEmptyBlocks(1);
+    assertThat(given).isEqualTo(nextNonce());
+  }
+
+  @Test
   void theNextNonceCountsNoneOfARunThatAReorgHasKilled() {
     loseTheEraOfTwo();
     assertThat(nextNonce()).isZero();

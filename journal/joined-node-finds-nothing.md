@@ -1,0 +1,9 @@
+# `joined-node-finds-nothing`: the guide took a short search for a whole one
+
+**Found by** a tester of the fix of [`stale-but-not-found`](stale-but-not-found.md). Rank 2.
+
+**How it showed.** A wallet's node lost its disk, and joined again. It called the wallet's payment `stale`, and found nothing from block 11 on. The payment was in an earlier block, and the wallet paid again.
+
+**Cause.** Both answers were true. The guide's procedure was wrong, since it never looked at `searchedFrom`.
+
+**Fix.** The procedure now does. No code changed: a node cannot know what blocks that it never had hold, nor when a payment was first sent. So there is no new test.
