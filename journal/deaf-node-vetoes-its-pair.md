@@ -14,3 +14,8 @@ Reading that rule showed a second hole. A node counted its own keys among the me
 **Cost.** The pair waits about 3 s, once. The node stays absent until it has peers again, and until then its partner signs unchecked.
 
 **Tests.** `PartnerTest.aNodeIsNotWaitedForWhileOverAThirdVoteBeyondItsReach` and `aNodesOwnKeysAreNotLevelWithIt`.
+
+## In Ordo
+
+Ordo follows both rules. The tests are "a node says work for votes once more than f members have voted out of its reach" and "or more than f members are level with it" in `ordo/test/pairing.test.ts`.
+The second had counted the node's own key as level, and now needs another member's. On real processes, a deaf Ordo that was over 75 blocks behind no longer stalled its pair.

@@ -9,3 +9,7 @@
 **Cost.** While finality lags by more than that, or the node's clock is that far ahead, transactions that never run hold their room. A payment with an era still expires in a stall, and is told "invalid".
 
 **Test.** `KeptTest.aStallsBlocksUseUpNoLifetimeThoughTheyAreFinalizedOneByOne` and `neitherDoOldBlocksThatAreFetchedAfterACut`.
+
+## In Ordo
+
+The tests are "the blocks of a long stall age nothing" and "old blocks that a node fetches after a cut age nothing" in `ordo/test/accepted.test.ts`. No real node was run through such a stall after the fix.
