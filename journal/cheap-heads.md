@@ -17,6 +17,8 @@ The cheapest attack costs what it did, since a third of the seats at the least s
 
 **Tests.** In `runtime/test/slashing.test.ts`: "cheap offenders add no more than they staked, though another member has slipped too", and the next, which tries every group.
 
+**A later tester** reported seven offenders of unequal stakes among ten seats, on a real network of both clients. Each one's penalty, when it was reported, was what a search of every group gives: 16.2% in the case above. What is left, below, was not tried.
+
 ## What is left
 
 One cheap offence in each half of a lock keeps an incident open, so slips that are any time apart count as made together. Among 600 seats it takes thirty such slips to cost 2%.

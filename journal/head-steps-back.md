@@ -13,3 +13,5 @@ If its head was then a backup author's block, that block became early again.
 **Cost.** None.
 
 **Test.** `BlocksTest.aNodeThatBeginsToFollowVotesClosesNoWindowUntilTheNextSlot`, which fails without the fix.
+
+**A later tester** gave a real, newly started Kestrel full node its first submission just as a backup author's block became its head, six times. The head never went back; the same was not tried without the fix.

@@ -17,3 +17,5 @@ The guide now says that after a lost answer any error speaks only of the last se
 ## In Ordo
 
 Ordo follows the same rule, at the same cost. The test is "a refusal that a missing block could change is final only with F of this slot" in `ordo/test/rpc.test.ts`.
+
+**A later tester** saw 4005 from both clients on real processes, but made the guide's procedure pay twice in two other ways: when a stall ended and F moved by 64 blocks at once, since the index then lags behind F, and through a node that had joined after the payment. Each gave 1010 and then null, with a `searchedTo` or `searchedFrom` that left the payment's block out.

@@ -20,3 +20,5 @@ A machine that is three times slower than ours will still miss these deadlines.
 **Test.** `ShortFormsTest` itself. It now keeps a failed run's record and logs, in `lab/target/short-forms`.
 
 **A second cause, found later.** On busy cores the lab killed the rehearsed node after 10 s, while it was still writing its classes, so the archive had no cache, and its test failed once. A node that records now has two minutes to stop.
+
+**A later tester** compared the changes by reading, and ran no scenario. This fix moved no short scenario's limit, deadline or seed, and `ShortFormsTest` asserts what it did.

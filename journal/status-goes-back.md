@@ -27,3 +27,5 @@ It already refused every submission until it was caught up. The last two tests i
 A second reader read Ordo's status against R1, and found no fault. Nothing was run beyond its test.
 
 Ordo now follows R3.1 too. The test is "a refusal that a missing block could change is final only with F of this slot" in `ordo/test/rpc.test.ts`.
+
+**A later tester** cut off a real node of each client, and got only 4005 for an unknown era and a newly funded sender. After each had lost its chain, `finalized` was null until it was above its old value; a wrong clock was not tried.

@@ -11,3 +11,5 @@ With `--offline` the user names the nonce, so signing again still gives the same
 A random signature would cost nothing, but our library has none, and we did not want arithmetic of our own on secret keys.
 
 **Test.** `SubmissionTest.twoEqualPaymentsWithOneNonceAreNotBothCalledDone`.
+
+**A later tester** ran both cases again on real processes, twice each. Each time one command said "Done", the other failed and said why, and one payment was made.

@@ -12,3 +12,5 @@ Tripling every reserve would also have done, but would have doubled the fuel tha
 A search of about 2^56 keys would still pass a reserve, for an account that was never emptied too. That is by arithmetic.
 
 **Test.** `checks/clients/crowded-paths.test.ts`, on both clients.
+
+**A later tester** ran the test on both clients, and on real nodes emptied an account and paid it again, twice. Its nonce went on from where it was, and both clients refused the old ones.

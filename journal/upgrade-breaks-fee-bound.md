@@ -14,3 +14,5 @@ A transaction with no expiry does not say when it was signed. It could be spared
 **Cost.** Under version 2, admitting a mortal transaction reads one more item, for about 26,000 fuel. Anyone can pay the old fee by choosing an old birth, for at most 4,096 blocks more. For eight blocks a quote is above what is charged.
 
 **Tests.** In `runtime/test/upgrade.test.ts`: "an upgrade does not raise what a signature has agreed to pay", and the three that follow it.
+
+**A later tester** upgraded a real network of both clients, and paid with each birth from 3 blocks before the upgrade to 10 after it, at a steady price. Those born within eight blocks of version 1's last quote paid exactly that, and later or immortal ones paid 1.41 times as much.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `RoundsLogTest.roundsThatAnEarlierVersionSavedWithNoProofAreRead`, which failed without the fix.
+
+**A later tester** stopped a real validator of each client at `eb5758e0`, and started them on the fixed code. They finalized again, with all 38 payments that they had accepted before.
