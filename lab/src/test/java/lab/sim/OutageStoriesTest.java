@@ -27,6 +27,7 @@ class OutageStoriesTest {
         case "restored machine" -> story.restoreAMachineThatVotedUnheard();
         case "failover" -> story.failOver(60);
         case "quick failover" -> story.failOver((int) (number % 12) + 1);
+        case "undone failover" -> story.failOverAndBack();
         case "old folders" -> story.restoreOldFoldersOnOverAThird();
         case "rolling outage" -> story.bringBackTheFirstToFail();
         default -> story.restartOverAThirdAfterALongStall();
@@ -81,14 +82,33 @@ class OutageStoriesTest {
       } else {
         process.pause();
       }
-      standby.log = new MemoryDisk();
-      standby.mirror = new MemoryDisk();
-      standby.isRetired = false;
-      world.start(standby);
+      startEmpty(standby);
       pass(slots);
       world.wires.mend();
       process.resume();
       pass(20);
+    }
+
+    /** The standby is cut off in its turn, just before the first machine comes back. */
+    void failOverAndBack() {
+      Machine first = world.machinesOf(Scenario.Role.TWIN).getFirst();
+      Machine standby = world.machines.getLast();
+      cut(List.of(first), members);
+      startEmpty(standby);
+      pass(34);
+      cut(List.of(standby), members);
+      pass(2);
+      world.wires.mend();
+      cut(List.of(standby), members);
+      pass(20);
+      world.wires.mend();
+    }
+
+    private void startEmpty(Machine standby) {
+      standby.log = new MemoryDisk();
+      standby.mirror = new MemoryDisk();
+      standby.isRetired = false;
+      world.start(standby);
     }
 
     void restoreAMachineThatVotedUnheard() {
@@ -185,6 +205,11 @@ class OutageStoriesTest {
   @Test
   void norDoesOneThatIsBackJustAsItsStandbyRejoins() {
     assertThat(tell("quick failover")).allMatch(slots -> slots <= 10);
+  }
+
+  @Test
+  void norOneThatIsBackJustAsItsStandbyIsCutOff() {
+    assertThat(tell("undone failover")).allMatch(slots -> slots <= 10);
   }
 
   @Test

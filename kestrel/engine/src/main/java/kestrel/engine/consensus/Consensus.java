@@ -341,6 +341,8 @@ public final class Consensus {
     Justification mark = finalizing.finish(placement);
     writes.finalized();
     Header block = checkpoint().header();
+    Position marked = new Position(position().setId(), mark.round());
+    keys.noteQuorumAt(marked);
     if ((block.announcement() != null && progress.hasMissedFinality()) || keys.renewsLease(block)) {
       keys.listenAgainUnlessVotedFor(block.id());
     }
@@ -349,7 +351,7 @@ public final class Consensus {
     }
     clock.follow(block);
     progress.noteFinalized();
-    keys.noteMark(new Position(position().setId(), mark.round()));
+    keys.noteMark(marked);
     votes.noteFinalized(mark);
     if (block.announcement() != null) {
       ValidatorSet before = votes.set();

@@ -172,9 +172,11 @@ public final class HeartbeatPool {
     return hasQuorum(this::agrees);
   }
 
-  /** S4: whether more than f do. */
-  boolean anHonestMemberAgrees() {
-    return countMembers(this::agrees) > votes.set().tolerated();
+  /** S4: whether more than f members have not gone on without a key of this node. */
+  boolean anHonestMemberBacks(boolean isKeyMember) {
+    Position here = votes.position();
+    Position furthest = isKeyMember ? here : new Position(here.setId(), Long.MAX_VALUE);
+    return countMembers(beat -> isLevel(beat, furthest)) > votes.set().tolerated();
   }
 
   /** S4: whether more than f members give such positions, and no others. */
@@ -198,9 +200,13 @@ public final class HeartbeatPool {
   }
 
   private boolean isLevel(Beat beat) {
+    return isLevel(beat, votes.position());
+  }
+
+  private boolean isLevel(Beat beat, Position furthest) {
     return agrees(beat)
         && beat.standing() != Beat.Standing.UNTRUSTED
-        && !beat.position().isAfter(votes.position());
+        && !beat.position().isAfter(furthest);
   }
 
   boolean hasQuorum(Predicate<Beat> counts) {

@@ -34,6 +34,12 @@ public sealed class LocalValidator permits SharedValidator {
   /** S8.1: it has resumed, and an earlier run may have voted in the next set. */
   boolean mayHaveLeftSet;
 
+  /** S4: where this process last cast or wished a vote. A partner's do not count. */
+  Position votedAt = Position.ZERO;
+
+  /** S4: until when, on the timer, it seals nothing, since it was passed over. */
+  long failbackMillis = Long.MIN_VALUE;
+
   /** Negative until its first heartbeat. */
   long lastBeatSlot = -1;
 

@@ -44,6 +44,9 @@ public final class LocalValidators {
   /** S4: how far past F a key seals with at most f members. A standby waits for longer (S5). */
   private static final int LEASE_SLOTS = 16;
 
+  /** S4: a standby's lease, and the time in which it could be cut off before it has answered. */
+  private static final int FAILBACK_SLOTS = LEASE_SLOTS + 4;
+
   private final ChainParams params;
   private final SlotClock clock;
   private final BlockTree tree;
@@ -128,6 +131,7 @@ public final class LocalValidators {
           && isMember(own)
           && isRoundOpen()) {
         order(own, new SigningRequest.Cast(own.key, ballot));
+        own.votedAt = ballot.position();
         cast.add(ballot);
       }
     }
@@ -166,12 +170,14 @@ public final class LocalValidators {
     if (!isMember(own) && clock.timerMillis() < own.calls.heardMillis()) {
       return false;
     }
+    if (mayBeReplaced(own)) {
+      return false;
+    }
     if (heartbeats.agreeOnTheTime()) {
       return true;
     }
     return own.voting
         && hasListened(own)
-        && (slot < finalizedSlot() + LEASE_SLOTS || heartbeats.anHonestMemberAgrees())
         && !(clock.isLed() && progress.slotsSinceFinality() >= LED_ALONE_SLOTS)
         && !(tree.finalized().number() == 0 && slot > LED_ALONE_SLOTS)
         && isBorneOut(slot);
@@ -192,6 +198,30 @@ public final class LocalValidators {
     }
     return !votes.view(here.round() - 1).estimate().isValid()
         || heartbeats.anHonestMemberGivesOnly(said -> said.isAfter(here));
+  }
+
+  /** S4: a standby may be sealing with the key. */
+  private boolean mayBeReplaced(LocalValidator own) {
+    return clock.timerMillis() < own.failbackMillis
+        || (hasOutrunLease(own) && !heartbeats.anHonestMemberBacks(isMember(own)));
+  }
+
+  private boolean hasOutrunLease(LocalValidator own) {
+    return own.voting && clock.slot() >= clock.finalizedSlot() + LEASE_SLOTS;
+  }
+
+  /**
+   * S4: a quorum has voted in this round, and the node is about to act on that. If it has long been
+   * away, a standby that is cut off at this moment would seal on until its own lease ends.
+   */
+  public void noteQuorumAt(Position round) {
+    for (LocalValidator own : keys.values()) {
+      if (hasOutrunLease(own)
+          && round.isAfter(own.votedAt)
+          && !heartbeats.quorumIsNotPast(votes.position())) {
+        own.failbackMillis = clock.timerMillis() + FAILBACK_SLOTS * params.slotMillis();
+      }
+    }
   }
 
   /** S4: by when a twin would have answered, since a quorum has been within earshot. */
@@ -276,6 +306,7 @@ public final class LocalValidators {
       next = Math.min(next, Math.min(upcoming(due), upcoming(own.twins.quietMillis())));
       next = Math.min(next, upcoming(own.calls.mayCallMillis()));
       next = Math.min(next, upcoming(own.calls.heardMillis()));
+      next = Math.min(next, upcoming(own.failbackMillis));
       if (own.anchor != null) {
         next = Math.min(next, upcoming(standbyMillis(own)));
       }

@@ -15,6 +15,7 @@ import kestrel.engine.grandpa.VotePool;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,7 @@ public final class Voter {
   public boolean jump() {
     for (long later : votes.rounds().tailSet(round(), false).descendingSet()) {
       if (votes.view(later).completable()) {
+        keys.noteQuorumAt(new Position(votes.position().setId(), later));
         enter(later + 1);
         keys.listenAgain();
         return true;

@@ -10,13 +10,16 @@ import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
+import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.ValidJustification;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** S4 and S6.2: a node that is cut off or frozen, while its key may be started on a standby. */
 class FailoverTest {
@@ -169,6 +172,84 @@ class FailoverTest {
     assertThat(story.node.status().keys().getFirst().contested()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void membersThatHaveGoneOnWithoutItDoNotGiveTheLeaseBack(int members) {
+    passSlots(40);
+    story.sealed.clear();
+    Position later = new Position(story.node.position().setId(), 40);
+
+    hearFor(16, members, later, Beat.Standing.VOTING);
+
+    assertThat(story.sealed).isEmpty();
+  }
+
+  @Test
+  void norDoesOneThatHasYetToComeBackToWhereItVoted() {
+    passSlots(40);
+    story.sealed.clear();
+
+    hearFor(16, 1, story.node.position(), Beat.Standing.UNTRUSTED);
+
+    assertThat(story.sealed).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyThatWasPassedOverVotesButWaitsOutTheLeaseOfItsStandby(boolean jumps) {
+    passSlots(40);
+    if (jumps) {
+      comeBackFrom(Absence.LEFT_BEHIND_IN_ROUNDS);
+    } else {
+      justify(recentBlock());
+    }
+    story.cast.clear();
+    story.sealed.clear();
+
+    passSlots(19, 1, 2, 3);
+    assertThat(story.sealed).isEmpty();
+    assertThat(story.logOf(0).votes()).anyMatch(v -> v.position().equals(story.node.position()));
+
+    passSlots(5, 1, 2, 3);
+    assertThat(story.sealed).isNotEmpty();
+  }
+
+  @Test
+  void aKeyThatVotedInTheRoundThatEndsAStallIsNotPassedOver() {
+    passSlots(40);
+    story.finalizeBy(recentBlock(), 1, 2, 3);
+    story.sealed.clear();
+
+    passSlots(4);
+
+    assertThat(story.sealed).isNotEmpty();
+  }
+
+  @Test
+  void norIsOneThatHasJustHeardAQuorumThatWasNoFurther() {
+    passSlots(40);
+    Header recent = recentBlock();
+    story.beat(1, 2, 3);
+    justify(recent);
+    story.sealed.clear();
+
+    passSlots(4);
+
+    assertThat(story.sealed).isNotEmpty();
+  }
+
+  @Test
+  void norOneThatHasJustStarted() {
+    passSlots(40);
+    story.restart();
+    comeBackFrom(Absence.LEFT_BEHIND_IN_ROUNDS);
+    story.sealed.clear();
+
+    passSlots(4, 1, 2, 3);
+
+    assertThat(story.sealed).isNotEmpty();
+  }
+
   @Test
   @KnownBug("failover")
   void aFaultyMembersHeartbeatsDoNotKeepUpTheLease() {
@@ -194,6 +275,26 @@ class FailoverTest {
     long slot = story.slotWhere(1, 0, story.finalized().slot());
     story.atSlot(slot + 3);
     return story.valid(story.block(story.finalized(), slot, 0, announced));
+  }
+
+  private Header recentBlock() {
+    long slot = story.slotWhere(1, 0, story.node.clock().slot() - 1);
+    story.atSlot(slot + 1);
+    return story.valid(story.block(story.node.head(), slot));
+  }
+
+  /** So many other members say this, every T. */
+  private void hearFor(int slots, int members, Position position, Beat.Standing standing) {
+    for (int step = 0; step < 6 * slots; step++) {
+      story.at(story.now + Story.T);
+      Beat beat =
+          new Beat(
+              position, story.node.clock().slot(), story.genesis.hash(), Challenge.NONE, standing);
+      for (int member = 1; member <= members; member++) {
+        story.node.heartbeats(List.of(story.heartbeat(story.set.member(member), beat)));
+      }
+      story.settle();
+    }
   }
 
   private boolean votesAtOnce() {
