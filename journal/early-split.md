@@ -15,5 +15,6 @@ That run's logs are gone. We found two causes by reading, and staged each, but d
 **Cost.** None that we know of.
 
 **What is left, by design.** A key seals with no quorum only once it is voting, and a quorum has borne out its clock. So a side whose nodes all started too late for that makes no blocks until it is joined again.
+And if a launch is split before block 1 is final, no side without a quorum seals past slot 16 (S4's line for genesis), as a tester saw in 2 of 2 runs. Finality came within 1.3 s of the healing.
 
 **Test.** `EarlySplitTest`.

@@ -35,6 +35,8 @@ On a machine so slow that every round is that long, each pays this.
 **Tests.** In `FailoverTest`, `aKeyThatIsGivenTheRoundsThatItMissedInOrderListensBeforeItVotes` and the four after it. `OutageStoriesTest` ends a cut after each of 1 to 12 slots.
 Three tests of a lost log now let the wait pass. Two that end a round late, to test other rules, first hear a quorum's heartbeats.
 
+A tester found two more holes: [`failover-heals-in-a-stall`](failover-heals-in-a-stall.md) and [`failback-seals-twice`](failback-seals-twice.md).
+
 ## What is left
 
 Each has a test in `FailoverTest` that is expected to fail.

@@ -1,0 +1,25 @@
+# `failback-seals-twice`: switching back from a standby sealed a slot twice
+
+Found by a tester of the fix of [`failover`](failover.md), on real nodes of both clients and on a pair, all honest.
+
+**How it showed.** After a failover the links were switched back: the standby was cut off, and four slots later the old process, still running, was joined again.
+It caught up, listened, heard nobody and sealed. The standby sealed the same slots alone, within its lease. That happened in 3 of 3 runs.
+
+**Cause.** The spec's. A standby waits out the old process's lease, by `LOST_LOG` (S5), but nothing made the old process wait out the standby's.
+
+**Fix.** A voting key is **passed over** (S4) if F is 16 slots old, and its node then finalizes by, or jumps past, a round later than any in which it voted. It seals nothing for 20 slots: the lease, and the time that it takes to listen. It votes as before.
+
+- After a shorter absence the standby's own slot floor still covers its lease.
+- A restarted key is silent, so it is not passed over.
+- Nor is one whose node has just heard t members that were no further, as when a stall ends in which nobody finalized.
+- A lying peer cannot stop all authors so. It takes a quorum's votes, and those who cast them are not passed over.
+- The wait is on the timer, so no wall clock shortens or lengthens it.
+- Each node of a pair goes by its own wishes. By its partner's votes, the one that caught up last would not wait.
+
+**Cost.** A validator that was cut off or frozen for 16 slots or more, while the others finalized, leaves its slots to backups for 20 more. If such keys are all that the next set has, there is no block for that long.
+
+**What is left,** by reading: the others finalize the standby's challenge in the very round in which the old process last voted, then stall for over 32 slots, and the links are swapped in that stall.
+The old process is then not passed over, and the two can overlap for the few slots that the standby's heartbeats last. A process that is restarted as the links are swapped starts with a trusted log, which is [the second way](../docs/security.md#the-ways-to-sign-twice) to sign twice.
+
+**Test.** In `FailoverTest`, `aKeyThatWasPassedOverVotesButWaitsOutTheLeaseOfItsStandby`, and the three after it for who must not wait. `OutageStoriesTest` swaps the links on whole networks.
+The vectors in `restarts.jsonl` that name S4 hold both clients to the rule.
