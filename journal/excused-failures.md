@@ -32,3 +32,5 @@ These are left, and [the guide](../docs/simulation.md#what-is-excused) lists the
 | Twins that both began with a trusted log, and could not hear each other | Each sees just what a lone process would. A standby with no log gets no such excuse in `OutageStoriesTest` |
 | A restored machine's seal, within six slots of one by a fast clock | Open, with an expected failure |
 | A lost log's seal, after a quorum's time went back by over 12 slots | Nothing anywhere remembers the first seal |
+
+The excuse for a payment that is dropped after 64 blocks behind a gap, which a later tester named, is gone. Its doctored record is now among those that must be caught.

@@ -643,6 +643,8 @@ const LIES: Record<string, Record<string, Doctor>> = {
     },
     "it is dropped after a long wait, though it could run": (story) =>
       accept(story, { t: time(LAST, 800), updates: ["ready", "dropped"] }),
+    "it is dropped after 64 blocks behind a gap": (story) =>
+      accept(story, { transaction: spare[1], t: time(LAST), updates: ["future", "dropped"] }),
     "it is dropped at once": (story) => accept(story, { updates: ["ready", "dropped"] }),
     "it is dropped, and finalized when it is sent again": (story) =>
       accept(story, { transaction: main[5].transactions[0], updates: ["ready", "dropped"] }),
@@ -776,8 +778,6 @@ const ALIBIS: Record<string, Doctor> = {
     story.record.manifest.deadlines.finality_millis = time(LAST) - time(0);
     accept(story, { transaction: mortal, sent: time(3) });
   },
-  "one is dropped after 64 blocks": (story) =>
-    accept(story, { transaction: spare[1], t: time(LAST), updates: ["future", "dropped"] }),
   "one is accepted too late to be finalized": (story) => accept(story, { sent: time(LAST - 2) }),
   "a backlog is still kept at the end": (story) => {
     accept(story, { sent: time(LAST - 2) });

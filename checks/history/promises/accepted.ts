@@ -13,7 +13,6 @@ import { unhex } from "../scale.js";
 import { spendingIn } from "./spending.js";
 
 /** Spec R5. */
-const REFUSED_BLOCKS = 64;
 const LIFETIME_BLOCKS = 8192;
 /** A transaction is lost once this many blocks could have held it, and did not. */
 const CHANCES = 3;
@@ -39,10 +38,10 @@ export const acceptedIsKept: Check = {
     for (const watch of accepted) {
       // One that was sent again may be final, and yet have been dropped wrongly the first time.
       if (watch.updates.includes("dropped")) {
-        const parents = fates.whereItWasKept(watch);
-        const charge = `dropped it by ${watch.t}`;
-        if (parents) suspects.push({ watch, parents, charge });
-        else findings.evidence++;
+        findings.expect(
+          fates.mayHaveDropped(watch),
+          () => `${claim(watch)}, and dropped it by ${watch.t}`,
+        );
       } else if (history.finalIn.has(watch.hash)) {
         findings.evidence++;
         if (fates.outlivedPowerCut(watch)) findings.count("first in a block after a power cut");
@@ -112,19 +111,15 @@ class Fates {
     return exitCause === "power" && (this.history.finalIn.get(hash)!.seen ?? 0) > exit;
   }
 
-  /**
-   * For one that was dropped: the blocks that must admit it, for the drop to be wrong. There are none
-   * if it came too soon for any reason, and no list if it needed none.
-   */
-  whereItWasKept({ node, sent, t, transaction }: Watch): Block[] | undefined {
+  /** Its node knew its sender, so neither a gap nor a refusal lets it go (spec R5). */
+  mayHaveDropped({ node, sent, t }: Watch): boolean {
     const { history } = this;
     // Notices come late, so this counts from the node's last word to anyone's next.
     const heardBy = t + history.manifest.deadlines.finality_millis;
     const blocks =
       (lastBefore(this.everyones, heardBy)?.number ?? 0) -
       Math.max(0, history.finalizedBefore(node, sent).highest);
-    if (blocks >= LIFETIME_BLOCKS || this.hasDiverged(node, heardBy)) return undefined;
-    return blocks < REFUSED_BLOCKS || !transaction ? [] : [this.finalizedBy(node, t)];
+    return blocks >= LIFETIME_BLOCKS || this.hasDiverged(node, heardBy);
   }
 
   /**
