@@ -35,3 +35,5 @@ Ordo also reads by their outline the blocks that do not decode (D3.1), and diver
 A malformed header cannot wait for its parent, so the node seeks that parent by itself: without that, one on a fork that the node had not seen was never judged.
 A sound header in a message with too many items does not decode either, and a stranger could so have had it called malformed. Each is therefore decoded once more, alone.
 `ordo/test/trust.test.ts` has all of this, and that a malformed body with another root, or of a block with no mark, is only missing.
+
+**A later tester** read Ordo's reading by outline, and found no way to a false divergence. The case on real nodes passed for Ordo.

@@ -17,3 +17,5 @@ That run's logs are gone. We found two causes by reading, and staged each, but d
 **What is left, by design.** A key seals with no quorum only once it is voting, and a quorum has borne out its clock. So a side whose nodes all started too late for that makes no blocks until it is joined again.
 
 **Test.** `EarlySplitTest`.
+
+**A later tester** split four real Ordo nodes two and two at block 4, and froze one side for five slots. Each side made over 160 blocks, and after the heal all 585 accepted payments were finalized.

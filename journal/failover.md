@@ -61,3 +61,5 @@ Ordo also listens again when a round ends late (S6.2), and a key with an untrust
 Seven older scripts had an untrusted key rejoin at once. Six now wait for `STANDBY`, and one has a trusted log instead.
 
 After that wait a key has already listened, so in a pair it could wish a vote before its node had sent Rejoined, which G8 wants at once. "a key with an untrusted log rejoins…" in `ordo/test/pairing.test.ts` then failed in three runs of five. Rejoined now comes first.
+
+**A later tester** cut off or froze a real Ordo six times beside a standby with an empty disk, and let it back 1 to 45 slots after the standby had started. Their signing histories had no conflicting votes and no slot in common; once, after 4 slots, both gave the key up.

@@ -36,3 +36,5 @@ A record that is found damaged while the node runs is read from the other file. 
 
 That doubles the bytes again, to four times a transaction's size, and adds a sync, which runs beside the first. A record that is damaged in both files is still lost, and reported.
 The tests are "a flipped bit in either file costs nothing…" and the four after it.
+
+**A later tester** killed real Ordo nodes under load 12 times, and each time deleted, cut, zeroed or flipped bits in one of the two files. Every accepted payment that still waited was in two nodes' exports at the end.

@@ -27,3 +27,5 @@ A second reader read Ordo's `away` against G3, and found no difference. Nothing 
 
 Ordo is no longer far behind while more than f members are level (G3). The same file tests that, and that a member which is untrusted or in a later round does not count.
 The older test had one member, whose own heartbeat now makes it level. It has four now, and expects what it did.
+
+**A later tester** read Ordo's rule for being level, and found no fault. No pair was run.

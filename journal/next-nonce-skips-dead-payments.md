@@ -9,3 +9,5 @@
 **Cost.** One validation for each such transaction after each reorg, if its sender asks. A transaction that is outbid is validated twice.
 
 **Test.** `KeptTest.theNextNonceCountsNoneOfARunThatAReorgHasKilled` and `noneOfARunThatAReorgHasKilledKeepsARivalOut`.
+
+**A later tester** found a real Ordo right when the first of a run is dead, but not when a live one waits ahead of it: it counted the dead one, and answered its replacement with 1014, in three runs of three. Kestrel was right in both.

@@ -32,3 +32,5 @@ A second reader tried, on paper, to keep keys from sealing by replaying their ol
 ## In Ordo
 
 Ordo follows S4's waits after `agreed_at` and `foreign_at`, the heartbeat of slot 0, and S5's slot floor from the confirmed clock. Each has vectors, in `restarts.jsonl` and `clocks.jsonl`.
+
+**A later tester** read Ordo's calls (S6.4), and found no fault. No change of set was run.

@@ -21,3 +21,5 @@ The test is "while there is room, one behind a gap outlasts another node's outag
 
 Since R5 was amended again, it lets none go for want of room. The test is "one that is refused, or follows a gap, is kept however short room is".
 It replaces the test of those two counts, and the test that they start again is now about the count of 8,192 blocks.
+
+**A later tester** left over 2,000 payments behind gaps on real Ordo nodes through kills and cuts, and all were finalized once the gaps were filled. Those runs were under 256 blocks long, so that the old limits are gone was checked only by reading.

@@ -36,3 +36,5 @@ A submission threw if a program admitted a used nonce, which is mended: "a progr
 That fix left a hole. A peer's rival that reached the pool before the kept one was back paid no price, and yet took over the doubled one. It then kept out a kept one that was better by less than that.
 The pool now holds every rival to the kept one's price, pooled or not, and one that pays it replaces the kept one for good. A kept one that comes back need only be better than what it finds.
 That costs one validation of a kept transaction at each head at which a rival comes. The tests are "after a restart, a peer's worse rival does not keep out the one that was accepted" and the two after it.
+
+**A later tester** replaced payments on four real Ordo nodes while they were killed, paused and cut off, in two runs of 70 s. No node kept a payment beside a replacement that it had accepted, and no replaced one was finalized in its place.

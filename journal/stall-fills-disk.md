@@ -30,3 +30,5 @@ That costs a deep fork up to T before its bodies are asked for. The tests are in
 
 **Still open in Ordo.** A faulty author can make a fork lead with headers whose bodies it never gives. Ordo then takes the filled block at its foot, and keeps it for good.
 Refusing that would also refuse an honest fork, which looks the same until it is executed. The cure is to delete states, which needs counts in the store. The last test in that file is expected to fail.
+
+**A later tester** had real Ordo nodes catch up over 2,300 blocks with payments, and leave a fork of over 160, to see whether the new limits keep out honest bodies. They did not. No faulty author was staged.

@@ -29,3 +29,5 @@ A second reader read Ordo's status against R1, and found no fault. Nothing was r
 Ordo now follows R3.1 too. The test is "a refusal that a missing block could change is final only with F of this slot" in `ordo/test/rpc.test.ts`.
 
 **A later tester** cut off a real node of each client, and got only 4005 for an unknown era and a newly funded sender. After each had lost its chain, `finalized` was null until it was above its old value; a wrong clock was not tried.
+
+**A later tester** read Ordo's refusals against R3.1, with its third case, and found no difference. No script was aimed at it.

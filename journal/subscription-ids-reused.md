@@ -13,3 +13,5 @@
 **Tests.** `RpcServerTest.aSubscriptionsIdDoesNotComeAgainOnAnotherConnection`, which failed without the fix, and "no two connections are given the same subscription id" in `ordo/test/rpc.test.ts`.
 
 **A later tester** restarted a real node of each client under polkadot.js, and dropped dedot's connection to a Kestrel twice. Every balance stayed right.
+
+**A later tester** ran the polkadot.js wallet that first showed this against a real Ordo that was restarted. Its other subscription went on.

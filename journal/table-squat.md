@@ -14,3 +14,5 @@ The reserve for large transactions has 32 MiB, as each of the others does. The t
 **Cost.** 8 MiB more of memory and of records. While the ordinary room is full, a wallet sends its large transactions one at a time. Some 130 addresses that each pay a fee in every block can still keep that reserve full.
 
 **Test.** `AcceptedRoomTest.aLargeTransactionUsesAReserveOnlyIfItIsNextToRun`, which took the place of a slow case on real nodes. `bin/attack table-squat` stages the squatters.
+
+**A later tester** filled a real Ordo's ordinary room with 260 MB from 300 addresses, and new wallets' puts of 600 bytes were then accepted, 10 of 10. On four shared cores `bin/attack table-squat` reached only about 160 MB and met no refusal from Ordo, so there it does not test the reserve.
