@@ -12,6 +12,7 @@ import { Clock, STALL_AGE } from "./clock.js";
 import { Expiry, type Trust } from "./expiry.js";
 import { Heartbeats } from "./heartbeats.js";
 import { isValidJustification } from "./justification.js";
+import { Lease } from "./lease.js";
 import { Rounds } from "./rounds.js";
 import { comparePositions, ValidatorSet, type Position } from "./set.js";
 import { LEASE_SLOTS, Slots, STALL_SLOTS } from "./slots.js";
@@ -80,6 +81,7 @@ export class Consensus {
   /** In ascending key order. */
   signers: Signer[];
   readonly heartbeats: Heartbeats;
+  readonly lease = new Lease(this);
   rounds: Rounds;
   /** As in `SavedChain`. */
   justifications: SavedChain["justifications"];
@@ -315,6 +317,7 @@ export class Consensus {
     const { announcement } = block.header;
     const justification = this.tree.marks.get(block)!;
     const mark = { setId: this.set.id, round: justification.round };
+    this.lease.noteEnd(mark);
     this.listenIfMissed(block.header);
     if (announcement && this.endsLate(block.header)) this.listenAgain();
     this.tree.finalize(block);

@@ -136,6 +136,7 @@ function jump(node: Consensus): Firing | undefined {
   const highest = rounds.held.findLast((q) => q > rounds.current && rounds.isCompletable(q));
   const round = highest === undefined ? node.dueSavedRound : highest + 1;
   if (round <= rounds.current) return undefined;
+  if (highest !== undefined) node.lease.noteEnd({ setId: node.set.id, round: highest });
   node.enterRound(round);
   if (highest !== undefined) node.listenAgain();
   return FIRED;
@@ -202,11 +203,9 @@ function maySeal(node: Consensus, { signer, slot }: Duty): boolean {
   if (!hasListened && clock.timer < agreedAtTimer + 2 * slots.T) return false;
   const { calledAtTimer = Infinity } = signer.calling ?? {};
   if (!set.has(signer.key) && clock.timer < calledAtTimer + 2 * slots.T) return false;
+  if (!node.lease.allows(signer)) return false;
   if (heartbeats.quorumAgrees) return true;
   if (!signer.voting || !hasListened) return false;
-  // A node that is cut off must stop before a standby can seal with its key.
-  const isPastLease = slot >= tree.finalized.header.slot + LEASE_SLOTS;
-  if (isPastLease && heartbeats.members((it) => heartbeats.agrees(it)) <= set.f) return false;
   if (clock.isLed && clock.finalityAge >= LED_ALONE_SLOTS) return false;
   if (tree.finalized.header.number === 0 && slot > LED_ALONE_SLOTS) return false;
   return !clock.isAheadOfConfirmed;
@@ -373,6 +372,7 @@ function* sign(node: Consensus, casts: Cast[], saved: Ballot): Firing {
   const recorded = casts.filter(({ signer }) => signer.voting && signer.hasListened(node.clock));
   for (const { signer, ballot } of recorded) {
     signer.log.record(ballot);
+    node.lease.noteVote(signer.key, ballot);
     signer.noteSigning();
   }
   yield* saveLogs(node);

@@ -86,7 +86,10 @@ export class Pairing {
     const signers = keys.flatMap((key) => consensus.signer(key) ?? []);
     const able = signers.filter((signer) => signer.voting && signer.hasListened(consensus.clock));
     if (able.length < keys.length) return consensus.wishes.clear();
-    for (const signer of able) signer.noteSigning();
+    for (const signer of able) {
+      signer.noteSigning();
+      consensus.lease.noteVote(signer.key, ballot);
+    }
     this.line.send({ type: "wishVote", ballot, keys });
   }
 

@@ -4,6 +4,7 @@ import { authored, authorOnly, SKEW, SLOT } from "./story.js";
 import { byKey, FIRST, PRECOMMIT, PREVOTE, SECOND, Story, T, tell, timeOf } from "./story.js";
 import { TRUSTED, unknown, UNTRUSTED, type Block, type Log, type Stories } from "./story.js";
 import { PASSES } from "./passes.js";
+import { LEASES } from "./leases.js";
 import { STANDBYS } from "./standbys.js";
 import { H, type Vector } from "./vector.js";
 
@@ -718,6 +719,7 @@ export function restarts(): Iterable<Vector> {
     ...TWINS,
     ...BEATING,
     ...STANDBYS,
+    ...LEASES,
     ...PASSES,
   });
 }
