@@ -18,3 +18,5 @@ That run's logs are gone. We found two causes by reading, and staged each, but d
 And if a launch is split before block 1 is final, no side without a quorum seals past slot 16 (S4's line for genesis), as a tester saw in 2 of 2 runs. Finality came within 1.3 s of the healing.
 
 **Test.** `EarlySplitTest`.
+
+**A later tester** split four real Ordo nodes two and two at block 4, and froze one side for five slots. Each side made over 160 blocks, and after the heal all 585 accepted payments were finalized.
