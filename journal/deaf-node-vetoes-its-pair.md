@@ -15,6 +15,8 @@ Reading that rule showed a second hole. A node counted its own keys among the me
 
 **Tests.** `PartnerTest.aNodeIsNotWaitedForWhileOverAThirdVoteBeyondItsReach` and `aNodesOwnKeysAreNotLevelWithIt`.
 
+**A later tester** ran the first script again on real processes nine times, with either client deaf after 56 to 100 blocks, once with an empty chain: finality never stood still for over a slot, and there was no alarm. The set did not change in any run.
+
 ## In Ordo
 
 Ordo follows both rules. The tests are "a node says work for votes once more than f members have voted out of its reach" and "or more than f members are level with it" in `ordo/test/pairing.test.ts`.

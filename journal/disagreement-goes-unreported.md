@@ -24,6 +24,8 @@ A liar cannot make a sound block look malformed by using up N2's budget of items
 
 **A second reader** looked for a way in which f members or a stranger could make a node diverge, and by reading found none: a header's hash covers its seal, a body has one root, and both rules need a quorum's mark.
 
+**A later tester** ran the cases of a malformed header and a malformed body again on real nodes of both clients, and all four held. No new attack was tried.
+
 ## In Ordo
 
 Ordo had both faults. It now takes a backed body that breaks the limits, and rejects it. Once some header has failed B3 while a valid justification's target is not live, it follows the headers down from that target, keeping none, and diverges if the one on a live parent does not pass.

@@ -17,3 +17,5 @@ That run's logs are gone. We found two causes by reading, and staged each, but d
 **What is left, by design.** A key seals with no quorum only once it is voting, and a quorum has borne out its clock. So a side whose nodes all started too late for that makes no blocks until it is joined again.
 
 **Test.** `EarlySplitTest`.
+
+**A later tester** split three launches of real processes of both clients, and each finalized within 1.3 s of its heal. In the two that were split before any block was final, both sides stopped sealing after slot 16, as S4's line for genesis says.

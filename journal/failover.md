@@ -61,3 +61,5 @@ Ordo also listens again when a round ends late (S6.2), and a key with an untrust
 Seven older scripts had an untrusted key rejoin at once. Six now wait for `STANDBY`, and one has a trusted log instead.
 
 After that wait a key has already listened, so in a pair it could wish a vote before its node had sent Rejoined, which G8 wants at once. "a key with an untrusted log rejoins…" in `ordo/test/pairing.test.ts` then failed in three runs of five. Rejoined now comes first.
+
+**A later tester** still got a second seal on real processes of both clients, with no liar: when the old process's link came back during a stall, heartbeats renewed its lease before it had fetched a block (2 of 7 runs with slow links), and when the links were switched back, it sealed within the cut-off standby's lease (3 of 3, one with a pair). Two plain heals, and five short cuts or freezes as a standby started, gave none.

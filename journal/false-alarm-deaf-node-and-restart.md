@@ -11,3 +11,5 @@ After a slot and a quarter, the signer took the wait for a disagreement (G11).
 **Cost.** A restarted node that has a bug, and says `better` without ever wishing, raises the alarm up to 16 slots later. The wait itself is as long as before.
 
 **Test.** `PairSignerTest.aNodeThatHasYetToCatchUpMayPreferItsChainWithoutAnAlarm`, and the two after it.
+
+**A later tester** ran the first script again on real processes, with a deaf Ordo, and had no alarm in four turns. Nor did a storm of restarts and cuts beside a deaf Ordo raise one.

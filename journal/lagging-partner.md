@@ -19,6 +19,8 @@ This is judged anew each time, so that members which lag together cannot make a 
 
 **Tests.** The first five of `PartnerTest`, and `PairSignerTest.aNodeThatIsFarBehindStaysAbsentHoweverLongItIsConnected`.
 
+**A later tester** ran a pair with a deaf Ordo, over 100 blocks behind, through a storm of restarts and cuts on real processes, and finality came back each time. Pruned blocks were not staged.
+
 ## In Ordo
 
 An Ordo that is far behind now says `work` for a block that it lacks (G3), and so goes absent. `ordo/test/pairing.test.ts` shows that, and that one which was present when the stall began still says `block`.

@@ -32,3 +32,5 @@ A lone liar can also still set a lost log's floors too high (G8).
 
 **A second reader** found a third way, beside a running partner: the liar showed the signer a vote that the key had cast on another chain, whose sets have higher ids. The log recorded it, and barred every round of this chain.
 The signer now ignores a vote that is not of this chain's first 2^32 sets (G8.1, `PairSignerTest.aVoteThatTheKeyCastOnAnotherChainIsIgnored`). About one pair of chains in 65,000 has ids that close.
+
+**A later tester** ran each client alone behind its signer, on real processes, through two storms each of kills, cuts and lost disks, and G12 never held finality up for good. No node lied, and the set did not change.

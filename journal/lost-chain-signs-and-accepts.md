@@ -32,6 +32,8 @@ That costs wallets a slot or two after a restart, and a node that restarts in a 
 The tests are `NetworkedNodesTest.aRestartedNodeNeitherAcceptsNorRefusesUntilItIsCaughtUp` and `aPoolThatIsBehindFinalityCatchesUpBeforeItJudgesAClientsTransaction`.
 A second reader read this half, and found no way round it.
 
+**A later tester** ran six storms of kills, pauses, cuts and old or empty chains on real processes of both clients, and finality came back each time. Those runs did not look for seals below a finalized block, and had no change of set.
+
 ## In Ordo
 
 A second reader compared Ordo with S4's two lines as they first stood, for any node that is not caught up, and found no difference. They also looked, by reading alone, for a mass restart that the lines halt, with f liars, wrong clocks, a signer or a waiting change of set.

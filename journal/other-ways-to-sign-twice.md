@@ -29,6 +29,8 @@ Until then, `auto_resume = false` closes it for those who prefer that.
 
 A second reader tried, on paper, to keep keys from sealing by replaying their old heartbeats to a led chain. That bars at most f of them, since more would move the chain's clock to those slots.
 
+**A later tester** started a twin five times on real processes while the first was cut off or frozen for 2 to 12 slots, and heard no second signature. Calls (S6.4) were only read; [failover](failover.md) has two new ways to seal twice.
+
 ## In Ordo
 
 Ordo follows S4's waits after `agreed_at` and `foreign_at`, the heartbeat of slot 0, and S5's slot floor from the confirmed clock. Each has vectors, in `restarts.jsonl` and `clocks.jsonl`.

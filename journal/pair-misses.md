@@ -30,3 +30,5 @@ Ordo listens for 2T from a partner's heartbeat of a later slot (G8.1, step 5). S
 Found by reading. A node showed its key late in a slot, and its partner's heartbeat for the next slot displaced the twin's answer (S7.2). The twin answered again, but the node's 2T could be over by then.
 A node that is still listening now counts its 2T from each heartbeat of its partner for a later slot (G8.1). That costs up to 2T, once, when a node connects late in a slot.
 A lying partner can use each slot that agrees only once, so it can add a few such waits and no more. The test is `TwinsTest.aPairListensOnWhenThePartnerBeatsForALaterSlot`.
+
+**A later tester** saw no alarm in five storms of kills, pauses and cuts on real pairs, though only one had both nodes running. The hidden answer was only read.

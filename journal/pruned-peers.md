@@ -20,3 +20,5 @@ Only a download of the state could cure that, which Ordo cannot do. We decided a
 A node cannot tell blocks that its peers have pruned from a finalized one that it cannot read (D3.1), or that they withhold. It would then take on a state that it should have rejected, and answer from it. That is worse than waiting.
 
 **Tests.** What is still open is an expected failure, `checks/bugs/cases/pruned-peers.ts`. For the rest, `HistoryRoomTest`, `ConfigTest.oldBlocksAreKeptUnlessTheOperatorHasSaidHowMany` and `OldBlocksTest.olderBlocksStayWhileThereIsRoomForThem`. No real node has held 20 GiB of blocks.
+
+**A later tester** ran a real Kestrel with default settings past 5,000 blocks and restarted it; an empty Kestrel and an empty Ordo then caught up from it in 24 s. A disk that runs short was not tried.

@@ -12,3 +12,5 @@ Each of these takes a local user, or only spoils a log.
 Not mended in Kestrel:
 
 - `VoteGossip` remembers every ballot of a far round that a peer asks for, until that peer leaves or the set changes. It takes a member's votes.
+
+**A later tester** beset a real node's status page with up to 200 silent, dripping, unread or malformed connections, from one address or 60, and all 200 honest requests were answered, the slowest in 0.4 s. The other three holes were not tried.

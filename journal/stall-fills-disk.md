@@ -20,6 +20,8 @@ A dropped block may come again at once. So a block is executed only after the de
 That costs a second execution if a dropped fork wins after all. Blocks that are on disk at a start are kept until finality passes them, so each restart in a stall can add one budget.
 The tests are four more of `LongStallTest`, and `StoreTest.aForgottenForkLosesItsBlocksAndStatesAndNoOtherDoes`. No real node was run through such a stall.
 
+**A later tester** took real nodes of both clients through a stall of over 2,200 blocks: two payments that were accepted past block 1,024 waited, and were final 5 s after the missing node was started. No author was faulty, and the disk was not measured.
+
 ## In Ordo
 
 Ordo's authors follow the same rule of B7. The test is "an author more than 1,024 blocks above F takes no transactions" in `ordo/test/trust.test.ts`. Empty blocks, and faulty authors' blocks, still add to the disk.
