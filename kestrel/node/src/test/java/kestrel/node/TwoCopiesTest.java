@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import kestrel.crypto.Hex;
+import kestrel.crypto.KnownBug;
 import kestrel.execution.Scribe;
 import kestrel.node.loop.NodeThread;
 import kestrel.protocol.block.Transaction;
@@ -79,6 +80,15 @@ class TwoCopiesTest {
     full.kill();
     network.settle();
     assertThat(validator.rpc().call(SUBMIT, HEX).asString()).isEqualTo(PAYMENT.hash().toString());
+  }
+
+  @Test
+  @KnownBug("sufficient-pair-one-copy")
+  void aNodeThatSignsForAQuorumIsNotContentWithOneCopyWhileItCountsAPeer() {
+    validator.wires().pull();
+    JsonNode answer = validator.rpc().send(SUBMIT, HEX);
+    boolean isInABlock = validator.durable().number() > full.durable().number();
+    assertThat(answer.has("error") || isInABlock).isTrue();
   }
 
   @Test

@@ -701,12 +701,13 @@ public final class Consensus {
     return keys.states();
   }
 
-  /** R5.3: whether the node signs for so many keys that the network cannot outlive it. */
+  /** R5.3: whether the node itself holds so many keys that nothing is finalized without it. */
   public boolean isSufficient() {
-    return keyStates().stream()
-            .filter(key -> key.member() && key.voting() && !key.contested())
-            .count()
-        >= checkpoint().set().threshold();
+    return holder instanceof OwnKeys
+        && keyStates().stream()
+                .filter(key -> key.member() && key.voting() && !key.contested())
+                .count()
+            >= checkpoint().set().threshold();
   }
 
   /** Takes time in proportion to the tree and the set, so it is not for every input. */

@@ -88,6 +88,17 @@ class PartnerTest {
     assertThat(answerTo(here, UNKNOWN)).isEqualTo(Reply.Wait.WORK);
   }
 
+  /** Its partner and their signer would go on without it. */
+  @Test
+  void aSignersQuorumDoesNotSpareANodeItsCopies() {
+    Story alone = new Story(1);
+    alone.restartBehindSigner(0);
+    alone.finalizeBy(alone.nextBlock(), 0);
+    alone.fromSigner(new Pair(Partner.PRESENT, false, List.of(), ""));
+    assertThat(alone.node.keyStates()).allMatch(key -> key.member() && key.voting()).hasSize(1);
+    assertThat(alone.node.isSufficient()).isFalse();
+  }
+
   @Test
   void aNodesOwnKeysAreNotLevelWithIt() {
     story.atSlot(17);

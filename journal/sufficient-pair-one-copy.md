@@ -1,0 +1,16 @@
+# `sufficient-pair-one-copy`: a pair with a quorum's keys accepted with one copy
+
+**Found by** a tester of the fix of [`one-copy`](one-copy.md). Rank 2; it breaks P34.
+
+**How it showed.** A signer held every key. One node of its pair was cut off, accepted a payment at once, and lost its disk. The other node went on finalizing, and the payment was lost. Both clients did so.
+
+**Cause.** R5.3 spared any node that signs for a quorum, since the network would not outlive it. That is false of a pair.
+
+**Fix.** Only keys that a node holds itself count.
+
+**Cost.** A node behind a signer needs a vetted peer to accept anything, even if that signer has every key.
+
+**Test.** `PartnerTest.aSignersQuorumDoesNotSpareANodeItsCopies`, which failed without the fix.
+
+**What is left.** A node that holds a quorum itself still keeps one copy, and a payment that is not yet in a block goes with its disk. If it is the only node, no fix is possible.
+If it has a vetted peer it could seek a copy all the same, which has not been tried. `TwoCopiesTest` has the expected failure.
