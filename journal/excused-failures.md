@@ -16,6 +16,8 @@ A loss can still pass that check if it lies behind a gap, or if its node is down
 
 **Tests.** `ScenarioTest.floodsAndFaultsAreHeldToTheirBoundsOnPayments`, `FinalNoncesTest`, and three lies in `checks/history/doctored.test.ts`: two that are "forgotten", and one "dropped after a long wait".
 
+**A later tester** read the changes and ran the doctored records, and found each check at least as strict as before. But `accepted-is-kept` still excuses the drop, after 64 blocks, of a transaction that is behind a gap or cannot pay, which R5 no longer allows.
+
 ## In the simulator
 
 It excused second signatures in 5 of 500 runs. These excuses are gone, each with the way that it hid:
@@ -30,3 +32,5 @@ These are left, and [the guide](../docs/simulation.md#what-is-excused) lists the
 | Twins that both began with a trusted log, and could not hear each other | Each sees just what a lone process would. A standby with no log gets no such excuse in `OutageStoriesTest` |
 | A restored machine's seal, within six slots of one by a fast clock | Open, with an expected failure |
 | A lost log's seal, after a quorum's time went back by over 12 slots | Nothing anywhere remembers the first seal |
+
+The excuse for a payment that is dropped after 64 blocks behind a gap, which a later tester named, is gone. Its doctored record is now among those that must be caught.
