@@ -22,4 +22,4 @@ It caught up, listened, heard nobody and sealed. The standby sealed the same slo
 The old process is then not passed over, and the two can overlap for the few slots that the standby's heartbeats last. A process that is restarted as the links are swapped starts with a trusted log, which is [the second way](../docs/security.md#the-ways-to-sign-twice) to sign twice.
 
 **Test.** In `FailoverTest`, `aKeyThatWasPassedOverVotesButWaitsOutTheLeaseOfItsStandby`, and the three after it for who must not wait. `OutageStoriesTest` swaps the links on whole networks.
-The vectors in `restarts.jsonl` that name S4 hold both clients to the rule.
+The vectors in `restarts.jsonl` that name S4 hold both clients to the rule, which Ordo has in `consensus/lease.ts`.

@@ -16,4 +16,4 @@ We did not make a key listen again whenever its lease comes back, which would de
 **Cost.** From 16 slots after F, a voting key that is a round behind most others seals nothing until it has caught up. Nor does one whose side has at most f members with trusted logs.
 A member that keeps running while the others skip seals nothing until it has followed them, or is restarted.
 
-**Test.** In `FailoverTest`, `membersThatHaveGoneOnWithoutItDoNotGiveTheLeaseBack` and the one after it. The vectors in `restarts.jsonl` that name S4 hold both clients to the rule.
+**Test.** In `FailoverTest`, `membersThatHaveGoneOnWithoutItDoNotGiveTheLeaseBack` and the one after it. The vectors in `restarts.jsonl` that name S4 hold both clients to the rule, which Ordo has in `consensus/lease.ts`.

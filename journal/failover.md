@@ -64,4 +64,6 @@ Seven older scripts had an untrusted key rejoin at once. Six now wait for `STAND
 
 After that wait a key has already listened, so in a pair it could wish a vote before its node had sent Rejoined, which G8 wants at once. "a key with an untrusted log rejoins…" in `ordo/test/pairing.test.ts` then failed in three runs of five. Rejoined now comes first.
 
+**A later tester** still got a second seal on real processes of both clients, with no liar: when the old process's link came back during a stall, heartbeats renewed its lease before it had fetched a block (2 of 7 runs with slow links), and when the links were switched back, it sealed within the cut-off standby's lease (3 of 3, one with a pair). Two plain heals, and five short cuts or freezes as a standby started, gave none.
+
 **A later tester** cut off or froze a real Ordo six times beside a standby with an empty disk, and let it back 1 to 45 slots after the standby had started. Their signing histories had no conflicting votes and no slot in common; once, after 4 slots, both gave the key up.
