@@ -53,10 +53,10 @@ function newNode(ownKeys = "", places?: number) {
       };
     },
     /** What its client has been told so far. */
-    send(text: string): { isSafe?: boolean } {
-      assert.equal(toy.accept(text), undefined);
+    send(text: string, origin = "client"): { isSafe?: boolean } {
+      assert.equal(toy.accept(text, origin), undefined);
       const answer = {};
-      const confirmed = seeking.confirm(hashesOf(text)[0], transaction(text));
+      const confirmed = seeking.confirm(hashesOf(text)[0], transaction(text), origin);
       void confirmed.then((isSafe) => Object.assign(answer, { isSafe }));
       return answer;
     },
@@ -127,9 +127,33 @@ test("a large transaction that nobody keeps is sent only a few times", async (co
   assert.equal(heard.length, 6);
 });
 
+for (const addresses of [1, 40]) {
+  test(`a flood from ${addresses} addresses puts little before another's Keep`, async (context) => {
+    const { seeking, join, send } = newNode("", 2 ** 18);
+    holdTime(context, seeking);
+    const { heard, says } = join("member");
+    const asked = async () => {
+      await breathe();
+      return heard
+        .splice(0)
+        .flatMap((it) => (it.type === "keep" ? it.transactions.map(String) : []));
+    };
+    for (let sender = 0; sender < 40; sender++) {
+      send(`${sender} 0 0 0 `.padEnd(2 ** 18, "x"), `address ${sender % addresses}`);
+    }
+    const first = await asked();
+    assert.equal(first.length, addresses === 1 ? 2 : 8);
+    const put = "a 0 0 0 ".padEnd(600, "x");
+    send(put);
+    assert.deepEqual(await asked(), [put]);
+    says(...first, put);
+    assert.equal((await asked()).length, first.length);
+  });
+}
+
 test("finality or a replacement ends the wait well, and a divergence does not", async () => {
   const { send, accept, move, finalize, diverge } = newNode();
-  const answers = ["a 0", "b 0", "c 0"].map(send);
+  const answers = ["a 0", "b 0", "c 0"].map((text) => send(text));
   accept("b 0 9");
   await move({ number: 1, a: 1 }, [], ["a 0"]);
   await finalize({ number: 1, a: 1 }, ["a 0"]);

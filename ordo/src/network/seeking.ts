@@ -13,8 +13,13 @@ const WAIT_SLOTS = 3;
 const WAIT_MILLIS = 5000;
 /** Sending one transaction again costs a client nothing, so any more are told at once to retry. */
 const MAX_CLIENTS = 16;
+/** What may be asked for and unconfirmed. More would queue at the keeper before others' payments. */
+const ASKED_BYTES = 2 ** 21;
+const ASKED_BYTES_OF_ONE = 2 ** 19;
 
 interface Search {
+  /** The address of its first client. */
+  readonly origin: string;
   readonly transaction: Transaction;
   /** Each ends one client's wait. */
   readonly clients: Set<(isSafe: boolean) => void>;
@@ -27,8 +32,7 @@ interface Search {
 export class Seeking {
   /** Oldest first. */
   private readonly searches = new Map<Hash, Search>();
-  /** Those for which nobody has been asked yet. */
-  private readonly fresh: Hash[] = [];
+  private isAskingSoon = false;
   private lastKeeper?: Peer;
 
   constructor(
@@ -52,11 +56,11 @@ export class Seeking {
   }
 
   /** For one that has just been taken. Gives false if it is not in two places in time. */
-  confirm(hash: Hash, transaction: Transaction): Promise<boolean> {
+  confirm(hash: Hash, transaction: Transaction, origin: string): Promise<boolean> {
     const { accepted, consensus } = this.node;
     const saved = accepted.saved().then(() => true);
     if (this.isSufficient || !accepted.lacksCopy(hash)) return saved;
-    const { clients } = this.searches.get(hash) ?? this.begin(hash, transaction);
+    const { clients } = this.searches.get(hash) ?? this.begin(hash, transaction, origin);
     return new Promise((resolve) => {
       if (clients.size >= MAX_CLIENTS) return resolve(false);
       const settle = (isSafe: boolean) => {
@@ -73,18 +77,22 @@ export class Seeking {
     });
   }
 
-  /** Those of one turn of the event loop share a message. */
-  private begin(hash: Hash, transaction: Transaction): Search {
-    const search: Search = {
-      transaction,
-      clients: new Set(),
-      asked: [],
-      askedMillis: -Infinity,
-      asks: 0,
-    };
+  private begin(hash: Hash, transaction: Transaction, origin: string): Search {
+    const unasked = { asked: [], askedMillis: -Infinity, asks: 0 };
+    const search: Search = { origin, transaction, clients: new Set(), ...unasked };
     this.searches.set(hash, search);
-    if (this.fresh.push(hash) === 1) setImmediate(() => this.ask(this.fresh.splice(0)));
+    this.askSoon();
     return search;
+  }
+
+  /** Those of one turn of the event loop share a message. */
+  private askSoon(): void {
+    if (this.isAskingSoon) return;
+    this.isAskingSoon = true;
+    setImmediate(() => {
+      this.isAskingSoon = false;
+      this.askOthers();
+    });
   }
 
   private end(hash: Hash, isSafe: boolean): void {
@@ -100,21 +108,41 @@ export class Seeking {
       this.lastKeeper = peer;
       this.node.accepted.noteCopy(hash);
       this.end(hash, true);
+      this.askSoon();
     }
   }
 
-  /** At each tick. */
-  askOthers(): void {
-    if (this.searches.size > 0) this.ask(this.searches.keys());
+  /** Those that are asked for, or may be now. Each address has a share, and can borrow for one. */
+  private *admitted(): Generator<Search> {
+    const held = new Map<string, number>();
+    let total = 0;
+    const take = ({ origin }: Search, bytes: number) => {
+      held.set(origin, (held.get(origin) ?? 0) + bytes);
+      total += bytes;
+    };
+    for (const it of this.searches.values()) take(it, it.asks > 0 ? it.transaction.length : 0);
+    const share = Math.min(ASKED_BYTES / held.size, ASKED_BYTES_OF_ONE);
+    for (const search of this.searches.values()) {
+      if (search.asks === 0) {
+        const [own, { length }] = [held.get(search.origin)!, search.transaction];
+        const fits = own + length <= share || (own === 0 && total < ASKED_BYTES);
+        // An address's later ones wait behind this one, so that they keep their order.
+        if (fits) take(search, length);
+        else held.set(search.origin, Infinity);
+        if (!fits) continue;
+      }
+      yield search;
+    }
   }
 
-  private ask(hashes: Iterable<Hash>): void {
+  /** At each tick, and when a search begins or is confirmed. */
+  askOthers(): void {
+    if (this.searches.size === 0) return;
     const now = performance.now();
     const keepers = this.keepers();
     const asking = new Map<Peer, Transaction[]>(keepers.map((peer) => [peer, []]));
-    for (const hash of keepers.length > 0 ? hashes : []) {
-      const search = this.searches.get(hash);
-      if (!search || !this.isDue(search, now)) continue;
+    for (const search of keepers.length > 0 ? this.admitted() : []) {
+      if (!this.isDue(search, now)) continue;
       const unasked = keepers.find((peer) => !search.asked.includes(peer));
       if (!unasked) search.asked = [];
       const peer = unasked ?? keepers[0];

@@ -99,7 +99,7 @@ export function submit(node: Node, client: Client, param: unknown) {
   if (refusal?.why === "invalid") throw invalid(node, refusal.reason, transaction);
   if (refusal) throw new RpcError(refusal.why, refusal.reason);
   const hash = hashOf(transaction);
-  const confirmed = seeking.confirm(hash, transaction).then((isSafe) => {
+  const confirmed = seeking.confirm(hash, transaction, client.origin).then((isSafe) => {
     if (!isSafe) throw new RpcError("unconfirmed", UNCONFIRMED);
     return hash;
   });
