@@ -38,3 +38,6 @@ That doubles the bytes again, to four times a transaction's size, and adds a syn
 The tests are "a flipped bit in either file costs nothing…" and the four after it.
 
 **A later tester** killed real Ordo nodes under load 12 times, and each time deleted, cut, zeroed or flipped bits in one of the two files. Every accepted payment that still waited was in two nodes' exports at the end.
+
+A tester of the fixes noted that a whole but older `journal` was preferred to a newer `journal.copy`. A file that is only the beginning of the other now gives way to it.
+The test is "a file that is whole, but lacks the other's last writes, loses nothing". An older file from before the last rewrite still cannot be told from a newer one.

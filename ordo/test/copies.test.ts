@@ -22,13 +22,16 @@ const HALF_T = 500;
 const DEADLINE_MILLIS = 3 * 6000 + 5000;
 const hashesOf = (...texts: string[]) => texts.map((text) => hashOf(transaction(text)));
 
-/** Over the toy pool, with peers that only listen. The set has the keys a to d. */
+/** Over the toy pool, with peers that only listen. The set has the keys a to d. A signer holds capitals. */
 function newNode(ownKeys = "", places?: number) {
   const toy = newPool(places, undefined, places);
   const consensus = Object.assign(toy.consensus, {
     slots: { millis: 6000, T: 2 * HALF_T },
     set: { t: 3, has: (key: string) => key <= "d" },
-    signers: [...ownKeys].map((key) => ({ key })),
+    signers: [...ownKeys].map((it) => ({
+      key: it.toLowerCase(),
+      pair: it >= "a" ? {} : undefined,
+    })),
   });
   const node = { accepted: toy.accepted, consensus } as unknown as Node;
   const peers = Object.assign(new EventEmitter(), { connected: new Set<Peer>() });
@@ -166,9 +169,9 @@ test("finality or a replacement ends the wait well, and a divergence does not", 
   );
 });
 
-test("only a node that signs for a quorum of the set needs no copy", () => {
+test("only a node that itself holds the keys of a quorum needs no copy", () => {
   const isSufficient = (keys: string) => newNode(keys).seeking.isSufficient;
-  assert.deepEqual(["ab", "abx", "abc"].map(isSufficient), [false, false, true]);
+  assert.deepEqual(["ab", "abx", "abc", "ABC"].map(isSufficient), [false, false, true, false]);
 });
 
 test("a node keeps for any peer what it would accept, once it is caught up", async () => {

@@ -125,6 +125,24 @@ test("a crash that leaves the files different loses and revives nothing", async 
   assert.deepEqual(journal.keys(""), [..."bcde"]);
 });
 
+test("a file that is whole, but lacks the other's last writes, loses nothing", async (context) => {
+  const { folder, bytes, copy, after } = await written(context);
+  await after(bytes, copy);
+  const [newer, newerCopy] = ["journal", "journal.copy"].map((it) =>
+    fs.readFileSync(join(folder, it)),
+  );
+  for (const files of [
+    [bytes, newerCopy],
+    [newer, copy],
+  ]) {
+    fs.writeFileSync(join(folder, "journal"), files[0]);
+    fs.writeFileSync(join(folder, "journal.copy"), files[1]);
+    const journal = await Journal.open(folder);
+    assert.deepEqual(journal.keys(""), [..."bcde"]);
+    await journal.close();
+  }
+});
+
 test("with no copy, a flipped bit costs at most its own record, revives none, and is told", async (context) => {
   const { bytes, after } = await written(context);
   for (const [flipped, at] of flips(bytes)) {

@@ -387,6 +387,9 @@ test("a node drafts if the drafter is late, or leaves out what is pooled", async
   signer.drafts = false;
   signer.isGranting = true;
   await node.start().reaches("it is caught up", ({ caughtUp }) => caughtUp);
+  const keeper = await dialler(net.genesis, own)(node);
+  await keeper.isKept();
+  keeper.confirmsCopies();
   signer.isGranting = false;
   signer.heard = [];
   const { header: late } = (await signer.hears("wishSeal")).draft;

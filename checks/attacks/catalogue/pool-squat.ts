@@ -24,20 +24,16 @@ export const poolSquat: Attack = {
     const sizes = Array(LARGEST_EACH).fill(LARGEST_BYTES);
     for (let size = LARGEST_BYTES / 2; size >= 1; size /= 2) sizes.push(size);
 
-    let [pooled, pooledBytes] = [0, 0];
     for (const [index, size] of sizes.entries()) {
       const action = scene.bulkyCall(size);
       for (const squatter of squatters) {
         const transaction = squatter.transaction(network.genesis, 1 + index, action, 1000n * TSR);
         const [refusal] = await scene.press([transaction]);
-        if (refusal !== undefined) continue;
-        pooled++;
-        pooledBytes += size;
-        await sleep(PAUSE_MILLIS);
+        if (refusal === undefined) await sleep(PAUSE_MILLIS);
       }
     }
-    scene.mustHappen(pooled > 0, "nothing was pooled");
+    scene.mustHappen(scene.kept.count > 0, "nothing was pooled");
     await scene.sleepSlots(scene.slots / 2);
-    return `had ${pooled} transactions accepted, of ${megabytes(pooledBytes)}`;
+    return `had ${scene.kept.count} transactions accepted, of ${megabytes(scene.kept.bytes)}`;
   },
 };

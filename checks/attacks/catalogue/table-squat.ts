@@ -21,7 +21,7 @@ export const tableSquat: Attack = {
   async run(scene: Scene) {
     const { network } = scene;
     const [sink, ...senders] = network.takeAccounts(1 + ADDRESSES);
-    let [addresses, acceptedBytes, refusals] = [0, 0, 0];
+    let [addresses, refusals] = [0, 0];
 
     const squat = async (sender: Signer, from: string) => {
       let nonce = 0;
@@ -40,7 +40,6 @@ export const tableSquat: Attack = {
           size /= 2;
         } else {
           held += size;
-          acceptedBytes += size;
         }
       }
     };
@@ -51,7 +50,7 @@ export const tableSquat: Attack = {
       await squat(sender, scene.address(index % BLOCKS, 1 + Math.floor(index / BLOCKS)));
     };
     await scene.keepUp(LOOPS, network.clock.slotMillis / 10, next, 3);
-    scene.mustHappen(acceptedBytes > 0, "nothing was accepted");
-    return `had ${megabytes(acceptedBytes)} accepted from ${addresses} addresses, and ${refusals} refusals`;
+    scene.mustHappen(scene.kept.bytes > LARGEST, "nothing was accepted");
+    return `had ${megabytes(scene.kept.bytes)} accepted from ${addresses} addresses, and ${refusals} refusals`;
   },
 };

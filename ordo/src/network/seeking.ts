@@ -45,10 +45,10 @@ export class Seeking {
     });
   }
 
-  /** The network does not outlive such a node's disk in any case. */
+  /** The network does not outlive such a node's disk in any case. A signer's keys would. */
   get isSufficient(): boolean {
     const { set, signers } = this.node.consensus;
-    return signers.filter(({ key }) => set.has(key)).length >= set.t;
+    return signers.filter(({ key, pair }) => pair && set.has(key)).length >= set.t;
   }
 
   get vetted(): Peer[] {

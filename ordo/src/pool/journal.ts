@@ -64,7 +64,12 @@ export class Journal {
     this.copies = present.map(({ name, start }) => Copy.open(join(this.folder, name), start));
     const scans = this.copies.map((copy) => ({ copy, ...copy.scan() }));
     const whole = scans.filter(({ isWhole }) => isWhole);
-    const agreeing = whole.filter(({ records }) => isDeepStrictEqual(records, whole[0].records));
+    // One that is only the beginning of the other may have lost its last writes.
+    const first = whole.at(0)?.records ?? [];
+    const best = whole.findLast((it) =>
+      isDeepStrictEqual(it.records.slice(0, first.length), first),
+    );
+    const agreeing = whole.filter(({ records }) => isDeepStrictEqual(records, best!.records));
     const sources = whole.length > 0 ? agreeing : scans;
     const copies = sources.map(({ copy }) => copy);
     const records = sources.flatMap(({ records }) => records).sort((a, b) => a.at - b.at);
