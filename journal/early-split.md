@@ -18,4 +18,6 @@ That run's logs are gone. We found two causes by reading, and staged each, but d
 
 **Test.** `EarlySplitTest`.
 
+**A later tester** split three launches of real processes of both clients, and each finalized within 1.3 s of its heal. In the two that were split before any block was final, both sides stopped sealing after slot 16, as S4's line for genesis says.
+
 **A later tester** split four real Ordo nodes two and two at block 4, and froze one side for five slots. Each side made over 160 blocks, and after the heal all 585 accepted payments were finalized.
