@@ -38,3 +38,5 @@ That doubles the bytes again, to four times a transaction's size, and adds a syn
 The tests are "a flipped bit in either file costs nothing…" and the four after it.
 
 **A later tester** killed real Ordo nodes under load 12 times, and each time deleted, cut, zeroed or flipped bits in one of the two files. Every accepted payment that still waited was in two nodes' exports at the end.
+
+**A later tester** flipped bits in, zeroed, cut or deleted one of the two files on three real Kestrels at each of six restarts, while a fourth lost both. None of 9,195 accepted payments was lost, though many had a copy on another node too.

@@ -11,3 +11,5 @@
 **Test.** `KeptTest.theNextNonceCountsNoneOfARunThatAReorgHasKilled` and `noneOfARunThatAReorgHasKilledKeepsARivalOut`.
 
 **A later tester** found a real Ordo right when the first of a run is dead, but not when a live one waits ahead of it: it counted the dead one, and answered its replacement with 1014, in three runs of three. Kestrel was right in both.
+
+**A later tester** ran the first script again on real nodes, with a keeper beside each node that is cut off. Both clients gave the nonces 0, 1 and 2, and all three payments were finalized.

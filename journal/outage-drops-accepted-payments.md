@@ -23,3 +23,5 @@ Since R5 was amended again, it lets none go for want of room. The test is "one t
 It replaces the test of those two counts, and the test that they start again is now about the count of 8,192 blocks.
 
 **A later tester** left over 2,000 payments behind gaps on real Ordo nodes through kills and cuts, and all were finalized once the gaps were filled. Those runs were under 256 blocks long, so that the old limits are gone was checked only by reading.
+
+**A later tester** left two payments behind a gap for 321 blocks on a real Kestrel, which held them only as copies for a node that was down. Both were finalized once the gap was filled.

@@ -17,3 +17,5 @@ So is the nonce of one that was imported (R5.2) and has been refused ever since,
 
 Ordo follows the same rule. The test is "one that cannot pay for now holds its nonce, until a better one replaces it" in `ordo/test/accepted.test.ts`.
 Three older tests used a lack of funds to show a kept transaction that holds no nonce, or is let go. They now use an era that has lost.
+
+**A later tester** ran the script with the overspent wallet again on real nodes. Both clients counted its put in the next nonce, and the put was finalized.

@@ -13,3 +13,5 @@
 ## In Ordo
 
 Ordo follows the same rule, at the same cost. The first next nonce at each head waits for those validations. The test is "an import is let go if it is dead, but not if its sender cannot pay" in `ordo/test/accepted.test.ts`.
+
+**A later tester** ran the first script again on real nodes. After 80 blocks without funds the payment was finalized, after a switch in either direction and after a plain restart.

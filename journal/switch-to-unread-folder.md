@@ -11,3 +11,5 @@
 **Two smaller faults.** A `seed_file` that was a link was replaced by a plain file, so a removed key stayed where the link had led. And `keys import` took a file that others could read, against P55. It now refuses one, which is the only cost.
 
 **Tests.** Each failed without its fix: `ConfigTest.ordosKeysAreInItsSeedFileWhateverElseItsFileNames`, `DurableFilesTest.aSecretIsReplacedWhereItsLinkLeads` and `OperatingTest.keysRestEncryptedAndOnlyANewOneHasATrustedLog`.
+
+**A later tester** ran the first script again on real nodes, and Ordo ran the key after the switch. The two smaller faults were not tried.

@@ -16,3 +16,5 @@ The reserve for large transactions has 32 MiB, as each of the others does. The t
 **Test.** `AcceptedRoomTest.aLargeTransactionUsesAReserveOnlyIfItIsNextToRun`, which took the place of a slow case on real nodes. `bin/attack table-squat` stages the squatters.
 
 **A later tester** filled a real Ordo's ordinary room with 260 MB from 300 addresses, and new wallets' puts of 600 bytes were then accepted, 10 of 10. On four shared cores `bin/attack table-squat` reached only about 160 MB and met no refusal from Ordo, so there it does not test the reserve.
+
+**A later tester** ran the full `bin/attack table-squat` against a real Kestrel, which accepted 130 MB from the squatters and withstood it.
