@@ -36,4 +36,4 @@ The planted bug `pass-nothing-on` lies in the same way.
 
 **A later tester** killed four real Ordo nodes at once after 70 s of faults, twice: each of 2,210 accepted payments that still waited was on two disks, and all were finalized after one node lost its copies. With an only keeper that ran a quarter of the time, one address's flood of large transactions made 8 of 29 other wallets' puts of 600 bytes get 4006, though no small one did.
 
-**A later tester** killed five real nodes under load six times, each time taking one Kestrel's saved transactions, and all 9,195 accepted payments were finalized. With a paused keeper, Kestrel's answers over HTTP, in batches and on a WebSocket were right, but [a pair that holds a quorum](sufficient-pair-one-copy.md) still lost a payment.
+**A later tester** killed five real nodes under load six times, each time taking one Kestrel's saved transactions, and all 9,195 accepted payments were finalized. With a paused keeper, Kestrel's answers over HTTP, in batches and on a WebSocket were right, but [a pair that holds a quorum](sufficient-pair-one-copy.md) lost a payment, which was a new bug.

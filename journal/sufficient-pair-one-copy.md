@@ -14,3 +14,5 @@
 
 **What is left.** A node that holds a quorum itself still keeps one copy, and a payment that is not yet in a block goes with its disk. If it is the only node, no fix is possible.
 If it has a vetted peer it could seek a copy all the same, which has not been tried. `TwoCopiesTest` has the expected failure.
+
+**A later tester** ran the script again on real nodes once Kestrel was mended, and the Kestrel of the pair answered 4006.
