@@ -58,12 +58,17 @@ class TwoCopiesTest {
 
   @Test
   void theAnswerWaitsForTheKeepersDisk() {
-    assertTheAnswerWaitsForTheDiskOf(validator);
+    assertTheAnswerWaitsForTheDiskOf(validator, full);
   }
 
   @Test
   void theAnswerWaitsForTheNodesOwnDisk() {
-    assertTheAnswerWaitsForTheDiskOf(full);
+    assertTheAnswerWaitsForTheDiskOf(full, full);
+  }
+
+  @Test
+  void soDoesThatOfANodeThatNeedsNoCopy() {
+    assertTheAnswerWaitsForTheDiskOf(validator, validator);
   }
 
   @Test
@@ -99,7 +104,6 @@ class TwoCopiesTest {
     assertThat(error.get("code").asInt()).isEqualTo(4006);
     assertThat(error.get("data").asString()).contains("may still be finalized", "same bytes");
     assertThat(network.nowMillis() - sentMillis).isEqualTo(PATIENCE_MILLIS);
-    assertThat(full.rpc().call("author_unwatchExtrinsic", "1").asBoolean()).isFalse();
 
     full.wires().cut();
     network.settle();
@@ -107,6 +111,7 @@ class TwoCopiesTest {
     full.wires().heal();
     network.runUntil(() -> full.pool().toSave().isEmpty());
     assertThat(full.rpc().call("state_getStorage", Hex.encode(Scribe.COPY)).isNull()).isFalse();
+    assertThat(full.rpc().wasToldAnything()).isFalse();
   }
 
   @Test
@@ -132,9 +137,9 @@ class TwoCopiesTest {
     assertThat(answer).isNotDone();
   }
 
-  private void assertTheAnswerWaitsForTheDiskOf(TestNode node) {
+  private void assertTheAnswerWaitsForTheDiskOf(TestNode node, TestNode asked) {
     node.threads().stick(NodeThread.JOURNAL);
-    CompletableFuture<JsonNode> answer = full.rpc().begin(SUBMIT, HEX);
+    CompletableFuture<JsonNode> answer = asked.rpc().begin(SUBMIT, HEX);
     network.settle();
     assertThat(answer).isNotDone();
     node.heal();

@@ -70,6 +70,10 @@ public final class DirectClient {
     return exchange.reply().released().thenRun(() -> exchange.reply().sendTo(reply));
   }
 
+  public boolean wasToldAnything() {
+    return !notifications.isEmpty();
+  }
+
   public boolean isDisconnected() {
     return disconnected;
   }
