@@ -1,6 +1,6 @@
 # Small holes
 
-Each of these takes a local user, or only spoils a log.
+Each of these takes a local user, or a faulty member, or only spoils a log.
 
 | How it showed, and why | The fix | Its cost | Its test |
 |---|---|---|---|
@@ -8,9 +8,6 @@ Each of these takes a local user, or only spoils a log.
 | A message that quotes a stranger, as TLS's errors do, could hold a newline, and so forge a line | The plain log prints control characters as `?` | A message is always one line | `StrangersInTheLogTest` |
 | Any local user could open `data/signing/lock` or a database's `LOCK`, hold a lock on it, and keep the node from starting | Only the owner can open them | A signing lock that an older version made keeps its mode | `FileDiskTest`, `StoreTest` |
 | One client could hold all 64 connections of the status page, since the JDK's server cannot be told whom to close | `PageServer`: a newcomer takes the oldest place of the address that holds most | Each request takes a new connection | `StatusPagePlacesTest` |
+| By reading: `VoteGossip` remembered every ballot of a far round that a peer asked for, and a faulty member can make those without end | It notes none past the next round | A few votes may be sent twice | `WantsTest.votesOfFarRoundsThatAPeerAsksForAreNotRemembered`, which failed without it |
 
-Not mended in Kestrel:
-
-- `VoteGossip` remembers every ballot of a far round that a peer asks for, until that peer leaves or the set changes. It takes a member's votes.
-
-**A later tester** beset a real node's status page with up to 200 silent, dripping, unread or malformed connections, from one address or 60, and all 200 honest requests were answered, the slowest in 0.4 s. The other three holes were not tried.
+**A later tester** beset a real node's status page with up to 200 silent, dripping, unread or malformed connections, from one address or 60, and all 200 honest requests were answered, the slowest in 0.4 s. The other holes were not tried.

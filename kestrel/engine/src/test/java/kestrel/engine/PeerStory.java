@@ -241,7 +241,11 @@ public final class PeerStory {
 
   /** Prevotes for genesis by these members. */
   Votes prevotes(int... voters) {
-    Ballot ballot = new Ballot(firstRound, VoteKind.PREVOTE, genesis.id());
+    return prevotesAt(firstRound, voters);
+  }
+
+  Votes prevotesAt(Position position, int... voters) {
+    Ballot ballot = new Ballot(position, VoteKind.PREVOTE, genesis.id());
     BitSet included = new BitSet();
     Arrays.stream(voters).forEach(included::set);
     List<Signature> signatures =

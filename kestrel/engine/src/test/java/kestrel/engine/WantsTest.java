@@ -13,6 +13,7 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleWriter;
+import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.GetBlocks;
@@ -20,6 +21,7 @@ import kestrel.protocol.wire.GetMissing;
 import kestrel.protocol.wire.HaveTransactions;
 import kestrel.protocol.wire.MemberMask;
 import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Transactions;
 import kestrel.protocol.wire.Votes;
 import kestrel.protocol.wire.WantEntries;
@@ -53,6 +55,27 @@ class WantsTest {
     story.hear(bob, new WantVotes(story.firstRound, VoteKind.PREVOTE, mask(1)));
 
     assertThat(story.sentTo(bob, Votes.class).getLast().included()).containsExactly(0b10);
+  }
+
+  /** A peer's table that is full of them would no longer note what that peer has. */
+  @Test
+  void votesOfFarRoundsThatAPeerAsksForAreNotRemembered() {
+    for (long round = 10; round < 140; round++) {
+      Position far = new Position(story.firstRound.setId(), round);
+      story.hear(alice, new Status(story.genesis.id(), story.genesis.id(), far));
+      story.hear(alice, story.prevotesAt(far, 3));
+      story.verify();
+      story.hear(bob, new WantVotes(far, VoteKind.PREVOTE, mask(3)));
+      story.pass(20);
+    }
+    assertThat(story.sentTo(bob, Votes.class)).hasSize(130);
+
+    story.hear(bob, story.prevotes(0));
+    story.verify();
+    story.pass(500);
+
+    assertThat(story.sentTo(bob, Votes.class))
+        .noneMatch(votes -> votes.ballot().position().equals(story.firstRound));
   }
 
   @Test

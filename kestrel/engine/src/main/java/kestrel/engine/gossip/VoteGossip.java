@@ -180,9 +180,12 @@ public final class VoteGossip {
 
   private void send(Peer peer, TargetVotes held, BitSet included) {
     BitSet have = held.members();
-    Known theirs = knownTo(peer, held.ballot());
-    theirs.has.or(included);
-    theirs.shown.or(have);
+    // A far round's votes are sent only when asked for, and a member can make them without end.
+    if (held.ballot().position().round() <= consensus.position().round() + 1) {
+      Known theirs = knownTo(peer, held.ballot());
+      theirs.has.or(included);
+      theirs.shown.or(have);
+    }
     List<Signature> signatures =
         included.stream().mapToObj(each -> held.vote(each).signature()).toList();
     int members = context.currentSet().size();
