@@ -18,7 +18,7 @@ It caught up, listened, heard nobody and sealed. The standby sealed the same slo
 
 **Cost.** A validator that was cut off or frozen for 16 slots or more, while the others finalized, leaves its slots to backups for 20 more. If such keys are all that the next set has, there is no block for that long.
 
-**What is left,** by reading: the others finalize the standby's challenge in the very round in which the old process last voted, then stall for over 32 slots, and the links are swapped in that stall.
+**What is left.** The key can still [vote twice](failback-votes-twice.md). And by reading, it can seal twice if the others finalize the standby's challenge in the very round in which the old process last voted, then stall for over 32 slots, and the links are swapped in that stall.
 The old process is then not passed over, and the two can overlap for the few slots that the standby's heartbeats last. A process that is restarted as the links are swapped starts with a trusted log, which is [the second way](../docs/security.md#the-ways-to-sign-twice) to sign twice.
 
 **Test.** In `FailoverTest`, `aKeyThatWasPassedOverVotesButWaitsOutTheLeaseOfItsStandby`, and the three after it for who must not wait. `OutageStoriesTest` swaps the links on whole networks.

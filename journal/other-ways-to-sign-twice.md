@@ -27,6 +27,8 @@ That cure is left to build, in both clients and in every vector with a restart. 
 The short scenarios allow 8 slots and 5 s from a restart to finality, and starting a process takes most of the 5 s. So the wait does not fit, unless a restart first becomes quicker.
 Until then, `auto_resume = false` closes it for those who prefer that.
 
+The simulator has also shown it nine slots after the seal, when a led chain's clock went back in a restart of many: 1 run in 1,200 (`bin/lab sim --seed 630771 --replay 632`).
+
 A second reader tried, on paper, to keep keys from sealing by replaying their old heartbeats to a led chain. That bars at most f of them, since more would move the chain's clock to those slots.
 
 **A later tester** started a twin five times on real processes while the first was cut off or frozen for 2 to 12 slots, and heard no second signature. Calls (S6.4) were only read; [failover](failover.md) has two new ways to seal twice.
