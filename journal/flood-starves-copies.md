@@ -11,6 +11,6 @@ In one run of each, 0 of 29 got 4006 beside one address, and 2 of 31 beside 250.
 
 **Cost.** One address has at most 512 KiB confirmed for each round trip to a keeper. Its later transactions wait behind those that nobody keeps.
 
-**What is left.** Many addresses can still put 2 MiB, and the repeats of it, before an honest Keep. So a keeper that is very slow can still miss the deadline. No test shows that without real timing.
+**What is left.** Many addresses can still put 2 MiB, and the repeats of it, before an honest Keep. So a keeper that is very slow can still miss the deadline. "a slow keeper confirms a put in time beside 40 flooding addresses" is expected to fail, and the same beside one address passes.
 
 **Test.** The two "a flood from … addresses puts little before another's Keep" in `ordo/test/copies.test.ts`.

@@ -154,6 +154,33 @@ for (const addresses of [1, 40]) {
   });
 }
 
+for (const [addresses, todo] of [
+  [1, false],
+  [40, "known bug flood-starves-copies"],
+] as const) {
+  test(
+    `a slow keeper confirms a put in time beside ${addresses} flooding addresses`,
+    { todo },
+    async (context) => {
+      const { seeking, join, send } = newNode("", 2 ** 18);
+      const pass = holdTime(context, seeking);
+      const { heard, says } = join("member");
+      for (let sender = 0; sender < 40; sender++) {
+        send(`${sender} 0 0 0 `.padEnd(2 ** 18, "x"), `address ${sender % addresses}`);
+      }
+      const answer = send("a 0 0 0 ".padEnd(600, "x"));
+      // It works through 64 KiB a second, in order.
+      const queue: Buffer[] = [];
+      for (let bytes = 0; answer.isSafe === undefined; bytes += 2 ** 15) {
+        await pass(HALF_T);
+        queue.push(...heard.splice(0).flatMap((it) => (it.type === "keep" ? it.transactions : [])));
+        for (; queue[0]?.length <= bytes; bytes -= queue.shift()!.length) says(String(queue[0]));
+      }
+      assert.equal(answer.isSafe, true);
+    },
+  );
+}
+
 test("finality or a replacement ends the wait well, and a divergence does not", async () => {
   const { send, accept, move, finalize, diverge } = newNode();
   const answers = ["a 0", "b 0", "c 0"].map((text) => send(text));
