@@ -1,5 +1,7 @@
 # `aborting-reports`: reports that aborted filled every block for nothing
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** Eight offence reports, padded to 262 kB, filled 39 blocks in a row. Each aborted, punished nobody, and was admitted again. Payments waited, and the elections stalled for want of answers.
 
 **Cause.** A report's limit of 4,000,000 did not allow for tolls (H5), so an offender could crowd the paths that its punishment writes. Offences also ranked level with members' answers.

@@ -1,5 +1,7 @@
 # `archive-join`: `join` wiped an archive, and the node advised it
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** An archive that was 22 blocks behind ran `kestrel join`. It exited 0, and the state of #5 was gone. `must_join` told an archive to do so, and any local fault, even a full disk, came with the advice to delete the chain.
 
 **Cause.** A join drops every older state, and never looked at `storage.archive`.

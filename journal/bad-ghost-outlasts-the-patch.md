@@ -1,5 +1,7 @@
 # `bad-ghost-outlasts-the-patch`: a stall that patching does not end
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** A faulty client and one more key prevoted an invalid block, and that key stopped before its precommit. The client was patched and restarted, and finality stayed where it was. The guide said that it would return, and `status` blamed "different forks".
 
 **Cause.** The block is the round's ghost, and a key precommits only a valid one (F9, rule 13). So the round can never be completed.

@@ -1,5 +1,7 @@
 # `bad-upgrade`: a valid program that cannot run a block halts the chain (open)
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it shows.** The spec admits it, and the first review counted it as a bug. The council enacts a program whose `begin` or `end` always aborts. No later block can be built, so none can replace it.
 
 **Cause.** The host checks that new code is valid, and cannot check that it works. `kestrel rehearse` and the notice only let operators find out first.

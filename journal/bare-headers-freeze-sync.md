@@ -1,5 +1,7 @@
 # `bare-headers-freeze-sync`: 800 kB of headers froze the sync of a node that was far behind
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** One member sent 4,200 headers with no bodies, and left. The node fetched no header again, though its peer had them all.
 
 **Cause.** Headers are fetched upward from the highest live one, but only within 4,096 of the head. The bare ones put the one past the other for good.

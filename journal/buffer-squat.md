@@ -1,5 +1,7 @@
 # One address had a Kestrel's honest peers closed
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** A stranger held 251 unfinished messages of 261 KiB. A new node then stayed at block 0 for as long as the stranger did.
 
 **The cause.** All connections shared 64 MiB, and the single fullest was closed when that ran short. That was always the honest peer in the middle of a large block.

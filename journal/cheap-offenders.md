@@ -1,5 +1,7 @@
 # `cheap-offenders`: 13 TSR raised a lone offender's loss to everything
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** A stranger won one spare seat again and again with the least stake, and signed twice in it. A member that had slipped once then lost 100% of 1,000,000 TSR, and not 0.06%.
 
 **Cause.** The penalty counted heads, and one seat gives one head in each epoch.

@@ -1,5 +1,7 @@
 # Recorded ClientHellos kept a Kestrel from finishing any handshake
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** Sixteen addresses of one subnet sent hellos for the curve P-521 for 20 s, and hung up. An honest peer was first greeted 119 s after they had left.
 
 **The cause.** All handshakes, and the decoding of all large messages, waited in one queue with no bound, and were worked on even if the connection had closed. The caller chose the curve, and only single addresses had a rate.

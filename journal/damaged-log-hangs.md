@@ -1,5 +1,7 @@
 # `damaged-log-hangs`: one flipped bit made the start spin for ever
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** With a bit flipped in the type of a record, in a log or a manifest, the node used a whole core, logged nothing and ignored SIGTERM.
 
 **Cause.** Type 1 becomes 5, which marks a record of a recycled log, and `RocksDB.open` never returns from that. The handler of SIGTERM then waited for the start to end.

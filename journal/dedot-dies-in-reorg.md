@@ -1,5 +1,7 @@
 # `dedot-dies-in-reorg`: a block was deleted just after a wallet was told of it
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** With a round trip of 400 ms, each payment that was told `inBlock` on a losing fork ended a dedot wallet's process, with "Header for … not found". The payments were finalized.
 
 **Cause.** On hearing `inBlock`, a library asks for that block, its events and its program's version. Finality had deleted the fork by then. R3 allows that answer, but dedot does not catch it.

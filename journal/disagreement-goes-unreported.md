@@ -1,5 +1,7 @@
 # `disagreement-goes-unreported`: a quorum finalized a block that Kestrel refused, and Kestrel went on
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** Three of four keys finalized a block with one transaction too many, or with the wrong author. Kestrel asked for it for ever, and sealed a fork of its own.
 
 **Cause.** Only execution could reject a block. A body over the limits counted as missing, and a header that failed B3 was discarded, so that its justification marked nothing.

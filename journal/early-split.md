@@ -1,5 +1,7 @@
 # `early-split`: neither side of a split made blocks
 
+**Found by** a run of the tests.
+
 Rank 1: blocks stopped on both sides for as long as the split lasted. No answer was wrong.
 
 **How it showed.** Once, in `deep-reorg` on a starved machine. The network was split just after its launch, each side had over f members, and neither sealed for 250 s.

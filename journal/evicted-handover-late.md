@@ -1,5 +1,7 @@
 # `evicted-handover-late`: a shrunken set stalled with 7 of 10 validators running
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** Three validators were away for six epochs, and came back just before three others failed. Finality stood still for 62 blocks. `evicted-handover.toml` passed only because its first outage had become too short to evict anyone.
 
 **Cause.** The first three had been evicted, and 4 of the 7 that were left are no quorum.

@@ -1,5 +1,7 @@
 # `eviction-lowers-safety`: cutting honest members off lowered f
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** By reading. With 199 faulty members of 600, evicting 5 honest ones that are merely cut off leaves 595, where two quorums share just 199. So an outage could cost a right answer.
 
 **Cause.** An election removed silent keys whether or not anyone took their seats. [The roll call's entry](roll-call.md) chose that, for fear of dead members that add up.

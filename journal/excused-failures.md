@@ -1,5 +1,7 @@
 # `excused-failures`: tests that excused what the brief does not
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** The first review read the project's history: several fault tests had been loosened after they failed.
 
 | Excuse | Now |

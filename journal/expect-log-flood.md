@@ -1,5 +1,7 @@
 # One RPC connection wrote 200 MB to a Kestrel's log
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** A client pipelined requests with an unknown `Expect` header, and read nothing. The log grew by 200 MB of stack traces in 9 s.
 
 **The cause.** Netty answers each `Expect` itself, so answers piled up. When the client was dropped, each failed write was logged from the end of the pipeline.

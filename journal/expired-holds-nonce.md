@@ -1,5 +1,7 @@
 # `expired-holds-nonce`: a payment that was signed again after `invalid` was stranded or refused
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** Of 12 wallets that signed again as soon as they heard `invalid`, 2 were finalized. The others were given a nonce beyond a gap, or got 1014.
 
 **Cause.** The watch ended by the transaction's last block, but the pool never read that. It noticed an expiry only by validating a sender's first transaction, every third head.

@@ -1,5 +1,7 @@
 # `failover`: a validator that was cut off or frozen sealed the slots of its standby
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** A machine became unreachable, and its key was started on a standby with an empty disk. After the standby's wait of 32 slots, both sealed every slot of the key.
 A frozen process did the same when it woke.
 

@@ -1,5 +1,7 @@
 # `false-status`: `/health` and the status said false things
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** A validator with no peers answered 200, and raised no alert, if its clock had stepped by 3 s. A node whose seated keys had been exported was `healthy`.
 A full node said `no_margin` long after all had returned, a validator said "3 more may fail" in a stall, and one with a fast clock said "STALLED" while it finalized every block.
 

@@ -1,5 +1,7 @@
 # `first-start-cut`: a power cut in a first start used up the launch
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** The power was cut just before each sync of a first start in turn. At 9 of Kestrel's 116 points, and 5 of the signer's 22, the next start was no launch and had an untrusted log.
 With over a third of the keys in that state, a new network never finalizes.
 

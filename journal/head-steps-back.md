@@ -1,5 +1,7 @@
 # `head-steps-back`: a client's first submission made a full node's head go back
 
+**Found by** a run of the tests.
+
 It is of rank 3: the block came back within the slot, and nothing final was touched.
 
 **How it showed.** Once, in the short form of `overload`, on a crowded machine. The checker's `same-fork-choice` saw a Kestrel full node leave #2 for #1, about a quarter of a second into a slot.

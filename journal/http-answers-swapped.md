@@ -1,5 +1,7 @@
 # Pipelined HTTP requests got each other's responses
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** A client sent a good payment and then a bad one on one connection, without waiting. The good one got the other's "Invalid Transaction", and was finalized.
 
 **The cause.** A payment's answer is held until the journal has saved it, and the next request was begun meanwhile.

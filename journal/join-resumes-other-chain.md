@@ -1,5 +1,7 @@
 # `join-resumes-other-chain`: a second `join` ended on the forged block that the first had saved
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** A first attempt trusted old keys, and was broken off. The second had a true checkpoint, printed "Resuming", and finalized the first one's block.
 
 **Cause.** A saved block was resumed if its set's id fitted, or if it announced any set. Nothing checked its justification, or that it lay above the checkpoint.

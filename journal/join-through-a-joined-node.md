@@ -1,5 +1,7 @@
 # `join-through-a-joined-node`: nobody could join through peers that had joined
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** `join` waited for ever for a checkpoint that its only peer had just printed. With `--from-genesis` it said "Ready to run from #0".
 
 **Cause.** A node that joins keeps the checkpoint's header without a justification, so GetJustifications does not give it, and `join` asked in no other way.

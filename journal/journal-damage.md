@@ -1,5 +1,7 @@
 # `journal-damage`: one flipped bit lost accepted payments whose records were intact
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** A bit in the first record's length lost 20 payments of 20. A bit in a saved nonce lost one, with no warning.
 
 **Cause.** Records had no checksum, and only a length led from one to the next.

@@ -1,5 +1,7 @@
 # Nested JSON ran a node out of memory
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** Clients at 120 addresses sent 400 batches of 2 MiB, padded with nested lists. A Kestrel with 5 GB of heap ran out of it, and exited.
 
 **The cause.** A batch stays parsed while its calls take turns, and that takes up to 50 times its text. The backlog counted only the text. A dropped client's batch was not counted at all, and was kept until its next turn.

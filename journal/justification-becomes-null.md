@@ -1,5 +1,7 @@
 # `justification-becomes-null`: an Ordo denied a justification that it had served
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** After Ordo had lost its chain and fetched it again, `tessera_justification` gave null, which means "does not exist", for a finalized block whose justification it had given before.
 
 **Cause.** A node that catches up finalizes many blocks by one justification, and Ordo took "none stored" for "none".

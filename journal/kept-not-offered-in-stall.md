@@ -1,5 +1,7 @@
 # `kept-not-offered-in-stall`: an Ordo that restarted in a stall offered nothing that it kept
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** An accepted payment stayed out of every block while finality stalled, although blocks with room kept coming, and then expired.
 
 **Cause.** Ordo looked at its kept transactions only once it was caught up, so as not to judge them by an old state. In a stall a restarted node never catches up.

@@ -1,5 +1,7 @@
 # `key-files-replaced`: a new key could replace the only copy of an old one
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** `validator new-account` was left at its password prompt while the account was made in another terminal. Once answered, it replaced that key. One failed `stat` did the same, to an account or to a node's identity.
 A power cut lost an identity that had just been printed, and that a pair pins.
 

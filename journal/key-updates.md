@@ -1,5 +1,7 @@
 # TLS key updates stopped a Kestrel's votes
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** One address sent 30 MiB of TLS 1.3 KeyUpdate records, of 27 bytes each, on 12 connections. Finality stood still for 21 to 44 s, and the node's memory grew by 500 MiB and more.
 
 **The cause.** Each update derives keys on the network thread, below every budget. Each also asks for an answer, which waited in Netty, outside the count of buffers.

@@ -1,5 +1,7 @@
 # `lagging-partner-untrusted`: an untrusted signer waited for ever for a deaf node
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** One node had lost its peers, and the signer started with an untrusted log. The key stayed silent for 60 slots beside a healthy node, in a pair and in fail-over.
 
 **Cause.** The signer wanted Rejoined from every present node. A deaf node follows the chain through its partner, and so is not late, but no block ever echoes its challenge.

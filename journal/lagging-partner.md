@@ -1,5 +1,7 @@
 # `lagging-partner`: a pair waited for ever on a node that could not catch up
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** One node lacked blocks that its peers had pruned. The pair worked until its signer or its sound node was restarted, and then signed nothing for 60 slots, with an alarm that blamed a bug.
 
 **Cause.** Either restart makes the lagging node present. It answered `block`, and asked for one that its partner no longer had. A node that waits to be shown a block is never late.

@@ -1,5 +1,7 @@
 # `launch-race`: a node exited if the first block became final while it started
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** `StakingTest`, `TroubleTest` and `pairs-guide.test` failed now and then, after waiting minutes for a node that "kept answering `tessera_status` with null".
 The node had exited with "the network was launched while this node started". An idle machine with the start cache showed it in 2 runs of 8, and a busy one hid it.
 

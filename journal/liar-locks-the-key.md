@@ -1,5 +1,7 @@
 # `liar-locks-the-key`: a lying node got round its running partner
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** In two ways, a node had a vote for set 2^49-1 signed while its partner ran. The key's log then barred every real round.
 
 **Cause.** It showed one valid vote 28,000 times. Its partner checked every copy, said `work` meanwhile, and became absent.

@@ -1,5 +1,7 @@
 # `lone-skip`: after a skip that others did not join, a key voted twice
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** One operator ran `history skip`. The key voted at once in a round that nobody had reached, lost its log, and voted there again when the network arrived. On a signer's file the command said that there was no database.
 
 **Cause.** Rejoining (S5) rests on no key having voted past a round that had not ended. A skip broke that.

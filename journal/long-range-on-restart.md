@@ -1,5 +1,7 @@
 # `long-range-on-restart`: a node that had been away finalized a chain forged with old keys
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** A validator rotated its key, and the old key's lock ran out. A stranger with that key called a Kestrel and an Ordo as they started on their old disks. Both finalized its chain, and said that they were healthy.
 
 **Cause.** Only `join` looked at the lock. `run` took any justification of its current set, however old F was.

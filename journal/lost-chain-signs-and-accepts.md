@@ -1,5 +1,7 @@
 # `lost-chain-signs-and-accepts`: a node with an old or empty chain acted on it
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 ## Sealing
 
 Several validators that restarted without their chains sealed blocks on genesis, far below what they had finalized. A quorum's heartbeats let any trusted key seal (S4), and no line asked where its node was.

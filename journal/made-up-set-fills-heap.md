@@ -1,5 +1,7 @@
 # `made-up-set-fills-heap`: one member's headers ran a node out of memory in a stall
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** A header with no body announced 1,000 made-up keys, which sealed headers of 72 kB for every past slot. A heap of 1 GB lasted a minute.
 
 **Cause.** The budget for headers held back only waiting and early ones. A live header was free.

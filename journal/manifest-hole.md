@@ -1,5 +1,7 @@
 # `manifest-hole`: a damaged manifest left a hole in the chain
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** After one flipped bit in RocksDB's `MANIFEST`, the node started with no warning and the right F. It denied a finalized payment, gave null for its block, and `/health` was 200.
 
 **Cause.** RocksDB takes a record that runs past the end of the manifest for a write that a crash cut short. It forgets the tables that the lost records name, deletes them, and replays the newest log on top. F is in that log.

@@ -1,5 +1,7 @@
 # `memory-spike`: after an OutOfMemoryError the process could stay up, doing nothing
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** With no heap for 300 ms, 5 nodes of 23 neither worked nor exited, so nothing restarted them. One ignored SIGTERM too.
 
 **Cause.** The error killed the network's thread, and closing waited for that without limit. Or it killed the main thread, and the status page's thread kept the JVM alive.

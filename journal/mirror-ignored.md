@@ -1,5 +1,7 @@
 # `mirror-ignored`: a key signed twice although its mirror showed that its log was old
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** Ordo voted twice after a launch, after `history trust`, and after rejoining, each time beside an intact mirror. In the last case Kestrel refused the vote by an error, which stopped all of the node's keys.
 Kestrel's mirror also missed signatures that were made out of order, and one that was made again knew nothing of the log's floors.
 

@@ -1,5 +1,7 @@
 # `must-join-is-not-said`: a node that could not catch up did not always say so
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** A validator whose peers had pruned its next blocks stayed `catching_up` in a stall, which is when its key was needed. So did a node with one peer that was stranded like itself.
 
 **Cause.** Each new head began the wait again, and in a stall the node sealed those itself. And it took over half of the peers, each more than 4,096 blocks ahead.

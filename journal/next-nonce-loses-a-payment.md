@@ -1,5 +1,7 @@
 # `next-nonce-loses-a-payment`: the next nonce was one that the node had accepted
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** After `accepted import`, a wallet with three accepted payments was given nonce 0. Its fourth payment was accepted too, and only three were finalized.
 
 **Cause.** R1 said "counting the pool", but kept transactions are often outside it. Kestrel counted those whose sender it knew, and it learned the sender of an imported one only when the pool took it.

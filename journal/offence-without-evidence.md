@@ -1,5 +1,7 @@
 # `offence-without-evidence`: a third can finalize two chains, and go unpunished (open)
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it shows.** The first review found it, by reading. Evidence is two votes of one round, each with its target's header. Votes in different rounds that break the rules of voting are no evidence, and neither is a second vote for a made-up block, although F3 counts its signer as supporting every block.
 A quorum's clock glitch that is longer than the lock also frees stake that was leaving.
 

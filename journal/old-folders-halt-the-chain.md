@@ -1,5 +1,7 @@
 # `old-folders-halt-the-chain`: old data folders on over a third stopped finality for good
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** Two of four validators came back with an old `data` folder, beside intact mirrors. Blocks went on, and nothing was finalized again.
 
 **Cause.** A log that was behind its mirror became untrusted. Only a newly finalized block restores trust (S5), and that needed those very keys.

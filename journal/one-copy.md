@@ -1,5 +1,7 @@
 # `one-copy`: an accepted payment was lost with its node's disk
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** A node that was cut off accepted payments, and then lost the folder that held them. None was finalized. The checker of the promises and a review of storage both found it.
 
 **Cause.** A node answered once the transaction was on its own disk, and a peer might not have it yet.
@@ -37,3 +39,8 @@ The planted bug `pass-nothing-on` lies in the same way.
 **A later tester** killed four real Ordo nodes at once after 70 s of faults, twice: each of 2,210 accepted payments that still waited was on two disks, and all were finalized after one node lost its copies. With an only keeper that ran a quarter of the time, one address's flood of large transactions made 8 of 29 other wallets' puts of 600 bytes get 4006, though no small one did.
 
 **A later tester** killed five real nodes under load six times, each time taking one Kestrel's saved transactions, and all 9,195 accepted payments were finalized. With a paused keeper, Kestrel's answers over HTTP, in batches and on a WebSocket were right, but [a pair that holds a quorum](sufficient-pair-one-copy.md) lost a payment, which was a new bug.
+
+## A scenario that was restaged
+
+The long `accepted-then-killed` wants 15 orphaned blocks, and made 12, since a side with at most f keys now stops sealing after 16 slots (S4). Its cut-off side has one key more, and passed with 26 and the same bounds.
+A tester noted that the others then no longer finalize during the cut. So `accepted-then-killed-minority` keeps the old keys, and asks for 10.

@@ -1,5 +1,7 @@
 # `one-unit-tip-flood`: a flood that tipped one unit made ordinary payments expire
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** Behind such a flood, 11 of 30 ordinary payments expired. With no tip, none did.
 
 **Cause.** The low half of the program's priority was the tip itself, so one unit outranked every wallet of the same rank.

@@ -1,5 +1,7 @@
 # `ordo-batch-id`: one RPC request ended an Ordo
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** A batch of under 100 kB ended the process. Its answers passed the limit of 32 MiB, and its last call had an id of deeply nested lists.
 
 **Cause.** Calls past the limit are refused with their own id, which only the ordinary path checked. Writing that id overflowed the stack, outside any handler.

@@ -1,5 +1,7 @@
 # `ordo-chunks`: HTTP chunks of one byte ended an Ordo
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** One connection sent a body within the limit of 16 MiB, in chunks of one byte, and the process ran out of memory.
 
 **Cause.** Each chunk was kept as a buffer of its own, and the clients' budget counted only the bytes. Parsing them was outside every share of the thread too, since Node parses as fast as bytes come.

@@ -1,5 +1,7 @@
 # `other-ways-to-sign-twice`: the rest of the list in `docs/security.md`
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How they showed.** By reading, and in the simulator once its excuses were taken away.
 
 | Way | Now | Test |

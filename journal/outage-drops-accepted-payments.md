@@ -1,5 +1,7 @@
 # `outage-drops-accepted-payments`: one node's outage made others drop payments that they had accepted
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** A sender gave its first payment to a node that then went down for 256 blocks. Other nodes dropped its later ones, though they were nearly empty.
 
 **Cause.** R5 let a transaction go after 256 blocks behind a gap, or 64 of refusal, whether or not the room was needed.

@@ -1,5 +1,7 @@
 # `pair-misses`: false alarms of two sound nodes
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 Two of the misses in the known issues' "Pairs" are mended. So is a third, [a hidden answer](#a-twins-answer-was-hidden). The others there are still open.
 
 **How they showed.** With no bug in either client, the signer said that one had a bug, for 16 slots.

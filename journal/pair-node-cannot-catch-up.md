@@ -1,5 +1,7 @@
 # A paired Ordo could not catch up
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** Behind a signer, an Ordo that had missed a change of set almost stopped importing, and stopped answering RPC. One with no signer caught up in seconds.
 
 **The cause.** A node keeps the blocks that its partner shows it, and takes each in once its parent has come. But it stores no body above a change block until that block is executed.

@@ -1,5 +1,7 @@
 # `pause-drops-handshakes`: an Ordo that was held up dropped the handshakes under way
 
+**Found by** Ordo's author.
+
 Rank 3, and only in Ordo.
 
 **How it showed.** By reading. After a pause of 5 s, every caller and every dial that had not finished its handshake was closed, and had to begin again.

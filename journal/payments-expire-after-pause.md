@@ -1,5 +1,7 @@
 # `payments-expire-after-pause`: accepted payments expired after ten lost slots
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** At 90% load, after a pause of ten slots, 2% of accepted payments expired, on both clients.
 
 **Cause.** While a backlog lasted, X11 put senders with fewer pooled transactions first. A busy sender's queue then grew, and kept it last.

@@ -1,5 +1,7 @@
 # `pruned-peers`: an old or empty disk never caught up once its peers had pruned
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** A Kestrel and an Ordo started empty beside a Kestrel that had run for longer than it kept blocks. Both stayed at block 0. The first review found it.
 
 **Cause.** A Kestrel kept 4,800 blocks, which is eight hours, however little room they took. Only `join` got past that, which takes an operator, and which an Ordo cannot do.

@@ -1,5 +1,7 @@
 # `resend-is-an-error`: sending an accepted payment again got an error, and it was then finalized
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** Ordo answered the same bytes with their hash, then 1014, and then 1010. A wallet that believes either signs again, and pays twice.
 
 **Cause.** R2 excused only a watch of a pooled transaction. Kestrel had the fault too, for a kept transaction outside its pool: 1016 in a flood, and 1010 while its sender could not pay.

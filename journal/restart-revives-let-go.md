@@ -1,5 +1,7 @@
 # `restart-revives-let-go`: a restart brought back payments that had been replaced or had expired
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** A payment was cancelled by a replacement, and told `usurped`. After a restart it was finalized, and the cancellation was lost. Expired payments came back too, and held their nonces.
 
 **Cause.** The journal recorded only acceptances, and was rewritten only when it had grown.

@@ -1,5 +1,7 @@
 # `restored-machine`: a machine that was restored with its mirror voted twice in a stall
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** A key prevoted in a round that then stalled, and no running peer held the vote. Its machine was restored from an image, or its export was imported again. It resumed (S8), and prevoted another block.
 
 **Cause.** "It voted and was restored" and "it stopped before voting" leave the same disks and the same messages. Resuming trusted the log.

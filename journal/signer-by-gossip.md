@@ -1,5 +1,7 @@
 # `signer-by-gossip`: a stranger cut a Kestrel off from its signer
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** A stranger named `localhost:30444` in a hundred Hellos, in many spellings, and left. The Kestrel then lost its signer 2,051 times in six slots, and everything was signed on the Ordo's word.
 With a planted bug in that Ordo, the pair finalized a block that the running Kestrel rejected.
 

@@ -1,5 +1,7 @@
 # `signer-launch-never-ends`: a later signer trusted an empty log
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** A key that had been signing elsewhere was moved, with no history, to a new signer on the machine of an older one. It got an empty log that was trusted.
 
 **Cause.** Only nodes deleted the `.launch` folder, so on a signer's own machine it stayed for ever.

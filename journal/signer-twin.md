@@ -1,5 +1,7 @@
 # `signer-twin`: a signer's key did not listen for a twin
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** On a calm network, a key behind a signer was started on a second site as well. Both sealed one slot, and prevoted twice.
 
 **Cause.** A node behind a signer took every heartbeat of its key for its partner's, so it neither answered a twin nor heard one.

@@ -1,5 +1,7 @@
 # Small holes
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 Each of these takes a local user, or a faulty member, or only spoils a log.
 
 | How it showed, and why | The fix | Its cost | Its test |

@@ -1,5 +1,7 @@
 # `split-incidents`: a third signed twice, and kept 98.9% of their stake
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** Four of ten members stopped answering roll calls, so no election could retire anyone. Each reported itself, half a lock after the last, and paid a lone offender's penalty. They then signed twice together, and could not be punished again.
 
 **Cause.** An incident ended half a lock after its last offence, even while its offenders had seats.

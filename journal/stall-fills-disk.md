@@ -1,5 +1,7 @@
 # `stall-fills-disk`: the disk grew without limit in a stall
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** With finality stopped and clients still paying, a node's folder grew with every block. By arithmetic full blocks fill the advised disk in ten hours, on every node at once.
 
 **Cause.** Authors filled blocks at any height above F, and each valid block keeps its body and its state until F passes it.

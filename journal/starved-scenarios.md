@@ -1,5 +1,7 @@
 # `starved-scenarios`: the short scenarios failed on a machine that was short of cores
 
+**Found by** runs of the tests.
+
 **How it showed.** Three whole runs of `ShortFormsTest` failed 7, 5 and 3 of their 19 scenarios, on virtual machines whose host was taking up to half of the 32 cores, or beside other work.
 
 **Causes.** Two were bugs of their own: [head-steps-back](head-steps-back.md), and a split just after a launch in which neither side sealed.

@@ -1,5 +1,7 @@
 # `status-goes-back`: a node on an old disk showed a lower finalized block
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** `tessera_status` gave #0 after #125, with `caughtUp` false. And a node that was cut off refused valid payments with 1010, since it lacked the blocks in which their eras began.
 
 **Cause.** R1 gave a node's progress under the same names as its answers. R3 had one error for all that the program refuses.

@@ -1,5 +1,7 @@
 # `subsquid-dates-1970`: Subsquid dates every block 1970 (open)
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it shows.** The first review of what clients are told found it. A stock processor gives every block the timestamp 0, although `Timestamp.Now` in the state is right. polkadot-api also keeps the old metadata after an upgrade, and a tester of clients found that dedot does too.
 
 **Cause.** Subsquid reads the time only from an extrinsic named `Timestamp.set`, and our blocks have none. The two libraries wait for an item in the header, which ours do not have either.

@@ -1,5 +1,7 @@
 # Strangers took all of a full node's places, and its payments never left
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** Twelve addresses filled a boot node's places. A new full node that could not be called dialled only them. They served it the chain and dropped its transactions, so an accepted payment had not reached the validator after 60 slots.
 
 **The cause.** A node whose places were full, and whose chain advanced, had no reason to dial anyone else.

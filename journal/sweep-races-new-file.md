@@ -1,5 +1,7 @@
 # `sweep-races-new-file`: a new row file could be deleted before the database named it
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** Only by reading, and in a test that forces the order: the store then failed to open, with `NoSuchFileException: 8-0.rows`.
 
 **Cause.** A row file can be read from the moment it is written, a little before the batch that names it. With over 16,384 files, the sweeper could pick it as the smallest, move its rows into the database and delete it. The batch then named a file that was gone.

@@ -1,5 +1,7 @@
 # `table-squat`: funded addresses filled the table of accepted transactions
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** 340 addresses had 128 MiB accepted for one fee each, and a new wallet's put of 600 bytes got error 1016. It was refused openly, and nothing was lost.
 
 **Cause.** A node accepts transactions behind a sender's first, which may empty the account, and evicts nothing that it has accepted. Its reserves were only for transactions of at most 512 bytes.

@@ -1,5 +1,7 @@
 # Frames of one byte stopped a Kestrel for minutes
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** One address with no key opened 240 connections, and sent 60 MiB in frames of one byte. The validator's votes stopped, and finality stood still for 150 s after the stranger had left.
 
 **The cause.** After each unfinished frame the transport walked all its connections to add up their buffers. That was only the dearest case of a wider fault:

@@ -1,5 +1,7 @@
 # `transfer-command-pays-twice`: a command reported failure for a payment that was finalized
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** With the node paused or restarted, `kestrel validator transfer` said that no node answers. Run again, it paid a second time. `validator submit` of a final transaction waited five minutes, and said that it was not finalized.
 
 **Cause.** Every failure to reach the node was fatal, even after the transaction was sent, and only later blocks were searched.

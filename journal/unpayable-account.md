@@ -1,5 +1,7 @@
 # `unpayable-account`: a stranger could make an emptied account unpayable
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** The first review of the program found it. With ten nibbles of its paths crowded, which takes a search of about 2^42 keys, every plain payment to a reaped account aborted and kept its fee.
 It had a twin: a crowded account could not be emptied into another crowded one.
 

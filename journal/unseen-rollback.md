@@ -1,5 +1,7 @@
 # `unseen-rollback`: rollbacks that a node alone cannot notice (open)
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it shows.** A validator's log and mirror are both restored, its operator runs `history trust`, and no peer holds its later signatures. It signs again. A resumed snapshot of a running process does the same, and `history skip` gives up a finalized block that every node has lost.
 
 **Cause.** Such a node has the same disks, memory and messages as one that never signed, so no rule of its own can treat the two differently.

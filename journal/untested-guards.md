@@ -1,5 +1,7 @@
 # `untested-guards`: checks that no test would have missed
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** 80 mutants survived the tests. Two more were made by hand, and survived too: a proposal's signature went unchecked, and votes of two different sets counted as an offence.
 
 **Cause.** The code was right, and nothing tested it.

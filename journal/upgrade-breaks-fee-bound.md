@@ -1,5 +1,7 @@
 # `upgrade-breaks-fee-bound`: a payment paid more than its signature agreed to
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** The first review of what clients are told found it. A payment that was quoted and signed before the shipped upgrade, and included after it, paid 1.41 times its quote. In a rising price it paid 2.83 times, where twice is promised.
 
 **Cause.** Version 2 charged its own base fee, whatever the transaction's birth.

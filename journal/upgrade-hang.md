@@ -1,5 +1,7 @@
 # Failed WebSocket upgrades hung a Kestrel's RPC
 
+**Found by** the review that listed the bugs of `eb5758e0`.
+
 **How it showed.** One client repeated an upgrade with an unknown version on eight connections. Other clients' calls timed out for minutes after it had left.
 
 **The cause.** Each attempt added two handlers to the connection, and Netty kept the connection after refusing. So the work grew with the square of the attempts.
