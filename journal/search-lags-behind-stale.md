@@ -11,3 +11,5 @@
 **Cost.** Refusals are not final for as long as the index lags, which was 0.3 s in that run.
 
 **Test.** `SendingAgainTest.nothingIsRefusedForGoodWhileTheSearchLagsBehindFinality`, which failed without the fix.
+
+**A later tester** ran the script again on real nodes. The search lagged by up to 56 blocks, and each of 20 wallets paid once.

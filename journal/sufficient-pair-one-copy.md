@@ -16,3 +16,5 @@
 If it has a vetted peer it could seek a copy all the same, which has not been tried. `TwoCopiesTest` has the expected failure.
 
 **A later tester** ran the script again on real nodes once Kestrel was mended, and the Kestrel of the pair answered 4006.
+
+**A later tester** also ran it on real nodes once both clients were mended, and each answered 4006.
