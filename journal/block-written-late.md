@@ -1,5 +1,7 @@
 # `block-written-late`: a kill could take a block that an Ordo had shown as its head
 
+**Found by** runs of real nodes; who made them was not recorded.
+
 Rank 2, and seen only in Ordo.
 
 **How it showed.** A cut-off Ordo was given finalized blocks without their justifications, and killed at once. The others then lost their chains, and finality halted, in three runs of three. With 300 ms before the kill it never did.

@@ -1,5 +1,6 @@
 package kestrel.engine.consensus;
 
+import static kestrel.protocol.vote.VoteKind.PRECOMMIT;
 import static kestrel.protocol.vote.VoteKind.PREVOTE;
 import static kestrel.protocol.vote.VoteKind.PROPOSAL;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.crypto.Hash;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Challenge;
@@ -141,6 +143,39 @@ class PartnerTest {
     assertThat(story.effects(Effect.CheckShown.class).getFirst().votes())
         .hasSize(11)
         .endsWith(shown.getLast());
+  }
+
+  @Test
+  void aNodeThatWasFrozenForAFewSlotsDraftsOnceItIsAlone() {
+    assertThat(draftsAfterFreezingFor(6)).isNotEmpty();
+  }
+
+  @Test
+  @KnownBug("failback-stops-a-pair")
+  void soDoesOneThatWasFrozenForLongWhileItsPartnerVotedOn() {
+    assertThat(draftsAfterFreezingFor(20)).isNotEmpty();
+  }
+
+  private List<Effect.Build> draftsAfterFreezingFor(int slots) {
+    story.restartBehindSigner(0);
+    for (int block = 0; block < 4; block++) {
+      story.finalizeBy(story.nextBlock(), 1, 2, 3);
+    }
+    long slot = story.slotWhere(1, 0, story.node.clock().slot() + slots);
+    story.atSlot(slot + 1);
+    Header recent = story.valid(story.block(story.finalized(), slot));
+    long later = story.node.position().round() + 9;
+    story.send(story.votes(PREVOTE, later, recent, 0, 1, 2));
+    story.send(story.votes(PRECOMMIT, later, recent, 0, 1, 2));
+    assertThat(story.finalized()).isEqualTo(recent);
+
+    story.slowDown(Effect.Build.class::isInstance);
+    story.fromSigner(new Pair(Partner.ALONE, true, List.of(), ""));
+    story.effects.clear();
+    for (int step = 0; step < 6 * 8; step++) {
+      story.at(story.now + Story.T);
+    }
+    return story.effects(Effect.Build.class);
   }
 
   private void beat(int member, Position position, Beat.Standing standing) {
