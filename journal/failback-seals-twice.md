@@ -23,3 +23,6 @@ The old process is then not passed over, and the two can overlap for the few slo
 
 **Test.** In `FailoverTest`, `aKeyThatWasPassedOverVotesButWaitsOutTheLeaseOfItsStandby`, and the three after it for who must not wait. `OutageStoriesTest` swaps the links on whole networks.
 The vectors in `restarts.jsonl` that name S4 hold both clients to the rule, which Ordo has in `consensus/lease.ts`.
+
+**A later tester** switched back once on real nodes, with each client and a pair as the old process, and saw no second seal in 6 runs; but when the links were switched back, forth and back, each time within 16 slots and resetting connections, both processes sealed one slot in 3 of 4 runs, since so short an absence passes nobody over.
+And a pair's node that was frozen for 20 slots is passed over though its partner voted on, so when the partner then froze, a network of pairs alone made no block for up to 18 slots (4 of 4 runs; not after a restart, a cut or a shorter freeze).

@@ -17,3 +17,6 @@ We did not make a key listen again whenever its lease comes back, which would de
 A member that keeps running while the others skip seals nothing until it has followed them, or is restarted.
 
 **Test.** In `FailoverTest`, `membersThatHaveGoneOnWithoutItDoNotGiveTheLeaseBack` and the one after it. The vectors in `restarts.jsonl` that name S4 hold both clients to the rule, which Ordo has in `consensus/lease.ts`.
+
+**A later tester** healed the link in a stall again, once with each client as the old process, and saw no second seal, though two runs say little of a race.
+Ten runs on real nodes, of some 3,000 slots in all, had rolling cuts and pauses, splits, wrong clocks and changes of set: each recovered, and blocks stopped for over five slots only while no quorum was running and connected.

@@ -12,4 +12,4 @@ Each of these takes a local user, or a faulty member, or only spoils a log.
 | One client could hold all 64 connections of the status page, since the JDK's server cannot be told whom to close | `PageServer`: a newcomer takes the oldest place of the address that holds most | Each request takes a new connection | `StatusPagePlacesTest` |
 | By reading: `VoteGossip` remembered every ballot of a far round that a peer asked for, and a faulty member can make those without end | It notes none past the next round | A few votes may be sent twice | `WantsTest.votesOfFarRoundsThatAPeerAsksForAreNotRemembered`, which failed without it |
 
-**A later tester** beset a real node's status page with up to 200 silent, dripping, unread or malformed connections, from one address or 60, and all 200 honest requests were answered, the slowest in 0.4 s. The other holes were not tried.
+**A later tester** beset a real node's status page with up to 200 silent, dripping, unread or malformed connections, from one address or 60, and all 200 honest requests were answered, the slowest in 0.4 s. Another only read the change to `VoteGossip`, and found no fault in it. The other holes were not tried.
