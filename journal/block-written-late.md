@@ -16,3 +16,5 @@ The state still follows later, since it can be computed again.
 **What it does not cover.** A kill before the node has taken the block as valid loses it, as it must. A node's own new block is still written up to 50 ms after it is sent, but it cannot be final before its voters have saved it (S3.2).
 
 **Test.** "a block above F is the head only once a kill cannot lose it" in `ordo/test/durable.test.ts`.
+
+**A later tester** killed a real Ordo 19 times just as it named a new head in a stall, and restarted it while the other nodes were paused. It had that head each time.

@@ -11,3 +11,5 @@ Only in Ordo. Nothing was lost.
 **Cost.** The first next nonce of a sender after a reorg validates all that it has pooled.
 
 **Test.** "so does one whose fork has lost, though it is pooled behind one that can run" in `ordo/test/accepted.test.ts`.
+
+**A later tester** ran the first script again on real nodes. Ordo gave the right next nonce, and took the payment that was signed anew.

@@ -21,3 +21,5 @@ Reading that rule showed a second hole. A node counted its own keys among the me
 
 Ordo follows both rules. The tests are "a node says work for votes once more than f members have voted out of its reach" and "or more than f members are level with it" in `ordo/test/pairing.test.ts`.
 The second had counted the node's own key as level, and now needs another member's. On real processes, a deaf Ordo that was over 75 blocks behind no longer stalled its pair.
+
+**A later tester** ran the first script once more with a real Ordo that was over 75 blocks behind, and finality did not pause.

@@ -17,3 +17,5 @@ The tests are "the blocks of a long stall age nothing" and "old blocks that a no
 **A later tester** stalled real nodes for 9,000 blocks, and the payments that a Kestrel and an Ordo had accepted were both finalized. That Kestrel finalized the stall in some 30 rounds, so only its unit tests show the case of one block at a time.
 
 **A later tester** also stalled real nodes for 10,600 blocks, with a payment behind a gap on each client as well. None was dropped, and all were finalized once the gaps were filled.
+
+**A later tester** read Ordo's fix, and found no way in which it lets a payment go sooner than before. No long stall was run for this.

@@ -13,3 +13,5 @@ Rank 3, and only in Ordo.
 **Cost.** An idle caller keeps its place for up to a quarter of a second longer, and for as long as the node is held up. There are still at most 256.
 
 **Test.** "a handshake outlasts a pause of the node" in `ordo/test/tls.test.ts`.
+
+**A later tester** paused a real Ordo for 8 s with five callers connected. The four that then shook hands succeeded, and the idle one was closed after 5 s of the node's running time.

@@ -18,3 +18,5 @@ If it has a vetted peer it could seek a copy all the same, which has not been tr
 **A later tester** ran the script again on real nodes once Kestrel was mended, and the Kestrel of the pair answered 4006.
 
 **A later tester** also ran it on real nodes once both clients were mended, and each answered 4006.
+
+**A later tester** ran it on the pair's Ordo too, which answered 4006 when cut off. Before the cut, both nodes accepted payments.
