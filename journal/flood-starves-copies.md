@@ -15,4 +15,4 @@ In one run of each, 0 of 29 got 4006 beside one address, and 2 of 31 beside 250.
 
 **Test.** The two "a flood from … addresses puts little before another's Keep" in `ordo/test/copies.test.ts`.
 
-**A later tester** found on real nodes that the fix lets about ten addresses hold the 2 MiB, by repeating large transactions that a healthy keeper refuses. Beside 100 more addresses, others' puts of 30 and 248 kB then got 4006 in a stall (32 of 32, and 0 of 16 before the fix) and otherwise waited for finality, while small ones were confirmed at once.
+**A later tester** found on real nodes that the fix lets about ten addresses hold the 2 MiB, by repeating large transactions that a healthy keeper refuses. Beside 100 more addresses, others' puts of 30 and 248 kB then got 4006 in a stall (32 of 32, and 0 of 16 before the fix) and otherwise waited for finality, while small ones were confirmed at once ([`unkept-pins-shares`](unkept-pins-shares.md)).

@@ -45,4 +45,4 @@ The tests are "a flipped bit in either file costs nothing…" and the four after
 A tester of the fixes noted that a whole but older `journal` was preferred to a newer `journal.copy`. A file that is only the beginning of the other now gives way to it.
 The test is "a file that is whole, but lacks the other's last writes, loses nothing". An older file from before the last rewrite still cannot be told from a newer one.
 
-**A later tester** killed a real lone Ordo and put back an older `journal` or `journal.copy`, and lost nothing. With a `journal` from before a rewrite it lost 16 of 26 payments, and gave no warning.
+**A later tester** killed a real lone Ordo and put back an older `journal` or `journal.copy`, and lost nothing. With a `journal` from before a rewrite it lost 16 of 26 payments, and gave no warning ([`old-journal-wins`](old-journal-wins.md)).

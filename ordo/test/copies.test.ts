@@ -181,6 +181,39 @@ for (const [addresses, todo] of [
   );
 }
 
+for (const [large, todo] of [
+  [6, false],
+  [10, "known bug unkept-pins-shares"],
+] as const) {
+  test(
+    `a put is confirmed beside ${large} large ones that nobody keeps`,
+    { todo },
+    async (context) => {
+      const { seeking, join, send } = newNode("", 2 ** 18);
+      const pass = holdTime(context, seeking);
+      const { heard, says } = join("member");
+      const put = "a 0 0 0 ".padEnd(30_000, "x");
+      // The others send theirs again, and the keeper confirms at once the put and nothing else.
+      const passFourSeconds = async () => {
+        for (let sender = 0; sender < large + 100; sender++) {
+          send(`${sender} 0 0 0 `.padEnd(sender < large ? 2 ** 18 : 0, "x"), `address ${sender}`);
+        }
+        for (let millis = 0; millis < 4000; millis += HALF_T) {
+          await pass(HALF_T);
+          const asked = heard
+            .splice(0)
+            .flatMap((it) => (it.type === "keep" ? it.transactions : []));
+          if (asked.some((it) => it.equals(transaction(put)))) says(put);
+        }
+      };
+      await passFourSeconds();
+      const answer = send(put);
+      while (answer.isSafe === undefined) await passFourSeconds();
+      assert.equal(answer.isSafe, true);
+    },
+  );
+}
+
 test("finality or a replacement ends the wait well, and a divergence does not", async () => {
   const { send, accept, move, finalize, diverge } = newNode();
   const answers = ["a 0", "b 0", "c 0"].map((text) => send(text));
@@ -218,7 +251,9 @@ test("a node keeps for any peer what it would accept, once it is caught up", asy
 });
 
 test("a peer's flood of large transactions leaves its small ones their copies", async (context) => {
-  context.mock.method(performance, "now", () => 0);
+  // At 0, every job would first rest for as long as the earlier tests took.
+  const now = performance.now();
+  context.mock.method(performance, "now", () => now);
   const { peer, heard, asks } = newNode("", 2 ** 18).join("member");
   const large = (sender: number) => `${sender} 0 0 0 `.padEnd(2 ** 18, "x");
   for (let sender = 0; sender < 66; sender++) {

@@ -143,6 +143,21 @@ test("a file that is whole, but lacks the other's last writes, loses nothing", a
   }
 });
 
+test(
+  "a whole file from before a rewrite gives way to a newer copy",
+  { todo: "known bug old-journal-wins" },
+  async (context) => {
+    const { folder, bytes, after } = await written(context);
+    // With no copy, a start writes both files anew.
+    await after(bytes);
+    fs.writeFileSync(join(folder, "journal"), bytes);
+    const journal = await Journal.open(folder);
+    const kept = journal.keys("");
+    await journal.close();
+    assert.deepEqual(kept, [..."bcde"]);
+  },
+);
+
 test("with no copy, a flipped bit costs at most its own record, revives none, and is told", async (context) => {
   const { bytes, after } = await written(context);
   for (const [flipped, at] of flips(bytes)) {
