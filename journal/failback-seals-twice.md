@@ -9,7 +9,7 @@ It caught up, listened, heard nobody and sealed. The standby sealed the same slo
 
 **Fix.** A voting key is **passed over** (S4) if F is 16 slots old, and its node then finalizes by, or jumps past, a round later than any in which it voted. It seals nothing for 20 slots: the lease, and the time that it takes to listen. It votes as before.
 
-- After a shorter absence the standby's own slot floor still covers its lease.
+- After a shorter first absence the standby's own slot floor still covers its lease. After a second, [it does not](flapping-failover-seals-twice.md).
 - A restarted key is silent, so it is not passed over.
 - Nor is one whose node has just heard t members that were no further, as when a stall ends in which nobody finalized.
 - A lying peer cannot stop all authors so. It takes a quorum's votes, and those who cast them are not passed over.

@@ -214,6 +214,24 @@ class FailoverTest {
     assertThat(story.sealed).isNotEmpty();
   }
 
+  /** Its standby has had its lease renewed in the second absence. */
+  @Test
+  @KnownBug("flapping-failover-seals-twice")
+  void itWaitsAgainAfterASecondShortAbsence() {
+    passSlots(40);
+    justify(recentBlock());
+    passSlots(8);
+    Header second = recentBlock();
+    story.send(story.votes(PREVOTE, 99, second, 1, 2, 3));
+    story.send(story.votes(PRECOMMIT, 99, second, 1, 2, 3));
+    assertThat(story.finalized()).isEqualTo(second);
+    story.sealed.clear();
+
+    passSlots(15, 1, 2, 3);
+
+    assertThat(story.sealed).isEmpty();
+  }
+
   @Test
   void aKeyThatVotedInTheRoundThatEndsAStallIsNotPassedOver() {
     passSlots(40);
