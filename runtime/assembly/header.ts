@@ -10,10 +10,12 @@ import { Writer } from "./writer";
 const BEFORE_EXECUTION: u32 = 0x06;
 const FROM_EXECUTION: u32 = 0x04;
 const SEAL: u32 = 0x05;
+/** It has no letters and no contents. */
+const UPGRADE_MARK: u32 = 0x08;
 const TSRA: u32 = 0x41525354;
 const TSRS: u32 = 0x53525354;
 
-const MAX_ITEMS: u32 = 6;
+const MAX_ITEMS: u32 = 7;
 const TURN_SIZE: u32 = 9;
 const SEAL_MESSAGE_SIZE: u32 = 12 + HASH_SIZE;
 
@@ -40,6 +42,7 @@ export class Header {
     let chain = ABSENT;
     for (let item: u32 = 2; item < this.itemCount; item++) {
       const type = input.u8();
+      if (type == UPGRADE_MARK) continue;
       const isSeed = input.u32() == TSRS && type == FROM_EXECUTION;
       const contents = input.bytes();
       if (isSeed && lengthOf(contents) == 2 * HASH_SIZE)

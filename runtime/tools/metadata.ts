@@ -274,6 +274,7 @@ function digestItem(table: TypeTable, { u8, bytes }: Common): TypeId {
     Consensus: [4, tagged],
     Seal: [5, tagged],
     PreRuntime: [6, tagged],
+    RuntimeEnvironmentUpdated: [8],
   });
 }
 
