@@ -55,13 +55,14 @@ export function endBlock(input: Reader): Span {
   const beginFuel = input.u64();
 
   const receipts = new Receipts(input);
+  const failedProbation = input.remaining() > 0;
   const params = new Params();
   const events = new Events();
   const payee = payeeOf(author);
   if (!receipts.fees.isZero()) settleFees(receipts.fees, receipts.tips, payee, events);
   movePrice(context.number, receipts.demand.fills(params), slotsLostBefore(slot));
   const output = closeEpochIfDue(context, slot, events);
-  enactIfDue(context.number, events);
+  enactIfDue(context.number, failedProbation, events);
   receipts.records.addAll(FINALIZATION, events.finish());
   receipts.records.finish();
 

@@ -103,8 +103,14 @@ export function setCouncil(sender: AccountId, next: Council, events: Events): Re
   return Result.Ok;
 }
 
-export function enactIfDue(number: u32, events: Events): void {
+/** The host calls `end` again, and says so, if the new code could not run a block (spec X2.1). */
+export function enactIfDue(number: u32, failedProbation: bool, events: Events): void {
   if (getU32(Keys.upgradeAt()) != number) return;
+  if (failedProbation) {
+    forgetUpgrade();
+    events.emit(Event.Cancelled);
+    return;
+  }
   set(Keys.code(), get(Keys.nextCode()));
   forgetUpgrade();
   honourQuotes(number);

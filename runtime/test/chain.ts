@@ -67,6 +67,8 @@ export class Chain {
   state: State = new Map();
   number = 0;
   lostSlots = 0;
+  /** Whether `end` is told that new code could not run a block (spec X2.1). */
+  failsProbation = false;
   /** What each receipt says, since this host counts none. */
   dispatchFuel = 22;
   /** Counts what `end` does with storage. */
@@ -188,7 +190,8 @@ export class Chain {
     const header = u8aConcat(this.context(), u64(this.number + 100 + this.lostSlots), by.id);
     call(this.module, this.state, "begin", u8aConcat(header, draw));
     const receipts = transactions.flatMap((one) => (takes(one) ? [this.apply(one)] : []));
-    const input = u8aConcat(header, u64(7), compactToU8a(receipts.length), ...receipts);
+    const last = this.failsProbation ? [1] : [];
+    const input = u8aConcat(header, u64(7), compactToU8a(receipts.length), ...receipts, last);
     const code = this.state.get(CODE);
     const output = call(this.module, this.state, "end", input, { meter: this.endMeter });
     if (this.state.get(CODE) !== code) this.loadCode();

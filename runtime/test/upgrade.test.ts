@@ -40,6 +40,17 @@ test("an upgrade needs enough members for that very code, and the notice", () =>
   assert.ok(!chain.state.has(stringToHex(":code:next")) && !chain.read("upgrade.at"));
 });
 
+test("an upgrade that fails its probation is cancelled", () => {
+  const { chain, schedule } = story();
+  chain.send(alice, schedule(2, 2));
+  chain.failsProbation = true;
+  chain.block();
+  assert.equal(chain.events().at(-1)!.event.method, "Cancelled");
+  assert.deepEqual(chain.state.get(CODE), program(1));
+  assert.ok(!chain.state.has(stringToHex(":code:next")) && !chain.read("upgrade.at"));
+  assert.equal(chain.read("transactionPayment.oldFeesUntil"), undefined);
+});
+
 test("the council can replace itself, but not by one key", () => {
   const { chain, approve } = council();
   const propose = (threshold: number, members: Uint8Array[]) => {
