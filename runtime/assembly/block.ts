@@ -1,6 +1,6 @@
 import { Amount } from "./amount";
 import { AccountId, addressOf, HASH_SIZE, lengthOf, span } from "./bytes";
-import { slotsLostBefore, stamp } from "./clock";
+import { inherent, slotsLostBefore, stamp } from "./clock";
 import { Context } from "./context";
 import { Event, Events } from "./events";
 import { migrateFees, settleFees } from "./fees";
@@ -29,13 +29,15 @@ const ERROR_MODULE: u32 = 3;
 const LAST_BLOCK_SIZE: u32 = 52;
 const MAX_WEIGHT: u64 = (1 << 30) - 1;
 const NORMAL_CLASS: u32 = 0;
+const MANDATORY_CLASS: u32 = 2;
+const PAYS_NO_FEE: u32 = 1;
 
 // A note is `sender, fee: u64, tip: u64, current: bool, length: u32`, or for a report only the length.
 const FEE_OFFSET: u32 = 32;
 const TIP_OFFSET: u32 = 40;
 const CURRENT_OFFSET: u32 = 48;
 
-export function beginBlock(input: Reader): void {
+export function beginBlock(input: Reader): Span {
   const context = new Context(input);
   const slot = input.u64();
   const author = input.accountId();
@@ -46,6 +48,7 @@ export function beginBlock(input: Reader): void {
   migrateFees();
   if (input.remaining() > 0 && new Rules().period > 0)
     takeDraw(input, author, slot, context.number);
+  return inherent(slot, new Params());
 }
 
 export function endBlock(input: Reader): Span {
@@ -108,6 +111,9 @@ class Receipts {
       this.record(input, index);
       this.records.endTransaction();
     }
+    // Indexers want a verdict for every extrinsic, and the inherent is the last.
+    const verdict = this.records.open(count).indices(Event.ExtrinsicSuccess);
+    verdict.compact(0).compact(0).u8(MANDATORY_CLASS).u8(PAYS_NO_FEE).u64(0).u64(0);
   }
 
   private record(receipt: Reader, index: u32): void {

@@ -1,8 +1,12 @@
-import { addressOf } from "./bytes";
-import { set } from "./host";
+import { addressOf, lengthOf } from "./bytes";
+import { set, Span } from "./host";
 import { Params } from "./params";
+import { UNSIGNED_VERSION_4 } from "./reports";
 import { ABSENT, get, getOrZeros, Keys } from "./storage";
 import { Writer } from "./writer";
+
+const TIMESTAMP_SET: u32 = 0x0900;
+const MAX_INHERENT_SIZE: u32 = 32;
 
 /** Locks run by the parent's slot, which is all that a pool can know. */
 export function parentSlot(): u64 {
@@ -17,8 +21,18 @@ export function slotsLostBefore(slot: u64): u64 {
   return slot > parent ? slot - parent - 1 : 0;
 }
 
-/** A block's time is its slot's start. */
 export function stamp(slot: u64, params: Params): void {
-  const millis = params.genesisMillis + slot * params.slotMillis;
-  set(Keys.now(), new Writer(sizeof<u64>()).u64(millis).written());
+  set(Keys.now(), new Writer(sizeof<u64>()).u64(millisOf(slot, params)).written());
+}
+
+/** What `begin` returns: the time as an extrinsic, which is where indexers look for it (spec E6). */
+export function inherent(slot: u64, params: Params): Span {
+  const call = new Writer(MAX_INHERENT_SIZE).u8(UNSIGNED_VERSION_4).indices(TIMESTAMP_SET);
+  const bytes = call.wideCompact(millisOf(slot, params)).written();
+  return new Writer(MAX_INHERENT_SIZE).ascii("TSRT").compact(lengthOf(bytes)).raw(bytes).written();
+}
+
+/** A block's time is its slot's start. */
+function millisOf(slot: u64, params: Params): u64 {
+  return params.genesisMillis + slot * params.slotMillis;
 }

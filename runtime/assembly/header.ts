@@ -15,7 +15,7 @@ const UPGRADE_MARK: u32 = 0x08;
 const TSRA: u32 = 0x41525354;
 const TSRS: u32 = 0x53525354;
 
-const MAX_ITEMS: u32 = 7;
+const MAX_ITEMS: u32 = 8;
 const TURN_SIZE: u32 = 9;
 const SEAL_MESSAGE_SIZE: u32 = 12 + HASH_SIZE;
 

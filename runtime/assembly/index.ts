@@ -21,8 +21,7 @@ const FAILED: u32 = 1;
 const FAILURE_SIZE: u32 = 3;
 
 export function Tessera_begin(address: usize, length: u32): Span {
-  beginBlock(new Reader(span(address, length)));
-  return span(address, 0);
+  return beginBlock(new Reader(span(address, length)));
 }
 
 export function Tessera_admit(address: usize, length: u32): Span {

@@ -54,6 +54,16 @@ export class Writer {
     return this.u32((value << 2) | 2);
   }
 
+  /** A `Compact` of any size. */
+  wideCompact(value: u64): Writer {
+    if (value < 1 << 30) return this.compact(u32(value));
+    this.u8(((4 - u32(clz(value)) / 8) << 2) | 3);
+    for (let rest = value; rest > 0; rest >>= 8) {
+      this.u8(u32(rest));
+    }
+    return this;
+  }
+
   accountId(id: AccountId): Writer {
     return this.raw(span(id, ACCOUNT_ID_SIZE));
   }

@@ -231,6 +231,35 @@ test("a block's time is its slot's start", () => {
   assert.equal(chain.read("timestamp.now").toNumber(), 6000);
 });
 
+test("a block's inherent gives that time, at any size, and nobody can send it", () => {
+  const times = [0n, 63n, 64n, 2n ** 30n - 1n, 2n ** 30n, 2n ** 32n, 2n ** 40n, 2n ** 64n - 1n];
+  for (const millis of times) {
+    const { chain } = story();
+    chain.write("system.params", { genesisMillis: millis });
+    chain.block();
+    const call = chain.tx.timestamp.set(millis);
+    assert.deepEqual(chain.begun, u8aConcat("TSRT", chain.unsigned(call)));
+    for (const sent of [chain.unsigned(call), chain.sign(alice, call)]) {
+      assert.equal(chain.refusal(sent), "malformed");
+      assert.equal(chain.refusal(sent, "validate"), "malformed");
+    }
+  }
+});
+
+test("the inherent's verdict follows those of the transactions", () => {
+  const { chain, pay } = story();
+  chain.block([chain.sign(alice, pay)]);
+  const { phase, event } = chain
+    .read("system.events")
+    .findLast(({ phase }: any) => phase.isApplyExtrinsic);
+  assert.equal(phase.asApplyExtrinsic.toNumber(), 1);
+  assert.deepEqual(event.data.toJSON(), [
+    { weight: { refTime: 0, proofSize: 0 }, class: "Mandatory", paysFee: "No" },
+    0,
+    0,
+  ]);
+});
+
 test("each call's limit of fuel is its weight, a reserve for each transfer, and one if it may reap", () => {
   const { chain, pay } = story();
   const { balances, store, staking, upgrade, utility } = chain.tx;

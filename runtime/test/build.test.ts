@@ -5,8 +5,8 @@ import { program } from "./host.js";
 
 // Genesis hashes, vectors and recorded runs all depend on these bytes. Change them on purpose only.
 const SHA_256 = [
-  "c0c83cba047aa0dbf2c5f6dad7de0f83806a62ebb1c1ad676410c9077e49abd7",
-  "6eae9938fb318ae3ca1ed3217dec47fab17abb149785c89fee2c80e604b1b550",
+  "92f13d44080b2ec23873dafd643a116eaa3146eda81e28095b2cd28f2ccf289b",
+  "f4356bff63f0a25585495bd7eb8ac74112a0822a7061abe701f94783d2b10e96",
 ];
 
 test("the build gives the same bytes on every machine", () => {

@@ -166,7 +166,7 @@ test("the events of the largest block of transfers go on in further pages, for o
   );
   assert.equal(
     counts.reduce((sum, count) => sum + count),
-    3 * 65_535 + 3,
+    3 * 65_535 + 4,
   );
   assert.equal(
     chain.read("system.moreEvents", more).at(-4).phase.asApplyExtrinsic.toNumber(),

@@ -75,6 +75,8 @@ export class Chain {
   endMeter?: Meter;
   /** Counts what `dispatch` does with it. */
   dispatchMeter?: Meter;
+  /** What the last `begin` returned. */
+  begun: Uint8Array = new Uint8Array();
   readonly registry = new TypeRegistry();
   private module!: WebAssembly.Module;
   private api!: ReturnType<typeof expandMetadata>;
@@ -188,7 +190,7 @@ export class Chain {
     takes = (_transaction: Uint8Array) => true,
   ): Uint8Array {
     const header = u8aConcat(this.context(), u64(this.number + 100 + this.lostSlots), by.id);
-    call(this.module, this.state, "begin", u8aConcat(header, draw));
+    this.begun = call(this.module, this.state, "begin", u8aConcat(header, draw));
     const receipts = transactions.flatMap((one) => (takes(one) ? [this.apply(one)] : []));
     const last = this.failsProbation ? [1] : [];
     const input = u8aConcat(header, u64(7), compactToU8a(receipts.length), ...receipts, last);
@@ -216,8 +218,11 @@ export class Chain {
     this.number++;
   }
 
+  /** All but the inherent's verdict, which every block has. */
   events(): EventRecord[] {
-    return [...this.read("system.events")];
+    const isOfInherent = ({ event }: any) =>
+      event.method === "ExtrinsicSuccess" && event.data[0].class.isMandatory;
+    return [...this.read("system.events")].filter((record) => !isOfInherent(record));
   }
 
   /** Admits and dispatches, and gives the receipt. */

@@ -90,14 +90,14 @@ test("nothing that an honest key signs, here or on another chain, is evidence", 
   }
 });
 
-test("only a true seed item names the chain, in a header of at most seven items", () => {
+test("only a true seed item names the chain, in a header of at most eight items", () => {
   const network = new Network(4);
   const { voter } = network.members[0];
   const filler = item(0, "none");
   const upgradeMark = Uint8Array.of(8);
   const cases: [Uint8Array[], string | undefined][] = [
-    [[item(4, "TSRS", hashOf(0), hashOf(7)), ...Array(4).fill(filler)], undefined],
-    [[item(4, "TSRS", hashOf(0), hashOf(7)), ...Array(5).fill(filler)], "signature"],
+    [[item(4, "TSRS", hashOf(0), hashOf(7)), ...Array(5).fill(filler)], undefined],
+    [[item(4, "TSRS", hashOf(0), hashOf(7)), ...Array(6).fill(filler)], "signature"],
     [[item(4, "TSRS", hashOf(0), hashOf(7)), upgradeMark], undefined],
     [[item(6, "TSRS", hashOf(0), hashOf(7))], "signature"],
     [[item(4, "TSRE", hashOf(0), hashOf(7))], "signature"],

@@ -48,7 +48,7 @@ export function metadata(version: number, format: 14 | 15): Uint8Array {
     staking(table, types),
     upgrade(table, types),
     reports(table, types),
-    timestamp(types),
+    timestamp(table, types),
     authorship(types),
   ];
 
@@ -491,8 +491,14 @@ function reports(
   };
 }
 
-function timestamp({ u64 }: Common): Pallet {
-  return { name: "Timestamp", index: 9, storage: [zerosIfAbsent(plain("Now", u64), 8)] };
+function timestamp(table: TypeTable, { u64 }: Common): Pallet {
+  return {
+    name: "Timestamp",
+    index: 9,
+    storage: [zerosIfAbsent(plain("Now", u64), 8)],
+    // Only ever a block's inherent. As a transaction it is refused.
+    calls: { set: [0, { now: table.compact(u64) }] },
+  };
 }
 
 function authorship({ account }: Common): Pallet {
