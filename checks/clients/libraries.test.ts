@@ -144,8 +144,7 @@ test("client libraries, through Kestrel", { timeout: 600_000, concurrency: true 
     await Promise.all(users.map((user) => user.hearsOf(firstBirth)));
     await allPay(2);
     for (const user of users) {
-      const todo = user.name !== "polkadot.js" && "known bug subsquid-dates-1970";
-      await t.test(`${user.name} reads what the upgrade added`, { todo }, () =>
+      await t.test(`${user.name} reads what the upgrade added`, () =>
         user.readsVersion2(),
       );
     }

@@ -10,6 +10,7 @@ const ECHO = item(6, "TSRC");
 const DRAW = item(6, "TSRD");
 export const SEED = item(4, "TSRS");
 const ANNOUNCEMENT = item(4, "FRNK");
+const UPGRADE_MARK = uint(1, 8);
 export const SEAL = item(5, "TSRA");
 
 export const PREVOTE = 0;
@@ -28,6 +29,7 @@ export interface Header {
   draw?: { secret: Hex; commitment: Hex };
   seed?: { genesisHash: Hex; value: Hex };
   announced?: Hex[];
+  upgrades?: boolean;
   /** Genesis has none. */
   seal?: { message: Buffer; signature: Buffer };
 }
@@ -86,8 +88,7 @@ function readItem(cursor: Cursor, kind: Buffer): Cursor {
   return new Cursor(cursor.bytes());
 }
 
-function readAnnouncement(cursor: Cursor): Hex[] {
-  const change = readItem(cursor, ANNOUNCEMENT);
+function readSet(change: Cursor): Hex[] {
   change.require(change.number(1) === 1);
   return change.vec(() => {
     const key = change.hash();
@@ -128,9 +129,10 @@ export function readHeader(cursor: Cursor): Header {
   const [slot, rank] = [claim.number(8), claim.number(1)];
   const hasEcho = skipEcho(cursor);
   const [drawn, seeded] = [DRAW, SEED].map((kind) => readTwoHashes(cursor, kind));
-  const announcements = items - 2 - [hasEcho, drawn, seeded].filter(Boolean).length;
-  cursor.require(announcements === 0 || announcements === 1);
-  const announced = announcements ? readAnnouncement(cursor) : undefined;
+  const announced = cursor.skip(ANNOUNCEMENT) ? readSet(new Cursor(cursor.bytes())) : undefined;
+  const upgrades = cursor.skip(UPGRADE_MARK);
+  const optional = [hasEcho, drawn, seeded, announced, upgrades];
+  cursor.require(items === 2 + optional.filter(Boolean).length);
   const unsealed = concat(beforeDigest, compact(items - 1), cursor.since(digestStart));
   const seal = {
     message: sealMessage(unsealed),
@@ -139,7 +141,7 @@ export function readHeader(cursor: Cursor): Header {
   const draw = drawn && { secret: drawn[0], commitment: drawn[1] };
   const seed = seeded && { genesisHash: seeded[0], value: seeded[1] };
   const hash = hex(blake256(cursor.since(start)));
-  return { hash, ...roots, slot, rank, draw, seed, announced, seal };
+  return { hash, ...roots, slot, rank, draw, seed, announced, upgrades, seal };
 }
 
 /** A body that does not give the header's root says nothing about the block (spec E6). */
@@ -209,7 +211,7 @@ export function readGenesis(file: Cursor): Genesis {
   const roots = readRoots(cursor);
   cursor.require(cursor.count() === 2);
   const params = readItem(cursor, PARAMS);
-  const announced = readAnnouncement(cursor);
+  const announced = readSet(readItem(cursor, ANNOUNCEMENT));
 
   const pairs: [Hex, Buffer][] = [];
   while (!file.isAtEnd()) pairs.push([hex(file.bytes()), file.bytes()]);

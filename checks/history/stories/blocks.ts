@@ -101,6 +101,7 @@ export function reseal(original: StoryBlock, changes: Partial<StoryBlock>): Stor
     draw && item("0x06", concat(draw.secret, draw.commitment), "TSRD"),
     seed && item("0x04", concat(seed.genesisHash, seed.value), "TSRS"),
     members && item("0x04", concat("0x01", vec(members), uint(4, 0)), "FRNK"),
+    block.upgrades ? unhex("0x08") : undefined,
   ].filter((one) => one !== undefined);
   const message = sealMessage(concat(roots, vec(items)));
   const digest = vec([...items, item("0x05", sign(block.author, message))]);

@@ -26,6 +26,8 @@ export interface Vote {
   number: number;
 }
 
+const UPGRADE_MARK = uint(1, 8);
+
 export const PRECOMMIT = 1;
 const PASSED_PREVOTE = 3;
 
@@ -61,6 +63,7 @@ export function readHeader(cursor: Cursor): Header {
   const unsealedItems: Buffer[] = [];
   cursor.vec(() => {
     const from = cursor.at;
+    if (cursor.skip(UPGRADE_MARK)) return void unsealedItems.push(UPGRADE_MARK);
     const name = `${cursor.number(1)}${cursor.take(4)}`;
     const data = cursor.bytes();
     if (name === "6TSRA") digest.slot = new Cursor(data).number(8);

@@ -114,7 +114,8 @@ final class BlockBuilder {
                 turn.slot(),
                 turn.rank(),
                 verdict.announcement())
-            .with(turn.draw(), ended.seed());
+            .with(turn.draw(), ended.seed())
+.upgrading(ended.upgrades());
     return new BuildResult.Draft(header, body, verdict, leftOut, ended.state());
   }
 }

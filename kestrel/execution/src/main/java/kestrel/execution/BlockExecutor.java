@@ -306,6 +306,9 @@ public final class BlockExecutor {
     if (!Objects.equals(valueOf(header.seed()), valueOf(ended.seed()))) {
       throw new Rejection(Rule.SET_CHANGE, "the header's seed is not end's, or else the parent's");
     }
+    if (header.upgrades() != ended.upgrades()) {
+      throw new Rejection(Rule.SET_CHANGE, "the header is wrong about whether the code changes");
+    }
     if (!header.stateRoot().equals(valid.root())) {
       String detail = "the header has " + header.stateRoot() + ", execution " + valid.root();
       return new Executed(new Verdict.Rejected(Rule.STATE_ROOT, detail, valid.root()), null);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** A block that has begun: steps 1 to 4 of X3, which importing and building share. */
 final class BlockRun {
   /** A block that has ended. Nothing has been compared with a header yet. */
-  record Ended(Verdict.Valid verdict, @Nullable ScheduleSeed seed, State state) {}
+  record Ended(Verdict.Valid verdict, @Nullable ScheduleSeed seed, boolean upgrades, State state) {}
 
   /** What end returned. */
   private record Outlook(@Nullable ValidatorSet announcement, @Nullable Hash seed) {}
@@ -166,6 +166,7 @@ final class BlockRun {
     return new Ended(
         new Verdict.Valid(state.root(), beginFuel, end.fuelUsed(), receipts, outlook.announcement),
         seed,
+        session.storage.newCode() != null,
         state);
   }
 

@@ -3,6 +3,7 @@ package kestrel.execution.host;
 import static kestrel.trie.State.KEY_ORDER;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -147,6 +148,12 @@ public final class StorageOverlay implements Storage {
     present.forEach((key, cell) -> changes.put(key, cell.value));
     cleared.keySet().forEach(changes::clear);
     return parent.apply(changes.build());
+  }
+
+  /** X2: the value of {@code :code}, or null if that is still the parent's. */
+  public byte @Nullable [] newCode() {
+    Cell cell = present.get(ProgramCache.CODE);
+    return cell == null || Arrays.equals(cell.value, parent.get(cell.key)) ? null : cell.value;
   }
 
   public boolean isWritten(byte[] key) {

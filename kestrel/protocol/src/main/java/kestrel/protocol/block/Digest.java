@@ -9,7 +9,7 @@ import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import org.jspecify.annotations.Nullable;
 
-/** The items that end a header (E4, X9). Each is a kind, an engine name and a payload. */
+/** The items that end a header (E4, X9). All but one are a kind, a name and a payload. */
 final class Digest {
   private static final byte[] SLOT = new ScaleWriter().u8(6).ascii("TSRA").toBytes();
   private static final byte[] ECHO = new ScaleWriter().u8(6).ascii("TSRC").toBytes();
@@ -18,6 +18,7 @@ final class Digest {
   private static final byte[] PARAMS = new ScaleWriter().u8(4).ascii("TSRA").toBytes();
   private static final byte[] ANNOUNCEMENT = new ScaleWriter().u8(4).ascii("FRNK").toBytes();
   private static final byte[] SEAL = new ScaleWriter().u8(5).ascii("TSRA").toBytes();
+  private static final int UPGRADE = 8;
 
   static final int MAX_ECHOED = 2 * ValidatorSet.MAX_MEMBERS;
 
@@ -65,6 +66,17 @@ final class Digest {
 
   static @Nullable ScheduleSeed readSeedIfNext(ScaleReader in) {
     return in.startsWith(SEED) ? read(in, SEED, "a seed", ScheduleSeed::read) : null;
+  }
+
+  static byte[] upgradeItem() {
+    return new byte[] {UPGRADE};
+  }
+
+  /** Says whether it was next. */
+  static boolean readUpgradeIfNext(ScaleReader in) {
+    boolean isNext = in.startsWith(upgradeItem());
+    in.skip(isNext ? 1 : 0);
+    return isNext;
   }
 
   static byte[] paramsItem(ChainParams params) {
@@ -115,8 +127,10 @@ final class Digest {
   /** D3.1: passes over an item of any kind. Those of kinds 4 to 6 have a name of four bytes. */
   static void skipItem(ScaleReader in) {
     int kind = in.u8();
-    in.skip(kind >= 4 && kind <= 6 ? 4 : 0);
-    in.skip(in.looseCompact());
+    if (kind != UPGRADE) {
+      in.skip(kind >= 4 && kind <= 6 ? 4 : 0);
+      in.skip(in.looseCompact());
+    }
   }
 
   private static byte[] item(byte[] prefix, byte[] payload) {

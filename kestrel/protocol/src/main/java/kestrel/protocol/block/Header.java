@@ -83,7 +83,8 @@ public final class Header implements Encodable {
                 Digest.readEcho(in),
                 Digest.readDrawIfNext(in),
                 Digest.readSeedIfNext(in),
-                Digest.readAnnouncementIfNext(in))
+                Digest.readAnnouncementIfNext(in),
+ Digest.readUpgradeIfNext(in))
             .seal(Digest.readSeal(in));
     if (header.digest.size() != items) {
       throw new DecodeException("this digest cannot have " + items + " items");
@@ -192,6 +193,11 @@ public final class Header implements Encodable {
   /** The next set, if this is a change block. Genesis is one. */
   public @Nullable ValidatorSet announcement() {
     return fields.announcement();
+  }
+
+  /** Whether it says that its children run other code than it does (X2). */
+  public boolean upgrades() {
+    return fields.upgrades();
   }
 
   public UnsealedHeader unsealed() {

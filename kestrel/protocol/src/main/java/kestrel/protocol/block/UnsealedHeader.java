@@ -19,7 +19,8 @@ public record UnsealedHeader(
     List<Challenge> echo,
     @Nullable Draw draw,
     @Nullable ScheduleSeed seed,
-    @Nullable ValidatorSet announcement) {
+    @Nullable ValidatorSet announcement,
+    boolean upgrades) {
 
   /** With no echo, draw or seed. The echo is added at sealing, since execution never reads it. */
   public UnsealedHeader(
@@ -30,7 +31,7 @@ public record UnsealedHeader(
       long slot,
       int rank,
       @Nullable ValidatorSet announcement) {
-    this(parentHash, number, stateRoot, bodyRoot, slot, rank, List.of(), null, null, announcement);
+    this(parentHash, number, stateRoot, bodyRoot, slot, rank, List.of(), null, null, announcement, false);
   }
 
   /** B7: the lowest of them, if there are more than a header holds. */
@@ -38,13 +39,19 @@ public record UnsealedHeader(
     List<Challenge> sorted =
         challenges.stream().sorted().distinct().limit(Digest.MAX_ECHOED).toList();
     return new UnsealedHeader(
-        parentHash, number, stateRoot, bodyRoot, slot, rank, sorted, draw, seed, announcement);
+        parentHash, number, stateRoot, bodyRoot, slot, rank, sorted, draw, seed, announcement, upgrades);
   }
 
   /** With the items of a chain that holds elections. */
   public UnsealedHeader with(@Nullable Draw newDraw, @Nullable ScheduleSeed newSeed) {
     return new UnsealedHeader(
-        parentHash, number, stateRoot, bodyRoot, slot, rank, echo, newDraw, newSeed, announcement);
+        parentHash, number, stateRoot, bodyRoot, slot, rank, echo, newDraw, newSeed, announcement, upgrades);
+  }
+
+  /** With or without the upgrade mark (X2). */
+  public UnsealedHeader upgrading(boolean isMarked) {
+    return new UnsealedHeader(
+        parentHash, number, stateRoot, bodyRoot, slot, rank, echo, draw, seed, announcement, isMarked);
   }
 
   /** What the author signs (E8). */
@@ -72,6 +79,9 @@ public record UnsealedHeader(
     }
     if (announcement != null) {
       items.add(Digest.announcementItem(announcement));
+    }
+    if (upgrades) {
+      items.add(Digest.upgradeItem());
     }
     return items;
   }
