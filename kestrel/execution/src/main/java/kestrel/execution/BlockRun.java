@@ -32,8 +32,10 @@ final class BlockRun {
   private record Step(int storageMark, long transactionBytes, long fuelUsed) {}
 
   private static final int END_FUEL_PER_BYTE = 200;
+  private static final int FAILED_PROBATION = 1;
 
   private final BlockContext context;
+  private final Authorship turn;
   private final ChainParams params;
   private final CallSession session;
 
@@ -50,6 +52,7 @@ final class BlockRun {
   /** Calls begin. */
   BlockRun(BlockContext context, Authorship turn, CallSession session) throws Rejection {
     this.context = context;
+    this.turn = turn;
     this.params = context.params();
     this.session = session;
     ScaleWriter input = context.input(Long.BYTES + Key.BYTES).u64(turn.slot()).key(turn.author());
@@ -142,16 +145,51 @@ final class BlockRun {
     }
   }
 
-  private CallResult callEnd() {
-    byte[] input =
+  /** X2.1: if new code cannot run a block, the program is told, and ends this one again. */
+  private CallResult callEnd() throws Rejection {
+    ScaleWriter input =
+        new ScaleWriter().raw(sharedInput).u64(beginFuel).list(receipts, ScaleWriter::put);
+    int mark = session.storage.mark();
+    CallResult end = callEnd(session, input.toBytes());
+    outlookOf(end);
+    byte[] code = session.storage.newCode();
+    if (code == null || passesProbation(code)) {
+      return end;
+    }
+    session.storage.undoTo(mark);
+    session.forgetLastCall();
+    return callEnd(session, input.u8(FAILED_PROBATION).toBytes());
+  }
+
+  /** Whether the code runs an empty child of this block. It leaves no trace. */
+  private boolean passesProbation(byte[] code) {
+    CallSession child = session.running(code);
+    ScaleWriter input =
         new ScaleWriter()
-            .raw(sharedInput)
-            .u64(beginFuel)
-            .list(receipts, ScaleWriter::put)
-            .toBytes();
+            .hash(context.genesis().hash())
+            .hash(Hash.ZERO)
+            .u32((context.parent().number() + 2) & 0xffff_ffffL)
+            .u64(turn.slot() + 1)
+            .key(turn.author());
+    int mark = session.storage.mark();
+    try {
+      CallResult begin = child.call(Entry.BEGIN, input.toBytes(), params.beginFuel());
+      if (begin.aborted()) {
+        return false;
+      }
+      outlookOf(callEnd(child, input.u64(begin.fuelUsed()).compact(0).toBytes()));
+      return true;
+    } catch (Rejection _) {
+      return false;
+    } finally {
+      session.storage.undoTo(mark);
+    }
+  }
+
+  private CallResult callEnd(CallSession caller, byte[] input) {
     long fuel =
         params.endFuel() + Math.min((long) END_FUEL_PER_BYTE * input.length, params.endFuel());
-    return session.call(Entry.END, input, fuel);
+    return caller.call(Entry.END, input, fuel);
   }
 
   /** If it fails, only {@link #keepFirst} with fewer transactions can follow. */

@@ -5,6 +5,7 @@ import java.util.List;
 import kestrel.execution.host.CallTrace;
 import kestrel.execution.host.CallTrace.Detail;
 import kestrel.execution.host.HostFunctions;
+import kestrel.execution.host.ProgramCache;
 import kestrel.execution.host.SignatureCache;
 import kestrel.execution.host.StorageOverlay;
 import kestrel.execution.speculation.CallRecording;
@@ -67,6 +68,18 @@ public final class CallSession {
 
   List<CallTrace> calls() {
     return calls;
+  }
+
+  /** For a call whose place another takes (X2.1). */
+  void forgetLastCall() {
+    if (!calls.isEmpty()) {
+      calls.removeLast();
+    }
+  }
+
+  /** On the same writes, with other code, which must be valid. Its calls are in no trace. */
+  CallSession running(byte[] code) {
+    return new CallSession(ProgramCache.UNCACHED.of(code), signatures, storage, Detail.NOTHING);
   }
 
   public CallResult call(Entry entry, byte[] input, long fuel) {
