@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import kestrel.crypto.Hash;
 import kestrel.execution.BuildResult.LeftOut;
 import kestrel.execution.host.BlockContext;
 import kestrel.execution.speculation.Candidates;
@@ -110,11 +111,12 @@ final class BlockBuilder {
                 parent.hash(),
                 parent.number() + 1,
                 verdict.root(),
-                body.root(),
+                Hash.ZERO,
                 turn.slot(),
                 turn.rank(),
                 verdict.announcement())
             .with(turn.draw(), ended.seed())
+.over(body, ended.inherent())
 .upgrading(ended.upgrades());
     return new BuildResult.Draft(header, body, verdict, leftOut, ended.state());
   }

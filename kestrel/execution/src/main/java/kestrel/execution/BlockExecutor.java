@@ -306,6 +306,9 @@ public final class BlockExecutor {
     if (!Objects.equals(valueOf(header.seed()), valueOf(ended.seed()))) {
       throw new Rejection(Rule.SET_CHANGE, "the header's seed is not end's, or else the parent's");
     }
+    if (!Objects.equals(header.inherent(), ended.inherent())) {
+      throw new Rejection(Rule.SET_CHANGE, "the header's inherent is not what begin returned");
+    }
     if (header.upgrades() != ended.upgrades()) {
       throw new Rejection(Rule.SET_CHANGE, "the header is wrong about whether the code changes");
     }

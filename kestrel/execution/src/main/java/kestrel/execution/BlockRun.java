@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** A block that has begun: steps 1 to 4 of X3, which importing and building share. */
 final class BlockRun {
   /** A block that has ended. Nothing has been compared with a header yet. */
-  record Ended(Verdict.Valid verdict, @Nullable ScheduleSeed seed, boolean upgrades, State state) {}
+  record Ended(Verdict.Valid verdict, @Nullable ScheduleSeed seed, @Nullable Transaction inherent, boolean upgrades, State state) {}
 
   /** What end returned. */
   private record Outlook(@Nullable ValidatorSet announcement, @Nullable Hash seed) {}
@@ -33,6 +33,7 @@ final class BlockRun {
 
   private static final int END_FUEL_PER_BYTE = 200;
   private static final int FAILED_PROBATION = 1;
+  private static final byte[] INHERENT_TAG = new ScaleWriter().ascii("TSRT").toBytes();
 
   private final BlockContext context;
   private final Authorship turn;
@@ -43,6 +44,7 @@ final class BlockRun {
   private final byte[] sharedInput;
 
   private final long beginFuel;
+  private final @Nullable Transaction inherent;
   private final List<Transaction> transactions = new ArrayList<>();
   private final List<Receipt> receipts = new ArrayList<>();
   private final List<Step> steps = new ArrayList<>();
@@ -65,6 +67,7 @@ final class BlockRun {
       throw new Rejection(Rule.BEGIN, "aborted");
     }
     beginFuel = begin.fuelUsed();
+    inherent = inherentOf(begin);
   }
 
   /** An imported body must pass step 1 as a whole, before any call. */
@@ -204,6 +207,7 @@ final class BlockRun {
     return new Ended(
         new Verdict.Valid(state.root(), beginFuel, end.fuelUsed(), receipts, outlook.announcement),
         seed,
+ inherent,
         session.storage.newCode() != null,
         state);
   }
@@ -232,6 +236,18 @@ final class BlockRun {
     if (ScaleWriter.compactLength(count + 1) + bytes + next.encodedLength()
         > params.maxBodyBytes()) {
       throw new Rejection(Rule.LIMITS, "a body of over " + params.maxBodyBytes() + " bytes");
+    }
+  }
+
+  /** Any other output of begin is ignored. */
+  private static @Nullable Transaction inherentOf(CallResult begin) {
+    try {
+      return ScaleReader.decode(begin.output(), in -> {
+        in.expect(INHERENT_TAG, "an inherent");
+        return Transaction.readInherent(in);
+      });
+    } catch (DecodeException _) {
+      return null;
     }
   }
 

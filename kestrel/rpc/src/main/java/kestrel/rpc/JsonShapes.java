@@ -35,7 +35,7 @@ final class JsonShapes {
 
   static Object block(Block block) {
     List<String> extrinsics =
-        block.body().transactions().stream().map(each -> Hex.encode(each.encode())).toList();
+        block.extrinsics().stream().map(each -> Hex.encode(each.encode())).toList();
     return Map.of(
         "block",
         Map.of("header", header(block.header()), "extrinsics", extrinsics),

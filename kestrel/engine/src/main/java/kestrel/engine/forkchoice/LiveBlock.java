@@ -27,8 +27,6 @@ public final class LiveBlock {
           .thenComparingInt(block -> block.header.rank())
           .thenComparing(block -> block.header.hash());
 
-  private static final Hash EMPTY_ROOT = Body.EMPTY.root();
-
   public final Header header;
 
   /** B2: the set that the authors of its children come from. */
@@ -112,7 +110,7 @@ public final class LiveBlock {
 
   /** Whether its header says that it has transactions. */
   boolean isFilled() {
-    return !header.bodyRoot().equals(EMPTY_ROOT);
+    return !header.hasEmptyBody();
   }
 
   /** Whether this node may vote for it and build on it (G4). Others may finalize it regardless. */

@@ -160,8 +160,10 @@ final class Drafting {
     }
   }
 
+  /** A root names a body only together with an inherent (E6), and a partner may lie about that. */
   @Nullable Body bodyOf(Header sealed) {
-    return ownBodies.getOrDefault(sealed.bodyRoot(), partnerBodies.get(sealed.bodyRoot()));
+    Body body = ownBodies.getOrDefault(sealed.bodyRoot(), partnerBodies.get(sealed.bodyRoot()));
+    return body != null && new Block(sealed, body).bodyMatches() ? body : null;
   }
 
   // The partner's.

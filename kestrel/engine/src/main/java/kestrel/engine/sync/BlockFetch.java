@@ -45,8 +45,6 @@ final class BlockFetch {
   /** One member's votes can name hundreds of made-up blocks, and the real ones must still come. */
   private static final int REQUESTS_KEPT_FOR_BODIES = 4;
 
-  private static final Hash EMPTY_ROOT = Body.EMPTY.root();
-
   private final PeerContext context;
   private final Consensus consensus;
   private final PendingRequests requests;
@@ -137,7 +135,7 @@ final class BlockFetch {
     List<Header> missing = new ArrayList<>();
     Map<Hash, Header> children = new HashMap<>();
     for (Header header : bodiesInTurn(horizon)) {
-      if (header.bodyRoot().equals(EMPTY_ROOT)) {
+      if (header.hasEmptyBody()) {
         intake.body(new Block(header, Body.EMPTY));
       } else {
         missing.add(header);

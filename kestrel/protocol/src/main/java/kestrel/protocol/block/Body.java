@@ -5,6 +5,7 @@ import kestrel.crypto.Hash;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
+import org.jspecify.annotations.Nullable;
 
 /** A block's transactions, in order (E5). */
 public record Body(List<Transaction> transactions) implements Encodable {
@@ -55,11 +56,19 @@ public record Body(List<Transaction> transactions) implements Encodable {
         && transactions.stream().allMatch(each -> each.encodedLength() <= Transaction.MAX_BYTES);
   }
 
-  /** E6: the hash of the transactions' hashes. */
+  /** Under a header that has no inherent. */
   public Hash root() {
-    byte[] hashes = new byte[size() * Hash.BYTES];
+    return root(null);
+  }
+
+  /** E6: the hash of the hashes of the transactions, and then of the header's inherent. */
+  public Hash root(@Nullable Transaction inherent) {
+    byte[] hashes = new byte[(size() + (inherent == null ? 0 : 1)) * Hash.BYTES];
     for (int i = 0; i < size(); i++) {
       transactions.get(i).hash().write(hashes, i * Hash.BYTES);
+    }
+    if (inherent != null) {
+      inherent.hash().write(hashes, size() * Hash.BYTES);
     }
     return Hash.of(hashes);
   }

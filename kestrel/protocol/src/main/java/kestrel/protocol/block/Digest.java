@@ -15,6 +15,7 @@ final class Digest {
   private static final byte[] ECHO = new ScaleWriter().u8(6).ascii("TSRC").toBytes();
   private static final byte[] DRAW = new ScaleWriter().u8(6).ascii("TSRD").toBytes();
   private static final byte[] SEED = new ScaleWriter().u8(4).ascii("TSRS").toBytes();
+  private static final byte[] INHERENT = new ScaleWriter().u8(4).ascii("TSRT").toBytes();
   private static final byte[] PARAMS = new ScaleWriter().u8(4).ascii("TSRA").toBytes();
   private static final byte[] ANNOUNCEMENT = new ScaleWriter().u8(4).ascii("FRNK").toBytes();
   private static final byte[] SEAL = new ScaleWriter().u8(5).ascii("TSRA").toBytes();
@@ -66,6 +67,18 @@ final class Digest {
 
   static @Nullable ScheduleSeed readSeedIfNext(ScaleReader in) {
     return in.startsWith(SEED) ? read(in, SEED, "a seed", ScheduleSeed::read) : null;
+  }
+
+  static byte[] inherentItem(Transaction inherent) {
+    return new ScaleWriter().raw(INHERENT).put(inherent).toBytes();
+  }
+
+  static @Nullable Transaction readInherentIfNext(ScaleReader in) {
+    if (!in.startsWith(INHERENT)) {
+      return null;
+    }
+    in.skip(INHERENT.length);
+    return Transaction.readInherent(in);
   }
 
   static byte[] upgradeItem() {

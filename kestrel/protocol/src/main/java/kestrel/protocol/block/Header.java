@@ -83,6 +83,7 @@ public final class Header implements Encodable {
                 Digest.readEcho(in),
                 Digest.readDrawIfNext(in),
                 Digest.readSeedIfNext(in),
+Digest.readInherentIfNext(in),
                 Digest.readAnnouncementIfNext(in),
  Digest.readUpgradeIfNext(in))
             .seal(Digest.readSeal(in));
@@ -182,6 +183,16 @@ public final class Header implements Encodable {
 
   public @Nullable ScheduleSeed seed() {
     return fields.seed();
+  }
+
+  /** The extrinsic that follows the body's transactions (E6). */
+  public @Nullable Transaction inherent() {
+    return fields.inherent();
+  }
+
+  /** Whether its root says that the block has no transactions. */
+  public boolean hasEmptyBody() {
+    return Body.EMPTY.root(inherent()).equals(bodyRoot());
   }
 
   /** Whether it has a seed that names this genesis. */

@@ -1,6 +1,7 @@
 package kestrel.protocol.block;
 
 import kestrel.crypto.Hash;
+import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
@@ -11,6 +12,7 @@ public final class Transaction implements Encodable {
   public static final int MAX_BYTES = 278_528;
 
   private static final int SMALL_BYTES = 512;
+  private static final int MAX_INHERENT_BYTES = 32;
 
   private final byte[] encoded;
   private final Hash hash;
@@ -33,6 +35,15 @@ public final class Transaction implements Encodable {
     int start = in.position();
     in.skip(in.compact());
     return new Transaction(in.since(start));
+  }
+
+  /** E4: one that is small enough for a header to carry. */
+  public static Transaction readInherent(ScaleReader in) {
+    Transaction inherent = read(in);
+    if (inherent.encodedLength() > MAX_INHERENT_BYTES) {
+      throw new DecodeException("an inherent is over " + MAX_INHERENT_BYTES + " bytes");
+    }
+    return inherent;
   }
 
   /** D3.1: its length may be padded. */
