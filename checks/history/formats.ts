@@ -10,7 +10,7 @@ const ECHO = item(6, "TSRC");
 const DRAW = item(6, "TSRD");
 export const SEED = item(4, "TSRS");
 const ANNOUNCEMENT = item(4, "FRNK");
-const UPGRADE_MARK = uint(1, 8);
+export const UPGRADE_MARK = uint(1, 8);
 export const SEAL = item(5, "TSRA");
 
 export const PREVOTE = 0;

@@ -80,6 +80,7 @@ function childHeader(parent: Buffer, number: number, body: Buffer[]): Buffer {
     items.push(item(CONSENSUS, "TSRS", concat(oneOf(unhex(site.genesis), hash), hash())));
   }
   if (dice.chance(0.2)) items.push(setItem());
+  if (dice.chance(0.1)) items.push(uint(1, 8));
   const front = concat(parent, amount(number), hash(), bodyRoot(body.map((it) => blake256(it))));
   const sealed = concat(Buffer.from("tessera/seal"), blake256(concat(front, vec(items))));
   const seal = options.member ? spareKey.sign(sealed) : oneOf(Buffer.alloc(64), noise(64));

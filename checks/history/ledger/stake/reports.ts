@@ -9,6 +9,7 @@ import {
   sealMessage,
   SEED,
   SLOT,
+  UPGRADE_MARK,
   type Vote,
 } from "../../formats.js";
 import { compact, concat, Cursor, hex, type Hex, uint } from "../../scale.js";
@@ -16,7 +17,7 @@ import { Key } from "../state.js";
 import { NO_KEY, SERVING, type Stake, type VotingKey } from "./records.js";
 
 const REPORT = Buffer.of(0x04, 0x08);
-const MAX_ITEMS = 6;
+const MAX_ITEMS = 7;
 
 type Presence = { kind: "presence"; key: Hex; number: number; signature: Buffer };
 type Offence =
@@ -103,7 +104,10 @@ function readEvidence(cursor: Cursor) {
   const roots = cursor.since(0);
   const items = cursor.vec(() => {
     const start = cursor.at;
-    return { kind: cursor.take(5), contents: cursor.bytes(), encoded: cursor.since(start) };
+    const [kind, contents] = cursor.skip(UPGRADE_MARK)
+      ? [UPGRADE_MARK, Buffer.alloc(0)]
+      : [cursor.take(5), cursor.bytes()];
+    return { kind, contents, encoded: cursor.since(start) };
   }, MAX_ITEMS);
   const [claim, seal] = [items[0], items.pop()];
   cursor.require(items.length > 0 && claim.kind.equals(SLOT) && seal!.kind.equals(SEAL));

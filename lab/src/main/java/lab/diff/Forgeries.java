@@ -78,6 +78,7 @@ record Forgeries(Stage stage) {
     reseal("chosen seed", turn, block, real.draw(), new ScheduleSeed(seed.genesisHash(), other));
     reseal("another draw", turn, block, new Draw(other, other), seed);
     reseal("no draw", turn, block, null, seed);
+    reseal("upgrade mark flipped", turn, block, real.unsealed().upgrading(!real.upgrades()));
     Signature seal = OddSigners.unreduced(turn.author().sign(real.unsealed().sealMessage()));
     offer("unreduced seal", turn, new Block(real.unsealed().seal(seal), block.body()));
   }
@@ -94,10 +95,11 @@ record Forgeries(Stage stage) {
 
   private void reseal(
       String label, Turn turn, Block block, @Nullable Draw draw, @Nullable ScheduleSeed seed) {
-    offer(
-        label,
-        turn,
-        new Block(turn.seal(block.header().unsealed().with(draw, seed)), block.body()));
+    reseal(label, turn, block, block.header().unsealed().with(draw, seed));
+  }
+
+  private void reseal(String label, Turn turn, Block block, UnsealedHeader changed) {
+    offer(label, turn, new Block(turn.seal(changed), block.body()));
   }
 
   private void forgeBodies(Turn turn, Block block) {
