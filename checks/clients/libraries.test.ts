@@ -144,9 +144,7 @@ test("client libraries, through Kestrel", { timeout: 600_000, concurrency: true 
     await Promise.all(users.map((user) => user.hearsOf(firstBirth)));
     await allPay(2);
     for (const user of users) {
-      await t.test(`${user.name} reads what the upgrade added`, () =>
-        user.readsVersion2(),
-      );
+      await t.test(`${user.name} reads what the upgrade added`, () => user.readsVersion2());
     }
 
     const transfers = users.flatMap((user) => user.transfers);

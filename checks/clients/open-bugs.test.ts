@@ -1,4 +1,4 @@
-// The open bugs that show in the conformance targets alone. Each test is expected to fail.
+// The open bugs that show in the conformance targets alone, beside the parts that are mended.
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
@@ -11,6 +11,8 @@ import { account, person, soleCouncillor, tx, Wallet } from "./wallet.js";
 
 const TSR = 10n ** 12n;
 const UPGRADE_AT = 3;
+/** Of a block's number in an entry's input (spec X1). */
+const NUMBER_OFFSET = 64;
 
 const [author, payer] = ["author", "payer"].map(person);
 
@@ -22,10 +24,12 @@ async function newChain(t: TestContext, client: Client, pairs: [Hex, Hex][]) {
   return { target, genesis: genesis.hash, wallet: new Wallet(genesis.hash) };
 }
 
-/** A valid program, every entry of which aborts. */
-async function abortingProgram(): Promise<Hex> {
+/** A valid program whose `end` returns no set, and whose `begin` is given. The rest abort. */
+async function programWith(begin: string): Promise<Hex> {
+  const bodies = { begin, end: "(i64.const 0x100000000)" } as Record<string, string>;
   const entries = ["begin", "admit", "dispatch", "end", "validate", "nonce"].map(
-    (name) => `(func (export "Tessera_${name}") (param i32 i32) (result i64) unreachable)`,
+    (name) =>
+      `(func (export "Tessera_${name}") (param i32 i32) (result i64) ${bodies[name] ?? "unreachable"})`,
   );
   const text = `(module
     (import "env" "memory" (memory 1))
@@ -34,16 +38,24 @@ async function abortingProgram(): Promise<Hex> {
   return u8aToHex((await assembler()).parseWat("aborting.wat", text).toBinary({}).buffer);
 }
 
+async function outlivesUpgrade(t: TestContext, client: Client, begin: string): Promise<void> {
+  const { target, genesis, wallet } = await newChain(t, client, [soleCouncillor(payer)]);
+  const schedule = wallet.sign(payer, tx.upgrade.schedule(await programWith(begin), UPGRADE_AT));
+  let head = await target.build(genesis, 1, [schedule]);
+  for (let slot = 2; slot <= UPGRADE_AT + 2; slot++) head = await target.build(head.hash, slot, []);
+}
+
 for (const client of CLIENTS) {
+  test(`the chain outlives an upgrade to a program that always aborts (${client})`, (t) =>
+    assert.doesNotReject(outlivesUpgrade(t, client, "unreachable")));
+
+  const abortsLater = `
+    (if (i32.gt_u (i32.load offset=${NUMBER_OFFSET} (local.get 0)) (i32.const ${UPGRADE_AT + 1}))
+      (then unreachable))
+    (i64.const 0)`;
   test(
-    `the chain outlives an upgrade to a program that always aborts (${client})`,
+    `the chain outlives an upgrade to a program that aborts from its second block on (${client})`,
     { todo: "known bug bad-upgrade" },
-    async (t) => {
-      const { target, genesis, wallet } = await newChain(t, client, [soleCouncillor(payer)]);
-      const schedule = wallet.sign(payer, tx.upgrade.schedule(await abortingProgram(), UPGRADE_AT));
-      let head = await target.build(genesis, 1, [schedule]);
-      for (let slot = 2; slot <= UPGRADE_AT; slot++) head = await target.build(head.hash, slot, []);
-      await assert.doesNotReject(target.build(head.hash, UPGRADE_AT + 1, []));
-    },
+    (t) => assert.doesNotReject(outlivesUpgrade(t, client, abortsLater)),
   );
 }

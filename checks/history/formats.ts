@@ -9,6 +9,7 @@ export const SLOT = item(6, "TSRA");
 const ECHO = item(6, "TSRC");
 const DRAW = item(6, "TSRD");
 export const SEED = item(4, "TSRS");
+const INHERENT = item(4, "TSRT");
 const ANNOUNCEMENT = item(4, "FRNK");
 export const UPGRADE_MARK = uint(1, 8);
 export const SEAL = item(5, "TSRA");
@@ -28,6 +29,8 @@ export interface Header {
   rank: number;
   draw?: { secret: Hex; commitment: Hex };
   seed?: { genesisHash: Hex; value: Hex };
+  /** With its length prefix. */
+  inherent?: Hex;
   announced?: Hex[];
   upgrades?: boolean;
   /** Genesis has none. */
@@ -129,9 +132,10 @@ export function readHeader(cursor: Cursor): Header {
   const [slot, rank] = [claim.number(8), claim.number(1)];
   const hasEcho = skipEcho(cursor);
   const [drawn, seeded] = [DRAW, SEED].map((kind) => readTwoHashes(cursor, kind));
+  const inherent = cursor.skip(INHERENT) ? hex(readTransaction(cursor).bytes) : undefined;
   const announced = cursor.skip(ANNOUNCEMENT) ? readSet(new Cursor(cursor.bytes())) : undefined;
   const upgrades = cursor.skip(UPGRADE_MARK);
-  const optional = [hasEcho, drawn, seeded, announced, upgrades];
+  const optional = [hasEcho, drawn, seeded, inherent, announced, upgrades];
   cursor.require(items === 2 + optional.filter(Boolean).length);
   const unsealed = concat(beforeDigest, compact(items - 1), cursor.since(digestStart));
   const seal = {
@@ -141,19 +145,23 @@ export function readHeader(cursor: Cursor): Header {
   const draw = drawn && { secret: drawn[0], commitment: drawn[1] };
   const seed = seeded && { genesisHash: seeded[0], value: seeded[1] };
   const hash = hex(blake256(cursor.since(start)));
-  return { hash, ...roots, slot, rank, draw, seed, announced, upgrades, seal };
+  return { hash, ...roots, slot, rank, draw, seed, inherent, announced, upgrades, seal };
+}
+
+function readTransaction(cursor: Cursor): Transaction {
+  const start = cursor.at;
+  cursor.bytes();
+  const bytes = cursor.since(start);
+  return { hash: hex(blake256(bytes)), bytes };
 }
 
 /** A body that does not give the header's root says nothing about the block (spec E6). */
 export function readBlock(cursor: Cursor): { header: Header; body?: Transaction[] } {
   const header = readHeader(cursor);
-  const body = cursor.vec(() => {
-    const start = cursor.at;
-    cursor.bytes();
-    const bytes = cursor.since(start);
-    return { hash: hex(blake256(bytes)), bytes };
-  });
-  const root = hex(blake256(Buffer.concat(body.map(({ hash }) => unhex(hash)))));
+  const body = cursor.vec(() => readTransaction(cursor));
+  const hashes = body.map(({ hash }) => unhex(hash));
+  if (header.inherent) hashes.push(blake256(unhex(header.inherent)));
+  const root = hex(blake256(Buffer.concat(hashes)));
   return { header, body: root === header.bodyRoot ? body : undefined };
 }
 

@@ -169,7 +169,7 @@ test("the events of the largest block of transfers go on in further pages, for o
     3 * 65_535 + 4,
   );
   assert.equal(
-    chain.read("system.moreEvents", more).at(-4).phase.asApplyExtrinsic.toNumber(),
+    chain.read("system.moreEvents", more).at(-5).phase.asApplyExtrinsic.toNumber(),
     65_534,
   );
 

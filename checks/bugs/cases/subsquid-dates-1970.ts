@@ -1,4 +1,4 @@
-// A stock Subsquid processor asks for a block's timestamp, and gets 0. The state has the right time.
+// A stock Subsquid processor asks for a block's timestamp. It got 0, though the state had the time.
 
 import assert from "node:assert/strict";
 import { SubstrateBatchProcessor } from "@subsquid/substrate-processor";
@@ -9,6 +9,7 @@ import { Site } from "../harness/site.js";
 
 export const subsquidDates: Case = {
   bug: "subsquid-dates-1970",
+  isMended: true,
   title: "Subsquid dates a block by the time in its state",
   clients: ["kestrel"],
   async play(client) {

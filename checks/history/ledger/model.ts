@@ -3,7 +3,7 @@
 
 import type { Block } from "../chain.js";
 import { type Params, readParams, type Transaction } from "../formats.js";
-import { compact, concat, Cursor, type Hex, toUint, uint, unhex } from "../scale.js";
+import { compact, concat, Cursor, hex, type Hex, prefixed, toUint, uint, unhex } from "../scale.js";
 import { mayAbort } from "./aborts.js";
 import { audit, type Audit } from "./audit.js";
 import { dispatch } from "./calls.js";
@@ -41,6 +41,9 @@ export type Modelled =
   | { kind: "invalid"; reason: string; inadmissible?: boolean; audit?: Audit }
   | { kind: "unknown"; reason: string };
 
+/** No weight, the mandatory class, and no fee. */
+const INHERENT_INFO = "0x00000201";
+
 const versions = new WeakMap<Buffer, number>();
 
 /** The `spec_version` of a state's program (spec P12). */
@@ -64,8 +67,8 @@ export function model(block: Block, parent: Trie, genesisHash: Hex): Modelled {
   if (!isPriced(version)) return { kind: "unknown", reason: `it runs program version ${version}` };
   const recorded = block.events?.flatMap((page) => Cursor.decode(page, readPage) ?? []);
   const metering = recorded && meteringIn(recorded);
-  if (block.events && metering?.length !== block.body.length) {
-    return { kind: "invalid", reason: "its events do not have one verdict for each transaction" };
+  if (block.events && metering?.length !== block.body.length + 1) {
+    return { kind: "invalid", reason: "its events do not have one verdict for each extrinsic" };
   }
 
   const run = new BlockRun(block, new State(parent, block.number, genesisHash), version);
@@ -140,6 +143,8 @@ class BlockRun {
     if (!block.events && isFull(params, load) !== isFull(params, { ...load, fuel: 0 })) {
       return { kind: "unknown", reason: "only its events could say whether it was busy" };
     }
+    state.events.transaction = block.body!.length;
+    state.events.emit("ExtrinsicSuccess", INHERENT_INFO, NO_FUEL);
     state.events.transaction = undefined;
     const payee = stake.key(block.author!)?.owner ?? block.author!;
     if (this.fees > 0n) settleFees(state, this.version, payee, this.fees, this.tips);
@@ -160,6 +165,7 @@ class BlockRun {
     const difference = [
       String(elected) !== String(block.announced) && "announcement",
       seed !== block.seed?.value && "seed",
+      inherentOf(BigInt.asUintN(64, now)) !== block.inherent && "inherent",
       block.lastBlock?.equals(summary) === false && "LastBlock",
       block.events && !concat(...block.events).equals(concat(...pages)) && "Events",
       exact && state.trie.root() !== block.stateRoot && "state root",
@@ -239,6 +245,13 @@ class BlockRun {
     if (this.version === 1) state.set(Key.OldFeesUntil, uint(4, state.number + QUOTE_BLOCKS));
     state.events.emit("CodeUpdated");
   }
+}
+
+/** An unsigned `timestamp.set`. */
+function inherentOf(millis: bigint): Hex {
+  const size = Math.ceil(millis.toString(16).length / 2);
+  const wide = concat(uint(1, (4 * (size - 4) + 3) & 0xff), uint(8, millis).subarray(0, size));
+  return hex(prefixed(concat("0x040900", millis < 2n ** 30n ? compact(Number(millis)) : wide)));
 }
 
 function birthOf({ period, phase }: NonNullable<Signed["era"]>, number: number): number {

@@ -90,7 +90,8 @@ export function reseal(original: StoryBlock, changes: Partial<StoryBlock>): Stor
   const block = { ...original, ...changes };
   const item = (tag: Hex, contents: Buffer, engine = "TSRA") =>
     concat(tag, Buffer.from(engine), compact(contents.length), contents);
-  const bodyRoot = blake256(concat(...block.transactions.map(transactionHash)));
+  const extrinsics = [...block.transactions, ...(block.inherent ? [block.inherent] : [])];
+  const bodyRoot = blake256(concat(...extrinsics.map(transactionHash)));
   const roots = concat(block.parentHash, compact(block.number), block.stateRoot, bodyRoot);
   const claim = item("0x06", concat(uint(8, block.slot), uint(1, block.rank)));
   const { echo, draw, seed, announced } = block;
@@ -100,6 +101,7 @@ export function reseal(original: StoryBlock, changes: Partial<StoryBlock>): Stor
     echo && item("0x06", vec(echo.map(unhex)), "TSRC"),
     draw && item("0x06", concat(draw.secret, draw.commitment), "TSRD"),
     seed && item("0x04", concat(seed.genesisHash, seed.value), "TSRS"),
+    block.inherent && concat("0x04", Buffer.from("TSRT"), block.inherent),
     members && item("0x04", concat("0x01", vec(members), uint(4, 0)), "FRNK"),
     block.upgrades ? unhex("0x08") : undefined,
   ].filter((one) => one !== undefined);

@@ -1,6 +1,6 @@
 import { blake256 } from "../../history/crypto.js";
 import { concat, hex, type Hex, unhex } from "../../history/scale.js";
-import { decodeHeader, encodeHeader, type Header } from "../common/headers.js";
+import { decodeHeader, encodeHeader, type Header, transactionsOf } from "../common/headers.js";
 import { getOrAdd } from "../common/maps.js";
 import { hashOf, readTransaction, type Transaction } from "../common/program.js";
 import type { Line } from "../common/record.js";
@@ -75,7 +75,7 @@ export class Blocks {
     if (!body) return;
     const root = hex(blake256(concat(...body.map(hashOf))));
     if (this.verdicts.hold(6, root === block.bodyRoot, "body-is-not-the-header's", line)) {
-      block.body ??= body.map(readTransaction);
+      block.body ??= transactionsOf(result.block).map(readTransaction);
     }
   }
 

@@ -12,6 +12,8 @@ export interface Header {
   slot: number;
   /** The next set, if this block announces one. */
   set?: Hex[];
+  /** The block's last extrinsic, which is none of its transactions (spec E6). */
+  inherent?: Hex;
   seal?: Buffer;
   /** What the seal signs. */
   sealed: Buffer;
@@ -59,7 +61,7 @@ export function readHeader(cursor: Cursor): Header {
     bodyRoot: cursor.hash(),
   };
   const front = cursor.since(start);
-  const digest: Pick<Header, "slot" | "set" | "seal"> = { slot: 0 };
+  const digest: Pick<Header, "slot" | "set" | "inherent" | "seal"> = { slot: 0 };
   const unsealedItems: Buffer[] = [];
   cursor.vec(() => {
     const from = cursor.at;
@@ -68,6 +70,7 @@ export function readHeader(cursor: Cursor): Header {
     const data = cursor.bytes();
     if (name === "6TSRA") digest.slot = new Cursor(data).number(8);
     if (name === "4FRNK") digest.set = readSet(new Cursor(data));
+    if (name === "4TSRT") digest.inherent = hex(concat(compact(data.length), data));
     if (name === "5TSRA") digest.seal = data;
     else unsealedItems.push(cursor.since(from));
   });
@@ -93,6 +96,14 @@ export function encodeHeader(json: any): Buffer {
   const { parentHash, number, stateRoot, extrinsicsRoot, digest } = json;
   const front = concat(parentHash, compact(Number(number)), stateRoot, extrinsicsRoot);
   return concat(front, compact(digest.logs.length), ...digest.logs);
+}
+
+/** Of a block in the form that RPC gives: its extrinsics, less its header's inherent. */
+export function transactionsOf(json: { header: unknown; extrinsics: Hex[] }): Hex[] {
+  const { inherent } = decodeHeader(encodeHeader(json.header));
+  return inherent && json.extrinsics.at(-1) === inherent
+    ? json.extrinsics.slice(0, -1)
+    : json.extrinsics;
 }
 
 export function voteMessage({ kind, target, number, round, set }: Vote): Buffer {

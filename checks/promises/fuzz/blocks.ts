@@ -3,7 +3,7 @@
 import { amount, bytes } from "../../attacks/protocol/transactions.js";
 import { bodyRoot, firstAuthor } from "../../attacks/protocol/wire.js";
 import { blake256 } from "../../history/crypto.js";
-import { concat, hex, type Hex, uint, unhex, vec } from "../../history/scale.js";
+import { concat, hex, type Hex, prefixed, uint, unhex, vec } from "../../history/scale.js";
 import { dice, oneOf, options, several } from "./common.js";
 import { type Id, MEMBERS, present, real, site, SPARE } from "./scene.js";
 import { blockNumber, hash, madeUpHashes, MAX_SLOT, MAX_U32, noise, optional } from "./values.js";
@@ -79,9 +79,17 @@ function childHeader(parent: Buffer, number: number, body: Buffer[]): Buffer {
   if (dice.chance(0.1)) {
     items.push(item(CONSENSUS, "TSRS", concat(oneOf(unhex(site.genesis), hash), hash())));
   }
+  const inherents = dice.chance(0.2) ? [dice.bytes(oneOf(0, 10, 31, 32))] : [];
+  items.push(...inherents.map((it) => item(CONSENSUS, "TSRT", it)));
   if (dice.chance(0.2)) items.push(setItem());
   if (dice.chance(0.1)) items.push(uint(1, 8));
-  const front = concat(parent, amount(number), hash(), bodyRoot(body.map((it) => blake256(it))));
+  const extrinsics = [...body, ...inherents.map(prefixed)];
+  const front = concat(
+    parent,
+    amount(number),
+    hash(),
+    bodyRoot(extrinsics.map((it) => blake256(it))),
+  );
   const sealed = concat(Buffer.from("tessera/seal"), blake256(concat(front, vec(items))));
   const seal = options.member ? spareKey.sign(sealed) : oneOf(Buffer.alloc(64), noise(64));
   return concat(front, vec([...items, item(SEAL, "TSRA", seal)]));

@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { call, Signer } from "../../attacks/protocol/transactions.js";
 import type { Hex } from "../../history/scale.js";
 import { isUndecided, progressOf } from "../common/answers.js";
-import { decodeHeader, encodeHeader } from "../common/headers.js";
+import { decodeHeader, encodeHeader, transactionsOf } from "../common/headers.js";
 import { hashOf, readTransaction, type Transaction } from "../common/program.js";
 import { until } from "../common/time.js";
 import { finals, tell } from "./finality.js";
@@ -102,7 +102,7 @@ export async function followChain(): Promise<void> {
     }
     tell(node, decodeHeader(encodeHeader(block.header)));
     followed++;
-    block.extrinsics.map(readTransaction).forEach(credit);
+    transactionsOf(block).map(readTransaction).forEach(credit);
   }
 }
 

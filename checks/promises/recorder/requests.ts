@@ -1,6 +1,7 @@
 // Sends requests, and records each with its answer.
 
 import { EVENTS_KEY, hashOf, readTransaction } from "../common/program.js";
+import { transactionsOf } from "../common/headers.js";
 import type { Reply } from "../common/link.js";
 import { now } from "../common/time.js";
 import { view } from "./chain-view.js";
@@ -36,7 +37,7 @@ export function ask(node: Machine, method: string, ...params: unknown[]): Promis
     if (method === "tessera_status") node.status = result;
     if (method === "chain_getFinalizedHead") view.follow(result);
     if (method === "chain_getBlock") {
-      view.seeJson(result.block.header).body ??= result.block.extrinsics.map(readTransaction);
+      view.seeJson(result.block.header).body ??= transactionsOf(result.block).map(readTransaction);
     }
   });
 }

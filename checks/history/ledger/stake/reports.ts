@@ -17,7 +17,7 @@ import { Key } from "../state.js";
 import { NO_KEY, SERVING, type Stake, type VotingKey } from "./records.js";
 
 const REPORT = Buffer.of(0x04, 0x08);
-const MAX_ITEMS = 7;
+const MAX_ITEMS = 8;
 
 type Presence = { kind: "presence"; key: Hex; number: number; signature: Buffer };
 type Offence =

@@ -112,11 +112,13 @@ final class BlockMaker implements AutoCloseable {
 
   /** A block that fails only the last step of its execution. */
   void addWithWrongRoot(Header parent, long slot, List<Transaction> candidates) throws IOException {
-    Body body = draft(parent, slot, candidates).body();
+    BuildResult.Draft draft = draft(parent, slot, candidates);
+    Body body = draft.body();
     UnsealedHeader header =
         new UnsealedHeader(
                 parent.hash(), parent.number() + 1, Hash.ZERO, body.root(), slot, 0, null)
-            .with(null, parent.seed());
+            .with(null, parent.seed())
+            .over(body, draft.header().inherent());
     BlockFile.append(out, new Block(committee.seal(header), body));
     bar.step();
   }

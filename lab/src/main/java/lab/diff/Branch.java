@@ -15,6 +15,9 @@ import kestrel.protocol.block.ValidatorSet;
  * before.
  */
 final class Branch {
+  /** False on a doomed branch, once it has enacted other code. */
+  boolean runsShippedProgram = true;
+
   private final Map<Key, Integer> noncesAtStart;
   private final Map<Key, Integer> noncesSince = new HashMap<>();
   private final List<Block> blocks = new ArrayList<>();

@@ -12,6 +12,7 @@ import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.scale.ScaleWriter;
 import kestrel.wallet.AccountState;
 import kestrel.wallet.StorageItem;
 import lab.Dice;
@@ -66,7 +67,20 @@ final class Chain {
     long slot = branch.head().slot() + slots;
     List<Key> authors = AuthorSchedule.authors(genesis, branch.authors(), branch.head(), slot);
     int rank = dice.nextInt(authors.size());
-    return new Turn(branch.head(), slot, rank, cast.author(authors.get(rank)));
+    Transaction inherent = branch.runsShippedProgram ? timeOf(slot) : null;
+    return new Turn(branch.head(), slot, rank, cast.author(authors.get(rank)), inherent);
+  }
+
+  /** An unsigned {@code timestamp.set}. */
+  private Transaction timeOf(long slot) {
+    long millis = genesis.params().genesisMillis() + slot * genesis.params().slotMillis();
+    ScaleWriter call = new ScaleWriter().u8(4).u8(9).u8(0);
+    if (millis < 1L << 32) {
+      return Transaction.ofContent(call.compact(millis).toBytes());
+    }
+    int size = Long.BYTES - Long.numberOfLeadingZeros(millis) / Byte.SIZE;
+    call.u8(4 * (size - 4) + 3).raw(new ScaleWriter().u64(millis).toBytes(), 0, size);
+    return Transaction.ofContent(call.toBytes());
   }
 
   /** Adds a block of the offer to its branch. */

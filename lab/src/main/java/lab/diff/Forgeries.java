@@ -79,6 +79,10 @@ record Forgeries(Stage stage) {
     reseal("another draw", turn, block, new Draw(other, other), seed);
     reseal("no draw", turn, block, null, seed);
     reseal("upgrade mark flipped", turn, block, real.unsealed().upgrading(!real.upgrades()));
+    reseal("no inherent", turn, block, real.unsealed().over(block.body(), null));
+    reseal("another inherent", turn, block, real.unsealed().over(block.body(), junk(10)));
+    reseal("inherent too long", turn, block, real.unsealed().over(block.body(), junk(32)));
+    offer("inherent in the body", turn, turn.forge(block.extrinsics(), real.stateRoot(), null));
     Signature seal = OddSigners.unreduced(turn.author().sign(real.unsealed().sealMessage()));
     offer("unreduced seal", turn, new Block(real.unsealed().seal(seal), block.body()));
   }
@@ -89,7 +93,9 @@ record Forgeries(Stage stage) {
     UnsealedHeader changed =
         new UnsealedHeader(
                 parent, number, real.stateRoot(), real.bodyRoot(), slot, rank, real.announcement())
-            .with(real.draw(), real.seed());
+            .with(real.draw(), real.seed())
+            .over(block.body(), real.inherent())
+            .upgrading(real.upgrades());
     offer(label, turn, new Block(turn.seal(changed), block.body()));
   }
 

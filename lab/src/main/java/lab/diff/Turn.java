@@ -16,8 +16,11 @@ import kestrel.protocol.block.ValidatorSet;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** A place for a block, and the key that the schedule (B2) gives it to. */
-record Turn(Header parent, long slot, int rank, SigningKey author) {
+/**
+ * A place for a block, and the key that the schedule (B2) gives it to, with the inherent that its
+ * program will make.
+ */
+record Turn(Header parent, long slot, int rank, SigningKey author, @Nullable Transaction inherent) {
   ObjectNode build(List<Transaction> candidates) {
     return Json.request("build")
         .put("parent", parent.hash().toString())
@@ -32,7 +35,7 @@ record Turn(Header parent, long slot, int rank, SigningKey author) {
     UnsealedHeader header =
         new UnsealedHeader(
             parent.hash(), parent.number() + 1, root, body.root(), slot, rank, announcement);
-    return new Block(seal(header.with(null, nextSeed())), body);
+    return new Block(seal(header.with(null, nextSeed()).over(body, inherent)), body);
   }
 
   /** What the real program states, unless the block ends an epoch. */

@@ -95,9 +95,13 @@ record Upgrades(Stage stage) {
    * outputs from every entry, short keys, and storage calls in any order.
    */
   Branch toPuppet(Branch start) {
-    RandomProgram puppet = new RandomProgram(stage.dice);
     Branch doomed = start.fork();
-    enact(doomed, puppet.assembly().encode());
+    RandomProgram puppet;
+    do {
+      puppet = new RandomProgram(stage.dice);
+      enact(doomed, puppet.assembly().encode());
+      stage.coverage.count("puppet: " + (doomed.runsShippedProgram ? "not enacted" : "enacted"));
+    } while (doomed.runsShippedProgram);
     for (int i = 0; i < PUPPET_BLOCKS; i++) {
       List<Transaction> candidates =
           Stream.generate(puppet::transaction).limit(stage.dice.nextInt(8)).toList();
@@ -131,9 +135,10 @@ record Upgrades(Stage stage) {
     return wait;
   }
 
-  /** The branch's next block is then the first to run the code. */
+  /** Unless it fails its probation (X2.1), the branch's next block is the first to run the code. */
   void enact(Branch branch, byte[] code) {
     stage.grow(branch, schedule(branch, code));
+    branch.runsShippedProgram = !branch.head().upgrades();
   }
 
   private Offer propose(Offer offer, String label, Call.Upgrade upgrade) {

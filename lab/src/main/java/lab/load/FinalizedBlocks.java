@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import kestrel.crypto.Hash;
-import kestrel.crypto.Hex;
 import kestrel.protocol.block.Transaction;
+import lab.network.RpcBlocks;
 import tools.jackson.databind.JsonNode;
 
 /** Reads the finalized chain in order, from whichever node answers. One thread polls it. */
@@ -40,12 +40,13 @@ public final class FinalizedBlocks {
 
   private static Found fetch(Endpoint node, long number) {
     String hash = node.rpc().call("chain_getBlockHash", number).join().asString();
-    JsonNode extrinsics = node.rpc().call("chain_getBlock", hash).join().at("/block/extrinsics");
+    JsonNode block = node.rpc().call("chain_getBlock", hash).join().path("block");
     List<Transaction> transactions =
-        extrinsics
-            .valueStream()
-            .map(hex -> Transaction.decode(Hex.decode(hex.asString())))
-            .toList();
+        block.isMissingNode()
+            ? List.of()
+            : RpcBlocks.block(RpcBlocks.header(block.get("header")), block.get("extrinsics"))
+                .body()
+                .transactions();
     return new Found(node.name(), Hash.fromHex(hash), number, transactions);
   }
 }

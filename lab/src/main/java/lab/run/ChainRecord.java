@@ -17,13 +17,14 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.AuthorSchedule;
+import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleReader;
-import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.vote.Justification;
 import kestrel.wallet.StorageItem;
+import lab.network.RpcBlocks;
 import lab.network.RpcClient;
 import lab.network.RpcFailure;
 import lab.record.Recorder;
@@ -77,20 +78,6 @@ final class ChainRecord {
     justified.add(genesis.hash());
   }
 
-  /** A header in the form of R1. */
-  static Header header(JsonNode json) {
-    JsonNode logs = json.at("/digest/logs");
-    ScaleWriter out =
-        new ScaleWriter()
-            .raw(Json.bytes(json.get("parentHash")))
-            .compact(Long.decode(json.get("number").asString()))
-            .raw(Json.bytes(json.get("stateRoot")))
-            .raw(Json.bytes(json.get("extrinsicsRoot")))
-            .compact(logs.size());
-    logs.forEach(item -> out.raw(Json.bytes(item)));
-    return Header.decode(out.toBytes());
-  }
-
   /** Carries on from what an earlier lab on this host had recorded. */
   void recall(Earlier earlier) {
     earlier.headers().forEach(header -> headers.put(header.hash(), header));
@@ -138,7 +125,7 @@ final class ChainRecord {
         rpc -> {
           JsonNode hash = rpc.call("chain_getFinalizedHead").join();
           boolean found = justify(rpc, Hash.fromHex(hash.asString()));
-          sawFinalized(header(rpc.call("chain_getHeader", hash).join()), rpc);
+          sawFinalized(RpcBlocks.header(rpc.call("chain_getHeader", hash).join()), rpc);
           return found;
         });
   }
@@ -199,7 +186,7 @@ final class ChainRecord {
   private boolean fetchHeader(RpcClient rpc, Hash hash) {
     JsonNode json = rpc.call("chain_getHeader", hash.toString()).join();
     if (!json.isNull()) {
-      saw(header(json), rpc);
+      saw(RpcBlocks.header(json), rpc);
     }
     return !json.isNull();
   }
@@ -221,9 +208,8 @@ final class ChainRecord {
     if (!transactions.isArray()) {
       return false;
     }
-    ScaleWriter block = new ScaleWriter().put(header).compact(transactions.size());
-    transactions.forEach(each -> block.raw(Json.bytes(each)));
-    ObjectNode line = Recorder.line("block").put("block", Hex.encode(block.toBytes()));
+    Block block = RpcBlocks.block(header, transactions);
+    ObjectNode line = Recorder.line("block").put("block", Hex.encode(block.encode()));
     try {
       List<JsonNode> moreEvents = fetchMoreEvents(rpc, at, pages.join());
       line.set("events", events.join()).set("last_block", lastBlock.join());

@@ -13,6 +13,7 @@ import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.scale.ScaleWriter;
+import lab.network.RpcBlocks;
 import lab.network.RpcClient;
 import lab.network.RpcFailure;
 import lab.record.Recorder;
@@ -110,7 +111,7 @@ public record Questions(String node, RpcClient rpc, Recorder record) {
           }
           ScaleWriter hashes = new ScaleWriter();
           answer.at("/block/extrinsics").forEach(each -> hashes.hash(Hash.of(Json.bytes(each))));
-          return line.put("hash", ChainRecord.header(answer.at("/block/header")).hash().toString())
+          return line.put("hash", RpcBlocks.header(answer.at("/block/header")).hash().toString())
               .put("body_root", Hash.of(hashes.toBytes()).toString());
         },
         "chain_getBlock",

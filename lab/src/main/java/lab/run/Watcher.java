@@ -17,6 +17,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Justification;
 import kestrel.wallet.StorageItem;
 import lab.network.NodeProcess;
+import lab.network.RpcBlocks;
 import lab.network.RpcClient;
 import lab.network.RpcFailure;
 import lab.record.Recorder;
@@ -217,7 +218,7 @@ public final class Watcher {
   }
 
   private void onHead(RpcClient rpc, JsonNode notice, long sent) {
-    Header header = ChainRecord.header(notice);
+    Header header = RpcBlocks.header(notice);
     head = header.id();
     record.write(naming(header, Recorder.answer("head", node, sent)));
     chain.saw(header, rpc);
@@ -227,7 +228,7 @@ public final class Watcher {
   }
 
   private void onFinalized(RpcClient rpc, JsonNode notice, long sent) {
-    Header header = ChainRecord.header(notice);
+    Header header = RpcBlocks.header(notice);
     finalized = header.id();
     record.write(naming(header, Recorder.answer("finalized", node, sent)));
     chain.sawFinalized(header, rpc);

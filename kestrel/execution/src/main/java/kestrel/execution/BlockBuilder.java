@@ -116,8 +116,8 @@ final class BlockBuilder {
                 turn.rank(),
                 verdict.announcement())
             .with(turn.draw(), ended.seed())
-.over(body, ended.inherent())
-.upgrading(ended.upgrades());
+            .over(body, ended.inherent())
+            .upgrading(ended.upgrades());
     return new BuildResult.Draft(header, body, verdict, leftOut, ended.state());
   }
 }

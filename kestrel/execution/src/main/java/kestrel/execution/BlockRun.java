@@ -23,7 +23,12 @@ import org.jspecify.annotations.Nullable;
 /** A block that has begun: steps 1 to 4 of X3, which importing and building share. */
 final class BlockRun {
   /** A block that has ended. Nothing has been compared with a header yet. */
-  record Ended(Verdict.Valid verdict, @Nullable ScheduleSeed seed, @Nullable Transaction inherent, boolean upgrades, State state) {}
+  record Ended(
+      Verdict.Valid verdict,
+      @Nullable ScheduleSeed seed,
+      @Nullable Transaction inherent,
+      boolean upgrades,
+      State state) {}
 
   /** What end returned. */
   private record Outlook(@Nullable ValidatorSet announcement, @Nullable Hash seed) {}
@@ -207,7 +212,7 @@ final class BlockRun {
     return new Ended(
         new Verdict.Valid(state.root(), beginFuel, end.fuelUsed(), receipts, outlook.announcement),
         seed,
- inherent,
+        inherent,
         session.storage.newCode() != null,
         state);
   }
@@ -242,10 +247,12 @@ final class BlockRun {
   /** Any other output of begin is ignored. */
   private static @Nullable Transaction inherentOf(CallResult begin) {
     try {
-      return ScaleReader.decode(begin.output(), in -> {
-        in.expect(INHERENT_TAG, "an inherent");
-        return Transaction.readInherent(in);
-      });
+      return ScaleReader.decode(
+          begin.output(),
+          in -> {
+            in.expect(INHERENT_TAG, "an inherent");
+            return Transaction.readInherent(in);
+          });
     } catch (DecodeException _) {
       return null;
     }

@@ -278,7 +278,9 @@ final class Story {
             echo,
             null,
             null,
-            announcement);
+            null,
+            announcement,
+            false);
     Header header = seal(AuthorSchedule.authors(genesis, authors, genesis, slot).get(rank), fields);
     authorsAfter.put(header.hash(), announcement == null ? authors : announcement);
     return header;

@@ -1,6 +1,7 @@
 package kestrel.protocol.block;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.protocol.scale.Encodable;
@@ -19,8 +20,10 @@ public record Block(Header header, Body body) implements Encodable {
 
   /** The reverse of {@link #extrinsics}. It does not check that they are the header's. */
   public static Block ofExtrinsics(Header header, List<Transaction> extrinsics) {
-    boolean hasInherent = !extrinsics.isEmpty() && extrinsics.getLast().equals(header.inherent());
-    return new Block(header, new Body(extrinsics.subList(0, extrinsics.size() - (hasInherent ? 1 : 0))));
+    boolean hasInherent =
+        !extrinsics.isEmpty() && Objects.equals(extrinsics.getLast(), header.inherent());
+    return new Block(
+        header, new Body(extrinsics.subList(0, extrinsics.size() - (hasInherent ? 1 : 0))));
   }
 
   @Override
@@ -39,6 +42,7 @@ public record Block(Header header, Body body) implements Encodable {
 
   /** E6: what clients are shown. */
   public List<Transaction> extrinsics() {
-    return Stream.concat(body.transactions().stream(), Stream.ofNullable(header.inherent())).toList();
+    return Stream.concat(body.transactions().stream(), Stream.ofNullable(header.inherent()))
+        .toList();
   }
 }

@@ -83,9 +83,9 @@ public final class Header implements Encodable {
                 Digest.readEcho(in),
                 Digest.readDrawIfNext(in),
                 Digest.readSeedIfNext(in),
-Digest.readInherentIfNext(in),
+                Digest.readInherentIfNext(in),
                 Digest.readAnnouncementIfNext(in),
- Digest.readUpgradeIfNext(in))
+                Digest.readUpgradeIfNext(in))
             .seal(Digest.readSeal(in));
     if (header.digest.size() != items) {
       throw new DecodeException("this digest cannot have " + items + " items");

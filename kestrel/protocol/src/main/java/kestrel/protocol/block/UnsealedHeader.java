@@ -32,7 +32,19 @@ public record UnsealedHeader(
       long slot,
       int rank,
       @Nullable ValidatorSet announcement) {
-    this(parentHash, number, stateRoot, bodyRoot, slot, rank, List.of(), null, null, null, announcement, false);
+    this(
+        parentHash,
+        number,
+        stateRoot,
+        bodyRoot,
+        slot,
+        rank,
+        List.of(),
+        null,
+        null,
+        null,
+        announcement,
+        false);
   }
 
   /** B7: the lowest of them, if there are more than a header holds. */
@@ -40,25 +52,69 @@ public record UnsealedHeader(
     List<Challenge> sorted =
         challenges.stream().sorted().distinct().limit(Digest.MAX_ECHOED).toList();
     return new UnsealedHeader(
-        parentHash, number, stateRoot, bodyRoot, slot, rank, sorted, draw, seed, inherent, announcement, upgrades);
+        parentHash,
+        number,
+        stateRoot,
+        bodyRoot,
+        slot,
+        rank,
+        sorted,
+        draw,
+        seed,
+        inherent,
+        announcement,
+        upgrades);
   }
 
   /** With the items of a chain that holds elections. */
   public UnsealedHeader with(@Nullable Draw newDraw, @Nullable ScheduleSeed newSeed) {
     return new UnsealedHeader(
-        parentHash, number, stateRoot, bodyRoot, slot, rank, echo, newDraw, newSeed, inherent, announcement, upgrades);
+        parentHash,
+        number,
+        stateRoot,
+        bodyRoot,
+        slot,
+        rank,
+        echo,
+        newDraw,
+        newSeed,
+        inherent,
+        announcement,
+        upgrades);
   }
 
   /** With this inherent, and the root that it gives with this body (E6). */
   public UnsealedHeader over(Body body, @Nullable Transaction newInherent) {
     return new UnsealedHeader(
-        parentHash, number, stateRoot, body.root(newInherent), slot, rank, echo, draw, seed, newInherent, announcement, upgrades);
+        parentHash,
+        number,
+        stateRoot,
+        body.root(newInherent),
+        slot,
+        rank,
+        echo,
+        draw,
+        seed,
+        newInherent,
+        announcement,
+        upgrades);
   }
 
   /** With or without the upgrade mark (X2). */
   public UnsealedHeader upgrading(boolean isMarked) {
     return new UnsealedHeader(
-        parentHash, number, stateRoot, bodyRoot, slot, rank, echo, draw, seed, inherent, announcement, isMarked);
+        parentHash,
+        number,
+        stateRoot,
+        bodyRoot,
+        slot,
+        rank,
+        echo,
+        draw,
+        seed,
+        inherent,
+        announcement,
+        isMarked);
   }
 
   /** What the author signs (E8). */
