@@ -33,7 +33,7 @@ That costs twice the bytes, a second sync when deletions wait, and a pause in an
 A second reader simulated 37 power cuts in and around rewrites of Ordo's journal, while 30 senders replaced their records. Each image had only what had been synced. None lost a confirmed record.
 
 The damaged record itself was still lost. Every record is now also in `journal.copy`, 8 KiB further on, and a client is answered once both files are synced.
-A start uses a file that is whole, or else the intact records of both, and writes both anew if they differ. So a flipped bit, a zeroed or unreadable sector, a cut or a deleted file costs nothing, and neither does a crash between the two renames.
+A start uses [the intact records of both](old-journal-wins.md), and writes both anew if they differ. So a flipped bit, a zeroed or unreadable sector, a cut or a deleted file costs nothing, and neither does a crash between the two renames.
 A record that is found damaged while the node runs is read from the other file. A folder with only `journal` is read as before.
 
 That doubles the bytes again, to four times a transaction's size, and adds a sync, which runs beside the first. A record that is damaged in both files is still lost, and reported.
@@ -43,6 +43,6 @@ The tests are "a flipped bit in either file costs nothing…" and the four after
 
 **A later tester** flipped bits in, zeroed, cut or deleted one of the two files on three real Kestrels at each of six restarts, while a fourth lost both. None of 9,195 accepted payments was lost, though many had a copy on another node too.
 A tester of the fixes noted that a whole but older `journal` was preferred to a newer `journal.copy`. A file that is only the beginning of the other now gives way to it.
-The test is "a file that is whole, but lacks the other's last writes, loses nothing". An older file from before the last rewrite still cannot be told from a newer one.
+The test is "a file that is whole, but lacks the other's last writes, loses nothing".
 
-**A later tester** killed a real lone Ordo and put back an older `journal` or `journal.copy`, and lost nothing. With a `journal` from before a rewrite it lost 16 of 26 payments, and gave no warning ([`old-journal-wins`](old-journal-wins.md)).
+**A later tester** killed a real lone Ordo and put back an older `journal` or `journal.copy`, and lost nothing. With a `journal` from before a rewrite it lost 16 of 26 payments, and gave no warning ([`old-journal-wins`](old-journal-wins.md), since mended).

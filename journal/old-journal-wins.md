@@ -1,15 +1,20 @@
-# `old-journal-wins`: an older journal is preferred to its newer copy
+# `old-journal-wins`: an older journal was preferred to its newer copy
 
-Open, in Ordo. It loses accepted payments, and is left over from [`journal-damage`](journal-damage.md#in-ordo).
+Seen in Ordo. It lost accepted payments, and was left over from [`journal-damage`](journal-damage.md#in-ordo).
 
 **Found by** a tester of Ordo's fixes.
 
 **How it showed.** A lone node was killed, and an `accepted/journal` from before a rewrite was put back beside the newer `journal.copy`. The node lost 16 of 26 accepted payments, and gave no warning.
 
-**Cause.** If both files are whole, `Journal.load` takes the copy only if `journal` is its beginning. A rewrite drops and moves records, and neither file says which is the newer.
-So the start takes `journal`, as is right after a crash between a rewrite's two renames. It then writes both anew, over the copy that had the payments.
+**Cause.** A start chose one whole file, and neither said which was the newer. So an old file that was whole also beat a newer one with one flipped bit, and two damaged files of different ages were merged by position.
 
-**The fix that is left to try.** Count the rewrites in each file's first page, prefer the whole file with the higher count, and warn if the other is older than a crash can explain. That changes the format. No fix has been tried.
-Until then, never put back `journal` alone beside a newer copy.
+**Fix.** Each record has a stamp: the wall clock, but never less than the last. The first page has the stamp of the last rewrite, and a random id of the journal.
+A start takes the intact records of both files in the order of their stamps. It leaves out only those from before a rewrite of which it has a whole file, of the same journal.
+A missing file is reported, and so is a `journal` that is older than its copy. A record that is read while the node runs must have the key that was asked for.
 
-**Test.** "a whole file from before a rewrite gives way to a newer copy" in `ordo/test/journal.test.ts` is expected to fail.
+**Cost.** 16 bytes more for each record in each file. Earlier files are still read, but an earlier version cannot read these.
+
+**Limits.** If the newer file is damaged and the other is from before a rewrite, the old one's records fill in, and one that was let go between the two comes back. Nothing then tells it from one whose record was damaged, and we would rather keep it.
+If both files are old, nothing shows it, and only the peer's copy helps (`one-copy`).
+
+**Test.** "a whole file from before a rewrite gives way to a newer copy" in `ordo/test/journal.test.ts`, and the six after it.

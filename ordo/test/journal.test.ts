@@ -8,7 +8,8 @@ import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { Database } from "../src/chain/database.js";
 import { Transaction } from "../src/codec/block.js";
-import { fromHex, text } from "../src/codec/scale.js";
+import { encode, fromHex, text, u64 } from "../src/codec/scale.js";
+import { withChecksum } from "../src/disk.js";
 import { Journal } from "../src/pool/journal.js";
 import { Testnet } from "./testnet.js";
 
@@ -44,7 +45,9 @@ async function written(context: TestContext) {
       const second = await Journal.open(folder);
       const kept = second.keys("").map((key) => second.read(text, key));
       await second.close();
-      return [kept.join(""), log.callCount() > 0];
+      // Many of the cases leave the copy out, and that warning must not pass for one of damage.
+      const told = log.calls.filter((call) => !/is missing/.test(call.arguments[0]));
+      return [kept.join(""), told.length > 0];
     },
   };
 }
@@ -143,20 +146,101 @@ test("a file that is whole, but lacks the other's last writes, loses nothing", a
   }
 });
 
-test(
-  "a whole file from before a rewrite gives way to a newer copy",
-  { todo: "known bug old-journal-wins" },
-  async (context) => {
-    const { folder, bytes, after } = await written(context);
-    // With no copy, a start writes both files anew.
-    await after(bytes);
-    fs.writeFileSync(join(folder, "journal"), bytes);
-    const journal = await Journal.open(folder);
-    const kept = journal.keys("");
-    await journal.close();
-    assert.deepEqual(kept, [..."bcde"]);
-  },
-);
+test("a whole file from before a rewrite gives way to a newer copy", async (context) => {
+  const { folder, log, bytes, after } = await written(context);
+  // With no copy, a start writes both files anew.
+  await after(bytes);
+  fs.writeFileSync(join(folder, "journal"), bytes);
+  const journal = await Journal.open(folder);
+  const kept = journal.keys("");
+  await journal.close();
+  assert.deepEqual(kept, [..."bcde"]);
+  assert.match(log.calls.at(-1)!.arguments[0], /journal is older than its copy/);
+});
+
+/** Both files as they are once "b" has been replaced by "f", and "g" has come. */
+async function later(folder: string, rewrites: number): Promise<Buffer[]> {
+  const journal = await Journal.open(folder);
+  journal.write(text, "f", "f");
+  journal.delete("b");
+  await journal.close();
+  for (let count = 0; count < rewrites; count++) {
+    fs.rmSync(join(folder, "journal"));
+    await (await Journal.open(folder)).close();
+  }
+  const last = await Journal.open(folder);
+  last.write(text, "g", "g");
+  await last.close();
+  return ["journal", "journal.copy"].map((name) => fs.readFileSync(join(folder, name)));
+}
+
+for (const rewrites of [0, 1, 3]) {
+  test(`either file may be ${rewrites} rewrites old, and either damaged, though the clock goes back`, async (context) => {
+    const { folder, log, bytes, copy, after } = await written(context);
+    context.mock.method(Date, "now", () => 1000);
+    const newer = await later(folder, rewrites);
+    for (const [side, old] of [bytes, copy].entries()) {
+      const kept = async (older: Buffer, other: Buffer) => {
+        const [keys] = await (side === 0 ? after(older, other) : after(other, older));
+        return [...keys].sort().join("");
+      };
+      const other = newer[1 - side];
+      for (const older of [old, zeroed(old, 0, 8), old.subarray(0, -5)]) {
+        assert.equal(await kept(older, other), "cdefg");
+        // A damaged file cannot show that "b" was let go before it was written anew.
+        assert.match(await kept(older, zeroed(other, 0, 8)), rewrites ? /^b?cdefg$/ : /^cdefg$/);
+        assert.match(await kept(older, other.subarray(0, -5)), /^b?cdef$/);
+        assert.ok(log.calls.some((call) => /send their open/.test(call.arguments[0])));
+      }
+      const start = (side === 0 ? 3 : 1) * FIRST_PAGE_BYTES;
+      assert.match(await kept(old, zeroed(other, start, start + 8)), /^b?cdefg$/);
+    }
+  });
+}
+
+test("a file from another journal, or from before a restore of both, takes nothing away", async (context) => {
+  const { folder, bytes, copy, after } = await written(context);
+  const [abandoned] = await later(folder, 1);
+  context.mock.method(Date, "now", () => 2 ** 45);
+  await after(bytes, copy);
+  const restored = fs.readFileSync(join(folder, "journal.copy"));
+  await after();
+  const foreign = fs.readFileSync(join(folder, "journal"));
+  assert.equal((await after(foreign, copy))[0], "bcde");
+  fs.writeFileSync(join(folder, "journal"), abandoned);
+  fs.writeFileSync(join(folder, "journal.copy"), restored);
+  const journal = await Journal.open(folder);
+  context.after(() => journal.close());
+  assert.deepEqual(journal.keys(""), [..."cdfge"]);
+});
+
+test("a missing file is told", async (context) => {
+  const { log, bytes, copy, after } = await written(context);
+  for (const files of [[bytes], [undefined, copy]]) {
+    await after(...files);
+    assert.match(log.calls[0]?.arguments[0], /is missing/);
+  }
+});
+
+test("an old file that is put back under a running node gives no wrong record", async (context) => {
+  const { folder, bytes, after } = await written(context);
+  await after(bytes);
+  const journal = await Journal.open(folder);
+  fs.writeFileSync(join(folder, "journal"), bytes);
+  const kept = journal.keys("").map((key) => journal.read(text, key));
+  await journal.close();
+  assert.deepEqual(kept, [..."bcde"]);
+});
+
+test("files with no stamps, as an earlier version wrote them, are read", async (context) => {
+  const { after } = await written(context);
+  const line = (...parts: Buffer[]) =>
+    `${withChecksum("accepted", Buffer.concat(parts)).toString("hex")}\n`;
+  const record = line(encode(text, "a"), Buffer.of(1, 8), encode(text, "a"));
+  const file = (start: number) =>
+    Buffer.from(line(encode(u64, start + record.length)).padEnd(start, "\n") + record);
+  assert.deepEqual(await after(file(FIRST_PAGE_BYTES), file(3 * FIRST_PAGE_BYTES)), ["ae", false]);
+});
 
 test("with no copy, a flipped bit costs at most its own record, revives none, and is told", async (context) => {
   const { bytes, after } = await written(context);

@@ -13,8 +13,23 @@ import { ifIntact, withChecksum } from "../disk.js";
 export const PAGE_BYTES = 4096;
 const READ_BYTES = 2 ** 20;
 
-const Entry = struct({ key: text, value: option(bytes()) });
-export type Entry = { key: string; value: Buffer | null };
+/** An earlier version's line ends before this. */
+const Added: Codec<number> = {
+  read: (reader) => (reader.remaining > 0 ? u64.read(reader) : 0),
+  write: u64.write,
+};
+
+const Entry = struct({ key: text, value: option(bytes()), stamp: Added });
+/** A stamp is the wall clock's milliseconds, but never below an earlier one of the journal. */
+export type Entry = { key: string; value: Buffer | null; stamp: number };
+
+const FirstPage = struct({ size: u64, since: Added, journalId: Added });
+export type Lineage = {
+  /** When the file was written anew, with all that was kept. Every older record has a lower stamp. */
+  since: number;
+  /** Random, so that another journal's file is not taken for a later one. 0 if it is unknown. */
+  journalId: number;
+};
 
 /** Of a line, counted from the file's first record. */
 export type Span = { at: number; length: number };
@@ -29,6 +44,8 @@ function decodeLine<T>(codec: Codec<T>, line: string): T | undefined {
   const contents = ifIntact("accepted", Buffer.from(line, "hex"));
   return contents && decode(codec, contents);
 }
+
+export type Scan = ReturnType<Copy["scan"]>;
 
 export class Copy {
   private constructor(
@@ -52,16 +69,24 @@ export class Copy {
   /** Its intact records, and whether those are all that it ever had. */
   scan() {
     const { size } = fs.fstatSync(this.file);
-    const saved = decodeLine(u64, this.text(0, PAGE_BYTES)) ?? Infinity;
-    const records: (Span & { key: string; hasValue: boolean })[] = [];
+    const saved = decodeLine(FirstPage, this.text(0, PAGE_BYTES));
+    const records: (Span & { key: string; hasValue: boolean; stamp: number })[] = [];
     let intactBytes = this.start;
     for (const [line, at] of this.lines(size - this.start)) {
       const entry = decodeLine(Entry, line);
       if (!entry) continue;
       intactBytes += line.length + 1;
-      records.push({ key: entry.key, hasValue: !!entry.value, at, length: line.length + 1 });
+      const { key, value, stamp } = entry;
+      records.push({ key, hasValue: !!value, stamp, at, length: line.length + 1 });
     }
-    return { records, isWhole: intactBytes === size && saved <= size };
+    const { since = 0, journalId = 0 } = saved ?? {};
+    return {
+      ...{ copy: this as Copy, records, since, journalId },
+      lastStamp: records.reduce((last, { stamp }) => Math.max(last, stamp), since),
+      /** Of its records, with any that are cut off. */
+      length: Math.max(size, saved?.size ?? 0) - this.start,
+      isWhole: intactBytes === size && !!saved && saved.size <= size,
+    };
   }
 
   /** Each run of digits, and where it begins. */
@@ -78,9 +103,10 @@ export class Copy {
     }
   }
 
-  /** Gives nothing if it is damaged. */
-  read({ at, length }: Span): Entry | undefined {
-    return decodeLine(Entry, this.text(this.start + at, length));
+  /** Gives nothing if it is damaged, or if another record has taken its place. */
+  read(key: string, { at, length }: Span): Entry | undefined {
+    const entry = decodeLine(Entry, this.text(this.start + at, length));
+    return entry?.key === key && entry.value ? entry : undefined;
   }
 
   /** What is past the end reads as zeros, and so does a page that the disk cannot read. */
@@ -104,8 +130,8 @@ export class Copy {
   }
 
   /** Given the length of its records. */
-  async save(length: number): Promise<void> {
-    this.write(encodeLine(u64, this.start + length), -this.start);
+  async save(length: number, lineage: Lineage): Promise<void> {
+    this.write(encodeLine(FirstPage, { size: this.start + length, ...lineage }), -this.start);
     await promisify(fs.fsync)(this.file);
   }
 

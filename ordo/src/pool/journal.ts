@@ -4,6 +4,7 @@
  */
 
 import { ClassicLevel } from "classic-level";
+import { randomInt } from "node:crypto";
 import * as fs from "node:fs";
 import { join } from "node:path";
 import { isDeepStrictEqual } from "node:util";
@@ -11,7 +12,15 @@ import { decode, encode, type Codec } from "../codec/scale.js";
 import { DiskFault, makeFolder, renameFile } from "../disk.js";
 import { report } from "../report.js";
 import { inSlices, type Steps } from "../steps.js";
-import { Copy, PAGE_BYTES, toLine, type Entry, type Span } from "./copy.js";
+import {
+  Copy,
+  PAGE_BYTES,
+  toLine,
+  type Entry,
+  type Lineage,
+  type Scan,
+  type Span,
+} from "./copy.js";
 
 /** Their records begin at different places, so damage at one offset of both touches no record twice. */
 const FILES = [
@@ -24,10 +33,23 @@ const FLUSH_DELAY_MILLIS = 50;
 
 type Place = Span & { copies: Copy[] };
 
+/** A whole file accounts for every record of its journal from before it was written anew. */
+function supersedes(newer: Scan, { journalId }: Scan, stamp: number): boolean {
+  return newer.isWhole && stamp < newer.since && [0, newer.journalId].includes(journalId);
+}
+
+/** Whether, for all that can be seen, the one has whatever the other had before its damage. */
+function makesUpFor(one: Scan, other: Scan): boolean {
+  if (other.journalId !== 0 && supersedes(one, other, other.lastStamp)) return true;
+  return one.isWhole && other.lastStamp <= one.lastStamp && other.length <= one.length;
+}
+
 export class Journal {
   private readonly places = new Map<string, Place>();
   private readonly deleted = new Set<string>();
   private copies: Copy[] = [];
+  private lineage: Lineage = { since: 0, journalId: 0 };
+  private lastStamp = 0;
   /** Of the records in each. */
   private length = 0;
   private savedLength = 0;
@@ -58,29 +80,48 @@ export class Journal {
     return journal;
   }
 
-  /** A whole file has all that was confirmed, though after a crash the other may differ from it. */
+  /** Either file may be old, missing or damaged, so the records of both count, oldest first. */
   private load(): void {
     const present = FILES.filter(({ name }) => fs.existsSync(join(this.folder, name)));
     this.copies = present.map(({ name, start }) => Copy.open(join(this.folder, name), start));
-    const scans = this.copies.map((copy) => ({ copy, ...copy.scan() }));
-    const whole = scans.filter(({ isWhole }) => isWhole);
-    // One that is only the beginning of the other may have lost its last writes.
-    const first = whole.at(0)?.records ?? [];
-    const best = whole.findLast((it) =>
-      isDeepStrictEqual(it.records.slice(0, first.length), first),
+    const scans = this.copies.map((copy) => copy.scan());
+    const records = scans.flatMap((scan) =>
+      scan.records
+        .filter(({ stamp }) => !scans.some((other) => supersedes(other, scan, stamp)))
+        .map((record) => ({ ...record, copy: scan.copy })),
     );
-    const agreeing = whole.filter(({ records }) => isDeepStrictEqual(records, best!.records));
-    const sources = whole.length > 0 ? agreeing : scans;
-    const copies = sources.map(({ copy }) => copy);
-    const records = sources.flatMap(({ records }) => records).sort((a, b) => a.at - b.at);
-    for (const { key, hasValue, at, length } of records) {
+    records.sort((a, b) => a.stamp - b.stamp || a.at - b.at);
+    for (const { key, hasValue, at, length, copy } of records) {
+      const copies = this.places.get(key)?.at === at ? this.copies : [copy];
       this.forget(key);
       if (hasValue) this.place(key, { copies, at, length });
-      this.length = at + length;
     }
-    this.needsRewrite = agreeing.length < FILES.length;
+    const ids = new Set(scans.map(({ journalId }) => journalId).filter(Boolean));
+    this.lineage = { since: scans.at(0)?.since ?? 0, journalId: ids.size === 1 ? [...ids][0] : 0 };
+    this.lastStamp = Math.max(0, ...scans.map(({ lastStamp }) => lastStamp));
+    this.length = scans.at(0)?.length ?? 0;
+    const [first, second] = scans.map(({ copy, ...contents }) => contents);
+    this.needsRewrite = !second?.isWhole || !isDeepStrictEqual(first, second);
+    this.reportFaults(scans);
+  }
+
+  private reportFaults(scans: Scan[]): void {
     const damaged = scans.filter(({ isWhole }) => !isWhole).map(({ copy }) => copy);
-    if (damaged.length > 0) this.reportDamage(damaged, whole.length === 0);
+    const isMadeUp = scans.some((one) => scans.every((other) => makesUpFor(one, other)));
+    this.reportDamage(damaged, !isMadeUp);
+    const [first, second] = scans;
+    // A crash can leave a first start with one empty file, and the copy one rewrite behind.
+    if (!second && first?.records.length) {
+      report(
+        `WARNING: the other copy of ${first.copy.path} is missing. If this one was put back ` +
+          `from a backup, have clients send their open transactions again, unchanged`,
+      );
+    } else if (second && first.isWhole && first.since < second.since) {
+      report(
+        `WARNING: ${first.copy.path} is older than its copy, whose transactions are kept. ` +
+          `Unless it was put back from a backup, check the disk`,
+      );
+    }
   }
 
   private reportDamage(copies: Copy[], mayHaveLost: boolean): void {
@@ -105,7 +146,7 @@ export class Journal {
     const place = this.places.get(key);
     if (!place) return undefined;
     let entry: Entry | undefined;
-    const damaged = place.copies.filter((copy) => !(entry ??= copy.read(place)));
+    const damaged = place.copies.filter((copy) => !(entry ??= copy.read(key, place)));
     if (!entry) this.delete(key);
     if (damaged.length > 0 && !(entry && this.needsRewrite)) {
       this.reportDamage(damaged, !entry);
@@ -116,7 +157,7 @@ export class Journal {
   }
 
   write<T>(codec: Codec<T>, key: string, value: T): void {
-    const place = this.trying(() => this.append(toLine({ key, value: encode(codec, value) })));
+    const place = this.trying(() => this.append(this.line(key, encode(codec, value))));
     this.forget(key);
     this.place(key, place);
     this.flushSoon();
@@ -160,6 +201,11 @@ export class Journal {
     this.places.delete(key);
   }
 
+  private line(key: string, value: Buffer | null): Buffer {
+    this.lastStamp = Math.max(this.lastStamp, Date.now());
+    return toLine({ key, value, stamp: this.lastStamp });
+  }
+
   private append(data: Buffer): Place {
     const { copies, length: at } = this;
     for (const copy of copies) copy.write(data, at);
@@ -174,7 +220,7 @@ export class Journal {
     this.deleted.clear();
     await this.sync();
     const gone = deleted.filter((key) => !this.places.has(key));
-    const deletions = Buffer.concat(gone.map((key) => toLine({ key, value: null })));
+    const deletions = Buffer.concat(gone.map((key) => this.line(key, null)));
     // Twice, since a damaged one would bring back a payment that its sender has replaced.
     this.append(Buffer.concat([deletions, deletions]));
     if (gone.length > 0) await this.sync();
@@ -185,7 +231,7 @@ export class Journal {
   private async sync(): Promise<void> {
     if (this.savedLength === this.length) return;
     this.savedLength = this.length;
-    await Promise.all(this.copies.map((copy) => copy.save(this.length)));
+    await Promise.all(this.copies.map((copy) => copy.save(this.length, this.lineage)));
   }
 
   /** What is written meanwhile goes to the new files, and is confirmed only by the next save. */
@@ -193,6 +239,9 @@ export class Journal {
     const old = this.copies;
     this.copies = FILES.map(({ name, start }) => Copy.draft(join(this.folder, name), start));
     [this.length, this.savedLength] = [0, -1];
+    this.lastStamp = Math.max(this.lastStamp + 1, Date.now());
+    const journalId = this.lineage.journalId || randomInt(1, 2 ** 47);
+    this.lineage = { since: this.lastStamp, journalId };
     await inSlices(this.copying());
     this.needsRewrite = false;
     await this.sync();
@@ -204,7 +253,7 @@ export class Journal {
     for (const [key, place] of this.places) {
       if (place.copies === this.copies) continue;
       const entry = this.entry(key);
-      if (entry) Object.assign(place, this.append(toLine(entry)));
+      if (entry) Object.assign(place, this.append(this.line(key, entry.value)));
       yield;
     }
   }
