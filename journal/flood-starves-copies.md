@@ -6,13 +6,12 @@ Seen in Ordo. Nothing was lost, since the answer was 4006. It came with the fix 
 
 **Cause.** The node asked for every copy at once, so an honest Keep queued behind the flood.
 
-**Fix.** Addresses share 2 MiB that may be asked for and unconfirmed, and one has at most 512 KiB. An address whose transaction is over its share may ask for that one while the total allows.
-In one run of each, 0 of 29 got 4006 beside one address, and 2 of 31 beside 250.
+**First fix.** Addresses shared 2 MiB that could be asked for and unconfirmed. In one run of each, 0 of 29 got 4006 beside one address, and 2 of 31 beside 250.
+But 2 MiB and its repeats were still too much for a very slow keeper, and what nobody kept could [hold all of it](unkept-pins-shares.md).
 
-**Cost.** One address has at most 512 KiB confirmed for each round trip to a keeper. Its later transactions wait behind those that nobody keeps.
+**Fix.** The node bounds each keeper's backlog, repeats included (`ordo/src/network/backlog.ts`). Addresses share 256 KiB that they may ask for at once, and take turns in 512 KiB more.
+Nothing is repeated to a keeper that may still be working on it. So one that gets through 64 KiB a second reaches a new small payment within about 16 s.
 
-**What is left.** Many addresses can still put 2 MiB, and the repeats of it, before an honest Keep. So a keeper that is very slow can still miss the deadline. "a slow keeper confirms a put in time beside 40 flooding addresses" is expected to fail, and the same beside one address passes.
+**Cost.** All addresses together have about 768 KiB confirmed for each round trip to a keeper, where it was 2 MiB.
 
-**Test.** The two "a flood from … addresses puts little before another's Keep" in `ordo/test/copies.test.ts`.
-
-**A later tester** found on real nodes that the fix lets about ten addresses hold the 2 MiB, by repeating large transactions that a healthy keeper refuses. Beside 100 more addresses, others' puts of 30 and 248 kB then got 4006 in a stall (32 of 32, and 0 of 16 before the fix) and otherwise waited for finality, while small ones were confirmed at once ([`unkept-pins-shares`](unkept-pins-shares.md)).
+**Test.** In `ordo/test/copies.test.ts`, the two "a flood from … addresses puts little before another's Keep", and the three "a slow keeper confirms a put in time…".

@@ -145,7 +145,7 @@ for (const addresses of [1, 40]) {
       send(`${sender} 0 0 0 `.padEnd(2 ** 18, "x"), `address ${sender % addresses}`);
     }
     const first = await asked();
-    assert.equal(first.length, addresses === 1 ? 2 : 8);
+    assert.equal(first.length, 2);
     const put = "a 0 0 0 ".padEnd(600, "x");
     send(put);
     assert.deepEqual(await asked(), [put]);
@@ -154,65 +154,75 @@ for (const addresses of [1, 40]) {
   });
 }
 
-for (const [addresses, todo] of [
-  [1, false],
-  [40, "known bug flood-starves-copies"],
-] as const) {
-  test(
-    `a slow keeper confirms a put in time beside ${addresses} flooding addresses`,
-    { todo },
-    async (context) => {
-      const { seeking, join, send } = newNode("", 2 ** 18);
-      const pass = holdTime(context, seeking);
-      const { heard, says } = join("member");
-      for (let sender = 0; sender < 40; sender++) {
+for (const [addresses, floodMillis] of [
+  [1, 0],
+  [40, 0],
+  [40, 30_000],
+]) {
+  test(`a slow keeper confirms a put in time, ${floodMillis} ms into a flood from ${addresses} addresses`, async (context) => {
+    const { seeking, join, send } = newNode("", 2 ** 18);
+    const pass = holdTime(context, seeking);
+    const { heard, says } = join("member");
+    let answer: { isSafe?: boolean } | undefined;
+    // It works through 64 KiB a second, in order.
+    const queue: Buffer[] = [];
+    for (let millis = 0, bytes = 0; answer?.isSafe === undefined; millis += HALF_T) {
+      for (let sender = 0; sender < 40 && millis % 20_000 === 0; sender++) {
         send(`${sender} 0 0 0 `.padEnd(2 ** 18, "x"), `address ${sender % addresses}`);
       }
-      const answer = send("a 0 0 0 ".padEnd(600, "x"));
-      // It works through 64 KiB a second, in order.
-      const queue: Buffer[] = [];
-      for (let bytes = 0; answer.isSafe === undefined; bytes += 2 ** 15) {
-        await pass(HALF_T);
-        queue.push(...heard.splice(0).flatMap((it) => (it.type === "keep" ? it.transactions : [])));
-        for (; queue[0]?.length <= bytes; bytes -= queue.shift()!.length) says(String(queue[0]));
-      }
-      assert.equal(answer.isSafe, true);
-    },
-  );
+      if (millis === floodMillis) answer = send("a 0 0 0 ".padEnd(600, "x"));
+      await pass(HALF_T);
+      queue.push(...heard.splice(0).flatMap((it) => (it.type === "keep" ? it.transactions : [])));
+      for (; queue[0]?.length <= bytes; bytes -= queue.shift()!.length) says(String(queue[0]));
+      bytes += 2 ** 15;
+    }
+    assert.equal(answer.isSafe, true);
+  });
 }
 
-for (const [large, todo] of [
-  [6, false],
-  [10, "known bug unkept-pins-shares"],
-] as const) {
-  test(
-    `a put is confirmed beside ${large} large ones that nobody keeps`,
-    { todo },
-    async (context) => {
-      const { seeking, join, send } = newNode("", 2 ** 18);
-      const pass = holdTime(context, seeking);
-      const { heard, says } = join("member");
-      const put = "a 0 0 0 ".padEnd(30_000, "x");
-      // The others send theirs again, and the keeper confirms at once the put and nothing else.
-      const passFourSeconds = async () => {
-        for (let sender = 0; sender < large + 100; sender++) {
-          send(`${sender} 0 0 0 `.padEnd(sender < large ? 2 ** 18 : 0, "x"), `address ${sender}`);
-        }
-        for (let millis = 0; millis < 4000; millis += HALF_T) {
-          await pass(HALF_T);
-          const asked = heard
-            .splice(0)
-            .flatMap((it) => (it.type === "keep" ? it.transactions : []));
-          if (asked.some((it) => it.equals(transaction(put)))) says(put);
-        }
-      };
-      await passFourSeconds();
-      const answer = send(put);
+for (const [large, putBytes] of [
+  [6, 30_000],
+  [10, 30_000],
+  [10, 248_000],
+  [60, 248_000],
+]) {
+  test(`puts of ${putBytes} bytes are confirmed beside ${large} large ones that nobody keeps`, async (context) => {
+    const { seeking, join, send } = newNode("", 2 ** 18);
+    const pass = holdTime(context, seeking);
+    const { heard, says } = join("member");
+    // The others send theirs again, and the keeper confirms at once the puts and nothing else.
+    const passFourSeconds = async () => {
+      for (let sender = 0; sender < large + 100; sender++) {
+        send(`${sender} 0 0 0 `.padEnd(sender < large ? 2 ** 18 : 0, "x"), `address ${sender}`);
+      }
+      for (let millis = 0; millis < 4000; millis += HALF_T) {
+        await pass(HALF_T);
+        const asked = heard.splice(0).flatMap((it) => (it.type === "keep" ? it.transactions : []));
+        says(...asked.filter(({ length }) => length === putBytes).map(String));
+      }
+    };
+    await passFourSeconds();
+    for (const nonce of [0, 1, 2]) {
+      const answer = send(`a ${nonce} 0 0 `.padEnd(putBytes, "x"));
       while (answer.isSafe === undefined) await passFourSeconds();
-      assert.equal(answer.isSafe, true);
-    },
-  );
+      assert.equal(answer.isSafe, true, `put ${nonce}`);
+    }
+  });
 }
+
+test("a keeper that is silent holds up no large one at another", async (context) => {
+  const { seeking, join, send } = newNode("", 2 ** 18);
+  const pass = holdTime(context, seeking);
+  const [{ heard, says }] = [join("dialled"), join("member")];
+  const answers = [..."abcdefgh"].map((sender) => send(`${sender} 0 0 0 `.padEnd(2 ** 18, "x")));
+  for (let turn = 0; turn < 8; turn++) {
+    await pass(HALF_T);
+    says(
+      ...heard.splice(0).flatMap((it) => (it.type === "keep" ? it.transactions.map(String) : [])),
+    );
+  }
+  assert.ok(answers.every(({ isSafe }) => isSafe));
+});
 
 test("finality or a replacement ends the wait well, and a divergence does not", async () => {
   const { send, accept, move, finalize, diverge } = newNode();
@@ -252,7 +262,7 @@ test("a node keeps for any peer what it would accept, once it is caught up", asy
 
 test("a peer's flood of large transactions leaves its small ones their copies", async (context) => {
   // At 0, every job would first rest for as long as the earlier tests took.
-  const now = performance.now();
+  const now = Math.ceil(performance.now());
   context.mock.method(performance, "now", () => now);
   const { peer, heard, asks } = newNode("", 2 ** 18).join("member");
   const large = (sender: number) => `${sender} 0 0 0 `.padEnd(2 ** 18, "x");

@@ -4,6 +4,7 @@ import type { Hash, Transaction } from "../codec/block.js";
 import type { Node } from "../node/node.js";
 import { isSmall } from "../pool/arrivals.js";
 import { sample } from "./addresses.js";
+import { Backlog, type Wanted } from "./backlog.js";
 import type { Message } from "./messages.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
@@ -13,14 +14,8 @@ const WAIT_SLOTS = 3;
 const WAIT_MILLIS = 5000;
 /** Sending one transaction again costs a client nothing, so any more are told at once to retry. */
 const MAX_CLIENTS = 16;
-/** What may be asked for and unconfirmed. More would queue at the keeper before others' payments. */
-const ASKED_BYTES = 2 ** 21;
-const ASKED_BYTES_OF_ONE = 2 ** 19;
 
-interface Search {
-  /** The address of its first client. */
-  readonly origin: string;
-  readonly transaction: Transaction;
+interface Search extends Wanted {
   /** Each ends one client's wait. */
   readonly clients: Set<(isSafe: boolean) => void>;
   /** Those that have had their turn, in order. */
@@ -32,6 +27,7 @@ interface Search {
 export class Seeking {
   /** Oldest first. */
   private readonly searches = new Map<Hash, Search>();
+  private readonly backlogs = new WeakMap<Peer, Backlog>();
   private isAskingSoon = false;
   private lastKeeper?: Peer;
 
@@ -79,7 +75,7 @@ export class Seeking {
 
   private begin(hash: Hash, transaction: Transaction, origin: string): Search {
     const unasked = { asked: [], askedMillis: -Infinity, asks: 0 };
-    const search: Search = { origin, transaction, clients: new Set(), ...unasked };
+    const search: Search = { hash, origin, transaction, clients: new Set(), ...unasked };
     this.searches.set(hash, search);
     this.askSoon();
     return search;
@@ -104,34 +100,12 @@ export class Seeking {
 
   private takeKept(peer: Peer, { hashes }: Message<"kept">): void {
     for (const hash of peer.isVetted ? hashes : []) {
+      this.backlogs.get(peer)?.confirm(hash, performance.now());
+      this.askSoon();
       if (!this.searches.has(hash)) continue;
       this.lastKeeper = peer;
       this.node.accepted.noteCopy(hash);
       this.end(hash, true);
-      this.askSoon();
-    }
-  }
-
-  /** Those that are asked for, or may be now. Each address has a share, and can borrow for one. */
-  private *admitted(): Generator<Search> {
-    const held = new Map<string, number>();
-    let total = 0;
-    const take = ({ origin }: Search, bytes: number) => {
-      held.set(origin, (held.get(origin) ?? 0) + bytes);
-      total += bytes;
-    };
-    for (const it of this.searches.values()) take(it, it.asks > 0 ? it.transaction.length : 0);
-    const share = Math.min(ASKED_BYTES / held.size, ASKED_BYTES_OF_ONE);
-    for (const search of this.searches.values()) {
-      if (search.asks === 0) {
-        const [own, { length }] = [held.get(search.origin)!, search.transaction];
-        const fits = own + length <= share || (own === 0 && total < ASKED_BYTES);
-        // An address's later ones wait behind this one, so that they keep their order.
-        if (fits) take(search, length);
-        else held.set(search.origin, Infinity);
-        if (!fits) continue;
-      }
-      yield search;
     }
   }
 
@@ -140,21 +114,26 @@ export class Seeking {
     if (this.searches.size === 0) return;
     const now = performance.now();
     const keepers = this.keepers();
-    const asking = new Map<Peer, Transaction[]>(keepers.map((peer) => [peer, []]));
-    for (const search of keepers.length > 0 ? this.admitted() : []) {
+    const due = new Map<Peer, Search[]>(keepers.map((peer) => [peer, []]));
+    for (const search of keepers.length > 0 ? this.searches.values() : []) {
       if (!this.isDue(search, now)) continue;
       const unasked = keepers.find((peer) => !search.asked.includes(peer));
       if (!unasked) search.asked = [];
-      const peer = unasked ?? keepers[0];
+      due.get(unasked ?? keepers[0])!.push(search);
+    }
+    for (const [peer, searches] of due) if (searches.length > 0) this.ask(peer, searches, now);
+  }
+
+  private ask(peer: Peer, due: Search[], now: number): void {
+    if (!this.backlogs.has(peer)) this.backlogs.set(peer, new Backlog());
+    const admitted = this.backlogs.get(peer)!.admit(due, now);
+    for (const search of admitted) {
       search.asked.push(peer);
       search.askedMillis = now;
       search.asks++;
-      asking.get(peer)!.push(search.transaction);
     }
-    for (const [peer, all] of asking) {
-      for (const transactions of batches(all)) {
-        if (!peer.isClogged) peer.send({ type: "keep", transactions });
-      }
+    for (const transactions of batches(admitted.map(({ transaction }) => transaction))) {
+      if (!peer.isClogged) peer.send({ type: "keep", transactions });
     }
   }
 
