@@ -67,12 +67,16 @@ export class Chain {
   state: State = new Map();
   number = 0;
   lostSlots = 0;
+  /** Whether `end` is told that new code could not run a block (spec X2.1). */
+  failsProbation = false;
   /** What each receipt says, since this host counts none. */
   dispatchFuel = 22;
   /** Counts what `end` does with storage. */
   endMeter?: Meter;
   /** Counts what `dispatch` does with it. */
   dispatchMeter?: Meter;
+  /** What the last `begin` returned. */
+  begun: Uint8Array = new Uint8Array();
   readonly registry = new TypeRegistry();
   private module!: WebAssembly.Module;
   private api!: ReturnType<typeof expandMetadata>;
@@ -186,9 +190,10 @@ export class Chain {
     takes = (_transaction: Uint8Array) => true,
   ): Uint8Array {
     const header = u8aConcat(this.context(), u64(this.number + 100 + this.lostSlots), by.id);
-    call(this.module, this.state, "begin", u8aConcat(header, draw));
+    this.begun = call(this.module, this.state, "begin", u8aConcat(header, draw));
     const receipts = transactions.flatMap((one) => (takes(one) ? [this.apply(one)] : []));
-    const input = u8aConcat(header, u64(7), compactToU8a(receipts.length), ...receipts);
+    const last = this.failsProbation ? [1] : [];
+    const input = u8aConcat(header, u64(7), compactToU8a(receipts.length), ...receipts, last);
     const code = this.state.get(CODE);
     const output = call(this.module, this.state, "end", input, { meter: this.endMeter });
     if (this.state.get(CODE) !== code) this.loadCode();
@@ -213,8 +218,11 @@ export class Chain {
     this.number++;
   }
 
+  /** All but the inherent's verdict, which every block has. */
   events(): EventRecord[] {
-    return [...this.read("system.events")];
+    const isOfInherent = ({ event }: any) =>
+      event.method === "ExtrinsicSuccess" && event.data[0].class.isMandatory;
+    return [...this.read("system.events")].filter((record) => !isOfInherent(record));
   }
 
   /** Admits and dispatches, and gives the receipt. */

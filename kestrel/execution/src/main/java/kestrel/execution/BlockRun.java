@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** A block that has begun: steps 1 to 4 of X3, which importing and building share. */
 final class BlockRun {
   /** A block that has ended. Nothing has been compared with a header yet. */
-  record Ended(Verdict.Valid verdict, @Nullable ScheduleSeed seed, State state) {}
+  record Ended(Verdict.Valid verdict, @Nullable ScheduleSeed seed, @Nullable Transaction inherent, boolean upgrades, State state) {}
 
   /** What end returned. */
   private record Outlook(@Nullable ValidatorSet announcement, @Nullable Hash seed) {}
@@ -32,8 +32,11 @@ final class BlockRun {
   private record Step(int storageMark, long transactionBytes, long fuelUsed) {}
 
   private static final int END_FUEL_PER_BYTE = 200;
+  private static final int FAILED_PROBATION = 1;
+  private static final byte[] INHERENT_TAG = new ScaleWriter().ascii("TSRT").toBytes();
 
   private final BlockContext context;
+  private final Authorship turn;
   private final ChainParams params;
   private final CallSession session;
 
@@ -41,6 +44,7 @@ final class BlockRun {
   private final byte[] sharedInput;
 
   private final long beginFuel;
+  private final @Nullable Transaction inherent;
   private final List<Transaction> transactions = new ArrayList<>();
   private final List<Receipt> receipts = new ArrayList<>();
   private final List<Step> steps = new ArrayList<>();
@@ -50,6 +54,7 @@ final class BlockRun {
   /** Calls begin. */
   BlockRun(BlockContext context, Authorship turn, CallSession session) throws Rejection {
     this.context = context;
+    this.turn = turn;
     this.params = context.params();
     this.session = session;
     ScaleWriter input = context.input(Long.BYTES + Key.BYTES).u64(turn.slot()).key(turn.author());
@@ -62,6 +67,7 @@ final class BlockRun {
       throw new Rejection(Rule.BEGIN, "aborted");
     }
     beginFuel = begin.fuelUsed();
+    inherent = inherentOf(begin);
   }
 
   /** An imported body must pass step 1 as a whole, before any call. */
@@ -142,16 +148,51 @@ final class BlockRun {
     }
   }
 
-  private CallResult callEnd() {
-    byte[] input =
+  /** X2.1: if new code cannot run a block, the program is told, and ends this one again. */
+  private CallResult callEnd() throws Rejection {
+    ScaleWriter input =
+        new ScaleWriter().raw(sharedInput).u64(beginFuel).list(receipts, ScaleWriter::put);
+    int mark = session.storage.mark();
+    CallResult end = callEnd(session, input.toBytes());
+    outlookOf(end);
+    byte[] code = session.storage.newCode();
+    if (code == null || passesProbation(code)) {
+      return end;
+    }
+    session.storage.undoTo(mark);
+    session.forgetLastCall();
+    return callEnd(session, input.u8(FAILED_PROBATION).toBytes());
+  }
+
+  /** Whether the code runs an empty child of this block. It leaves no trace. */
+  private boolean passesProbation(byte[] code) {
+    CallSession child = session.running(code);
+    ScaleWriter input =
         new ScaleWriter()
-            .raw(sharedInput)
-            .u64(beginFuel)
-            .list(receipts, ScaleWriter::put)
-            .toBytes();
+            .hash(context.genesis().hash())
+            .hash(Hash.ZERO)
+            .u32((context.parent().number() + 2) & 0xffff_ffffL)
+            .u64(turn.slot() + 1)
+            .key(turn.author());
+    int mark = session.storage.mark();
+    try {
+      CallResult begin = child.call(Entry.BEGIN, input.toBytes(), params.beginFuel());
+      if (begin.aborted()) {
+        return false;
+      }
+      outlookOf(callEnd(child, input.u64(begin.fuelUsed()).compact(0).toBytes()));
+      return true;
+    } catch (Rejection _) {
+      return false;
+    } finally {
+      session.storage.undoTo(mark);
+    }
+  }
+
+  private CallResult callEnd(CallSession caller, byte[] input) {
     long fuel =
         params.endFuel() + Math.min((long) END_FUEL_PER_BYTE * input.length, params.endFuel());
-    return session.call(Entry.END, input, fuel);
+    return caller.call(Entry.END, input, fuel);
   }
 
   /** If it fails, only {@link #keepFirst} with fewer transactions can follow. */
@@ -166,6 +207,8 @@ final class BlockRun {
     return new Ended(
         new Verdict.Valid(state.root(), beginFuel, end.fuelUsed(), receipts, outlook.announcement),
         seed,
+ inherent,
+        session.storage.newCode() != null,
         state);
   }
 
@@ -193,6 +236,18 @@ final class BlockRun {
     if (ScaleWriter.compactLength(count + 1) + bytes + next.encodedLength()
         > params.maxBodyBytes()) {
       throw new Rejection(Rule.LIMITS, "a body of over " + params.maxBodyBytes() + " bytes");
+    }
+  }
+
+  /** Any other output of begin is ignored. */
+  private static @Nullable Transaction inherentOf(CallResult begin) {
+    try {
+      return ScaleReader.decode(begin.output(), in -> {
+        in.expect(INHERENT_TAG, "an inherent");
+        return Transaction.readInherent(in);
+      });
+    } catch (DecodeException _) {
+      return null;
     }
   }
 

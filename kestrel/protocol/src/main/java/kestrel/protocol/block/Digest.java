@@ -9,15 +9,17 @@ import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import org.jspecify.annotations.Nullable;
 
-/** The items that end a header (E4, X9). Each is a kind, an engine name and a payload. */
+/** The items that end a header (E4, X9). All but one are a kind, a name and a payload. */
 final class Digest {
   private static final byte[] SLOT = new ScaleWriter().u8(6).ascii("TSRA").toBytes();
   private static final byte[] ECHO = new ScaleWriter().u8(6).ascii("TSRC").toBytes();
   private static final byte[] DRAW = new ScaleWriter().u8(6).ascii("TSRD").toBytes();
   private static final byte[] SEED = new ScaleWriter().u8(4).ascii("TSRS").toBytes();
+  private static final byte[] INHERENT = new ScaleWriter().u8(4).ascii("TSRT").toBytes();
   private static final byte[] PARAMS = new ScaleWriter().u8(4).ascii("TSRA").toBytes();
   private static final byte[] ANNOUNCEMENT = new ScaleWriter().u8(4).ascii("FRNK").toBytes();
   private static final byte[] SEAL = new ScaleWriter().u8(5).ascii("TSRA").toBytes();
+  private static final int UPGRADE = 8;
 
   static final int MAX_ECHOED = 2 * ValidatorSet.MAX_MEMBERS;
 
@@ -65,6 +67,29 @@ final class Digest {
 
   static @Nullable ScheduleSeed readSeedIfNext(ScaleReader in) {
     return in.startsWith(SEED) ? read(in, SEED, "a seed", ScheduleSeed::read) : null;
+  }
+
+  static byte[] inherentItem(Transaction inherent) {
+    return new ScaleWriter().raw(INHERENT).put(inherent).toBytes();
+  }
+
+  static @Nullable Transaction readInherentIfNext(ScaleReader in) {
+    if (!in.startsWith(INHERENT)) {
+      return null;
+    }
+    in.skip(INHERENT.length);
+    return Transaction.readInherent(in);
+  }
+
+  static byte[] upgradeItem() {
+    return new byte[] {UPGRADE};
+  }
+
+  /** Says whether it was next. */
+  static boolean readUpgradeIfNext(ScaleReader in) {
+    boolean isNext = in.startsWith(upgradeItem());
+    in.skip(isNext ? 1 : 0);
+    return isNext;
   }
 
   static byte[] paramsItem(ChainParams params) {
@@ -115,8 +140,10 @@ final class Digest {
   /** D3.1: passes over an item of any kind. Those of kinds 4 to 6 have a name of four bytes. */
   static void skipItem(ScaleReader in) {
     int kind = in.u8();
-    in.skip(kind >= 4 && kind <= 6 ? 4 : 0);
-    in.skip(in.looseCompact());
+    if (kind != UPGRADE) {
+      in.skip(kind >= 4 && kind <= 6 ? 4 : 0);
+      in.skip(in.looseCompact());
+    }
   }
 
   private static byte[] item(byte[] prefix, byte[] payload) {

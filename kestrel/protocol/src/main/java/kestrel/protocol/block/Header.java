@@ -83,7 +83,9 @@ public final class Header implements Encodable {
                 Digest.readEcho(in),
                 Digest.readDrawIfNext(in),
                 Digest.readSeedIfNext(in),
-                Digest.readAnnouncementIfNext(in))
+Digest.readInherentIfNext(in),
+                Digest.readAnnouncementIfNext(in),
+ Digest.readUpgradeIfNext(in))
             .seal(Digest.readSeal(in));
     if (header.digest.size() != items) {
       throw new DecodeException("this digest cannot have " + items + " items");
@@ -183,6 +185,16 @@ public final class Header implements Encodable {
     return fields.seed();
   }
 
+  /** The extrinsic that follows the body's transactions (E6). */
+  public @Nullable Transaction inherent() {
+    return fields.inherent();
+  }
+
+  /** Whether its root says that the block has no transactions. */
+  public boolean hasEmptyBody() {
+    return Body.EMPTY.root(inherent()).equals(bodyRoot());
+  }
+
   /** Whether it has a seed that names this genesis. */
   public boolean names(Hash genesisHash) {
     ScheduleSeed seed = fields.seed();
@@ -192,6 +204,11 @@ public final class Header implements Encodable {
   /** The next set, if this is a change block. Genesis is one. */
   public @Nullable ValidatorSet announcement() {
     return fields.announcement();
+  }
+
+  /** Whether it says that its children run other code than it does (X2). */
+  public boolean upgrades() {
+    return fields.upgrades();
   }
 
   public UnsealedHeader unsealed() {
