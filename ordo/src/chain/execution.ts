@@ -4,13 +4,13 @@
  * importing, building and witnesses.
  */
 
-import { bodyRoot, Draw, Hash, isValidSet, Key } from "../codec/block.js";
+import { bodyRoot, Draw, Hash, Inherent, isValidSet, Key, ZERO_HASH } from "../codec/block.js";
 import type { Block, Body, Header, Params, Transaction, UnsealedHeader } from "../codec/block.js";
 import { byteLength, bytes, checked, compactLength, encode, option } from "../codec/scale.js";
 import { prefixed, struct, tryDecode, u32, u64, u8, vec, type Decoded } from "../codec/scale.js";
 import type { HostCall } from "../sandbox/machine.js";
-import type { Overlay } from "../sandbox/overlay.js";
-import type { Outcome, Program } from "../sandbox/program.js";
+import { CODE, type Overlay } from "../sandbox/overlay.js";
+import { Program, type Outcome } from "../sandbox/program.js";
 import type { Steps } from "../steps.js";
 import { Edit, type Update } from "../trie/edit.js";
 
@@ -36,6 +36,9 @@ const Summary = struct({ beginUsed: u64, receipts: vec(Receipt) });
 const Admission = prefixed("\x00", struct({ limit: u64, note: bytes() }));
 const Election = option(checked(vec(Key), isValidSet, "bad set"));
 const SeededEnding = struct({ announcement: Election, seed: Hash });
+const Beginning = prefixed("TSRT", Inherent);
+/** Added to the input of `end` (X2.1). */
+const FAILED_PROBATION = Buffer.of(1);
 const Refusal = prefixed("\x01", bytes());
 
 export type Rule =
@@ -93,7 +96,7 @@ export interface Setting {
 
 /** The `Context` of a child of `parent`. */
 export function contextAfter(genesis: Header, parent: Header): Buffer {
-  const number = parent.number + 1;
+  const number = (parent.number + 1) % 2 ** 32;
   return encode(Context, { genesisHash: genesis.hash, parentHash: parent.hash, number });
 }
 
@@ -125,6 +128,7 @@ export class Execution {
   private readonly context: Buffer;
   private readonly receipts: Receipt[] = [];
   private beginUsed = 0;
+  private inherent?: Transaction;
   private fuelUsed = 0;
 
   constructor(readonly setting: Setting) {
@@ -148,6 +152,12 @@ export class Execution {
       return rejected("set_change", "the header does not announce what end returned");
     }
     if (ending.seed !== header.seed?.value) return rejected("set_change", "it has the wrong seed");
+    if (this.upgrades !== header.upgrades) {
+      return rejected("set_change", "the header is wrong about whether it upgrades");
+    }
+    if (this.inherent?.join() !== header.inherent?.join()) {
+      return rejected("set_change", "the header does not have the inherent that begin returned");
+    }
     const valid = yield* this.concluding(ending);
     if (valid.root === header.stateRoot) return valid;
     return { ...rejected("state_root", "the header has another root"), root: valid.root };
@@ -167,10 +177,11 @@ export class Execution {
     }
     const valid = yield* this.concluding(ending);
     const place = { parentHash: parent.hash, number: parent.number + 1, slot, rank };
-    const roots = { stateRoot: valid.root, bodyRoot: bodyRoot(body) };
+    const { inherent, upgrades } = this;
+    const roots = { stateRoot: valid.root, bodyRoot: bodyRoot(body, inherent) };
     const seed = valid.seed ? { genesisHash: genesis.hash, value: valid.seed } : undefined;
-    const header = { ...place, ...roots, draw, seed, announcement: valid.announcement };
-    return { ...valid, header, body };
+    const items = { draw, seed, inherent, announcement: valid.announcement, upgrades };
+    return { ...valid, header: { ...place, ...roots, ...items }, body };
   }
 
   private *fill(candidates: Candidates): Steps<Body> {
@@ -191,8 +202,9 @@ export class Execution {
   private begin(): Rejected | undefined {
     const draw = this.setting.draw ? [encode(Draw, this.setting.draw)] : [];
     const input = Buffer.concat([this.context, encode(Authorship, this.setting), ...draw]);
-    const { aborted, fuel } = this.call("Tessera_begin", input, this.params.beginFuel);
+    const { aborted, fuel, output } = this.call("Tessera_begin", input, this.params.beginFuel);
     this.beginUsed = fuel;
+    this.inherent = tryDecode(Beginning, output);
     return aborted ? rejected("begin", "begin aborted") : undefined;
   }
 
@@ -225,9 +237,46 @@ export class Execution {
     return outcome === SUCCEEDED;
   }
 
+  /** X2 */
+  private get upgrades(): true | undefined {
+    const { state } = this.setting;
+    return (
+      (state.writes.has(CODE) && !state.get(CODE)!.equals(state.parent.read(CODE)!)) || undefined
+    );
+  }
+
+  /** Step 4 of X3, with X2.1. */
   end() {
+    const { state, trace } = this.setting;
+    const checkpoint = state.checkpoint();
+    const ending = this.callEnd();
+    if (!ending || !this.upgrades || this.passesProbation()) return ending;
+    state.undoTo(checkpoint);
+    trace?.pop();
+    return this.callEnd(FAILED_PROBATION);
+  }
+
+  /** X2.1: whether the new code can run an empty child. */
+  private passesProbation(): boolean {
+    const { genesis, parent, slot, author, state } = this.setting;
+    const checkpoint = state.checkpoint();
+    const child = new Execution({
+      ...{ genesis, author, state, slot: slot + 1, program: Program.of(state.get(CODE)!) },
+      parent: { ...parent, hash: ZERO_HASH, number: parent.number + 1 },
+    });
+    const passes = !child.begin() && !!child.callEnd();
+    state.undoTo(checkpoint);
+    return passes;
+  }
+
+  private callEnd(...added: Buffer[]) {
     const summary = encode(Summary, { beginUsed: this.beginUsed, receipts: this.receipts });
-    const input = Buffer.concat([this.context, encode(Authorship, this.setting), summary]);
+    const input = Buffer.concat([
+      this.context,
+      encode(Authorship, this.setting),
+      summary,
+      ...added,
+    ]);
     const { endFuel } = this.params;
     const end = this.call("Tessera_end", input, endFuel + Math.min(200 * input.length, endFuel));
     const { announcement, seed } = tryDecode(SeededEnding, end.output) ?? {

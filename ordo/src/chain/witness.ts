@@ -1,6 +1,6 @@
 /** Witnesses (X8): a block with just enough of its parent's state to execute it. */
 
-import { bodyRoot, type Witness } from "../codec/block.js";
+import { isBodyOf, type Witness } from "../codec/block.js";
 import { CODE, Overlay } from "../sandbox/overlay.js";
 import { Program } from "../sandbox/program.js";
 import { finish, type Steps } from "../steps.js";
@@ -53,7 +53,7 @@ export function executeWitness(witness: Witness, trace?: TracedCall[]): Verdict 
   if (block.header.parentHash !== parent.hash || block.header.number !== parent.number + 1) {
     throw new Error("the witness's block is not a child of its parent");
   }
-  if (block.header.bodyRoot !== bodyRoot(block.body)) {
+  if (!isBodyOf(block.header, block.body)) {
     throw new Error("the witness's body is not that of its header");
   }
   return finish(executing(witness, new Overlay(provenTrie(parent.stateRoot, nodes)), trace));

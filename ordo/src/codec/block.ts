@@ -42,6 +42,25 @@ export function isValidSet(keys: Key[]): boolean {
   return keys.length >= 1 && keys.length <= 1000 && new Set(keys).size === keys.length;
 }
 
+/** Always with its length prefix, so that its hash is `hashOf(transaction)`. */
+export type Transaction = Buffer;
+export const Transaction: Codec<Transaction> = {
+  read(reader) {
+    const start = reader.offset;
+    reader.skip(reader.compact());
+    return reader.source.subarray(start, reader.offset);
+  },
+  write: (transaction) => transaction,
+};
+
+const MAX_INHERENT_BYTES = 32;
+/** E6. A copy, like a signature. */
+export const Inherent = mapped<Buffer, Buffer>(
+  checked(Transaction, ({ length }) => length <= MAX_INHERENT_BYTES, "too long an inherent"),
+  Buffer.from,
+  (bytes) => bytes,
+);
+
 const Member = mapped(
   struct({ key: Key, weight: ranged(u64, 1, 1) }),
   (member) => member.key,
@@ -62,6 +81,8 @@ export type Draw = Decoded<typeof Draw>;
 export const Draw = struct({ secret: Hash, commitment: Hash });
 const DrawItem = prefixed("\x06TSRD", wrapped(Draw));
 const SeedItem = prefixed("\x04TSRS", wrapped(struct({ genesisHash: Hash, value: Hash })));
+const InherentItem = prefixed("\x04TSRT", Inherent);
+const UpgradeItem = prefixed<true>("\x08", { read: () => true, write: () => scale.EMPTY });
 const SealItem = prefixed("\x05TSRA", wrapped(Signature));
 const ParamsItem = prefixed("\x04TSRA", wrapped(Params));
 const Preamble = struct({
@@ -78,7 +99,10 @@ export interface UnsealedHeader extends Decoded<typeof Preamble> {
   readonly echo?: Challenge[];
   readonly draw?: Draw;
   readonly seed?: Decoded<typeof SeedItem>;
+  readonly inherent?: Transaction;
   readonly announcement: Key[] | null;
+  /** The upgrade mark (X2). */
+  readonly upgrades?: true;
 }
 
 export interface Header extends UnsealedHeader {
@@ -112,7 +136,9 @@ function readDigest(reader: scale.Reader) {
     echo: EchoItem.readIfNext(reader),
     draw: DrawItem.readIfNext(reader),
     seed: SeedItem.readIfNext(reader),
+    inherent: InherentItem.readIfNext(reader),
     announcement: AnnouncementItem.readIfNext(reader) ?? null,
+    upgrades: UpgradeItem.readIfNext(reader),
   };
   const found = 2 + Object.values(optional).filter(Boolean).length;
   ensure(items === found, "a digest has the wrong number of items");
@@ -129,12 +155,14 @@ type HeaderFields = Omit<Header, "hash" | "bytes">;
 
 /** The whole encoding of each digest item. */
 export function digestItems(header: HeaderFields): Buffer[] {
-  const { params, echo, draw, seed, announcement, seal } = header;
+  const { params, echo, draw, seed, inherent, announcement, upgrades, seal } = header;
   const items = [params ? scale.encode(ParamsItem, params) : scale.encode(SlotItem, header)];
   if (echo?.length) items.push(scale.encode(EchoItem, echo));
   if (draw) items.push(scale.encode(DrawItem, draw));
   if (seed) items.push(scale.encode(SeedItem, seed));
+  if (inherent) items.push(scale.encode(InherentItem, inherent));
   if (announcement) items.push(scale.encode(AnnouncementItem, announcement));
+  if (upgrades) items.push(scale.encode(UpgradeItem, upgrades));
   if (seal) items.push(scale.encode(SealItem, seal));
   return items;
 }
@@ -160,17 +188,6 @@ export function draftHeader(header: UnsealedHeader): Header {
   return sealHeader(header, { sign: () => Buffer.alloc(64) });
 }
 
-/** Always with its length prefix, so that its hash is `hashOf(transaction)`. */
-export type Transaction = Buffer;
-export const Transaction: Codec<Transaction> = {
-  read(reader) {
-    const start = reader.offset;
-    reader.skip(reader.compact());
-    return reader.source.subarray(start, reader.offset);
-  },
-  write: (transaction) => transaction,
-};
-
 /** E5, from the transaction's hash. */
 export function shortId(hash: Hash): Hex {
   return hash.slice(0, 2 + 16);
@@ -183,8 +200,17 @@ export const Body = vec(Transaction, MAX_BODY_LENGTH);
 export type Block = Decoded<typeof Block>;
 export const Block = struct({ header: Header, body: Body });
 
-export function bodyRoot(body: Body): Hash {
-  return hashOf(Buffer.concat(body.map((transaction) => blake2b(transaction))));
+/** E6 */
+export function extrinsics(body: Body, inherent?: Transaction): Transaction[] {
+  return inherent ? [...body, inherent] : body;
+}
+
+export function bodyRoot(body: Body, inherent?: Transaction): Hash {
+  return hashOf(Buffer.concat(extrinsics(body, inherent).map((it) => blake2b(it))));
+}
+
+export function isBodyOf(header: UnsealedHeader, body: Body): boolean {
+  return bodyRoot(body, header.inherent) === header.bodyRoot;
 }
 
 /** X8 */

@@ -12,6 +12,7 @@ const MAX_HEADER_BYTES = 131_072;
 /** Of the message's items. Finding that a header does not decode costs as much as reading these. */
 const HEADER_ITEMS = 16;
 const TAGS_WITH_ENGINE = [4, 5, 6];
+const UPGRADE_MARK = 8;
 
 /** One that is malformed has only its hash, its bytes and what comes before its digest. */
 export const LooseHeader: Codec<Header> = {
@@ -33,8 +34,9 @@ function readOutline(reader: Reader): Header {
   const [parentHash, number] = [Hash.read(reader), reader.looseCompact()];
   const [stateRoot, bodyRoot] = [Hash.read(reader), Hash.read(reader)];
   for (let items = reader.looseCompact(); items > 0; items--) {
-    if (TAGS_WITH_ENGINE.includes(reader.byte())) reader.skip(4);
-    reader.skip(reader.looseCompact());
+    const tag = reader.byte();
+    if (TAGS_WITH_ENGINE.includes(tag)) reader.skip(4);
+    if (tag !== UPGRADE_MARK) reader.skip(reader.looseCompact());
     ensure(reader.offset - start <= MAX_HEADER_BYTES, "a header is too large");
   }
   ensure(number > 0, "a header is numbered 0, and is no genesis");

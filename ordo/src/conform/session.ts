@@ -10,7 +10,7 @@ import { drawFor } from "../chain/stake.js";
 import { ChainStore } from "../chain/store.js";
 import {
   Block,
-  bodyRoot,
+  isBodyOf,
   hashIn,
   sealHeader,
   Transaction,
@@ -99,7 +99,7 @@ export class ChainSession {
     const set = this.store.lastChange(parent.hash).announcement!;
     const author = authorIfPasses(this.store.genesis, set, parent, block.header);
     if (!author) return rejected("header");
-    if (bodyRoot(block.body) !== block.header.bodyRoot) return rejected("body");
+    if (!isBodyOf(block.header, block.body)) return rejected("body");
     return result(block.header, finish(this.chain.importing(block, author, calls)), calls);
   }
 

@@ -1,7 +1,7 @@
 /** Between the tree, which knows only headers, and the store, which has bodies and old blocks. */
 
 import { isWithinLimits } from "../chain/execution.js";
-import { bodyRoot, type Body, type Hash, type Header } from "../codec/block.js";
+import { isBodyOf, type Body, type Hash, type Header } from "../codec/block.js";
 import type { Justification } from "../codec/votes.js";
 import { back, wantsBody } from "../consensus/rationing.js";
 import { STALL_SLOTS } from "../consensus/slots.js";
@@ -87,7 +87,7 @@ export class Blocks {
     if (!body || !block || !wantsBody(consensus, block)) return !!tree.header(hash);
     // D3: if members vote for a body that is too large, the node must come to reject it.
     const fits = isWithinLimits(store.params, body);
-    if (!(fits || block.isBacked) || bodyRoot(body) !== header.bodyRoot) return false;
+    if (!(fits || block.isBacked) || !isBodyOf(header, body)) return false;
     // A start finds a body only below a saved tip.
     records.saveTips(tree);
     store.putBody(hash, body);

@@ -1,7 +1,7 @@
 /** Finalized blocks that fail before they can be executed, and trying a divergence again (D3). */
 
 import { authorIfPasses } from "../chain/schedule.js";
-import { Body, bodyRoot, Header } from "../codec/block.js";
+import { Body, isBodyOf, Header } from "../codec/block.js";
 import { LooseBody } from "../codec/malformed.js";
 import { encode, tryDecode } from "../codec/scale.js";
 import type { Justification } from "../codec/votes.js";
@@ -33,7 +33,7 @@ export class Failures {
     const { consensus, records, tree } = this.node;
     const block = tree.live.get(hash);
     const marked = block && consensus.marked.find((it) => it.reaches(block));
-    if (!marked || bodyRoot(body) !== block.header.bodyRoot) return;
+    if (!marked || !isBodyOf(block.header, body)) return;
     if (this.fail(block.header, "body", tree.marks.get(marked)!)) {
       records.saveMalformed(encode(LooseBody, body));
     }

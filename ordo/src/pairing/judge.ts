@@ -1,7 +1,7 @@
 /** Answering the partner's wishes (G3). Each function here is one of the spec's lists. */
 
 import { fitsOn, authors } from "../chain/schedule.js";
-import { bodyRoot, type Hash, type Header, type Key } from "../codec/block.js";
+import { isBodyOf, type Hash, type Header, type Key } from "../codec/block.js";
 import { isPass, PRECOMMIT, PROPOSAL, stageOf, UNTRUSTED, voteMessage } from "../codec/votes.js";
 import type { Ballot, Heartbeat } from "../codec/votes.js";
 import { comparePositions } from "../consensus/set.js";
@@ -185,7 +185,7 @@ export class Judge {
     if (slots.start(header.slot) > clock.now + EARLY_DRAFT_MILLIS) return wait("time");
     const author = authors(genesis, parent.nextAuthors, parent.header, header.slot)[header.rank];
     if (!fitsOn(genesis, parent.header, header) || author !== key) return refuse(header.hash, "B3");
-    draft.isMatched ??= bodyRoot(draft.body) === header.bodyRoot;
+    draft.isMatched ??= isBodyOf(header, draft.body);
     if (!draft.isMatched) return refuse(header.hash, "E6");
     if (tree.isBetter(tree.head.header, header)) return wait("better");
     const ownFirst = this.drafts.ownGoesFirst(draft);

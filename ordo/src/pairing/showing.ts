@@ -2,7 +2,7 @@
 
 import { isWithinLimits } from "../chain/execution.js";
 import { authorIfPasses } from "../chain/schedule.js";
-import { bodyRoot, type Block, type Hash, type Header, type Key } from "../codec/block.js";
+import { isBodyOf, type Block, type Hash, type Header, type Key } from "../codec/block.js";
 import { byteLength } from "../codec/scale.js";
 import { PRECOMMIT, type Vote } from "../codec/votes.js";
 import { wantsBody } from "../consensus/rationing.js";
@@ -146,7 +146,7 @@ export class Showing {
   private check({ header, body }: Block): string | undefined {
     const { genesis, params } = this.node.store;
     if (!isWithinLimits(params, body)) return "limits";
-    if (bodyRoot(body) !== header.bodyRoot) return "E6";
+    if (!isBodyOf(header, body)) return "E6";
     const parent = this.node.tree.get(header.parentHash);
     const fails = parent && !authorIfPasses(genesis, parent.nextAuthors, parent.header, header);
     return fails ? "B3" : undefined;

@@ -1,6 +1,6 @@
 /** The methods of R1. */
 
-import { digestItems, Transaction, type Hash, type Header } from "../codec/block.js";
+import { digestItems, extrinsics, Transaction, type Hash, type Header } from "../codec/block.js";
 import { encode, fixedHex, struct, text, toHex, tryDecode, u32, u8, vec } from "../codec/scale.js";
 import { Justification } from "../codec/votes.js";
 import { hashOf } from "../crypto.js";
@@ -170,8 +170,8 @@ export function methods(node: Node): Methods {
     chain_getBlock(at) {
       const header = find(at);
       if (!header) return null;
-      const extrinsics = store.body(header.hash)!.map(toHex);
-      return { block: { header: headerJson(header), extrinsics }, justifications: null };
+      const all = extrinsics(store.body(header.hash)!, header.inherent).map(toHex);
+      return { block: { header: headerJson(header), extrinsics: all }, justifications: null };
     },
     state_getStorage: (key, at) => hexOrNull(store.state(withState(at)).get(asBytes(key))),
     *state_getKeysPaged(prefixParam, countParam, afterParam, at) {

@@ -24,6 +24,7 @@ import {
   upgradingTo,
   type Orders,
 } from "./puppet.js";
+import { inherents, probations, upgradeMarks } from "./upgrades.js";
 import {
   bytes,
   ERROR,
@@ -570,6 +571,9 @@ export function* chains(): Iterable<Vector> {
     draws,
     reshaping,
     writeTolls,
+    upgradeMarks,
+    probations,
+    inherents,
   ])
     yield* part();
 }

@@ -13,6 +13,7 @@ import {
   header,
   hex,
 } from "./vector.js";
+import { inherentItem, UPGRADE_MARK } from "./vector.js";
 import { join, noise, paramsItem, preDigest, range, seal, uint, vec } from "./vector.js";
 import type { Params, Part, Vector } from "./vector.js";
 
@@ -93,12 +94,32 @@ function* headers() {
   yield bad("two echoes", SLOT, ECHO, ECHO, SEAL);
   yield bad("an echo in place of the seal", SLOT, ECHO);
   const [DRAW, SEED] = [drawItem(HASH, HASH), seedItem(HASH, HASH)];
-  const optional = { echo: ECHO, draw: DRAW, seed: SEED, announcement: SET };
-  for (const chosen of range(16)) {
+  const [TIME, MARK] = [inherentItem(bytes("time")), UPGRADE_MARK];
+  const optional = {
+    echo: ECHO,
+    draw: DRAW,
+    seed: SEED,
+    inherent: TIME,
+    announcement: SET,
+    mark: MARK,
+  };
+  for (const chosen of range(64)) {
     const items = Object.entries(optional).filter((_, i) => (chosen >> i) & 1);
     const name = `the optional items [${items.map(([it]) => it)}]`;
     yield good(name, SLOT, ...items.map(([, it]) => it), SEAL);
   }
+  yield good("an inherent of 1 byte", SLOT, inherentItem(bytes()), SEAL);
+  yield good("an inherent of 32 bytes", SLOT, inherentItem(bytes(filled(31))), SEAL);
+  yield bad("an inherent of 33 bytes", SLOT, inherentItem(bytes(filled(32))), SEAL);
+  yield bad("an inherent with a padded prefix", SLOT, inherentItem(hex("050007")), SEAL);
+  yield bad("an inherent before the seed", SLOT, TIME, SEED, SEAL);
+  yield bad("an inherent after the announcement", SLOT, SET, TIME, SEAL);
+  yield bad("two inherents", SLOT, TIME, TIME, SEAL);
+  yield bad("an upgrade mark before the announcement", SLOT, MARK, SET, SEAL);
+  yield bad("an upgrade mark before the inherent", SLOT, MARK, TIME, SEAL);
+  yield bad("an upgrade mark with a length", SLOT, join(MARK, 0), SEAL);
+  yield bad("an upgrade mark after the seal", SLOT, SEAL, MARK);
+  yield bad("two upgrade marks", SLOT, MARK, MARK, SEAL);
   yield bad("a draw before the echo", SLOT, DRAW, ECHO, SEAL);
   yield bad("a seed before the draw", SLOT, SEED, DRAW, SEAL);
   yield bad("a seed after the announcement", SLOT, SET, SEED, SEAL);
@@ -145,6 +166,12 @@ function* genesisHeaders() {
   );
   yield decodes("header", false, "X9 genesis with a seal", genesis([...items({}), SEAL]));
   yield decodes("header", false, "X9 genesis with an echo", genesis([items({})[0], ECHO, SET]));
+  yield decodes(
+    "header",
+    false,
+    "X9 genesis with an upgrade mark",
+    genesis([...items({}), UPGRADE_MARK]),
+  );
   yield decodes("header", false, "X9 genesis with no set", genesis(items({}).slice(0, 1)));
   yield decodes("header", false, "X9 genesis with its items swapped", genesis(items({}).reverse()));
   yield decodes("header", false, "X9 an ordinary header numbered 0", genesis([SLOT, SEAL]));

@@ -6,7 +6,9 @@ import { CODE, Puppet, PUPPETS, transactionFor, type Orders } from "./puppet.js"
 import { announcement, bytes, filled, FULL_PRESET, H, header, hex, join, noise } from "./vector.js";
 import {
   drawItem,
+  inherentItem,
   seedItem,
+  UPGRADE_MARK,
   paramsItem,
   preDigest,
   range,
@@ -61,6 +63,12 @@ export interface Choices {
   draw?: Buffer | null;
   seed?: Buffer | null;
   seedGenesis?: Buffer;
+  inherent?: Buffer | null;
+  isMarked?: boolean;
+  /** What `body_root` is made from. */
+  extrinsics?: Buffer[];
+  /** Whether new code that is no puppet passes its probation. */
+  passes?: boolean;
 }
 
 const isSet = (keys: Buffer[]) =>
@@ -139,22 +147,34 @@ export class ModelChain {
     const {
       elected = [],
       stated = parent.seed,
+      begun = null,
       ...result
-    } = this.execute(puppet, context, join(uint(slot, 8), author), draw ?? join(), orders);
+    } = this.execute(
+      puppet,
+      context,
+      join(uint(slot, 8), author),
+      draw ?? join(),
+      orders,
+      choices.passes,
+    );
 
     const trie = new ModelTrie(puppet.state);
     const { root = trie.root, announced = elected, signer = author } = choices;
     const { seed = stated, seedGenesis = this.genesis.hash } = choices;
+    const { inherent = begun, isMarked = puppet.upgrades } = choices;
     const body = orders.map(transactionFor);
+    const { extrinsics = inherent ? [...body, inherent] : body } = choices;
     const items = [
       preDigest(slot, rank),
       ...(draw ? [drawItem(draw)] : []),
       ...(seed ? [seedItem(seedGenesis, seed)] : []),
+      ...(inherent ? [inherentItem(inherent)] : []),
       ...(announced.length > 0 ? [announcement(announced)] : []),
+      ...(isMarked ? [UPGRADE_MARK] : []),
     ];
-    const message = join("tessera/seal", H(header(parent.hash, number, root, body, items)));
+    const message = join("tessera/seal", H(header(parent.hash, number, root, extrinsics, items)));
     const signature = signedBy(signer, message);
-    const sealed = header(parent.hash, number, root, body, [...items, seal(signature)]);
+    const sealed = header(parent.hash, number, root, extrinsics, [...items, seal(signature)]);
     const hash = H(sealed);
     if (result.verdict === "valid") Object.assign(result, { hash, root });
     const set = announced.length > 0 ? announced : parent.set;
@@ -182,7 +202,8 @@ export class ModelChain {
     authorship: Buffer,
     draw: Buffer,
     orders: Orders[],
-  ): Child["result"] & { elected?: Buffer[]; stated?: Buffer } {
+    passes?: boolean,
+  ): Child["result"] & { elected?: Buffer[]; stated?: Buffer; begun?: Buffer } {
     const { params } = this;
     const rejected = (rule: string) => ({ verdict: "rejected", rule });
     const body = orders.map(transactionFor);
@@ -225,19 +246,56 @@ export class ModelChain {
     }
 
     const input = join(context, authorship, uint(begin.fuel, 8), vec(encoded));
-    const { output, fuel } = puppet.end(
-      input,
-      params.end_fuel + Math.min(200 * input.length, params.end_fuel),
+    const beforeEnd = puppet.snapshot();
+    let ending = this.end(puppet, input);
+    if (ending && puppet.upgrades && !(passes ?? this.passes(puppet, context, authorship))) {
+      puppet.state = beforeEnd;
+      puppet.calls.pop();
+      ending = this.end(puppet, join(input, 1));
+    }
+    if (!ending) return rejected("end");
+    const content = begin.output.subarray(5);
+    const hasInherent = content.length < 32 && begin.output.equals(join("TSRT", bytes(content)));
+    const begun = hasInherent ? bytes(content) : undefined;
+    return {
+      verdict: "valid",
+      begin_fuel: begin.fuel,
+      end_fuel: ending.fuel,
+      receipts,
+      begun,
+      ...ending.items,
+    };
+  }
+
+  /** X2.1 */
+  private passes(puppet: Puppet, context: Buffer, authorship: Buffer): boolean {
+    const [number, slot] = [context.readUInt32LE(64) + 1, authorship.readBigUInt64LE() + 1n];
+    const input = join(
+      this.genesis.hash,
+      filled(32),
+      uint(number, 4),
+      uint(slot, 8),
+      authorship.subarray(8),
     );
-    if (!output) return rejected("end");
+    return puppet.onProbation(() => {
+      const { output, fuel } = puppet.begin(input, this.params.begin_fuel);
+      return !!output && !!this.end(puppet, join(input, uint(fuel, 8), vec([])));
+    });
+  }
+
+  /** Gives nothing if step 4 of X3 fails. */
+  private end(puppet: Puppet, input: Buffer) {
+    const { end_fuel } = this.params;
+    const { output, fuel } = puppet.end(input, end_fuel + Math.min(200 * input.length, end_fuel));
+    if (!output) return undefined;
     const width = 1 + (output[1] & 1);
     const count = output[0] === 1 ? output.readUIntLE(1, width) >> 2 : 0;
     const keys = output.subarray(1 + width);
     const elected = range(count).map((i) => keys.subarray(32 * i, 32 * i + 32));
     const election = isSet(elected) ? join(1, vec(elected)) : join(0);
     const stated = output.length === election.length + 32 ? output.subarray(-32) : undefined;
-    if (!output.equals(join(election, stated ?? []))) return rejected("end");
-    return { verdict: "valid", begin_fuel: begin.fuel, end_fuel: fuel, receipts, elected, stated };
+    if (!output.equals(join(election, stated ?? []))) return undefined;
+    return { fuel, items: { elected, stated } };
   }
 
   /** Holds exactly the entries that X8 lists, less any that `keep` drops. */

@@ -72,20 +72,37 @@ const END = `${letter(1)} ${INPUT} call set ${letter(2)} call get local.tee 2
   ${longerThan(16_386)} i64.const 2 i64.mul i64.add
   i64.const ${span(1, -1)} i64.mul i64.add ${letter(2)} call clear`;
 
-/** Version 1 keeps the inputs of `begin` and `end` at "b" and "e"; version 2 at "B" and "E". */
-const letters = (version: number) => (version === 1 ? "be" : "BE") + ENDING;
+export interface Variant {
+  /** The keys at which it keeps the inputs of `begin` and `end`, and finds what `end` returns. */
+  letters: string;
+  /** What `begin` returns. */
+  begun?: Buffer;
+}
 
-function sketch(version: number): Sketch {
+const beginOf = ({ begun }: Variant) =>
+  begun ? `${BEGIN} i64.const ${span(3, begun.length)} i64.add` : BEGIN;
+
+function sketch(variant: Variant): Sketch {
   const functions = [
-    { code: BEGIN },
+    { code: beginOf(variant) },
     { code: ADMIT },
     { code: DISPATCH },
     { code: END, locals: [[1, "i64"]] as [number, string][] },
   ];
-  return { functions, entries: [0, 1, 2, 3, 1, 0], pages: 5, data: [[0, join(letters(version))]] };
+  const data = join(variant.letters, variant.begun ?? []);
+  return { functions, entries: [0, 1, 2, 3, 1, 0], pages: 5, data: [[0, data]] };
 }
 
-export const PUPPETS = [1, 2].map((version) => program(sketch(version)));
+/** By their code. */
+const variants = new Map<string, Variant>();
+
+export function puppetOf(variant: Variant): Buffer {
+  const code = program(sketch(variant));
+  variants.set(code.toString("hex"), variant);
+  return code;
+}
+
+export const PUPPETS = ["be", "BE"].map((it) => puppetOf({ letters: it + ENDING }));
 
 export interface Called {
   entry: string;
@@ -104,7 +121,7 @@ export class Puppet {
   readonly paths = new Set([CODE]);
   readonly values = new Set([CODE]);
   readonly cleared = new Set<string>();
-  private readonly version: number;
+  private variant: Variant;
   private readonly trie: ModelTrie;
   private fuel = 0;
   /** H5's `written`, for each state that an undo may go back to. */
@@ -113,13 +130,27 @@ export class Puppet {
   constructor(private readonly parent: State) {
     this.state = new Map(parent);
     this.trie = new ModelTrie(parent);
-    this.version = 1 + PUPPETS.findIndex((code) => code.equals(parent.get(CODE)!));
+    this.variant = variants.get(parent.get(CODE)!.toString("hex"))!;
+  }
+
+  get upgrades(): boolean {
+    return !this.state.get(CODE)!.equals(this.parent.get(CODE)!);
+  }
+
+  /** X2.1: makes calls of the new code, of which only what they read stays. */
+  onProbation(calls: () => boolean): boolean {
+    const [state, variant, count] = [this.snapshot(), this.variant, this.calls.length];
+    this.variant = variants.get(state.get(CODE)!.toString("hex"))!;
+    const passes = calls();
+    [this.state, this.variant, this.calls.length] = [state, variant, count];
+    return passes;
   }
 
   begin(input: Buffer, limit: number) {
-    return this.call("begin", null, BEGIN, input, limit, () => {
-      this.set(letters(this.version)[0], input);
-      return input.readBigUInt64LE(CONTEXT_BYTES) === BigInt(UNLUCKY_SLOT) ? undefined : join();
+    return this.call("begin", null, beginOf(this.variant), input, limit, () => {
+      this.set(this.variant.letters[0], input);
+      const isUnlucky = input.readBigUInt64LE(CONTEXT_BYTES) === BigInt(UNLUCKY_SLOT);
+      return isUnlucky ? undefined : (this.variant.begun ?? join());
     });
   }
 
@@ -146,9 +177,9 @@ export class Puppet {
     return this.call("end", null, END, input, limit, () => {
       const oneLocal = 1;
       this.fuel += oneLocal;
-      this.set(letters(this.version)[1], input);
-      const ending = this.get(ENDING);
-      this.clear(ENDING);
+      this.set(this.variant.letters[1], input);
+      const ending = this.get(this.variant.letters[2]);
+      this.clear(this.variant.letters[2]);
       return ending ?? join(0);
     });
   }
@@ -168,7 +199,7 @@ export class Puppet {
     act: () => Buffer | undefined,
   ) {
     const before = this.snapshot();
-    this.fuel = fuelToStart(sketch(this.version), input.length) + price(code);
+    this.fuel = fuelToStart(sketch(this.variant), input.length) + price(code);
     const returned = act();
     const needed = this.fuel + 20 * (returned?.length ?? 0);
     const output = needed <= limit ? returned : undefined;

@@ -16,6 +16,7 @@ import { finish } from "../../src/steps.js";
 import { Edit } from "../../src/trie/edit.js";
 import { EMPTY_TRIE, Nodes, Trie } from "../../src/trie/trie.js";
 import { REPOSITORY } from "../process.js";
+import { program } from "./assembler.js";
 import { genesisFile, sorted } from "./model-chain.js";
 import { SR25519 } from "./signatures.js";
 import { announcement, bytes, filled, FULL_PRESET, H, header, join, paramsItem } from "./vector.js";
@@ -299,6 +300,18 @@ function depositsAndCouncil(): Vector[] {
     "version 2 has migrated",
     [item("Upgrade.At"), null],
     [item("TransactionPayment.Total"), null],
+  );
+  const broken = program({ functions: [{ code: "unreachable" }] });
+  ledger.builds("an upgrade to code that always aborts", [
+    ledger.call(council[1], [7, 1, H(broken)]),
+    ledger.call(council[0], [7, 0, bytes(broken), uint(10, 4)]),
+  ]);
+  ledger.holds("it is scheduled", [join(":code:next"), broken]);
+  ledger.waitsUntil(11);
+  ledger.holds(
+    "X2.1 it was given up, and the chain goes on",
+    [item("Upgrade.At"), null],
+    [join(":code:next"), null],
   );
   return ledger.vectors;
 }

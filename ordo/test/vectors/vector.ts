@@ -57,6 +57,8 @@ export const preDigest = (slot: number, rank: number) =>
 export const echo = (challenges: Buffer[]) => join(6, "TSRC", bytes(vec(challenges)));
 export const drawItem = (...parts: Part[]) => join(6, "TSRD", bytes(parts));
 export const seedItem = (...parts: Part[]) => join(4, "TSRS", bytes(parts));
+export const inherentItem = (transaction: Part) => join(4, "TSRT", transaction);
+export const UPGRADE_MARK = join(8);
 export const seal = (signature: Buffer) => join(5, "TSRA", bytes(signature));
 
 export function announcement(keys: Buffer[], weight = 1, delay = 0, tag = 1): Buffer {
