@@ -1,21 +1,24 @@
-# `bad-upgrade`: a valid program that cannot run a block halts the chain (open)
+# `bad-upgrade`: a valid program that cannot run a block halts the chain (partly open)
 
 **Found by** the review that listed the bugs of `eb5758e0`.
 
-**How it shows.** The spec admits it, and the first review counted it as a bug. The council enacts a program whose `begin` or `end` always aborts. No later block can be built, so none can replace it.
+**How it showed.** The council enacted a program whose `begin` or `end` always aborts. No later block could be built, so none could replace it.
 
-**Cause.** The host checks that new code is valid, and cannot check that it works. `kestrel rehearse` and the notice only let operators find out first.
+**Cause.** The host checked that new code is valid, and not that it works.
 
-**No rule of the host can close the whole kind.** It would have to tell what a program will do with every later block. Each cure that we weighed, on paper, leaves a program that ends the chain as surely:
+**Fix.** New code is on probation (spec X2.1): the host runs an empty block on it, and throws that away. If it fails, the host calls the old `end` again and tells it so, and the program cancels the upgrade.
+Rejecting the block instead would halt the chain, since every author's `end` would enact the same code. Silently keeping the old code would leave a false `CodeUpdated` event.
 
-| Cure | What gets past it |
-|---|---|
-| The host runs an empty block on new code before it is enacted | A program that aborts from the next block on, or at its first election |
-| The host falls back to the earlier code when no empty block can be built | A program that builds empty blocks and refuses every transaction, so that nobody can pay or replace it |
+**Cost.** The enacting block takes one more compilation and one more empty block, with any migration. Traces do not show the probation, so a disagreement in it appears as a difference in `end`.
+The history checker's model runs no code, and so expects every upgrade to be enacted.
 
-Falling back also does harm. The earlier code would run on a state that its successor has migrated, and move money by a layout that it does not know. That trades a halt for wrong balances.
-The outgoing program can do nothing either, since it cannot call other code, and never runs again.
+**Tests.** The first in `checks/clients/open-bugs.test.ts`, which failed before; `ProgramItemsTest`; the vectors; and the random programs of `lab diff`, of which some fail their probation.
 
-**Left to try.** The first cure would catch the plain mistake in the test below, as `kestrel rehearse` does during the notice. It is a new rule of execution in both clients, and has not been built.
+## What is left
 
-**Test.** `checks/clients/open-bugs.test.ts` has one that is expected to fail.
+**No rule of the host can close the whole kind.** It would have to tell what a program will do with every later block. One that aborts from its second block on, or at its first election, still ends the chain. `kestrel rehearse` and the notice only let operators find out first.
+
+Falling back to the earlier code, once no empty block can be built, fails on paper. A program that builds empty blocks and refuses every transaction gets past it, and nobody can replace that one.
+It also does harm. The earlier code would run on a state that its successor has migrated, and move money by a layout that it does not know. That trades a halt for wrong balances.
+
+The second test in `checks/clients/open-bugs.test.ts` is expected to fail.

@@ -1,14 +1,18 @@
-# `subsquid-dates-1970`: Subsquid dates every block 1970 (open)
+# `subsquid-dates-1970`: Subsquid dated every block 1970
 
 **Found by** the review that listed the bugs of `eb5758e0`.
 
-**How it shows.** The first review of what clients are told found it. A stock processor gives every block the timestamp 0, although `Timestamp.Now` in the state is right. polkadot-api also keeps the old metadata after an upgrade, and a tester of clients found that dedot does too.
+**How it showed.** A stock processor gave every block the timestamp 0, although `Timestamp.Now` in the state was right. polkadot-api also kept the old metadata after an upgrade, and a tester of clients found that dedot did too.
 
-**Cause.** Subsquid reads the time only from an extrinsic named `Timestamp.set`, and our blocks have none. The two libraries wait for an item in the header, which ours do not have either.
+**Cause.** Subsquid reads the time only from an extrinsic named `Timestamp.set`, and our blocks had none. The two libraries wait for an item in the header, which ours did not have either.
 
-**Nothing short of a change to every block can work.** Subsquid's `getBlockTimestamp` looks at the decoded body alone, and otherwise returns 0. So neither the state, the metadata nor another RPC method can give it a time.
-A node that added a made-up extrinsic to its answers would serve bodies that do not match their headers. And no outside sender can be sure of a place in each block, or know its slot beforehand.
+**Fix.** The header of a block that changes `:code` has that item, the upgrade mark (spec X2). And the program's `begin` returns a `Timestamp.set`, the block's inherent (spec E6). Every node checks both against its own execution.
 
-**Left to try.** A free, unsigned `Timestamp.set` that authors put first. It touches the program, both builders, pairs' drafts and every count of a block's transactions, and has not been built. Until then, a processor can read `Timestamp.Now` from each block's state.
+The inherent is the block's last extrinsic. It counts in `body_root`, so what `chain_getBlock` gives still matches the header. But it travels in the header, and not in the body.
+As an ordinary first transaction it would have reached pools, limits, pairs' drafts, the price, every transaction's index, and the rules that keep a stall's blocks empty. This way, none of them sees it.
 
-**Tests.** `checks/bugs/cases/subsquid-dates-1970.ts` is expected to fail. So is "reads what the upgrade added", for both libraries, in `checks/clients/libraries.test.ts`.
+One root can now stand for two bodies: with the inherent in the header, or with the same bytes at the body's end. So whatever keeps a body by its root must check it against the header again.
+
+**Cost.** A header is 16 bytes longer, and a block has one more event and one more read of the state. Whoever rebuilds a `Block` from RPC must drop the last extrinsic. Genesis has no inherent, and is still dated 1970.
+
+**Tests.** `checks/bugs/cases/subsquid-dates-1970.ts`, and "reads what the upgrade added" in `checks/clients/libraries.test.ts`, which both failed before. Also `ProgramItemsTest`, the vectors, and forged headers in `lab diff`.

@@ -118,7 +118,9 @@ final class LongChains {
               shape.echo,
               null,
               base.seed(),
-              chain.isEmpty() ? alone : null);
+              null,
+              chain.isEmpty() ? alone : null,
+              false);
       chain.add(fields.seal(secret.sign(fields.sealMessage())));
     }
     return chain;
