@@ -188,7 +188,8 @@ async function inOneSlot(context: TestContext) {
 
 test("a draft is refused by the rule that it breaks, or else gets consent", async (context) => {
   const { signer, empty, transfer } = await inOneSlot(context);
-  const holding = (body: Body) => signer.wishSeal({ ...empty, bodyRoot: bodyRoot(body) }, body);
+  const holding = (body: Body) =>
+    signer.wishSeal({ ...empty, bodyRoot: bodyRoot(body, empty.inherent) }, body);
   const cases: [string, () => Hash][] = [
     ["B3", () => signer.wishSeal(empty, [], member(1).key)],
     ["B3", () => signer.wishSeal({ ...empty, rank: 1 })],
