@@ -84,7 +84,7 @@ export class Machine {
     const file = `${this.home}/accepted.txt`;
     const words = ["accepted", "export", "--file", file, "--config", `${this.home}/node.toml`];
     await command(launcher(this.client), ...words);
-    return fs.readFileSync(file, "utf8").split("\n").filter(Boolean) as Hex[];
+    return (fs.readFileSync(file, "utf8").match(/^\S+/gm) ?? []) as Hex[];
   }
 
   async flush(): Promise<void> {

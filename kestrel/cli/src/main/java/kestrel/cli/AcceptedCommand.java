@@ -7,12 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import kestrel.crypto.Hex;
 import kestrel.node.config.Config;
 import kestrel.node.service.JournalFile;
-import kestrel.protocol.OperatorError;
-import kestrel.protocol.block.Transaction;
-import kestrel.protocol.scale.DecodeException;
 import kestrel.signer.FileDisk;
 import kestrel.store.disk.DurableFiles;
 import picocli.CommandLine.Command;
@@ -42,12 +38,12 @@ final class AcceptedCommand {
 
   static int exportTo(Path file, Config config) throws IOException {
     try (JournalFile journal = journalOf(config)) {
-      List<Transaction> transactions = journal.transactions();
+      List<String> transactions = journal.lines();
       DurableFiles.write(
           file,
           out -> {
-            for (Transaction transaction : transactions) {
-              out.write((Hex.encode(transaction.encode()) + "\n").getBytes(US_ASCII));
+            for (String transaction : transactions) {
+              out.write((transaction + "\n").getBytes(US_ASCII));
             }
           });
       return transactions.size();
@@ -57,18 +53,9 @@ final class AcceptedCommand {
   static int importFrom(Path file, Config config) throws IOException {
     try (JournalFile journal = journalOf(config);
         Stream<String> lines = Files.lines(file)) {
-      List<Transaction> transactions =
-          lines.filter(line -> !line.isBlank()).map(line -> decode(line, file)).toList();
-      journal.takeOver(transactions);
+      List<String> transactions = lines.filter(line -> !line.isBlank()).toList();
+      journal.takeOver(transactions, file.toString());
       return transactions.size();
-    }
-  }
-
-  private static Transaction decode(String line, Path file) {
-    try {
-      return Transaction.decode(Hex.decode(line.strip()));
-    } catch (DecodeException | IllegalArgumentException e) {
-      throw new OperatorError(file + " has a line that is no transaction, so none was taken", e);
     }
   }
 

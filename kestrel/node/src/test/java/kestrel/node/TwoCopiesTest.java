@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import kestrel.crypto.Hex;
-import kestrel.crypto.KnownBug;
 import kestrel.execution.Scribe;
 import kestrel.node.loop.NodeThread;
 import kestrel.protocol.block.Transaction;
@@ -88,7 +87,6 @@ class TwoCopiesTest {
   }
 
   @Test
-  @KnownBug("sufficient-pair-one-copy")
   void aNodeThatSignsForAQuorumIsNotContentWithOneCopyWhileItCountsAPeer() {
     validator.wires().pull();
     JsonNode answer = validator.rpc().send(SUBMIT, HEX);

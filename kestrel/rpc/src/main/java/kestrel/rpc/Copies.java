@@ -6,7 +6,7 @@ import kestrel.protocol.block.Transaction;
 /** Has a peer keep each client's transaction too, so that it outlasts this node's disk (R5.3). */
 public interface Copies {
   enum Standing {
-    /** The node signs for a quorum, and needs no copy. */
+    /** The node signs for a quorum and has no vetted peer, so it may be the only one. */
     SUFFICIENT,
     HAS_VETTED_PEER,
     ALONE

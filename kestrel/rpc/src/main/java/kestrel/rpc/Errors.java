@@ -21,7 +21,7 @@ final class Errors {
   }
 
   static RpcError poolFull(String reason) {
-    return new RpcError(1016, "The pool is full", reason);
+    return new RpcError(1016, "Not taken", reason);
   }
 
   static RpcError catchingUp() {
@@ -29,6 +29,13 @@ final class Errors {
         4001,
         "catching up",
         "no block has been finalized since this node started, or by its clock the last has expired");
+  }
+
+  static RpcError nonceContested() {
+    return new RpcError(
+        4001,
+        "catching up",
+        "a payment of this account waits on a block that may yet win or lose; ask again once more is final");
   }
 
   static RpcError pruned() {

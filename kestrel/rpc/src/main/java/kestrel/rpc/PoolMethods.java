@@ -161,6 +161,6 @@ record PoolMethods(
     // The pool follows the head from behind, and the client may have heard of a later block.
     long atHead = view.at(null, head -> importer.nonce(head, account).orElse(0));
     pool.reach(view.standing().finalized());
-    return pool.nextNonce(account, atHead);
+    return pool.nextNonce(account, atHead).orElseThrow(Errors::nonceContested);
   }
 }

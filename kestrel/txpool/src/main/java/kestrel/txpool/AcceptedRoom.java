@@ -35,6 +35,7 @@ final class AcceptedRoom {
     private final String address;
     private final long weight;
     private boolean isBehindGap;
+    private boolean isVacated;
 
     private Place(Shares shares, String address, long weight, boolean isBehindGap) {
       this.shares = shares;
@@ -44,6 +45,7 @@ final class AcceptedRoom {
     }
 
     void take() {
+      keptWeight += weight;
       shares.take(address, weight);
       if (isBehindGap) {
         behindGaps.take(address, weight);
@@ -67,9 +69,18 @@ final class AcceptedRoom {
       }
     }
 
-    void release() {
+    /** Its transaction is still kept, but may wait for ever, and must not keep others out. */
+    void vacate() {
       leaveGap();
-      shares.release(address, weight);
+      if (!isVacated) {
+        isVacated = true;
+        shares.release(address, weight);
+      }
+    }
+
+    void release() {
+      vacate();
+      keptWeight -= weight;
     }
   }
 
@@ -87,6 +98,9 @@ final class AcceptedRoom {
    * What arrives behind a gap has cost nothing, and so must fit in this as well as the ordinary.
    */
   private final Shares behindGaps;
+
+  /** Of all that is kept, also what has vacated its place. */
+  private long keptWeight;
 
   AcceptedRoom(PoolLimits limits) {
     long reserveBytes = limits.bytes() / RESERVES_IN_A_POOL;
@@ -124,6 +138,11 @@ final class AcceptedRoom {
       return new Place(forNextToRun, address, weight, false);
     }
     return null;
+  }
+
+  /** Whether all that is kept would fill every room. */
+  boolean isOverfull() {
+    return keptWeight >= (ORDINARY_POOLS + 1) * limits.bytes();
   }
 
   /** For what an earlier process accepted, which cannot be refused. */

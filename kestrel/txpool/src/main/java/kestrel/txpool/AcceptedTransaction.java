@@ -15,7 +15,7 @@ final class AcceptedTransaction {
   enum Obstacle {
     NONE(Integer.MAX_VALUE),
     GAP(Integer.MAX_VALUE),
-    /** The limit is only for one whose sender is unknown, and that lacks more than funds. */
+    /** The limit is only for one that lacks more than funds, and is overdue or has no sender. */
     REFUSED(64),
     /** Short, or senders who sign again at each new price would use up their address's share. */
     REPLACED(10);
@@ -30,7 +30,8 @@ final class AcceptedTransaction {
   /** A block of the head's chain that has used the nonce, and what its finality will mean. */
   record Ending(Hash block, TransactionStatus fate) {}
 
-  private static final int LIFETIME_BLOCKS = 8_192;
+  /** Longer than any era. One that has waited for this long is overdue (R5.1). */
+  static final int LIFETIME_BLOCKS = 8_192;
 
   final Transaction transaction;
 
@@ -104,12 +105,13 @@ final class AcceptedTransaction {
 
   /** Counts one more finalized block, and says whether the promise has run out. */
   boolean age() {
-    if (++blocksKept > LIFETIME_BLOCKS) {
-      return true;
+    boolean isOverdue = ++blocksKept > LIFETIME_BLOCKS;
+    if (isOverdue) {
+      place.vacate();
     }
     // One with no claim may be final, which the program would never tell.
     return ++blocksAtObstacle > obstacle.patienceBlocks
-        && (isReplaced || (claim == null && isDead));
+        && (isReplaced || (isDead && (claim == null || isOverdue)));
   }
 
   /** The watcher hears at once what the others were last told, if that still stands. */

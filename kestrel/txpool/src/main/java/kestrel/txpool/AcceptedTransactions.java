@@ -47,6 +47,7 @@ final class AcceptedTransactions {
 
   private long finalizedNumber;
   private long finalizedSlot;
+  private long contestedSlot;
   private long bytes;
   private long upsets;
 
@@ -116,6 +117,24 @@ final class AcceptedTransactions {
   /** For the reserves, of which replacements use none, since one fee buys dozens of them. */
   long depthOf(Claim claim, long accountNonce) {
     return byClaim.containsKey(claim) ? AcceptedRoom.NO_RESERVE : claim.nonce() - accountNonce;
+  }
+
+  /** Those that may wait for ever would otherwise grow without end, as they vacate (R5.1). */
+  boolean refusesAsLasting(Transaction transaction, long lastBlock, long depth, Header head) {
+    return room.isOverfull()
+        && depth != 0
+        && get(transaction.hash()) == null
+        && Long.compareUnsigned(lastBlock, head.number() + AcceptedTransaction.LIFETIME_BLOCKS) > 0;
+  }
+
+  /** A block of this slot or before, which is off the head's chain, may have begun an era. */
+  void contest(long slot) {
+    contestedSlot = Math.max(contestedSlot, slot);
+  }
+
+  /** Whether a dead transaction may come back to life, since such a block can still win (R1.1). */
+  boolean isContested() {
+    return finalizedSlot < contestedSlot;
   }
 
   /** Where the transaction is kept, or can be. Null if there is no room. */
@@ -245,6 +264,7 @@ final class AcceptedTransactions {
 
   /** It needs no body, which may be gone if finality has ruled the block out. */
   void retract(Header block) {
+    contest(block.slot());
     for (AcceptedTransaction entry : endingIn(block)) {
       if (entry.holder() != null) {
         entry.tell(new TransactionStatus.Retracted(block.hash()));

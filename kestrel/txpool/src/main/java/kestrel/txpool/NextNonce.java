@@ -1,6 +1,7 @@
 package kestrel.txpool;
 
 import java.util.List;
+import java.util.OptionalLong;
 import kestrel.crypto.Key;
 import kestrel.txpool.SavedTransaction.Claim;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,10 @@ final class NextNonce {
     this.queues = queues;
   }
 
-  long of(Key account, long least) {
+  /** Empty while only finality can tell whether a kept transaction will use the nonce. */
+  OptionalLong of(Key account, long least) {
+    // The contest may end just after the program has refused one, and in its favour.
+    boolean wasContested = isContested();
     examineUnclaimed();
     Candidate candidate = firstFrom(least, account);
     while (candidate.suspect != null) {
@@ -31,11 +35,19 @@ final class NextNonce {
       boolean holds = pool.examine(candidate.suspect);
       Candidate next = firstFrom(holds ? candidate.nonce + 1 : candidate.nonce, account);
       if (next.equals(candidate)) {
-        break;
+        return wasContested || isContested()
+            ? OptionalLong.empty()
+            : OptionalLong.of(candidate.nonce);
       }
       candidate = next;
     }
-    return candidate.nonce;
+    return OptionalLong.of(candidate.nonce);
+  }
+
+  private boolean isContested() {
+    synchronized (pool) {
+      return accepted.isContested();
+    }
   }
 
   /** Any of them may be the account's. One caller does the work, and the others wait for it. */

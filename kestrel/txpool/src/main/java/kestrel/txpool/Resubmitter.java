@@ -16,7 +16,7 @@ import kestrel.txpool.SavedTransaction.Claim;
 /**
  * Does for clients what they would otherwise do themselves (R5). After each head it offers the pool
  * every accepted transaction that could run and is not there, whether a flood, a reorg or a restart
- * took it out. It lets go of those that have expired, or been unable to run for too long.
+ * took it out. It lets go of those that have expired, or can never run.
  *
  * <p>One thread runs it, and takes the pool's lock for all but the program's calls.
  */
@@ -35,6 +35,10 @@ public final class Resubmitter {
     this.pool = pool;
     this.accepted = pool.accepted();
     this.queues = pool.queues();
+    synchronized (pool) {
+      // Nothing records which blocks an earlier process had left.
+      accepted.contest(wallSlot.getAsLong());
+    }
   }
 
   /** Call only once caught up (S9): an old head might refuse for long what is valid now. */

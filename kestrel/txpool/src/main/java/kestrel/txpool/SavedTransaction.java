@@ -1,5 +1,7 @@
 package kestrel.txpool;
 
+import java.util.List;
+import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Transaction;
@@ -22,6 +24,39 @@ public record SavedTransaction(
   /** For one that another client had accepted. */
   public static SavedTransaction unclaimed(Transaction transaction) {
     return new SavedTransaction(transaction, null, Validity.Valid.NO_EXPIRY, Bid.NONE);
+  }
+
+  /** Reads a line of an export (R5.2). */
+  public static SavedTransaction parse(String line) {
+    String[] fields = line.split(" ", -1);
+    Transaction transaction = Transaction.decode(Hex.decode(fields[0]));
+    if (fields.length == 1) {
+      return unclaimed(transaction);
+    }
+    if (fields.length != 5) {
+      throw new IllegalArgumentException("a line has one field or five");
+    }
+    return new SavedTransaction(
+        transaction,
+        new Claim(
+            ScaleReader.decode(Hex.decode(fields[1]), ScaleReader::key),
+            Long.parseUnsignedLong(fields[2])),
+        Long.parseUnsignedLong(fields[3]),
+        new Bid(Long.parseUnsignedLong(fields[4]), List.of()));
+  }
+
+  /** The next node may find its sender short of funds, and the program then names no nonce. */
+  public String toLine() {
+    String hex = Hex.encode(transaction.encode());
+    return claim == null
+        ? hex
+        : String.join(
+            " ",
+            hex,
+            claim.sender.toString(),
+            Long.toUnsignedString(claim.nonce),
+            Long.toUnsignedString(lastBlock),
+            Long.toUnsignedString(bid.priority()));
   }
 
   public static SavedTransaction read(ScaleReader in) {

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -212,13 +213,11 @@ public final class TransactionPool {
     return head;
   }
 
-  /** The nonce for the account's next transaction, counting those pooled or accepted. */
-  public long nextNonce(Key account) {
-    return nextNonce(account, 0);
-  }
-
-  /** The same, for one who knows that the nonces below {@code least} are used. */
-  public long nextNonce(Key account, long least) {
+  /**
+   * The nonce for the account's next transaction, counting those pooled or accepted, for one who
+   * knows that those below {@code least} are used. It is empty while only finality can tell (R1.1).
+   */
+  public OptionalLong nextNonce(Key account, long least) {
     return nextNonce.of(account, least);
   }
 
@@ -448,8 +447,12 @@ public final class TransactionPool {
         valid != null
             ? valid.nonce() > queues.nextNonce(valid.sender(), valid.accountNonce())
             : queues.get(transaction.hash()) instanceof PooledTransaction known && !known.ready;
-    AcceptedRoom.Place place =
-        accepted.placeFor(transaction, depthOf(transaction, valid, origin), address, isBehindGap);
+    long depth = depthOf(transaction, valid, origin);
+    if (accepted.refusesAsLasting(transaction, lastBlockOf(transaction, valid), depth, head)) {
+      return new SubmitResult.Full(
+          "this node keeps too many that never expire; sign with an era, or send one at a time");
+    }
+    AcceptedRoom.Place place = accepted.placeFor(transaction, depth, address, isBehindGap);
     if (place == null) {
       return new SubmitResult.Full(
           isBehindGap
@@ -462,6 +465,16 @@ public final class TransactionPool {
       entry.earnsCredit |= result instanceof SubmitResult.Added;
     }
     return result;
+  }
+
+  /** One that is known and not pooled is in a block already, and so waits for nothing. */
+  private long lastBlockOf(Transaction transaction, Validity.@Nullable Valid valid) {
+    if (valid != null) {
+      return valid.lastBlock();
+    }
+    return queues.get(transaction.hash()) instanceof PooledTransaction pooled
+        ? pooled.lastBlock
+        : 0;
   }
 
   /** Anyone can send again what is pooled, but gossip often brings a copy before its Keep does. */

@@ -233,7 +233,7 @@ class FairnessTest extends PoolFixture {
     for (int round = 0; round < 40; round++) {
       for (int i = 0; i < 500; i++) {
         int sender = random.nextInt(12);
-        int nonce = (int) pool.nextNonce(ToyChain.account(sender)) + random.nextInt(-3, 4);
+        int nonce = (int) nextNonceOf(sender) + random.nextInt(-3, 4);
         int length = random.nextInt(20) == 0 ? random.nextInt(3, 20_000) : 3;
         pool.offer(sentBy(sender, nonce, random.nextInt(100), length));
         assertThat(gossiped).hasSize(pool.size()).hasSizeLessThanOrEqualTo(64);

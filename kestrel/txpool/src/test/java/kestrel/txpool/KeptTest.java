@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import kestrel.crypto.KnownBug;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
@@ -64,13 +63,38 @@ class KeptTest extends PoolFixture {
   }
 
   @Test
-  @KnownBug("refused-nonce-given-out")
-  void aNonceThatWasGivenOutAgainIsNotThatOfAPaymentWhoseEraWinsAfterAll() {
-    loseTheEraOfTwo();
-    long given = nextNonce();
+  void theNonceOfAPaymentWhoseEraMayWinAfterAllIsNotGivenOut() {
+    Block birth = extend();
+    watch(first);
+    pool.retract(birth, chain.genesis);
+    chain.orphaned.add(first);
+    Block rival = extend();
+    assertThat(pool.nextNonce(ToyChain.account(1), 0)).isEmpty();
+    assertThat(nextNonceOf(2)).isZero();
+
+    pool.retract(rival, chain.genesis);
     chain.orphaned.clear();
+    pool.enact(birth);
+    assertThat(nextNonce()).isOne();
+  }
+
+  @Test
+  void norIsItAfterARestartUntilFinalityHasPassedTheStart() {
+    pool.restore(new SavedTransaction(first, claimOf(0), Validity.Valid.NO_EXPIRY, Bid.NONE));
+    chain.orphaned.add(first);
+    new Resubmitter(pool, () -> 2).offerAll();
     finalizeEmptyBlocks(1);
-    assertThat(given).isEqualTo(nextNonce());
+    assertThat(pool.nextNonce(ToyChain.account(1), 0)).isEmpty();
+    finalizeEmptyBlocks(1);
+    assertThat(nextNonce()).isZero();
+  }
+
+  @Test
+  void whatIsImportedHoldsItsNonceThoughItsSenderCannotPay() {
+    chain.broke.add(1);
+    String line = new SavedTransaction(first, claimOf(0), 99, Bid.NONE).toLine();
+    pool.restore(SavedTransaction.parse(line));
+    assertThat(nextNonce()).isOne();
   }
 
   @Test
@@ -247,11 +271,28 @@ class KeptTest extends PoolFixture {
   }
 
   @Test
-  @KnownBug("outage-drops-accepted-payments")
   void whatNeverExpiresOutlastsAnOutageOfAnyLength() {
     List<TransactionStatus> fates = watch(second);
     finalizeEmptyBlocks(8_200);
     assertThat(fates).doesNotContain(new TransactionStatus.Dropped());
+    extend(first);
+    assertThat(candidates()).containsExactly(second);
+  }
+
+  @Test
+  void whatWaitsForEverGivesUpItsPlaceAndCannotGrowWithoutEnd() {
+    for (int i = 0; i < 5 * PLACES; i++) {
+      pool.restore(SavedTransaction.unclaimed(sentBy(2 + i / 4, 1 + i % 4, 0)));
+    }
+    finalizeEmptyBlocks(8_193);
+    assertThat(pool.toSave().size()).isEqualTo(5 * PLACES);
+
+    // It is too large for a reserve, and so needs one of the places that were given up.
+    Transaction large = sentBy(1, 1, 0, 600);
+    assertThat(pool.accept(first, "client", null).isTaken()).isTrue();
+    assertThat(pool.accept(large, "client", null)).isInstanceOf(SubmitResult.Full.class);
+    chain.lastBlock = pool.head().number() + 64;
+    assertThat(pool.accept(large, "client", null).isTaken()).isTrue();
   }
 
   @Test
@@ -290,7 +331,7 @@ class KeptTest extends PoolFixture {
   }
 
   private long nextNonce() {
-    return pool.nextNonce(ToyChain.account(1));
+    return nextNonceOf(1);
   }
 
   private static Claim claimOf(long nonce) {

@@ -46,6 +46,10 @@ abstract class PoolFixture implements TransactionPool.Listener {
     return pool.candidates(pool.head(), 999, Set.of()).nextBatch();
   }
 
+  long nextNonceOf(int sender) {
+    return pool.nextNonce(ToyChain.account(sender), 0).orElseThrow();
+  }
+
   void offer(Transaction... transactions) {
     for (Transaction transaction : transactions) {
       assertThat(pool.offer(transaction)).isEqualTo(new SubmitResult.Added());

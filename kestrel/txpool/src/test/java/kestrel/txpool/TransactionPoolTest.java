@@ -45,7 +45,7 @@ class TransactionPoolTest extends PoolFixture {
     offer(sentBy(1, 0, 0));
     assertThat(fates)
         .containsExactly(new TransactionStatus.Future(), new TransactionStatus.Ready());
-    assertThat(pool.nextNonce(ToyChain.account(1))).isEqualTo(2);
+    assertThat(nextNonceOf(1)).isEqualTo(2);
   }
 
   @Test

@@ -61,7 +61,7 @@ class WatchTest extends PoolFixture {
     offer(flood);
     finalizeEmptyBlocks(300);
     assertThat(candidates()).doesNotContain(own);
-    assertThat(pool.nextNonce(ToyChain.account(1))).isOne();
+    assertThat(nextNonceOf(1)).isOne();
 
     extend(flood);
     assertThat(candidates()).containsExactly(own);
@@ -182,29 +182,28 @@ class WatchTest extends PoolFixture {
   }
 
   @Test
-  void whatCannotPayIsKeptHoweverShortRoomIsAndInTheEndIsDroppedAndNotInvalid() {
+  void whatCannotPayIsKeptHoweverShortRoomIsAndHoweverLong() {
     List<TransactionStatus> fates = watch(own);
     IntStream.range(2, 9).forEach(sender -> watch(sentBy(sender, 0, 0)));
     chain.broke.add(1);
-    finalizeEmptyBlocks(8_190);
+    finalizeEmptyBlocks(8_300);
     assertThat(fates).containsExactly(new TransactionStatus.Ready());
-    finalizeEmptyBlocks(4);
-    assertThat(fates)
-        .containsExactly(new TransactionStatus.Ready(), new TransactionStatus.Dropped());
   }
 
   @Test
-  void whatNoBlockTakesIsDroppedInTheEnd() {
-    List<TransactionStatus> ready = watch(own);
-    List<TransactionStatus> future = watch(sentBy(1, 5, 0));
+  void onlyWhatCanNeverRunIsDroppedInTheEndAndItIsNotCalledInvalid() {
+    List<TransactionStatus> dead = watch(own);
+    List<TransactionStatus> ready = watch(sentBy(2, 0, 0));
+    List<TransactionStatus> future = watch(sentBy(3, 5, 0));
+    chain.orphaned.add(own);
     finalizeEmptyBlocks(8_191);
-    assertThat(future).containsExactly(new TransactionStatus.Future());
-    assertThat(ready).containsExactly(new TransactionStatus.Ready());
+    assertThat(dead).containsExactly(new TransactionStatus.Ready());
 
     finalizeEmptyBlocks(2);
-    assertThat(future).endsWith(new TransactionStatus.Dropped());
-    assertThat(ready).endsWith(new TransactionStatus.Dropped());
-    assertThat(pool.toSave()).isEmpty();
+    assertThat(dead).endsWith(new TransactionStatus.Dropped());
+    assertThat(ready).containsExactly(new TransactionStatus.Ready());
+    assertThat(future).containsExactly(new TransactionStatus.Future());
+    assertThat(pool.toSave()).hasSize(2);
   }
 
   @Test

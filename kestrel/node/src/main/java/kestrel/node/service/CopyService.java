@@ -72,10 +72,10 @@ public final class CopyService implements Copies {
 
   @Override
   public Standing standing() {
-    if (isSufficient) {
-      return Standing.SUFFICIENT;
+    if (hasVettedPeer) {
+      return Standing.HAS_VETTED_PEER;
     }
-    return hasVettedPeer ? Standing.HAS_VETTED_PEER : Standing.ALONE;
+    return isSufficient ? Standing.SUFFICIENT : Standing.ALONE;
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.Map;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.scale.DecodeException;
 import kestrel.signer.Disk;
 import kestrel.txpool.SavedTransaction;
 import kestrel.txpool.UnsavedChanges;
@@ -35,17 +36,27 @@ public record JournalFile(Disk disk) implements AutoCloseable {
     return new JournalFile(disk);
   }
 
-  /** Oldest first. Some may be final by now. */
-  public List<Transaction> transactions() {
-    return read().stream().map(SavedTransaction::transaction).toList();
+  /** The lines of an export (R5.2), oldest first. Some may be final by now. */
+  public List<String> lines() {
+    return read().stream().map(SavedTransaction::toLine).toList();
   }
 
   /** Adds what another client had accepted (R5.2). The file may end in a torn record. */
-  public void takeOver(List<Transaction> transactions) throws IOException {
+  public void takeOver(List<String> lines, String source) throws IOException {
+    List<SavedTransaction> transactions = lines.stream().map(line -> parse(line, source)).toList();
     Map<Transaction, SavedTransaction> all = new LinkedHashMap<>();
     read().forEach(saved -> all.put(saved.transaction(), saved));
-    transactions.forEach(each -> all.putIfAbsent(each, SavedTransaction.unclaimed(each)));
+    transactions.forEach(each ->
+        all.merge(each.transaction(), each, (own, given) -> own.claim() == null ? given : own));
     replace(List.copyOf(all.values()));
+  }
+
+  private static SavedTransaction parse(String line, String source) {
+    try {
+      return SavedTransaction.parse(line.strip());
+    } catch (DecodeException | IllegalArgumentException e) {
+      throw new OperatorError(source + " has a line that is no transaction, so none was taken", e);
+    }
   }
 
   /** A file that cannot be read stops the node, which would otherwise write over it. */

@@ -8,12 +8,15 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
 import kestrel.execution.Validity;
@@ -141,10 +144,34 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   void whatIsTakenOverFromAnotherClientIsKeptBesideItsOwn() throws IOException {
     save(large(1));
     disk.append("journal", Arrays.copyOf(large(2).encode(), 100));
-    new JournalFile(disk).takeOver(List.of(large(3), large(1), large(4)));
+    new JournalFile(disk)
+        .takeOver(
+            Stream.of(3, 1, 4).map(sender -> Hex.encode(large(sender).encode())).toList(),
+            "export");
     restartAfterAPowerCut();
-    assertThat(new JournalFile(disk).transactions()).containsExactly(large(1), large(3), large(4));
+    assertThat(keptOn(disk)).containsExactly(large(1), large(3), large(4));
     assertThat(List.of(large(1), large(3), large(4))).allMatch(this::isPooled);
+  }
+
+  @Test
+  void anExportCarriesTheNonceThatTheProgramWouldNotNameForASenderWhoCannotPay()
+      throws IOException {
+    lastBlock = -2;
+    save(small(1, 2));
+    JournalFile next = new JournalFile(new MemoryDisk());
+    next.takeOver(new JournalFile(disk).lines(), "export");
+    assertThat(next.read()).isEqualTo(pool.toSave());
+    assertThat(next.read().getFirst().claim()).isNotNull();
+  }
+
+  @Test
+  void aFileFromBeforeARewriteCostsNothingThatItsNewerCopyHolds() throws IOException {
+    save(large(1));
+    byte[] old = Objects.requireNonNull(disk.read("journal"));
+    restartAfterAPowerCut();
+    save(large(2));
+    disk.write("journal", old);
+    assertThat(keptOn(disk)).containsExactly(large(1), large(2));
   }
 
   @Test
@@ -152,7 +179,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     save(small(1, 1));
     save(small(1, 2));
     restartAfterAPowerCut();
-    assertThat(new JournalFile(disk).transactions()).containsExactly(small(1, 2));
+    assertThat(keptOn(disk)).containsExactly(small(1, 2));
     assertThat(pooled).containsExactly(small(1, 2));
   }
 
@@ -185,7 +212,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     new Resubmitter(pool, () -> 0).run();
     journal.save();
     threads.runAll();
-    assertThat(new JournalFile(disk).transactions()).isEmpty();
+    assertThat(keptOn(disk)).isEmpty();
   }
 
   @Test
@@ -196,7 +223,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     lastBlock = Validity.Valid.NO_EXPIRY;
     enact(large(1));
     save(small(1, 1));
-    assertThat(new JournalFile(disk).transactions()).contains(small(1, 1));
+    assertThat(keptOn(disk)).contains(small(1, 1));
   }
 
   @Test
@@ -216,7 +243,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     save(small(1, 1));
     byte[] intact = requireNonNull(disk.read("journal"));
     disk.write("journal", flipped(intact, Byte.SIZE * (intact.length / 2)));
-    assertThat(new JournalFile(disk).transactions()).containsExactly(small(1, 1));
+    assertThat(keptOn(disk)).containsExactly(small(1, 1));
   }
 
   @Test
@@ -240,7 +267,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
         }
         MemoryDisk cut = disk.copy();
         cut.write(name, Arrays.copyOf(intact, length));
-        assertThat(new JournalFile(cut).transactions()).containsExactly(small(2, 1), small(1, 2));
+        assertThat(keptOn(cut)).containsExactly(small(2, 1), small(1, 2));
         assertThat(cut.names()).contains(name + ".damaged");
       }
     }
@@ -266,7 +293,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
       start();
       threads.runAll();
     }
-    assertThat(new JournalFile(disk).transactions()).containsExactly(small(1, 1));
+    assertThat(keptOn(disk)).containsExactly(small(1, 1));
   }
 
   @Test
@@ -276,8 +303,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     start();
     threads.runAll();
     disk.write("journal.copy", old);
-    assertThat(new JournalFile(disk).transactions())
-        .containsExactlyInAnyOrder(small(2, 1), small(1, 2));
+    assertThat(keptOn(disk)).containsExactlyInAnyOrder(small(2, 1), small(1, 2));
   }
 
   @Test
@@ -289,8 +315,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     start();
     save(small(4, 1));
     assertThat(disk.read("journal.damaged")).isEqualTo(damaged);
-    assertThat(new JournalFile(disk).transactions())
-        .containsExactly(small(1, 1), small(2, 1), small(3, 1), small(4, 1));
+    assertThat(keptOn(disk)).containsExactly(small(1, 1), small(2, 1), small(3, 1), small(4, 1));
   }
 
   @Test
@@ -299,7 +324,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     disk.write("journal", old.put(large(2)).u8(0).toBytes());
     start();
     save(large(3));
-    assertThat(new JournalFile(disk).transactions()).containsExactly(large(1), large(2), large(3));
+    assertThat(keptOn(disk)).containsExactly(large(1), large(2), large(3));
   }
 
   @Override
@@ -387,5 +412,9 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
 
   private static Key senderOf(Transaction transaction) {
     return Key.fromBytes(transaction.hash().toBytes());
+  }
+
+  private static List<Transaction> keptOn(MemoryDisk disk) {
+    return new JournalFile(disk).read().stream().map(SavedTransaction::transaction).toList();
   }
 }
