@@ -10,11 +10,13 @@
 
 **Cost.** Transactions that never run can hold all but the reserves for those next to run, for 8,192 blocks where it was 256, and each sender's first is validated at every head. A wallet may then have to send one payment at a time.
 
-**Test.** `KeptTest.whatWaitsForAnotherNodesTransactionIsKeptHoweverShortRoomIs`, and `WatchTest.whatCannotPayIsKeptHoweverShortRoomIsAndInTheEndIsDroppedAndNotInvalid`.
+**Second fix.** A payment with no era was still let go after 8,192 blocks. A node cannot tell a gap that an outage left from one that will never be filled, so it now keeps both.
+After 8,192 blocks such a payment only gives up its place, so that it keeps nobody out. Once all that is kept would fill every room, a new one with no era is refused unless it is next to run (R5.1).
 
-**Still open.** A payment with no era is let go after 8,192 blocks, which is over 13 hours. One with an era has expired by then. The expected failure is `KeptTest.whatNeverExpiresOutlastsAnOutageOfAnyLength`.
-A node cannot tell a gap that an outage left from one that will never be filled, and its disk is finite. So it must drop such payments in the end, or let one stranger take that room for ever, or refuse all that have no era unless it keeps
-every lower nonce itself. The last would close the bug, and was not tried: it would refuse wallets that sign without an era and use several nodes.
+**Its cost.** Up to twice the memory and disk for kept transactions. A stranger with funded accounts can reach that limit in a day or two, and wallets that sign with no era must then send one payment at a time, for good.
+Those with an era are not affected, but for 8,192 blocks after each restart, when what was restored holds the ordinary room. An operator who chooses to break the promise can export the accepted transactions, move their folder aside, and import only some.
+
+**Tests.** In `KeptTest`: `whatWaitsForAnotherNodesTransactionIsKeptHoweverShortRoomIs`, `whatNeverExpiresOutlastsAnOutageOfAnyLength`, which was an expected failure, and the one after it. Two in `WatchTest` expected the drop, and now expect it only of what can never run.
 
 ## In Ordo
 

@@ -8,10 +8,12 @@
 
 **Cost.** A wallet that has overspent is held up until it is funded, or replaces that payment, or that expires.
 
-**What is left.** The nonce of one whose era's block is not on the head's chain is still given out, since counting it [strands later payments](next-nonce-skips-dead-payments.md). If that block wins after all, the two are rivals, and one runs.
-So is the nonce of one that was imported (R5.2) and has been refused ever since, because a refusal names no sender.
+**Second fix.** The nonce of one whose era's block was off the head's chain was still given out. If that block won after all, only one of two payments ran. But counting it [strands later payments](next-nonce-skips-dead-payments.md) if the block loses.
+The node now answers 4001 for that account until F is as late as every block that its head has left, and as its own start. That takes about two slots, or as long as a stall lasts.
+The same fault after an import is [`switch-gives-out-nonce`](switch-gives-out-nonce.md).
 
-**Test.** `KeptTest.whatCannotPayForNowHoldsItsNonce`. What is left has an expected failure beside it.
+**Tests.** In `KeptTest`: `whatCannotPayForNowHoldsItsNonce`, `theNonceOfAPaymentWhoseEraMayWinAfterAllIsNotGivenOut` and the one after it.
+The second replaces an expected failure in which the era's block won after a rival had been finalized, which cannot happen.
 
 ## In Ordo
 

@@ -12,8 +12,10 @@
 
 **Test.** `PartnerTest.aSignersQuorumDoesNotSpareANodeItsCopies`, which failed without the fix.
 
-**What is left.** A node that holds a quorum itself still keeps one copy, and a payment that is not yet in a block goes with its disk. If it is the only node, no fix is possible.
-If it has a vetted peer it could seek a copy all the same, which has not been tried. `TwoCopiesTest` has the expected failure.
+**Second fix.** A node that holds a quorum itself still kept one copy beside a peer. It now seeks a copy whenever it has a vetted peer, at the cost of a round trip, or of waiting for finality if that peer is silent.
+The test is `TwoCopiesTest.aNodeThatSignsForAQuorumIsNotContentWithOneCopyWhileItCountsAPeer`, which was an expected failure.
+
+With no peer, such a node accepts with one copy. It may be the network's only node, and the blocks that it then finalizes are on that one disk too.
 
 **A later tester** ran the script again on real nodes once Kestrel was mended, and the Kestrel of the pair answered 4006.
 

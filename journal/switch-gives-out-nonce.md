@@ -1,0 +1,13 @@
+# `switch-gives-out-nonce`: after a change of client, a kept payment's nonce was given out
+
+**Found by** a tester of the operator's tools, on real nodes of both clients. It had been noted by reading in [`refused-nonce-given-out`](refused-nonce-given-out.md). Rank 2; it breaks P33 and P35.
+
+**How it showed.** A node had accepted a payment whose sender could not pay for now. After `kestrel switch`, the next nonce was that payment's, and the wallet's next payment took its place.
+
+**Cause.** An export held only the transactions' bytes, and the program names no sender for one that it refuses.
+
+**Fix.** Each line also gives the sender, nonce, expiry and priority that the first node had learned (R5.2).
+
+**Cost.** The format of the file. Older files are still read.
+
+**Tests.** `KeptTest.whatIsImportedHoldsItsNonceThoughItsSenderCannotPay`, and `TransactionJournalTest.anExportCarriesTheNonceThatTheProgramWouldNotNameForASenderWhoCannotPay`.
